@@ -29,6 +29,43 @@ func (r *Review) discardNewNeighborhoods() {
 	}
 }
 
+// findMissedSplit returns the first step of a reset neighborhood that moves meters into a neighborhood whose creation
+// has missed its time, or nil. The center lacks that neighborhood, and therefore that step, whatever its version is.
+func (c *change) findMissedSplit() *enrollmentpb.SigningStep {
+	r := c.review
+	history, held := r.authority.Histories[c.proposed.Neighborhood], r.proposal.CenterNeighborhoods
+	if len(held) == 0 {
+		return nil // An earlier release has written the proposal.
+	}
+	for _, step := range listStepsAfter(history, history.GetCenterVersion()) {
+		for _, link := range step.Links {
+			creation := r.findCreation(link.Neighborhood)
+			if creation != nil && creation.Version <= link.Version && !r.isDiscarded(link.Neighborhood) &&
+				creation.FirstInterval < r.proposal.PlannedInterval+roster.MinLead &&
+				!slices.Contains(held, link.Neighborhood) {
+				return step
+			}
+		}
+	}
+	return nil
+}
+
+// listSplits returns the moves that create a neighborhood, by which `roster apply` detects that it was discarded.
+// It omits a source that the proposal resets, whose version at the center may be forged.
+func (r *Review) listSplits(number uint32) (splits []*enrollmentpb.Split) {
+	for _, link := range r.findCreation(number).GetLinks() {
+		isReset := slices.ContainsFunc(r.proposal.Rosters, func(proposed *enrollmentpb.ProposedRoster) bool {
+			return proposed.IsReset && proposed.Neighborhood == link.Neighborhood
+		})
+		if !isReset && r.getCenterVersion(link.Neighborhood) > 0 {
+			splits = append(splits, &enrollmentpb.Split{
+				Neighborhood: number, SourceNeighborhood: link.Neighborhood, SourceVersion: link.Version,
+			})
+		}
+	}
+	return splits
+}
+
 func (r *Review) canDiscard(number uint32) bool {
 	return r.changeByNumber[number] == nil && !r.isDiscarded(number) &&
 		!slices.Contains(r.decisions.OmittedIDs, r.authority.signed[number].GetLatest().NeighborhoodID)
@@ -46,12 +83,19 @@ func (r *Review) addClosure(latest *roster.Roster) {
 // findCreationVersion returns the version with which the center would first get the neighborhood of link, which
 // belongs to an unapplied step. It returns 0 if the center has that neighborhood, or a roster that step abandons.
 func (c *change) findCreationVersion(step *enrollmentpb.SigningStep, link *enrollmentpb.StepLink) uint32 {
-	steps := c.review.authority.Histories[link.Neighborhood].GetSteps()
-	if step.BaseVersion < c.centerVersion || c.review.getCenterVersion(link.Neighborhood) > 0 ||
-		len(steps) == 0 || steps[0].BaseVersion > 0 {
+	if step.BaseVersion < c.centerVersion {
 		return 0
 	}
-	return steps[0].Version
+	return c.review.findCreation(link.Neighborhood).GetVersion()
+}
+
+// findCreation returns the step that creates a neighborhood, or nil if the center is known to have it.
+func (r *Review) findCreation(number uint32) *enrollmentpb.SigningStep {
+	steps := r.authority.Histories[number].GetSteps()
+	if r.getCenterVersion(number) > 0 || len(steps) == 0 || steps[0].BaseVersion > 0 {
+		return nil
+	}
+	return steps[0]
 }
 
 // isDiscarded reports whether an archived closure ends a neighborhood that the center is not known to have.

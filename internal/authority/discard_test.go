@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/operator/enrollment"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
@@ -101,6 +103,75 @@ func TestUnappliedSplitCanBeCancelled(t *testing.T) {
 	f.requireNoSplit()
 	if first := f.findRoster("large").FirstInterval; first != cancellation.EffectiveInterval {
 		t.Errorf("the cancellation starts at interval %d, expected %d", first, cancellation.EffectiveInterval)
+	}
+}
+
+func TestSplitFileChangesNothingAfterItsCancellation(t *testing.T) {
+	f, split := newSplitFixture(t)
+	f.options.CancelsScheduled = true
+	f.applyProposal(f.proposeChanges("swap,a,,large-99"), discardExceptions...)
+	if request := schemetest.Must(enrollment.BuildRequest(f.fleet.Topology, split)); proto.Size(request) > 0 {
+		t.Fatalf("the request has %d rosters and %d neighborhoods, expected an empty one",
+			len(request.Rosters), len(request.Neighborhoods))
+	}
+	f.options.CancelsScheduled = false
+	f.applyProposal(f.proposeChanges(listSplitRows("split")...), "peers:split")
+	f.applySigned(split)
+	f.requireOneNeighborhood("large-1", "split")
+}
+
+func TestResetDiscardsAMissedSplit(t *testing.T) {
+	for _, names := range [][]string{nil, {"large"}} {
+		for missedCount := range 2 {
+			t.Run(fmt.Sprint("names=", names, " missed resets=", missedCount), func(t *testing.T) {
+				f, split := newSplitFixture(t)
+				f.now = f.now.Add(2 * day)
+				reset := f.proposeReset(names...)
+				f.requireRefusal(reset, discardExceptions...)
+				f.signReset(reset, discardExceptions...)
+				for range missedCount {
+					f.now = f.now.Add(day)
+					reset = f.proposeReset(names...)
+				}
+				signed, _ := f.requireSignature(reset)
+				f.applySigned(signed)
+				f.applySigned(split)
+				f.requireNoSplit()
+				f.requireText(f.applyProposal(f.proposeRotation("large")), "without an epoch key: 0")
+				f.applyProposal(f.proposeChanges(listSplitRows("split")...), "peers:split")
+				f.requireOneNeighborhood("large-1", "split")
+			})
+		}
+	}
+}
+
+func TestResetDiscardsAMissedSplitOfTwoSources(t *testing.T) {
+	f, _ := newSplitFixture(t, repeatRow(60, "move,third-%d,split")...)
+	f.now = f.now.Add(2 * day)
+	signed, diff := f.requireSignature(f.proposeReset(), "move:large", "move:third", "peers:third", "closure:split")
+	f.requireText(diff, "without an epoch key: 0")
+	if entry := signed.Rosters[0]; entry.BaseVersion != 1 || entry.ResumeVersion != 3 {
+		t.Errorf("the reset abandons the versions between %d and %d, expected 1 and 3",
+			entry.BaseVersion, entry.ResumeVersion)
+	}
+	f.applySigned(signed)
+	f.requireNoSplit()
+	f.requireOneNeighborhood("third-1", "third")
+}
+
+func TestResetKeepsAnAppliedOrPendingSplit(t *testing.T) {
+	for _, isApplied := range []bool{false, true} {
+		t.Run(fmt.Sprint("applied=", isApplied), func(t *testing.T) {
+			f, split := newSplitFixture(t)
+			if isApplied {
+				f.applySigned(split)
+				f.now = f.now.Add(2 * day)
+			}
+			f.fleet.Topology.Neighborhoods[f.findRoster("large").Neighborhood].RosterVersion = 99
+			signed, _ := f.requireSignature(f.proposeReset("large"))
+			f.applySigned(signed)
+			f.requireOneNeighborhood("large-1", "split")
+		})
 	}
 }
 

@@ -72,8 +72,8 @@ func (c *change) shareEpochKeys() {
 	members, source := c.spec.Members, c.findLastOpenRoster()
 	origin := min(c.getKeyOrigin(source), c.spec.FirstInterval)
 	keyExpiry := c.review.addDuration(origin, roster.MaxEpochLength)
-	if c.epochReason == "" || c.isAbandoning || c.hasEnoughKeys() || source.Format != roster.CurrentFormat ||
-		source.FirstInterval < c.review.proposal.PlannedInterval && !c.proposed.IsReset ||
+	if c.epochReason == "" || c.hasEnoughKeys() || source.Format != roster.CurrentFormat ||
+		(c.isAbandoning || source.FirstInterval < c.review.proposal.PlannedInterval) && !c.proposed.IsReset ||
 		keyExpiry <= c.spec.FirstInterval {
 		return
 	}

@@ -167,6 +167,8 @@ func (r *Review) appendLinkedRosters(result *enrollmentpb.SignedRosters) error {
 		own, baseVersion := r.authority.Histories[pending[0].Neighborhood], pending[0].BaseVersion
 		if pending[0].IsReset {
 			baseVersion = own.GetCenterVersion()
+		} else if baseVersion == 0 {
+			result.Splits = append(result.Splits, r.listSplits(pending[0].Neighborhood)...)
 		}
 		for _, step := range listStepsAfter(own, baseVersion) {
 			for _, link := range step.Links {

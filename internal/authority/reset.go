@@ -1,8 +1,8 @@
 package authority
 
 // A stolen key can sign rosters with any epoch, version and members, which the center then holds.
-// A reset takes only uploaded epoch keys from the proposal, and the rest from the archive. The
-// center accepts it in place of rosters under an earlier certificate.
+// A reset takes only uploaded epoch keys and the numbers of the center's neighborhoods from the proposal,
+// and the rest from the archive. The center accepts it in place of rosters under an earlier certificate.
 
 import (
 	"cmp"
@@ -13,11 +13,13 @@ import (
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
 
-// rebaseReset makes the proposed roster a rotation of the last signed one.
+// rebaseReset makes the proposed roster a rotation of the last signed one, which abandons a missed split.
 func (c *change) rebaseReset() {
 	p := c.proposed
 	p.BaseVersion, p.Rotate, p.KeepsScheme, p.KeepsLimits, p.IsRenewal = 0, true, true, true, false
-	if c.previous != nil {
+	if step := c.findMissedSplit(); step != nil {
+		p.BaseVersion = step.BaseVersion
+	} else if c.previous != nil {
 		p.BaseVersion = uint32(c.previous.Version)
 	}
 }
@@ -27,7 +29,7 @@ func (c *change) listArchivedMembers() []roster.Member {
 	if c.previous == nil {
 		return nil
 	}
-	return c.schedule.ListMembers(max(c.getBaseInterval(), c.schedule[0].FirstInterval))
+	return c.appendReturning(c.schedule.ListMembers(max(c.getBaseInterval(), c.schedule[0].FirstInterval)))
 }
 
 // isResetRedundant reports whether the neighborhood ends both at the center and in schedule.
@@ -62,7 +64,12 @@ func (a *Authority) appendReset(result *enrollmentpb.SignedRosters, proposed *en
 	}
 	latest := schedule.GetLatest()
 	encoded, err := latest.MarshalBinary()
-	result.Rosters = append(result.Rosters, &enrollmentpb.SignedRoster{Roster: encoded, IsReset: true})
+	entry := &enrollmentpb.SignedRoster{Roster: encoded, IsReset: true}
+	if steps := a.Histories[proposed.Neighborhood].GetSteps(); len(steps) > 0 && steps[len(steps)-1].IsReplacement {
+		// A restore skips the abandoned versions.
+		entry.BaseVersion, entry.ResumeVersion = steps[len(steps)-1].BaseVersion, uint32(latest.Version)
+	}
+	result.Rosters = append(result.Rosters, entry)
 	result.EffectiveInterval = min(cmp.Or(result.EffectiveInterval, latest.FirstInterval), latest.FirstInterval)
 	return err
 }

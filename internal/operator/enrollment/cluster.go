@@ -63,6 +63,8 @@ func Apply(ctx context.Context, client *admin.Client, signed *enrollmentpb.Signe
 type signedRoster struct {
 	*enrollmentpb.SignedRoster
 	parsed *roster.Roster
+	// splits has the moves that create its neighborhood.
+	splits []*enrollmentpb.Split
 }
 
 // checkNeeded reports whether a center whose latest roster has currentVersion lacks r. It fails if r cannot follow.
@@ -80,13 +82,17 @@ func (r signedRoster) checkNeeded(currentVersion uint32) (bool, error) {
 // decodeSigned returns the rosters of signed, and the Plan.Placement that the authority passed on.
 // The authority may have omitted a new neighborhood, or given it another number.
 func decodeSigned(signed *enrollmentpb.SignedRosters) (rosters []signedRoster, placement *rpc.ApplyRequest, err error) {
-	numberByID := map[string]uint32{}
+	numberByID, splits := map[string]uint32{}, map[uint32][]*enrollmentpb.Split{}
+	for _, split := range signed.Splits {
+		splits[split.Neighborhood] = append(splits[split.Neighborhood], split)
+	}
 	for _, entry := range signed.Rosters {
 		parsed, err := roster.Parse(entry.Roster)
 		if err != nil {
 			return nil, nil, err
 		}
-		rosters, numberByID[parsed.NeighborhoodID] = append(rosters, signedRoster{entry, parsed}), parsed.Neighborhood
+		rosters = append(rosters, signedRoster{entry, parsed, splits[parsed.Neighborhood]})
+		numberByID[parsed.NeighborhoodID] = parsed.Neighborhood
 	}
 	placement = &rpc.ApplyRequest{}
 	err = proto.Unmarshal(signed.Placement, placement)
@@ -121,8 +127,16 @@ func BuildRequest(topology admin.Topology, signed *enrollmentpb.SignedRosters) (
 	if len(statusByNumber) == 0 {
 		request.FogNodes = placement.FogNodes
 	}
+	isDiscarded := map[uint32]bool{}
 	for _, entry := range rosters {
-		isNeeded, err := entry.checkNeeded(statusByNumber[entry.parsed.Neighborhood].GetRosterVersion())
+		currentVersion := statusByNumber[entry.parsed.Neighborhood].GetRosterVersion()
+		if currentVersion == 0 && slices.ContainsFunc(entry.splits, func(split *enrollmentpb.Split) bool {
+			return statusByNumber[split.SourceNeighborhood].GetRosterVersion() >= split.SourceVersion
+		}) {
+			isDiscarded[entry.parsed.Neighborhood] = true
+			continue
+		}
+		isNeeded, err := entry.checkNeeded(currentVersion)
 		if err != nil {
 			return nil, fmt.Errorf("%w; plan the change again", err)
 		}
@@ -131,7 +145,7 @@ func BuildRequest(topology admin.Topology, signed *enrollmentpb.SignedRosters) (
 		}
 	}
 	for _, n := range placement.Neighborhoods {
-		if statusByNumber[n.Number] == nil {
+		if statusByNumber[n.Number] == nil && !isDiscarded[n.Number] {
 			topology.AddNeighborhood(request, placement, n)
 		}
 	}

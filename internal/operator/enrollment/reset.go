@@ -19,6 +19,9 @@ func PlanReset(fleet *Fleet, names []string, options Options) (*Plan, error) {
 	var selected []*neighborhood
 	var numbers []uint32
 	for _, status := range fleet.Topology.Neighborhoods {
+		if status.RosterVersion > 0 {
+			plan.Proposal.CenterNeighborhoods = append(plan.Proposal.CenterNeighborhoods, status.Neighborhood.Number)
+		}
 		if n := p.neighborhoods[status.Neighborhood.Id]; n.isRotated || len(names) == 0 && n.previous != nil {
 			selected, numbers = append(selected, n), append(numbers, n.Number)
 		}

@@ -88,6 +88,9 @@ func (f SignedFiles) BuildRequest(backup Backup) (*rpc.ApplyRequest, error) {
 			latest == nil && entry.IsReset && entry.parsed.IsClosing() { // It closes what a stolen key has created.
 			continue
 		}
+		if latest == nil && f.isDiscarded(entry, backup) {
+			continue
+		}
 		if isNeeded, err := entry.checkNeeded(currentVersion); err != nil {
 			return nil, fmt.Errorf("%w; pass every signed file that was applied after the backup, and none that "+
 				"was refused", err)
@@ -109,12 +112,30 @@ func (f SignedFiles) isAbandoned(index int) bool {
 		if later.parsed.Neighborhood != r.Neighborhood {
 			break
 		}
-		if later.BaseVersion < uint32(r.Version) && uint32(r.Version) < later.ResumeVersion &&
-			later.ResumeVersion <= uint32(later.parsed.Version) {
+		if later.abandonsVersion(uint32(r.Version)) {
 			return true
 		}
 	}
 	return false
+}
+
+func (e fileEntry) abandonsVersion(version uint32) bool {
+	return e.BaseVersion < version && version < e.ResumeVersion && e.ResumeVersion <= uint32(e.parsed.Version)
+}
+
+// isDiscarded reports whether backup or f abandons a move that creates the neighborhood of entry, which backup lacks.
+func (f SignedFiles) isDiscarded(entry fileEntry, backup Backup) bool {
+	return slices.ContainsFunc(entry.splits, func(split *enrollmentpb.Split) bool {
+		// A reset may have lowered a version under an earlier certificate.
+		if source := backup.GetLatestRoster(split.SourceNeighborhood); source != nil &&
+			uint32(source.Version) >= split.SourceVersion &&
+			source.Certificate.GetRank() >= entry.parsed.Certificate.GetRank() {
+			return true
+		}
+		return slices.ContainsFunc(f.entries, func(other fileEntry) bool {
+			return other.parsed.Neighborhood == split.SourceNeighborhood && other.abandonsVersion(split.SourceVersion)
+		})
+	})
 }
 
 // addPlacement adds the neighborhood of e to request, with the replicas that were added after the backup.

@@ -22,6 +22,8 @@ type restoreFixture struct {
 	paths          []string
 	// omitsDefinitions makes files as release f674837 wrote them.
 	omitsDefinitions bool
+	// splits is added to each file.
+	splits []*enrollmentpb.Split
 }
 
 func newRestoreFixture(t *testing.T) *restoreFixture {
@@ -46,7 +48,9 @@ func (f *restoreFixture) signEpoch(neighborhood, epoch, version, baseVersion uin
 // applyFile does what `roster apply` does.
 func (f *restoreFixture) applyFile(placement *rpc.ApplyRequest, rosters ...*enrollmentpb.SignedRoster) {
 	f.Helper()
-	signed := &enrollmentpb.SignedRosters{Rosters: rosters, Placement: schemetest.Must(proto.Marshal(placement))}
+	signed := &enrollmentpb.SignedRosters{
+		Rosters: rosters, Placement: schemetest.Must(proto.Marshal(placement)), Splits: f.splits,
+	}
 	state := f.center.Ledger().GetState()
 	topology := extractTopology(state)
 	for number, group := range state.Groups() {
@@ -123,6 +127,38 @@ func TestRestoreSkipsARosterThatItsBackupHasPassed(t *testing.T) {
 	f.paths = nil
 	f.applyFile(nil, f.signEpoch(0, 2, 2, 1), f.signEpoch(1, 2, 2, 1))
 	f.checkRestore(describeGroups(f.center))
+}
+
+func TestRestoreSkipsADiscardedSplit(t *testing.T) {
+	for _, isInBackup := range []bool{false, true} {
+		f := newRestoreFixture(t)
+		if f.applyFile(nil, f.signEpoch(0, 3, 3, 1)); isInBackup {
+			f.takeBackup()
+			f.paths = nil
+		}
+		expected := describeGroups(f.center)
+		f.splits = []*enrollmentpb.Split{{Neighborhood: 2, SourceVersion: 2}}
+		f.applyFile(f.planNeighborhood(2, 0, 1, 2), f.signEpoch(0, 2, 2, 1), f.signEpoch(2, 1, 1, 0))
+		f.checkRestore(expected)
+	}
+}
+
+func TestRestoreKeepsASplitAfterAReset(t *testing.T) {
+	f := newRestoreFixture(t)
+	f.applyFile(nil, f.signEpoch(0, 9, 9, 1))
+	f.takeBackup()
+	f.paths = nil
+	f.center.ReplaceCertificate()
+	reset := f.signEpoch(0, 2, 2, 0)
+	reset.IsReset = true
+	f.applyFile(nil, reset)
+	f.splits = []*enrollmentpb.Split{{Neighborhood: 2, SourceVersion: 3}}
+	f.applyFile(f.planNeighborhood(2, 0, 1, 2), f.signEpoch(0, 3, 3, 2), f.signEpoch(2, 1, 1, 0))
+	expected := describeGroups(f.center)
+	if len(expected) != 3 {
+		t.Fatalf("the center has the neighborhoods %q, expected 3", expected)
+	}
+	f.checkRestore(expected)
 }
 
 func TestRestoreAppliesAResetAfterTheRostersThatItRevokes(t *testing.T) {

@@ -38,8 +38,10 @@ type RosterProposal struct {
 	Placement []byte `protobuf:"bytes,8,opt,name=placement,proto3" json:"placement,omitempty"`
 	// The open interval when the operator read the center's rosters. Zero before version 3.
 	PlannedInterval uint32 `protobuf:"varint,9,opt,name=planned_interval,json=plannedInterval,proto3" json:"planned_interval,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// In a reset, the number of every neighborhood of which the center holds a roster.
+	CenterNeighborhoods []uint32 `protobuf:"varint,10,rep,packed,name=center_neighborhoods,json=centerNeighborhoods,proto3" json:"center_neighborhoods,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RosterProposal) Reset() {
@@ -112,6 +114,13 @@ func (x *RosterProposal) GetPlannedInterval() uint32 {
 		return x.PlannedInterval
 	}
 	return 0
+}
+
+func (x *RosterProposal) GetCenterNeighborhoods() []uint32 {
+	if x != nil {
+		return x.CenterNeighborhoods
+	}
+	return nil
 }
 
 // ProposedRoster is the whole membership at the effective interval. Without any
@@ -362,7 +371,8 @@ type SignedRosters struct {
 	Neighborhoods [][]byte `protobuf:"bytes,3,rep,name=neighborhoods,proto3" json:"neighborhoods,omitempty"`
 	Placement     []byte   `protobuf:"bytes,5,opt,name=placement,proto3" json:"placement,omitempty"`
 	// The earliest interval that one of the rosters changes.
-	EffectiveInterval uint32 `protobuf:"varint,4,opt,name=effective_interval,json=effectiveInterval,proto3" json:"effective_interval,omitempty"`
+	EffectiveInterval uint32   `protobuf:"varint,4,opt,name=effective_interval,json=effectiveInterval,proto3" json:"effective_interval,omitempty"`
+	Splits            []*Split `protobuf:"bytes,6,rep,name=splits,proto3" json:"splits,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -432,6 +442,76 @@ func (x *SignedRosters) GetEffectiveInterval() uint32 {
 	return 0
 }
 
+func (x *SignedRosters) GetSplits() []*Split {
+	if x != nil {
+		return x.Splits
+	}
+	return nil
+}
+
+// Split is a move that creates a neighborhood. A center that has passed source_version
+// without that neighborhood holds a roster that discards it.
+type Split struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Neighborhood       uint32                 `protobuf:"varint,1,opt,name=neighborhood,proto3" json:"neighborhood,omitempty"`
+	SourceNeighborhood uint32                 `protobuf:"varint,2,opt,name=source_neighborhood,json=sourceNeighborhood,proto3" json:"source_neighborhood,omitempty"`
+	// The version in which the meters leave source_neighborhood.
+	SourceVersion uint32 `protobuf:"varint,3,opt,name=source_version,json=sourceVersion,proto3" json:"source_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Split) Reset() {
+	*x = Split{}
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Split) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Split) ProtoMessage() {}
+
+func (x *Split) ProtoReflect() protoreflect.Message {
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Split.ProtoReflect.Descriptor instead.
+func (*Split) Descriptor() ([]byte, []int) {
+	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Split) GetNeighborhood() uint32 {
+	if x != nil {
+		return x.Neighborhood
+	}
+	return 0
+}
+
+func (x *Split) GetSourceNeighborhood() uint32 {
+	if x != nil {
+		return x.SourceNeighborhood
+	}
+	return 0
+}
+
+func (x *Split) GetSourceVersion() uint32 {
+	if x != nil {
+		return x.SourceVersion
+	}
+	return 0
+}
+
 type SignedRoster struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As encoded by package roster.
@@ -448,7 +528,7 @@ type SignedRoster struct {
 
 func (x *SignedRoster) Reset() {
 	*x = SignedRoster{}
-	mi := &file_enrollmentpb_enrollment_proto_msgTypes[4]
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +540,7 @@ func (x *SignedRoster) String() string {
 func (*SignedRoster) ProtoMessage() {}
 
 func (x *SignedRoster) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_enrollment_proto_msgTypes[4]
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +553,7 @@ func (x *SignedRoster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedRoster.ProtoReflect.Descriptor instead.
 func (*SignedRoster) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{4}
+	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SignedRoster) GetRoster() []byte {
@@ -508,7 +588,7 @@ var File_enrollmentpb_enrollment_proto protoreflect.FileDescriptor
 
 const file_enrollmentpb_enrollment_proto_rawDesc = "" +
 	"\n" +
-	"\x1denrollmentpb/enrollment.proto\x12\tfogsum.v1\"\x98\x02\n" +
+	"\x1denrollmentpb/enrollment.proto\x12\tfogsum.v1\"\xcb\x02\n" +
 	"\x0eRosterProposal\x12\x1e\n" +
 	"\n" +
 	"deployment\x18\x01 \x01(\fR\n" +
@@ -517,7 +597,9 @@ const file_enrollmentpb_enrollment_proto_rawDesc = "" +
 	"\x0fexpiry_interval\x18\x03 \x01(\rR\x0eexpiryInterval\x123\n" +
 	"\arosters\x18\x04 \x03(\v2\x19.fogsum.v1.ProposedRosterR\arosters\x12\x1c\n" +
 	"\tplacement\x18\b \x01(\fR\tplacement\x12)\n" +
-	"\x10planned_interval\x18\t \x01(\rR\x0fplannedIntervalJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xf1\x04\n" +
+	"\x10planned_interval\x18\t \x01(\rR\x0fplannedInterval\x121\n" +
+	"\x14center_neighborhoods\x18\n" +
+	" \x03(\rR\x13centerNeighborhoodsJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xf1\x04\n" +
 	"\x0eProposedRoster\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12'\n" +
 	"\x0fneighborhood_id\x18\x02 \x01(\tR\x0eneighborhoodId\x12!\n" +
@@ -544,13 +626,18 @@ const file_enrollmentpb_enrollment_proto_rawDesc = "" +
 	"\n" +
 	"joining_id\x18\x01 \x01(\tR\tjoiningId\x12\x1d\n" +
 	"\n" +
-	"leaving_id\x18\x02 \x01(\tR\tleavingId\"\xd2\x01\n" +
+	"leaving_id\x18\x02 \x01(\tR\tleavingId\"\xfc\x01\n" +
 	"\rSignedRosters\x121\n" +
 	"\arosters\x18\x01 \x03(\v2\x17.fogsum.v1.SignedRosterR\arosters\x12\x1b\n" +
 	"\tfog_nodes\x18\x02 \x03(\fR\bfogNodes\x12$\n" +
 	"\rneighborhoods\x18\x03 \x03(\fR\rneighborhoods\x12\x1c\n" +
 	"\tplacement\x18\x05 \x01(\fR\tplacement\x12-\n" +
-	"\x12effective_interval\x18\x04 \x01(\rR\x11effectiveInterval\"\x8b\x01\n" +
+	"\x12effective_interval\x18\x04 \x01(\rR\x11effectiveInterval\x12(\n" +
+	"\x06splits\x18\x06 \x03(\v2\x10.fogsum.v1.SplitR\x06splits\"\x83\x01\n" +
+	"\x05Split\x12\"\n" +
+	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12/\n" +
+	"\x13source_neighborhood\x18\x02 \x01(\rR\x12sourceNeighborhood\x12%\n" +
+	"\x0esource_version\x18\x03 \x01(\rR\rsourceVersion\"\x8b\x01\n" +
 	"\fSignedRoster\x12\x16\n" +
 	"\x06roster\x18\x01 \x01(\fR\x06roster\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\rR\vbaseVersion\x12%\n" +
@@ -569,23 +656,25 @@ func file_enrollmentpb_enrollment_proto_rawDescGZIP() []byte {
 	return file_enrollmentpb_enrollment_proto_rawDescData
 }
 
-var file_enrollmentpb_enrollment_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_enrollmentpb_enrollment_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_enrollmentpb_enrollment_proto_goTypes = []any{
 	(*RosterProposal)(nil), // 0: fogsum.v1.RosterProposal
 	(*ProposedRoster)(nil), // 1: fogsum.v1.ProposedRoster
 	(*MeterChange)(nil),    // 2: fogsum.v1.MeterChange
 	(*SignedRosters)(nil),  // 3: fogsum.v1.SignedRosters
-	(*SignedRoster)(nil),   // 4: fogsum.v1.SignedRoster
+	(*Split)(nil),          // 4: fogsum.v1.Split
+	(*SignedRoster)(nil),   // 5: fogsum.v1.SignedRoster
 }
 var file_enrollmentpb_enrollment_proto_depIdxs = []int32{
 	1, // 0: fogsum.v1.RosterProposal.rosters:type_name -> fogsum.v1.ProposedRoster
 	2, // 1: fogsum.v1.ProposedRoster.changes:type_name -> fogsum.v1.MeterChange
-	4, // 2: fogsum.v1.SignedRosters.rosters:type_name -> fogsum.v1.SignedRoster
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	5, // 2: fogsum.v1.SignedRosters.rosters:type_name -> fogsum.v1.SignedRoster
+	4, // 3: fogsum.v1.SignedRosters.splits:type_name -> fogsum.v1.Split
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_enrollmentpb_enrollment_proto_init() }
@@ -599,7 +688,7 @@ func file_enrollmentpb_enrollment_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_enrollmentpb_enrollment_proto_rawDesc), len(file_enrollmentpb_enrollment_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
