@@ -3,7 +3,7 @@ package ledger
 // Invariants:
 //   - An import never replaces an outcome, or changes the site of one.
 //   - An imported outcome has the site of its export, which the backup may predate.
-//   - An import changes no past site outside an open hold, where roll-ups may be final.
+//   - Outside an open hold, roll-ups may be final, so an import moves no past total into another's roll-up.
 
 import (
 	"cmp"
@@ -81,12 +81,14 @@ func (i outcomeImport) importSite(group *Group, item *ledgerpb.ImportedOutcome) 
 	if exported.Name != current.Name && i.isNameOfAnother(group, exported.Name) {
 		exported.Name = current.Name
 	}
-	if exported == current || group.IsHoldDismissed || item.Interval < group.HeldFrom {
+	if exported == current {
 		return nil
 	}
 	change := subtractSite(group, item.Interval, exported, current)
 	if err := validateSiteChange(group, change); err != nil {
 		return err
+	} else if (group.IsHoldDismissed || item.Interval < group.HeldFrom) && i.joinsAnother(change) {
+		return nil
 	}
 	i.insertSiteChange(group, change)
 	changedHistory := site.BuildHistory(group.SiteChanges)
@@ -100,6 +102,19 @@ func (i outcomeImport) importSite(group *Group, item *ledgerpb.ImportedOutcome) 
 		}
 	}
 	return nil
+}
+
+// joinsAnother reports whether another neighborhood has ever had the feeder or the substation that change sets.
+func (s *State) joinsAnother(change *rpc.SiteChange) bool {
+	for number, other := range s.Groups() {
+		if number != change.Neighborhood && slices.ContainsFunc(s.ListSiteChanges(other), func(c *rpc.SiteChange) bool {
+			return c.Feeder != "" && c.Feeder == change.Feeder ||
+				c.Substation != "" && c.Substation == change.Substation
+		}) {
+			return true
+		}
+	}
+	return false
 }
 
 // subtractSite returns the change at interval that turns previous into next.

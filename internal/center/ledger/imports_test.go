@@ -157,7 +157,7 @@ func TestImportChangesNoSiteOutsideAnOpenHold(t *testing.T) {
 	original.LeadMesh(0, 0)
 	backup := centertest.NewCenter(original.Store.Clone())
 	schemetest.Must(original.CommitChange(&rpc.ApplyRequest{
-		SiteChanges: []*rpc.SiteChange{{FirstInterval: 100, Feeder: "F1"}},
+		SiteChanges: []*rpc.SiteChange{{FirstInterval: 100, Substation: "fog1"}},
 	}))
 	publishAtClose(original, 100)
 	dismissed, resumed := restoreCenter(backup, original.Now), restoreCenter(backup, original.Now)
