@@ -47,8 +47,9 @@ type Epoch struct {
 	isInForce bool
 	// pausedUntil holds, by slot, the time until which totals wait for a meter: see paused.go.
 	pausedUntil map[uint16]time.Duration
-	// pausedBefore is the interval whose reading ends the pauses that this leader has not seen, or 0.
-	pausedBefore uint32
+	// PausedBefore is the interval whose reading ends the pauses that this leader has not seen, or 0.
+	// The caller sets it.
+	PausedBefore uint32
 	// collectors lists those of the meters.
 	collectors []*Collector
 	// resumedUntil is the time until which silent meters are asked for overdue reports.

@@ -18,20 +18,13 @@ func (meter *Meter) HandleManifestRequest(isWithheld bool) {
 	}
 }
 
-// HandleOutageEnd records that other replicas may have withheld the manifest from any meter until endedAt.
-func (e *Epoch) HandleOutageEnd(endedAt time.Duration) {
-	if m := e.mesh; m.HasNAT {
-		e.pausedBefore = m.Timing.IntervalAt(m.origin.Add(endedAt))
-	}
-}
-
 // getPauseEnd returns the time by which every missing meter has ended its pause, or a past time.
 func (t *Total) getPauseEnd() time.Duration {
 	end, m := longAgo, t.epoch.mesh
-	if t.Interval < t.epoch.pausedBefore {
+	if t.Interval < t.epoch.PausedBefore {
 		for meter := range t.iterateMissing {
 			if !t.hasNoReading(meter) {
-				end = m.GetCloseTime(t.epoch.pausedBefore) + m.Timing.Burst() + m.Timing.Cutoff
+				end = m.GetCloseTime(t.epoch.PausedBefore) + m.Timing.Burst() + m.Timing.Cutoff
 				break
 			}
 		}

@@ -8,6 +8,7 @@ package node
 import (
 	"time"
 
+	"fogsum.example/fogsum/internal/fog/collection"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
@@ -42,13 +43,26 @@ func (n *Node) computeHorizon(checkedAt time.Duration) uint32 {
 	return timing.IntervalAt(n.clock.origin.Add(checkedAt-timing.Interval/horizonMarginDivisor)) + roster.MinLead
 }
 
-// findOutageEnd returns the time until which other replicas may have withheld manifests in the last long outage of
-// the center. If this node took over soon after that, its predecessor may still have been without the center.
-func (l *leader) findOutageEnd() (endedAt time.Duration, found bool) {
-	if endedAt = l.node.center.outageEndedAt; l.since < endedAt+l.timing.Cutoff {
-		return max(endedAt, l.since), endedAt != 0
+// updatePauses makes the totals of this node's last long outage of the center wait for the meters from which other
+// replicas may have withheld the manifest. There are none if another leader has decided totals during that outage.
+func (s *servedEpoch) updatePauses() {
+	l, endedAt := s.leader, s.leader.node.center.outageEndedAt
+	if endedAt == 0 || !l.collection.HasNAT {
+		return
 	}
-	return endedAt, endedAt != 0
+	if l.since < endedAt+l.timing.Cutoff { // The previous leader may have been without the center until then.
+		endedAt = max(endedAt, l.since)
+	}
+	s.PausedBefore = l.timing.IntervalAt(l.origin.Add(endedAt))
+	overdue := s.PausedBefore - 2
+	if e := s.group.config.findEpochInForce(overdue); e != nil && e.served != nil && e.served.leader == l {
+		if t := e.served.totals[overdue]; t != nil && t.GetState() == collection.Sealed {
+			s.sealedOutageInterval = overdue
+		}
+	}
+	if s.group.state.IsDecided(overdue) && s.sealedOutageInterval != overdue {
+		s.PausedBefore = 0
+	}
 }
 
 // getCollectionEnd returns the interval after the last one of g whose reports may be requested.

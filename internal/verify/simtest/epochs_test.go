@@ -181,6 +181,23 @@ func TestFailoverAtTheEndOfACenterOutageLeavesOutNoMeter(t *testing.T) {
 	}
 }
 
+// Only the followers have lacked the center, so no meter has paused.
+func TestFailoverAfterAFollowersOwnOutageMeetsTheDeadline(t *testing.T) {
+	plan := NewFaultFreePlan(0)
+	plan.Timing, plan.MeterCounts = deployment.DefaultTiming(), []int{20}
+	plan.Mesh.NATTimeout = plan.Timing.Cutoff * 2 / 3
+	runEpochScript(t, plan, func(s *simulation) {
+		closeAt := s.getCloseTime(s.getOpenInterval() + 4)
+		s.applyFault(MeterDark, &s.meters[0].process, never/2)
+		for _, f := range s.fogs[1:] {
+			f.disconnectFrom(centerEndpoints, closeAt+time.Second)
+		}
+		s.scheduleFault(FogCrash, closeAt+40*time.Second, closeAt+s.Timing.Interval, 0)
+		s.advanceIntervals(5)
+		s.requirePublishedFrom(firstInterval)
+	})
+}
+
 func TestMeterFindsADestinationThatIsAddedAfterItsRemoval(t *testing.T) {
 	plan := NewFaultFreePlan(0)
 	plan.MeterCounts = []int{20, 20}
