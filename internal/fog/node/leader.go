@@ -41,14 +41,19 @@ type leader struct {
 	totals         []*total
 	currentCount   int
 	areTotalsStale bool
-	diagnoses      []*activeDiagnosis
+	// changedGroups lists the groups whose state has changed since the last update of their totals.
+	changedGroups []*group
+	// These are the times at which the current totals and the backlog were last advanced.
+	currentScannedAt, backlogScannedAt time.Duration
+	diagnoses                          []*activeDiagnosis
 	// measuredInterval is the last whose link measurement the center has been sent.
 	measuredInterval uint32
 	// backedUpAt is the time of the last comparison of the addresses with the center's.
 	backedUpAt time.Duration
 
-	acks  acks
-	setup setup
+	acks    acks
+	setup   setup
+	notices lateKeyNotices
 }
 
 func newLeader(m *mesh) *leader {
@@ -82,9 +87,7 @@ func (l *leader) advance() {
 		}
 	}
 	l.reportSynced()
-	if l.areTotalsStale {
-		l.updateTotals()
-	}
+	l.refreshTotals()
 	if l.isReplaced() {
 		return
 	}
@@ -95,6 +98,7 @@ func (l *leader) advance() {
 	}
 	l.advanceTotals()
 	l.advanceAcks()
+	l.advanceNotices()
 	l.sendPrematureReplies()
 	l.checkLink() // An echo that is due takes the place of a request.
 	l.sendDue()
