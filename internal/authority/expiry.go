@@ -32,7 +32,19 @@ func (c *change) buildExtension() (roster.Schedule, error) {
 	return roster.Schedule{extended}, err
 }
 
-// findAppliedPredecessor returns the roster that the new epoch follows at the center, or nil if the archive lacks it.
+// findBaseExpiry returns the expiry of the roster that c follows at the center, or 0 if that is unknown.
+func (c *change) findBaseExpiry() uint32 {
+	switch steps := listStepsAfter(c.history, c.centerVersion); {
+	case c.previous != nil && !c.isAbandoning:
+		return c.previous.ExpiryInterval
+	case len(steps) > 0 && steps[0].BaseVersion == c.centerVersion:
+		return steps[0].BaseExpiryInterval
+	}
+	return 0
+}
+
+// findAppliedPredecessor returns the roster that the new epoch follows at the center, or nil. If an abandoned
+// roster has replaced it in the archive, it has the members that the archive lists at its expiry.
 func (c *change) findAppliedPredecessor() *roster.Roster {
 	if !c.isAbandoning {
 		return c.previous
@@ -42,7 +54,14 @@ func (c *change) findAppliedPredecessor() *roster.Roster {
 			return r
 		}
 	}
-	return nil
+	expiry := c.findBaseExpiry()
+	if expiry == 0 {
+		return nil
+	}
+	last := max(expiry-1, c.schedule[0].FirstInterval)
+	predecessor := *c.schedule.FindRoster(last)
+	predecessor.ExpiryInterval, predecessor.Members = expiry, c.schedule.ListMembers(last)
+	return &predecessor
 }
 
 // buildBackfill returns an epoch with the members of expired, from its expiry to next, or nil. It takes the

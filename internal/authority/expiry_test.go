@@ -83,3 +83,30 @@ func TestBackfillFollowsAMissedFile(t *testing.T) {
 		})
 	}
 }
+
+// Each missed file replaces the center's version of the roster in the archive.
+func TestBackfillFollowsMissedAmendmentsAndReplacements(t *testing.T) {
+	for name, c := range map[string]struct {
+		validDayCount uint32
+		missedDays    []int
+	}{"amendment": {45, []int{30}}, "extension": {10, []int{11}}, "two files": {45, []int{30, 46}}} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			options := f.advanceOptions()
+			options.ExpiryInterval = options.EffectiveInterval + c.validDayCount*96
+			f.applyProposal(f.getProposal(enrollment.PlanRotation(f.fleet, []string{"large"}, options)))
+			start, retirement := f.now, "retire,large-1"
+			for _, dayCount := range c.missedDays {
+				f.now = start.AddDate(0, 0, dayCount)
+				f.requireSignature(f.proposeChanges(retirement))
+			}
+			f.now, f.standingExceptions = start.AddDate(0, 0, int(c.validDayCount)+3), []string{"draws:large"}
+			f.applyRenewal()
+			for interval := options.ExpiryInterval; interval <= f.options.EffectiveInterval; interval++ {
+				if !f.findSchedule("large").FindRoster(interval).Covers(interval) {
+					t.Fatalf("no roster covers interval %d", interval)
+				}
+			}
+		})
+	}
+}

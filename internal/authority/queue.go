@@ -238,7 +238,7 @@ func (c *change) isRedundant() bool {
 func (c *change) recordStep() {
 	step := &enrollmentpb.SigningStep{
 		BaseVersion: uint32(c.spec.Version - 1), Version: uint32(c.next.Version), FirstInterval: c.firstInterval,
-		IsReplacement: c.isAbandoning, Links: c.listLinks(),
+		IsReplacement: c.isAbandoning, Links: c.listLinks(), BaseExpiryInterval: c.findBaseExpiry(),
 	}
 	if c.isAbandoning {
 		step.BaseVersion = c.centerVersion

@@ -468,9 +468,11 @@ type SigningStep struct {
 	// The other sides of its moves.
 	Links []*StepLink `protobuf:"bytes,5,rep,name=links,proto3" json:"links,omitempty"`
 	// That of the proposal, if the step has links and creates the neighborhood.
-	Placement     []byte `protobuf:"bytes,6,opt,name=placement,proto3" json:"placement,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Placement []byte `protobuf:"bytes,6,opt,name=placement,proto3" json:"placement,omitempty"`
+	// That of the roster with base_version, or 0 if it is unknown.
+	BaseExpiryInterval uint32 `protobuf:"varint,7,opt,name=base_expiry_interval,json=baseExpiryInterval,proto3" json:"base_expiry_interval,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SigningStep) Reset() {
@@ -543,6 +545,13 @@ func (x *SigningStep) GetPlacement() []byte {
 		return x.Placement
 	}
 	return nil
+}
+
+func (x *SigningStep) GetBaseExpiryInterval() uint32 {
+	if x != nil {
+		return x.BaseExpiryInterval
+	}
+	return 0
 }
 
 // StepLink names the SigningStep of another neighborhood.
@@ -823,14 +832,15 @@ const file_enrollmentpb_archive_proto_rawDesc = "" +
 	"\x0fexpiry_interval\x18\x02 \x01(\rR\x0eexpiryInterval\x12\x1f\n" +
 	"\vholder_keys\x18\x03 \x01(\fR\n" +
 	"holderKeys\x12#\n" +
-	"\rreturned_keys\x18\x04 \x01(\fR\freturnedKeys\"\xe1\x01\n" +
+	"\rreturned_keys\x18\x04 \x01(\fR\freturnedKeys\"\x93\x02\n" +
 	"\vSigningStep\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\rR\vbaseVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12%\n" +
 	"\x0efirst_interval\x18\x03 \x01(\rR\rfirstInterval\x12%\n" +
 	"\x0eis_replacement\x18\x04 \x01(\bR\risReplacement\x12)\n" +
 	"\x05links\x18\x05 \x03(\v2\x13.fogsum.v1.StepLinkR\x05links\x12\x1c\n" +
-	"\tplacement\x18\x06 \x01(\fR\tplacement\"H\n" +
+	"\tplacement\x18\x06 \x01(\fR\tplacement\x120\n" +
+	"\x14base_expiry_interval\x18\a \x01(\rR\x12baseExpiryInterval\"H\n" +
 	"\bStepLink\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\"\\\n" +
