@@ -4,7 +4,7 @@
 
 **Cause.** The [fix for paused meters](bug-outage-end-omits-paused-meters.md) took a node's own outage for that of every replica.
 
-**Fix.** A leader assumes no pauses if another one has frozen or settled the interval before the last closed one, which took the center. The tester's three variants now take 3.0 to 3.3 s.
+**Fix.** A leader assumes no pauses if another one has frozen or settled the interval before the last closed one, which took the center. It checks that at each change of the state, because its first one may be old. The tester's three variants now take 3.0 to 3.3 s.
 
 **Cost.** If that interval is below its floor, the delay remains. A second change of leader after a real outage, before the next reading, can again leave out paused meters.
 
