@@ -20,11 +20,11 @@ func (m *Meter) expediteFirstRetry(now Time) {
 
 // listDestinations returns the route indexes for the attempt that timer has just counted, which has selected
 // replica. The followers may be unable to pass it on, so two retries before the deadline of interval also go
-// to the preferred replica, unless the link is near its capacity.
+// to the preferred replica, unless the link is slow or near its capacity.
 func (m *Meter) listDestinations(now Time, n *neighborhood, timer retryTimer, replica int, interval uint32) []int {
 	isCopied := timer.attemptCount == fastAttemptCount || timer.attemptCount == fastAttemptCount+1
-	if isCopied && n.route.Link.HasNAT && replica != int(n.leader) && m.getCongestedTime() == 0 &&
-		m.isUrgent(now, interval) {
+	if isCopied && n.route.Link.HasNAT && replica != int(n.leader) && m.isUrgent(now, interval) &&
+		m.getRetryTimeout() == m.getTiming().RadioTimeout() {
 		return []int{replica, int(n.leader)}
 	}
 	return []int{replica}

@@ -17,8 +17,12 @@ type formerReplica struct {
 }
 
 // SetFormerReplicas replaces the former replicas with peers. A new one has until connectDeadline to become reachable.
+// The deadline of any other can only fall, because it may come from a round trip that a stall had inflated.
 func (g *Group) SetFormerReplicas(peers []*peer.Peer, connectDeadline time.Duration) {
 	g.former = slices.DeleteFunc(g.former, func(f *formerReplica) bool { return !slices.Contains(peers, f.Peer) })
+	for _, f := range g.former {
+		f.connectDeadline = min(f.connectDeadline, connectDeadline)
+	}
 	for _, p := range peers {
 		if !g.HasFormerReplica(p) {
 			g.former = append(g.former, &formerReplica{follower{Peer: p}, connectDeadline})

@@ -38,13 +38,7 @@ func TestReceiptedReportSurvivesTheReplacementOfItsReplicas(t *testing.T) {
 					t.Fatalf("the report has %d holders, expected fog0 and fog1", len(holders))
 				}
 				s.applyFault(MeterDark, &s.meters[0].process, s.getHealTime()-s.now)
-				definition := proto.CloneOf(s.operator.meshes[0].definition)
-				definition.Replicas = []uint32{3, 4, 2}
-				request := &rpc.ApplyRequest{Meshes: []*rpc.Mesh{definition}}
-				s.submitChange(request, func(rejection error) {
-					requireNoError(rejection)
-					s.recordChange(request)
-				})
+				s.replaceReplicas(3, 4, 2)
 			})
 			s.scheduleAt(s.getHealTime()-time.Second, func() {
 				first := s.history.totals[totalID{0, firstInterval}]
@@ -55,4 +49,29 @@ func TestReceiptedReportSurvivesTheReplacementOfItsReplicas(t *testing.T) {
 			requireAllPublished(t, s)
 		})
 	}
+}
+
+// The stalled center makes the first round trip of the restarted replicas take seconds.
+func TestStallOfTheCenterDoesNotProlongTheWaitForALostReplica(t *testing.T) {
+	runForSeeds(t, "restart", 2, func(t *testing.T, plan Plan) {
+		plan.Timing, plan.FogCount, plan.Burst, plan.CenterCount = longTiming, 4, time.Second, 1
+		s := newTestSimulation(plan)
+		closeTime := s.getCloseTime(firstInterval)
+		s.scheduleFault(FogCrash, time.Minute, never/4, 2)
+		s.scheduleAt(time.Minute, func() { s.replaceReplicas(0, 1, 3) })
+		s.scheduleFault(FogCrash, closeTime-4*time.Second, closeTime-3*time.Second, listIndexes(s.ReplicaCount)...)
+		s.scheduleFault(CenterPause, closeTime-4*time.Second, closeTime-1600*time.Millisecond, 0)
+		requireAllPublished(t, s)
+		requirePublishedBy(t, s, []totalID{{0, firstInterval}}, closeTime+10*time.Second)
+	})
+}
+
+func (s *simulation) replaceReplicas(replicas ...uint32) {
+	definition := proto.CloneOf(s.operator.meshes[0].definition)
+	definition.Replicas = replicas
+	request := &rpc.ApplyRequest{Meshes: []*rpc.Mesh{definition}}
+	s.submitChange(request, func(rejection error) {
+		requireNoError(rejection)
+		s.recordChange(request)
+	})
 }
