@@ -25,6 +25,8 @@ Six earlier attempts had each removed one kind of datagram, and left 27 to 43 fa
 
 **Cost.** On such a link a holder polls as rarely as once a minute, so a total waits up to that long for its shares, and no keepalive shortens a failover.
 
+Of the 8,000 seeds from 7300000, 22 failed before and 8 afterwards, of which 19 and 3 have that link.
+
 **Still open** (`key-setup-fills-slow-mesh`). In most of the remaining seeds that were traced, a key setup had not ended when the faults did. Each reading restarts the backoff of a sync, behind a NAT its first 24 requests are at most 21 s apart, and those requests alone fill the mesh.
 Seeds 7309286 and 7317295 fail without a NAT; the second was traced, and is a change of scheme on the same mesh. No change was tried.
 
