@@ -168,3 +168,13 @@ func TestResetAfterAnAppliedMoveChangesOnlyItsNeighborhood(t *testing.T) {
 		t.Errorf("the center gets %d rosters, expected 1", count)
 	}
 }
+
+func TestResetCancelsBothSidesOfAMerge(t *testing.T) {
+	f := newMoveFixture(t)
+	f.applyProposal(f.scheduleLater(f.proposeMerge, "large", "third"))
+	f.options.CancelsScheduled = true
+	f.standingExceptions = append(f.standingExceptions, "holders:large", "peers:third")
+	signed, _ := f.requireSignature(f.proposeReset())
+	f.applySigned(signed)
+	f.requireOneNeighborhood("third-1", "third")
+}

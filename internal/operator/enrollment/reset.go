@@ -31,7 +31,10 @@ func PlanReset(fleet *Fleet, names []string, options Options) (*Plan, error) {
 		return nil, err
 	}
 	for _, n := range selected {
-		n.members = n.previous.ListRemainingMembers()
+		// The authority skips a closing neighborhood that is proposed without members.
+		if n.members = n.previous.ListRemainingMembers(); options.CancelsScheduled && n.previous.IsClosing() {
+			n.members = p.listBaseMembers(n)
+		}
 		proposed := p.proposeRoster(n)
 		proposed.IsReset = true
 		plan.Proposal.Rosters = append(plan.Proposal.Rosters, proposed)
