@@ -124,7 +124,7 @@ func (s *server) enqueueEvent(event func(*node.Node)) bool {
 }
 
 func (s *server) runEventLoop(ctx context.Context, machine *node.Node) {
-	start := time.Now()
+	clock := &nodeClock{host: s.host, start: time.Now()}
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	// readable is nil while datagrams can wait.
@@ -139,8 +139,7 @@ func (s *server) runEventLoop(ctx context.Context, machine *node.Node) {
 		case <-s.host.ClockSteps:
 		case <-timer.C:
 		}
-		now := time.Since(start)
-		machine.SetTime(s.host.Now(), now)
+		clock.setTime(machine)
 		if event != nil {
 			event(machine)
 		}
@@ -148,11 +147,11 @@ func (s *server) runEventLoop(ctx context.Context, machine *node.Node) {
 			(<-s.events)(machine)
 		}
 		s.receiver.reportTraffic(machine)
-		maxDelay := s.socket.deliverDatagrams(machine)
+		maxDelay := s.socket.deliverDatagrams(machine, clock)
 		output := machine.Step()
 		s.dispatch(ctx, &output)
 
-		delay := output.WakeAt - time.Since(start)
+		delay := output.WakeAt - time.Since(clock.start)
 		if output.DatagramsCanWait {
 			delay, readable = min(delay, maxDelay), nil
 		} else {

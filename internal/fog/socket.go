@@ -9,6 +9,13 @@ import (
 	"fogsum.example/fogsum/internal/platform/udp"
 )
 
+// datagramHandler is the part of a node.Node that receives from the meter link.
+type datagramHandler interface {
+	SetTime(wall time.Time, monotonic time.Duration)
+	HandleDatagram(source netip.AddrPort, datagram []byte)
+	HandleOverload()
+}
+
 // meterSocket is the meter link. It belongs to the event loop.
 type meterSocket struct {
 	*udp.Socket
@@ -31,9 +38,10 @@ func (s *meterSocket) mapAddress(address netip.AddrPort, outbound bool) netip.Ad
 
 // deliverDatagrams passes the waiting datagrams to node. maxDelay is the time in
 // which, at the present rate, a quarter of the socket's buffer fills again.
-func (s *meterSocket) deliverDatagrams(machine *node.Node) (maxDelay time.Duration) {
+func (s *meterSocket) deliverDatagrams(machine datagramHandler, clock *nodeClock) (maxDelay time.Duration) {
 	receivedCount, drained := s.Receive(func(source netip.AddrPort, datagram []byte) {
 		if !s.isDropped(false) {
+			clock.refreshTime(machine)
 			machine.HandleDatagram(s.mapAddress(source, false), datagram)
 		}
 	})
