@@ -13,3 +13,5 @@
 - **Limits:** there is no backfill before a reset, a closure, or a change that leaves under 90% of the expired roster's meters with a key. [Missed files](bug-missed-file-prevents-backfill.md) needed a further fix.
 - **Tests:** `TestRenewalAfterTheDefaultValidityLeavesNoIntervalWithoutARoster`, which was an expected failure, `TestBackfillKeepsTheMembersFromBeforeAChange`, `TestBackfillFollowsAMissedFile` and
   `TestNewEpochExtendsAnExpiredRosterWithinTheLifetimeOfItsKeys` in `internal/authority`; `TestBackfillEpochPublishesTheTotalsAfterAnExpiry` in `internal/verify/simtest`.
+
+**Still open.** `TestEveryChangeBackfillsAnExpiredRoster` in `internal/authority` is an expected failure for the three changes without a backfill.

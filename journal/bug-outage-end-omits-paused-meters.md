@@ -15,3 +15,5 @@ A handover of the pauses was rejected: it misses a leader that crashes right aft
 **Cost.** Behind a NAT, a total of such an outage that lacks a dark meter is sealed 75 s after the next close. A node that restarts in the last two intervals of the outage, and then leads at once, does not know of it.
 
 **Tests.** `TestEndOfACenterOutageBehindANATLeavesOutNoMeter`, and `TestFailoverAtTheEndOfACenterOutageLeavesOutNoMeter`, which fails without the second fix, in `internal/verify/simtest`.
+
+**Still open.** `TestSecondFaultAtTheEndOfACenterOutageLeavesOutNoMeter` in `internal/verify/simtest` is an expected failure for the late restart, and for [a second change of leader](bug-returned-follower-delays-total.md).

@@ -7,3 +7,5 @@
 **Fix.** A cancellation lists the members from before the reset. Without `--cancel-scheduled`, a neighborhood with a scheduled closure is still not reset.
 
 **Test.** `TestResetCancelsBothSidesOfAMerge` in `internal/authority`, which fails without the fix.
+
+**Still open.** `TestResetIncludesANeighborhoodWithAScheduledClosure` in `internal/authority` is an expected failure for the reset without `--cancel-scheduled`.

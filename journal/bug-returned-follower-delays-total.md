@@ -9,3 +9,5 @@
 **Cost.** If that interval is below its floor, the delay remains. A second change of leader after a real outage, before the next reading, can again leave out paused meters.
 
 **Test.** `TestFailoverAfterAFollowersOwnOutageMeetsTheDeadline` in `internal/verify/simtest`, which fails without the fix.
+
+**Still open.** `TestReturnedFollowerMeetsTheDeadlineAfterATotalBelowItsFloor` in `internal/verify/simtest` is an expected failure for the delay after a total below its floor.

@@ -11,3 +11,5 @@ So a fog node now asks for any meter with a gap in its enrollment, and a meter f
 The tester's script now publishes 8 of 8.
 
 **Test.** `TestMeterReportsToANeighborhoodThatItJoinedAndLeftWhileDark` in `internal/verify/simtest`, which fails without the fix.
+
+**Still open.** `TestScheduledMoveAfterARoundTripLosesNoTotal` in `internal/verify/simtest` is an expected failure for the third move.
