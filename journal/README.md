@@ -143,6 +143,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [backlog-window-never-grows](bug-backlog-window-never-grows.md) | A backlog drained at whatever window it began with |
 | [burst-collapses-mesh](bug-burst-collapses-mesh.md) | The unasked reports collapsed a multi-hop mesh in every interval |
 | [cached-missing-forward-route](bug-cached-missing-forward-route.md) | A fog node cached that a leaving meter had no destination |
+| [cancelled-split-stays-queued](bug-cancelled-split-stays-queued.md) | The proposal of a cancelled split stays in the planner's queue |
 | [capped-backlog-behind-nat](bug-capped-backlog-behind-nat.md) | A backlog beyond the fog's memory is late behind a NAT, and lacked live meters |
 | [certificate-rotate-interrupted](bug-certificate-rotate-interrupted.md) | An interrupted `certificate rotate` locked the operator out |
 | [checkers-miss-omitted-meters](bug-checkers-miss-omitted-meters.md) | The checkers accepted totals that kept omitting healthy meters |
@@ -297,6 +298,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [return-after-certificate-rotation](bug-return-after-certificate-rotation.md) | A meter that moved back after a new certificate never arrived |
 | [revoke-keys-blocked-by-closure](bug-revoke-keys-blocked-by-closure.md) | `center revoke-keys` demanded the rotation of a closed neighborhood |
 | [rollup-final-before-import](bug-rollup-final-before-import.md) | A feeder's roll-up was final before the import had moved a neighborhood to it |
+| [roster-change-collapses-mesh](bug-roster-change-collapses-mesh.md) | A roster change that meters have not fetched by the close collapses a multi-hop mesh |
 | [roster-stops-every-center-node](bug-roster-stops-every-center-node.md) | One `roster apply` stopped every center node for good |
 | [rotation-stalls-congested-link](bug-rotation-stalls-congested-link.md) | A rotation stalled a congested link |
 | [round-trip-drops-readings](bug-round-trip-drops-readings.md) | A meter that was moved away and back while dark deleted the readings in between |

@@ -14,5 +14,5 @@ The next reading stays unencrypted, so every sync becomes urgent at the close, a
 
 **Fix.** None was attempted.
 
-**Tests.** `TestUnfetchedRosterChangeDelaysNoTotal` in `internal/verify/simtest` is an expected failure with the short interval. The outage did not show the bug there in four seeds,
+**Tests.** `TestUnfetchedRosterChangeDelaysNoTotal` in `internal/verify/simtest` is an expected failure with the short interval. The outage did not show the bug there,
 so its case is `fogsum sim run scenarios/scale/unfetched-roster-change.yaml`.
