@@ -20,3 +20,4 @@ radio:
   multihop: {collectors: 1, interleaved: true, phy_kbps: 150, speedup: 5}
 seed: 163
 timing: {cutoff: 14s, deadline: 24s, interval: 150s}
+expect: {published: 4}
