@@ -12,6 +12,6 @@ On real processes, with all three fog nodes killed too, the total stayed `restor
 **Rejected.** Share requests do not wait for the record's fsync, because a slow disk would then delay totals. The record goes to the disk and the followers in the step that sends them.
 A merged set below the floor is ignored, or a follower could withhold a total with one.
 
-**Cost.** One more fsync and envelope for each batch of freezes, and one bit for each meter. A fog node of the fourth release refuses the record, so it cannot sync with a newer one that has a frozen total. With two such followers, 5 of 5 totals were still published.
+**Cost.** One more fsync and envelope for each batch of freezes, and one bit for each meter. A fog node of the fourth release [gets no such record](bug-frozen-set-breaks-old-followers.md).
 
 **Test.** `TestLeaderProposesTheSameSetToARestoredCenter`, whose restarted leader failed without the record, and `TestFrozenSetBelowTheFloorIsIgnored` in `internal/fog/node`.

@@ -43,6 +43,14 @@ func (n *Node) addCertifiedPeer(sender uint32, certificates []*rpc.ReplicaCertif
 	return p
 }
 
+// findLeader is mesh.findLeader, unless g has a certified leader that the assignment lacks, as after a move.
+func (g *group) findLeader() *peer.Peer {
+	if p := g.FindLeaderAfter(g.mesh.state.Fence); p.IsReachable() {
+		return p
+	}
+	return g.mesh.findLeader()
+}
+
 // listCertificates returns this node's certificates for the neighborhoods whose records p may have.
 func (n *Node) listCertificates(p *peer.Peer) (certificates []*rpc.ReplicaCertificate) {
 	for _, m := range n.meshes {

@@ -122,6 +122,27 @@ func TestReplicaWithoutTheCenterFollowsOnlyACertifiedLeader(t *testing.T) {
 	}
 }
 
+func TestFollowerWithoutTheCenterRelaysToTheCertifiedLeader(t *testing.T) {
+	h := newHarness(t, meterCount, nil)
+	h.isCenterDown = true
+	certificate := &rpc.ReplicaCertificate{Neighborhood: neighborhood, Node: 2, Fence: 2}
+	certificate.Sign(h.deployment.ID, signingKey)
+	h.alterEnvelopeTo(1, func(envelope *rpc.Envelope) {
+		envelope.Messages = buildSyncAndAppend(2, &rpc.Append{})
+		envelope.Messages[0].GetSync().Certificate = certificate
+	})
+	receivers := map[uint32]bool{}
+	h.alterEnvelope = func(_ uint32, envelope node.Envelope) {
+		for _, message := range envelope.Message.Messages {
+			receivers[envelope.Node] = receivers[envelope.Node] || message.GetUplink() != nil
+		}
+	}
+	h.nodes[1].HandleDatagram(meterAddress, h.buildReport(0, interval))
+	if h.runSteps(); !receivers[2] {
+		t.Errorf("the receivers of the report are %v, expected node 2", receivers)
+	}
+}
+
 func TestUnknownNodeBecomesAPeerOnlyWithANewerCertificate(t *testing.T) {
 	h := newHarness(t, meterCount, nil)
 	isPeerAfter := func(sender, certifiedNode uint32, configVersion uint64) bool {

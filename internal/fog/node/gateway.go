@@ -85,7 +85,7 @@ func (n *Node) routeDatagram(source netip.AddrPort, datagram []byte) Disposition
 	if l := g.mesh.leader; l != nil && !l.isReplaced() {
 		return l.handleUplink(u)
 	}
-	if p := g.mesh.findLeader(); p.IsReachable() {
+	if p := g.findLeader(); p.IsReachable() {
 		g.relay(p, &rpc.GroupMessage{Kind: &rpc.GroupMessage_Uplink{Uplink: newRelay(source, header, body)}})
 		return Relayed
 	}

@@ -158,7 +158,7 @@ func (p *Peer) Expedite() { p.SendAt = 0 }
 func (p *Peer) TakeEnvelope(now time.Duration, incarnation uint64, period time.Duration) *rpc.Envelope {
 	p.sentCount++
 	envelope := &rpc.Envelope{
-		Incarnation: incarnation, Sequence: p.sentCount, ResetCount: p.resetCount,
+		Incarnation: incarnation, Sequence: p.sentCount, ResetCount: p.resetCount, AcceptsFrozenSets: true,
 		NextWithinMs: uint32(period.Milliseconds()), SentMs: uint64(now.Milliseconds()),
 	}
 	if now < p.expiresAt {

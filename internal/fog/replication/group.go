@@ -98,6 +98,14 @@ func (g *Group) Lead(fence uint64, peers []*peer.Peer) {
 // IsLedBy reports whether p has synced under the highest known fence.
 func (g *Group) IsLedBy(p *peer.Peer) bool { return p == g.leader }
 
+// FindLeaderAfter returns the peer that has synced under a higher fence than fence, or nil.
+func (g *Group) FindLeaderAfter(fence uint64) *peer.Peer {
+	if g.fence <= fence {
+		return nil
+	}
+	return g.leader
+}
+
 // Resign ends this node's leadership.
 func (g *Group) Resign() {
 	g.isLeader, g.followers, g.batch = false, nil, nil
@@ -146,7 +154,7 @@ func (g *Group) flush() {
 }
 
 func (g *Group) sendAppend(p *peer.Peer, records []byte) {
-	message := &rpc.Append{Records: records, SettledBefore: g.settledBefore}
+	message := &rpc.Append{Records: selectKnownKinds(p, records), SettledBefore: g.settledBefore}
 	p.Send(&rpc.GroupMessage{Neighborhood: g.neighborhood, Kind: &rpc.GroupMessage_Append{Append: message}})
 }
 
@@ -210,6 +218,7 @@ func (g *Group) ReplyToSync(p *peer.Peer, sync *rpc.Sync) {
 	for reply.Records, reply.Truncated = range encodeMissingRecords(g.Records, sync.GetInventory()) {
 		break
 	}
+	reply.Records = selectKnownKinds(p, reply.Records)
 	p.Send(&rpc.GroupMessage{Neighborhood: g.neighborhood, Kind: &rpc.GroupMessage_SyncReply{SyncReply: reply}})
 	p.Expedite()
 }

@@ -90,9 +90,11 @@ type Envelope struct {
 	// Ignored unless receiver_incarnation is current.
 	Messages []*GroupMessage `protobuf:"bytes,14,rep,name=messages,proto3" json:"messages,omitempty"`
 	// The sender's, while receiver_incarnation is zero, for the neighborhoods whose records the receiver may have.
-	Certificates  []*ReplicaCertificate `protobuf:"bytes,15,rep,name=certificates,proto3" json:"certificates,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Certificates []*ReplicaCertificate `protobuf:"bytes,15,rep,name=certificates,proto3" json:"certificates,omitempty"`
+	// False for the fourth release, which refuses a message with such a record.
+	AcceptsFrozenSets bool `protobuf:"varint,16,opt,name=accepts_frozen_sets,json=acceptsFrozenSets,proto3" json:"accepts_frozen_sets,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Envelope) Reset() {
@@ -228,6 +230,13 @@ func (x *Envelope) GetCertificates() []*ReplicaCertificate {
 		return x.Certificates
 	}
 	return nil
+}
+
+func (x *Envelope) GetAcceptsFrozenSets() bool {
+	if x != nil {
+		return x.AcceptsFrozenSets
+	}
+	return false
 }
 
 // LeaderStatus is what a leader's successor starts from.
@@ -1089,7 +1098,7 @@ var File_fog_proto protoreflect.FileDescriptor
 const file_fog_proto_rawDesc = "" +
 	"\n" +
 	"\tfog.proto\x12\rfogsum.fog.v3\x1a\fcenter.proto\"\x11\n" +
-	"\x0fDeliverResponse\"\xce\x04\n" +
+	"\x0fDeliverResponse\"\xfe\x04\n" +
 	"\bEnvelope\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x121\n" +
 	"\x14receiver_incarnation\x18\x02 \x01(\x04R\x13receiverIncarnation\x12\x1a\n" +
@@ -1108,7 +1117,8 @@ const file_fog_proto_rawDesc = "" +
 	"\rdurable_batch\x18\f \x01(\x04R\fdurableBatch\x123\n" +
 	"\x06meshes\x18\r \x03(\v2\x1b.fogsum.fog.v3.LeaderStatusR\x06meshes\x127\n" +
 	"\bmessages\x18\x0e \x03(\v2\x1b.fogsum.fog.v3.GroupMessageR\bmessages\x12A\n" +
-	"\fcertificates\x18\x0f \x03(\v2\x1d.fogsum.v1.ReplicaCertificateR\fcertificates\"\xd1\x02\n" +
+	"\fcertificates\x18\x0f \x03(\v2\x1d.fogsum.v1.ReplicaCertificateR\fcertificates\x12.\n" +
+	"\x13accepts_frozen_sets\x18\x10 \x01(\bR\x11acceptsFrozenSets\"\xd1\x02\n" +
 	"\fLeaderStatus\x12\x12\n" +
 	"\x04mesh\x18\x01 \x01(\rR\x04mesh\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12+\n" +

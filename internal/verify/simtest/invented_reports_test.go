@@ -3,6 +3,7 @@ package simtest
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/protocol/outcome"
@@ -11,15 +12,22 @@ import (
 )
 
 // checkInventedReport makes a follower pass on a report of meter0 that it has tagged with its own link key.
-func checkInventedReport(t *testing.T, isMeterDark bool) error {
+// If isMerged, the leader then fails, and fog1, which was cut off, gets the report in its merge with fog2.
+func checkInventedReport(t *testing.T, isMeterDark, isMerged bool) error {
 	s := newFaultyRun(scheme.ElGamal, faultyRunMeterCount)
 	rewriteBodies(s, func(wire.Header, []byte) {}) // The checkers then expect a faulty participant.
 	closeTime := s.getCloseTime(firstInterval)
 	if isMeterDark {
 		s.scheduleFault(MeterDark, closeTime-1, closeTime+s.Timing.Deadline, 0)
 	}
-	s.scheduleAt(closeTime-s.Timing.Tick(), func() {
-		r, m, follower := s.operator.neighborhoods[0].roster, s.meters[0], s.fogs[1]
+	sendTime := closeTime - s.Timing.Tick()
+	if isMerged {
+		sendTime = closeTime - 3*time.Second
+		s.scheduleFault(FogPartition, sendTime-time.Second, sendTime+time.Second, 1)
+		s.scheduleFault(FogCrash, sendTime+time.Second/2, closeTime+s.Timing.Deadline, 0)
+	}
+	s.scheduleAt(sendTime, func() {
+		r, m, follower := s.operator.neighborhoods[0].roster, s.meters[0], s.fogs[2]
 		header := wire.Header{Type: wire.TypeReport, Epoch: r.Epoch}
 		for r.Members[header.Slot].Key != m.key.Public() {
 			header.Slot++
@@ -39,12 +47,16 @@ func checkInventedReport(t *testing.T, isMeterDark bool) error {
 
 func TestReportOfAMeterReplacesOneThatAFollowerInvented(t *testing.T) {
 	t.Parallel()
-	if err := checkInventedReport(t, false); err != nil {
-		t.Error(err)
+	for _, isMerged := range []bool{false, true} {
+		if err := checkInventedReport(t, false, isMerged); err != nil {
+			t.Errorf("isMerged %t: %v", isMerged, err)
+		}
 	}
 }
 
 func TestInventedReportOfADarkMeterCostsNoTotal(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "follower-report-injection", "undecodable", func() error { return checkInventedReport(t, true) })
+	knownbug.Expect(t, "follower-report-injection", "undecodable", func() error {
+		return checkInventedReport(t, true, false)
+	})
 }
