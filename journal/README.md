@@ -143,6 +143,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [backlog-window-never-grows](bug-backlog-window-never-grows.md) | A backlog drained at whatever window it began with |
 | [burst-collapses-mesh](bug-burst-collapses-mesh.md) | The unasked reports collapsed a multi-hop mesh in every interval |
 | [cached-missing-forward-route](bug-cached-missing-forward-route.md) | A fog node cached that a leaving meter had no destination |
+| [cancelled-split-applies-one-side](bug-cancelled-split-applies-one-side.md) | The file of a cancelled split was half applied after its cancellation |
 | [cancelled-split-stays-queued](bug-cancelled-split-stays-queued.md) | The proposal of a cancelled split stays in the planner's queue |
 | [capped-backlog-behind-nat](bug-capped-backlog-behind-nat.md) | A backlog beyond the fog's memory is late behind a NAT, and lacked live meters |
 | [certificate-rotate-interrupted](bug-certificate-rotate-interrupted.md) | An interrupted `certificate rotate` locked the operator out |
@@ -180,6 +181,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [export-rewrites-moved-days](bug-export-rewrites-moved-days.md) | The export wrote the day files that were moved away again |
 | [export-short-day-file-gap](bug-export-short-day-file-gap.md) | The export left a gap in a day file that was shorter than its synced size |
 | [exporting-node-memory](bug-exporting-node-memory.md) | The memory of an exporting center node rose (K19, partly open) |
+| [failover-keeps-suspects](bug-failover-keeps-suspects.md) | After a failover, a published total left every meter a suspect |
 | [fast-clock-reading-published](bug-fast-clock-reading-published.md) | A reading from a fast clock was published later, in place of the right one |
 | [feed-stale-feeder-after-snapshot](bug-feed-stale-feeder-after-snapshot.md) | The feed served final rows with an old feeder while a snapshot was loaded |
 | [feed-stays-on-aborting-node](bug-feed-stays-on-aborting-node.md) | The feed never left a node whose response bodies failed |
@@ -193,6 +195,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [follower-report-injection](bug-follower-report-injection.md) | A follower could make later totals undecodable with invented reports |
 | [forged-epoch-after-short-absence](bug-forged-epoch-after-short-absence.md) | A meter that returned soon after a reset reported under the forged epoch |
 | [forged-epoch-report-undecodable](bug-forged-epoch-report-undecodable.md) | A meter that missed a reset made totals of the genuine epoch undecodable |
+| [frozen-set-breaks-old-followers](bug-frozen-set-breaks-old-followers.md) | During the fog's upgrade, one frozen total stopped a mesh's receipts |
 | [full-stdout-pipe](bug-full-stdout-pipe.md) | A meter whose output was not read stopped, and ignored SIGTERM |
 | [future-counts-read-withheld](bug-future-counts-read-withheld.md) | After center clocks were ahead, healthy totals read `withheld` from their close on |
 | [gmt-suffix-in-london](bug-gmt-suffix-in-london.md) | Times that end in `GMT` were refused on a device in London |
@@ -204,6 +207,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [irregular-row-defeats-file-checks](bug-irregular-row-defeats-file-checks.md) | One irregular row defeated each of three checks of a readings file |
 | [jitter-collapses-window](bug-jitter-collapses-window.md) | Wide jitter with loss kept the window at one request |
 | [k3-dark-meter-stays-missing](bug-k3-dark-meter-stays-missing.md) | A meter that was dark during a move or a change of replicas stayed missing |
+| [kept-replica-relays-to-old-leader](bug-kept-replica-relays-to-old-leader.md) | After a move, a replica without the center relayed reports to the old leader |
 | [late-failure-probation](bug-late-failure-probation.md) | A corrupt report in a late total put the healthy meters on probation |
 | [late-import-keeps-backup-feeder](bug-late-import-keeps-backup-feeder.md) | A total that is published again before its import gets the backup's feeder (open) |
 | [late-key-for-dropped-epoch](bug-late-key-for-dropped-epoch.md) | A returning meter retried the late key of a dropped epoch |
@@ -227,7 +231,9 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [metrics-meter-ids](bug-metrics-meter-ids.md) | The metrics port named quarantined meters |
 | [minority-clock-expires-totals](bug-minority-clock-expires-totals.md) | Wrong center clocks and one meter that shared them expired future totals |
 | [missed-file-postpones-weeks](bug-missed-file-postpones-weeks.md) | After a missed file, a scheduled retirement postponed the next change by weeks |
+| [missed-file-prevents-backfill](bug-missed-file-prevents-backfill.md) | One missed file prevented the backfill of an expired roster |
 | [missed-merge-blocks-renewal](bug-missed-merge-blocks-renewal.md) | After a missed merge, the authority refused the whole fleet's renewal |
+| [missed-split-blocks-reset](bug-missed-split-blocks-reset.md) | After a missed split, the center refused every reset of its source |
 | [move-across-certificate-rotation](bug-move-across-certificate-rotation.md) | Moved meters refused their destination's roster after a new certificate |
 | [move-after-center-key-rotation](bug-move-after-center-key-rotation.md) | A moved meter refused its forward route after `center rotate-keys` |
 | [move-before-scheduled-removal](bug-move-before-scheduled-removal.md) | A meter got no forward route to an enrollment with a scheduled end |
@@ -281,6 +287,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [replaced-centers-strand-fog](bug-replaced-centers-strand-fog.md) | Replacing every center node cut the running fog nodes off |
 | [replaced-node-blocks-signed-file](bug-replaced-node-blocks-signed-file.md) | Replacing a substation's fog node made a signed file unusable |
 | [reset-carries-one-side-of-a-move](bug-reset-carries-one-side-of-a-move.md) | A reset left a moved meter in two neighborhoods, or in none |
+| [reset-keeps-closure](bug-reset-keeps-closure.md) | A reset cancelled only the receiving side of a merge |
 | [reset-loses-its-interval](bug-reset-loses-its-interval.md) | A reset lost the total of the interval in which it was applied |
 | [restore-applies-abandoned-roster](bug-restore-applies-abandoned-roster.md) | A restore put an abandoned roster in force |
 | [restore-as-root](bug-restore-as-root.md) | A restore as root left a node that could not start |
@@ -296,6 +303,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [resumed-fog-host-confirms-old-roster](bug-resumed-fog-host-confirms-old-roster.md) | A resumed fog host confirmed an outdated roster |
 | [retry-period-forgotten-at-close](bug-retry-period-forgotten-at-close.md) | Behind a NAT, a close ended a late total's wait for retries |
 | [return-after-certificate-rotation](bug-return-after-certificate-rotation.md) | A meter that moved back after a new certificate never arrived |
+| [returned-follower-delays-total](bug-returned-follower-delays-total.md) | Behind a NAT, a follower's own outage delayed a total by an interval |
 | [revoke-keys-blocked-by-closure](bug-revoke-keys-blocked-by-closure.md) | `center revoke-keys` demanded the rotation of a closed neighborhood |
 | [rollup-final-before-import](bug-rollup-final-before-import.md) | A feeder's roll-up was final before the import had moved a neighborhood to it |
 | [roster-change-collapses-mesh](bug-roster-change-collapses-mesh.md) | A roster change that meters have not fetched by the close collapses a multi-hop mesh |
@@ -323,6 +331,8 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [stale-freeze-omits-receipts](bug-stale-freeze-omits-receipts.md) | A report got a receipt after its total had been proposed without it |
 | [stale-replica-confirms-old-epoch](bug-stale-replica-confirms-old-epoch.md) | A fog node without the center confirmed a replaced epoch |
 | [stall-lowers-rate](bug-stall-lowers-rate.md) | One slow answer lowered a link's rate to its present demand |
+| [stall-prolongs-wait-for-lost-replica](bug-stall-prolongs-wait-for-lost-replica.md) | A stall of the center made a leader wait 25 s for a lost replica |
+| [stall-shortens-round-trip](bug-stall-shortens-round-trip.md) | A short stall of the leader made a whole mesh late |
 | [stalled-client-blocks-all-queries](bug-stalled-client-blocks-all-queries.md) | Two stalled clients blocked every query of a node for 60 s |
 | [stalled-download-never-restarts](bug-stalled-download-never-restarts.md) | A meter that went dark in a download never found its move |
 | [stuck-register-gives-wrong-reading](bug-stuck-register-gives-wrong-reading.md) | A register that stayed at a bad value gave readings without its energy |
