@@ -81,7 +81,9 @@ func (c *change) compareMembers() (err error) {
 			"of the authority's directory or, if a stolen key signed that version, run fogsum roster reset",
 			c.proposed.BaseVersion, c.spec.Version-1)
 	}
-	if c.proposed.IsReset {
+	if c.isResetCancellingSplit() {
+		return errResetCancelsSplit
+	} else if c.proposed.IsReset {
 		c.spec.Members = c.listArchivedMembers()
 	} else if c.isBehind() || c.isPostponed() {
 		if err := c.mergeChanges(); err != nil {

@@ -199,3 +199,15 @@ func TestQueueReservesTheNameOfANewNeighborhood(t *testing.T) {
 	f.requireText(queue.CheckNameUnused("split"), `creates a neighborhood "split"`)
 	f.requireSuccess(queue.CheckNameUnused("large"))
 }
+
+func TestResetRefusesToCancelAnAppliedSplit(t *testing.T) {
+	f, split := newSplitFixture(t)
+	f.applySigned(split)
+	f.options.CancelsScheduled = true
+	_, _, err := f.signProposal(f.proposeReset(), "move:large")
+	f.requireText(err, "without --cancel-scheduled")
+	f.options.CancelsScheduled = false
+	signed, _ := f.requireSignature(f.proposeReset())
+	f.applySigned(signed)
+	f.requireOneNeighborhood("large-1", "split")
+}

@@ -7,6 +7,7 @@ package authority
 import (
 	"bytes"
 	"errors"
+	"slices"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/protocol/deployment"
@@ -44,7 +45,7 @@ func (c *change) findBaseExpiry() uint32 {
 }
 
 // findAppliedPredecessor returns the roster that the new epoch follows at the center, or nil. If an abandoned
-// roster has replaced it in the archive, it has the members that the archive lists at its expiry.
+// roster has replaced it in the archive, it has the applied members that the archive lists at its expiry.
 func (c *change) findAppliedPredecessor() *roster.Roster {
 	if !c.isAbandoning {
 		return c.previous
@@ -61,6 +62,11 @@ func (c *change) findAppliedPredecessor() *roster.Roster {
 	last := max(expiry-1, c.schedule[0].FirstInterval)
 	predecessor := *c.schedule.FindRoster(last)
 	predecessor.ExpiryInterval, predecessor.Members = expiry, c.schedule.ListMembers(last)
+	// The source of an abandoned move still lists its meters.
+	predecessor.Members = slices.DeleteFunc(predecessor.Members, func(member roster.Member) bool {
+		current := c.getIdentity(member).GetCurrent()
+		return c.isLocal(current) && current.JoinVersion > c.centerVersion
+	})
 	return &predecessor
 }
 

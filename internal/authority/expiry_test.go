@@ -110,3 +110,18 @@ func TestBackfillFollowsMissedAmendmentsAndReplacements(t *testing.T) {
 		})
 	}
 }
+
+func TestBackfillListsNoMeterOfAMissedMove(t *testing.T) {
+	f := newMoveFixture(t)
+	options := f.advanceOptions()
+	options.ExpiryInterval = options.EffectiveInterval + 10*96
+	f.applyProposal(f.getProposal(enrollment.PlanRotation(f.fleet, []string{"large"}, options)))
+	f.now = f.now.Add(3 * day)
+	f.requireSignature(f.proposeChanges("move,third-1,large"))
+	f.now = f.now.Add(10 * day)
+	f.applyProposal(f.proposeRotation("large", "third"))
+	if r := f.findSchedule("large").FindRoster(options.ExpiryInterval); !r.Covers(options.ExpiryInterval) {
+		t.Fatal("the expired roster has no backfill")
+	}
+	f.requireOneNeighborhood("third-1", "large")
+}

@@ -7,6 +7,8 @@ package authority
 import (
 	"cmp"
 	"crypto/rand"
+	"errors"
+	"slices"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/protocol/roster"
@@ -22,6 +24,19 @@ func (c *change) rebaseReset() {
 	} else if c.previous != nil {
 		p.BaseVersion = uint32(c.previous.Version)
 	}
+}
+
+var errResetCancelsSplit = errors.New("a reset cannot cancel the move that creates this neighborhood; reset " +
+	"without --cancel-scheduled, and merge it after its start")
+
+// isResetCancellingSplit reports whether the sources would take back the meters of a neighborhood that has not
+// started. Its own reset would keep them too.
+func (c *change) isResetCancellingSplit() bool {
+	return c.proposed.IsReset && c.proposed.CancelsScheduled && c.previous != nil &&
+		c.schedule[0].Epoch == 1 && c.getBaseInterval() < c.schedule[0].FirstInterval &&
+		slices.ContainsFunc(c.previous.Members, func(member roster.Member) bool {
+			return c.getIdentity(member).GetFormer() != nil
+		})
 }
 
 // listArchivedMembers returns the members of a reset. A neighborhood that the archive lacks has none, and closes.
