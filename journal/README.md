@@ -139,6 +139,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | --- | --- |
 | [authority-clock-erases-epoch](bug-authority-clock-erases-epoch.md) | One signing with the authority's clock ahead made all meters erase the epoch in force |
 | [authority-holder-limit-bypass](bug-authority-holder-limit-bypass.md) | The authority signed the removal of 12 of 64 holders without an exception |
+| [backfill-enrolls-twice](bug-backfill-enrolls-twice.md) | A backfill enrolled a meter in two neighborhoods |
 | [backlog-cpu-collapse](bug-backlog-cpu-collapse.md) | The drain of a backlog took quadratic time |
 | [backlog-window-never-grows](bug-backlog-window-never-grows.md) | A backlog drained at whatever window it began with |
 | [burst-collapses-mesh](bug-burst-collapses-mesh.md) | The unasked reports collapsed a multi-hop mesh in every interval |
@@ -286,6 +287,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [repeated-restore-keeps-cursors](bug-repeated-restore-keeps-cursors.md) | A repeated restore kept feed cursors valid |
 | [replaced-centers-strand-fog](bug-replaced-centers-strand-fog.md) | Replacing every center node cut the running fog nodes off |
 | [replaced-node-blocks-signed-file](bug-replaced-node-blocks-signed-file.md) | Replacing a substation's fog node made a signed file unusable |
+| [reset-cancels-applied-split](bug-reset-cancels-applied-split.md) | A reset that cancelled a scheduled split later stopped both neighborhoods |
 | [reset-carries-one-side-of-a-move](bug-reset-carries-one-side-of-a-move.md) | A reset left a moved meter in two neighborhoods, or in none |
 | [reset-keeps-closure](bug-reset-keeps-closure.md) | A reset cancelled only the receiving side of a merge |
 | [reset-loses-its-interval](bug-reset-loses-its-interval.md) | A reset lost the total of the interval in which it was applied |
@@ -297,6 +299,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [restore-refuses-newer-replica](bug-restore-refuses-newer-replica.md) | A restore refused a newer fog node, and one row ended the import |
 | [restore-refuses-superseded-roster](bug-restore-refuses-superseded-roster.md) | A restore refused a file with a superseded roster |
 | [restore-revives-old-cluster](bug-restore-revives-old-cluster.md) | The empty nodes of a restore gave the old cluster a quorum |
+| [restore-revives-split](bug-restore-revives-split.md) | A restore can recreate a discarded split (open) |
 | [restore-seals-second-set](bug-restore-seals-second-set.md) | A total that was being recovered when the center was lost was never published |
 | [restore-stop-time](bug-restore-stop-time.md) | Too early a `--stopped-at` gave a total a second outcome |
 | [restore-wrong-mesh-number](bug-restore-wrong-mesh-number.md) | A restore put a new neighborhood into another substation's mesh |

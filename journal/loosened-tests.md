@@ -41,4 +41,8 @@ A model that had not written a change judged it. None of the tests of meter inpu
 | Migration, upgrade, `cancelled_move`, routability, the quarantine metric | Another release, replica or rule; no label `meter` | As strict or stricter. |
 | `TestDamageToTheLogNeverUndoesACommit` | A torn copy of the log is accepted | Weaker at first, because it only counted the keys. It now compares their values. |
 | `TestReopenedStorageIsDurableAfterAFailedSync` | Twice as many operations fail in turn | As strict. |
+| `TestDismissedHoldSignsNothingAndCanStillBeFilled` | A second restore holds from a later interval | As strict. |
+| `TestDiagnosis` | A second total must read `withheld` by the deadline; with wrong holders, the leader may crash after the publication | Stricter on time, but **slightly weaker** on the crash, because a publication now ends the diagnosis. |
+| `TestMissedRotationIsProposedAtOnce`, `arrivals_test.go`, `takeover_test.go` | A backfill takes an epoch; new timers | As strict or stricter. |
+| `TestHoldersPollsDelayNoTotalAfterAnOutage` | A scripted outage replaces seven seeds | No second reader. Seed 7404694 still failed midway through the fix. |
 | Mutation patterns, format versions, harnesses | They follow the code | As strict. |
