@@ -1,0 +1,16 @@
+# Leads that nobody has traced
+
+The models that tested the fixes left these. [scripts/](scripts) has their scripts as a record, not linted and not run from there. They need root, `$FOGSUM` and the libraries of the earlier bug scripts.
+`adapted.patch` changes five earlier scripts whose set-up a fix has made impossible.
+
+- The history harness flags `state_regression` and `overdue_not_listed` on seeds 91001 to 91003, and `pending_at_deadline` once.
+- Late totals lacked meters that had returned together with included ones, at a cutoff of 1 s on busy cores. At 4 s they did not.
+- Behind a NAT: one neighborhood stalled for ten intervals after two quick failovers; a leader cut from its meters in the first interval added up to 20 s; a late total waited for the next burst although every report had a receipt.
+- With wrong holders and a failover behind a NAT, `undecodable` took 5.6 to 6.6 s, against 4.1 to 4.4 s at `ba3979d`, for a deadline of 6 s.
+- Two chained merges at one interval omitted live meters from two totals, once.
+- A neighborhood that has not started blocks the drain of its last original replica.
+- The cancellation of a merge soon after its application is refused for too few keys.
+- After moves, an open hourly roll-up read `complete: false` with an empty `missing`.
+- `verify` refuses Parquet files of Polars with only null counts, and PyArrow's tiny pages of version 2 with lists.
+- From the code: a forward route can delay a meter's revocation of a certificate (`revokesEverywhere`), and a meter encrypts its whole backlog before it sends any.
+- Seeds 7302177 and 7302659 of `TestSeeds` lack a relay's ack.
