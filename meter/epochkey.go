@@ -5,8 +5,8 @@ package meter
 // Invariants:
 //   - The meter holds exactly one unused key. The commit that gives it to an epoch
 //     replaces it.
-//   - A key serves further epochs of its neighborhood only if the authority lists it there, and
-//     then for no longer than the longest epoch. That lets a change follow an epoch at once.
+//   - A key serves further epochs only if the authority lists it there, and then for no longer
+//     than the longest epoch. That lets a change follow an epoch at once, and a merge a backfill.
 //   - An epoch key is random, so nothing that remains after its erasure derives it.
 //   - The unused key is signed for the next epoch only once the latest cannot spend it.
 
@@ -161,7 +161,7 @@ func (m *Meter) findListedKey(kind recordKind, e *epoch, listedKey keys.Public) 
 }
 
 // assignEpochKey checks that a new slot may take the unused key in candidate.key, or replaces
-// that by a spare key, or by the key of another epoch of n. The error says why the meter cannot use the slot.
+// that by a spare key, or by the key of another epoch. The error says why the meter cannot use the slot.
 func (m *Meter) assignEpochKey(n *neighborhood, candidate *candidateRoster) error {
 	header, listedKey, unusedKey := candidate.header, candidate.EpochKey, candidate.key.Public()
 	if listedKey == (keys.Public{}) || listedKey == unusedKey || m.assignSpareKey(candidate) ||
@@ -172,7 +172,7 @@ func (m *Meter) assignEpochKey(n *neighborhood, candidate *candidateRoster) erro
 		return nil
 	}
 	longest := header
-	for _, e := range n.epochs {
+	for e := range m.iterateEpochs {
 		key := m.findListedKey(kindEpochKey, e, listedKey)
 		if key == nil {
 			continue
@@ -182,7 +182,7 @@ func (m *Meter) assignEpochKey(n *neighborhood, candidate *candidateRoster) erro
 		if e.header.certificateRank == header.certificateRank {
 			candidate.sharedKeyOrigin = min(candidate.sharedKeyOrigin, e.getKeyOrigin())
 		}
-		if e.header.Epoch > header.Epoch && e.header.ExpiryInterval > longest.ExpiryInterval {
+		if (e.neighborhood != n || e.header.Epoch > header.Epoch) && e.header.ExpiryInterval > longest.ExpiryInterval {
 			longest = e.header
 		}
 	}

@@ -102,6 +102,25 @@ func TestLateKeyLeavesTheUnusedKeyToAnotherNeighborhood(t *testing.T) {
 	source.checkTotal(firstInterval+7, 20)
 }
 
+func TestDestinationSharesAKeyOfTheSourceWithinItsLifetime(t *testing.T) {
+	t.Parallel()
+	for excessIntervalCount, expectedCount := range []int{21, 20} {
+		n := newNetwork(t)
+		source, target := n.startGroup(scheme.ElGamal, 20), n.startGroup(scheme.ElGamal, 20)
+		n.runIntervals(firstInterval, firstInterval+1)
+		mover := n.devices[0]
+		spec := target.makeSpec(scheme.ElGamal, firstInterval+7, append(slices.Clone(n.devices[20:]), mover))
+		source.rotateEpoch(scheme.ElGamal, firstInterval+5, n.devices[:20])
+		source.amendRoster(roster.Amendment{Interval: firstInterval + 7, Remove: []string{mover.id}})
+		spec.ExpiryInterval = source.getLatestRoster().ExpiryInterval + uint32(excessIntervalCount)
+		target.serveRosters(append(target.rosters, target.signRoster(roster.New(spec, n.entropy)))...)
+		source.server.SetForward(mover.key, target.route)
+		n.runIntervals(firstInterval+2, firstInterval+7)
+		source.checkTotal(firstInterval+6, 20)
+		target.checkTotal(firstInterval+7, expectedCount)
+	}
+}
+
 func TestScheduledMoveKeepsTheLinkOfTheSource(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)

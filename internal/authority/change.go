@@ -23,6 +23,8 @@ type change struct {
 	firstInterval uint32
 	// centerVersion is the last version that the center is known to hold.
 	centerVersion uint32
+	// claimedVersion is the center's version when a reset was planned.
+	claimedVersion uint32
 	// isAbandoning means that the center can no longer accept the rosters after centerVersion.
 	isAbandoning bool
 	// isDiscarding means that the proposal does not list this closure: see discard.go.
@@ -55,6 +57,10 @@ type change struct {
 	violations  []Violation
 	// hasPlaceholderKeys means that next is a reset that yields no total.
 	hasPlaceholderKeys bool
+	// backfill is nil unless an epoch precedes next: see expiry.go.
+	backfill *roster.Spec
+	// needsBackfillException means that only an exception would allow a backfill.
+	needsBackfillException bool
 }
 
 // compareMembers validates the proposed roster, and finds how it differs from the archive.
@@ -81,9 +87,7 @@ func (c *change) compareMembers() (err error) {
 			"of the authority's directory or, if a stolen key signed that version, run fogsum roster reset",
 			c.proposed.BaseVersion, c.spec.Version-1)
 	}
-	if c.isResetCancellingSplit() {
-		return errResetCancelsSplit
-	} else if c.proposed.IsReset {
+	if c.proposed.IsReset {
 		c.spec.Members = c.listArchivedMembers()
 	} else if c.isBehind() || c.isPostponed() {
 		if err := c.mergeChanges(); err != nil {
@@ -135,22 +139,12 @@ func (c *change) buildRosters() (roster.Schedule, error) {
 		}
 	}
 	c.spec.Newcomers = c.findNewcomers(c.spec.Members)
-	rosters, err := c.buildExtension()
-	if err != nil {
-		return nil, err
-	}
-	spec := c.spec
-	spec.Version += uint16(len(rosters))
 	var seed roster.Seed
 	rand.Read(seed[:])
-	backfill, err := c.buildBackfill(cmp.Or(rosters.GetLatest(), c.findAppliedPredecessor()), spec, seed)
+	spec := c.spec
+	rosters, err := c.buildGapRosters(&spec, seed)
 	if err != nil {
 		return nil, err
-	}
-	if backfill != nil {
-		rosters, c.keyOrigin = append(rosters, backfill), backfill.FirstInterval
-		spec.Epoch, spec.Version = spec.Epoch+1, spec.Version+1
-		spec.ExpiryInterval = min(spec.ExpiryInterval, c.review.addDuration(c.keyOrigin, roster.MaxEpochLength))
 	}
 	next, err := roster.New(spec, bytes.NewReader(seed[:]))
 	for _, removal := range c.carriedRemovals {

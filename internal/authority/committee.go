@@ -89,11 +89,26 @@ func (c *change) checkHolders(staying []roster.Member) {
 func (c *change) checkClosure() {
 	if c.previous == nil {
 		c.report(RuleClosure, "the center has a roster for it, but this archive has none")
+	} else if c.previous.IsClosing() && (c.isDiscarding || c.firstInterval == c.previous.FirstInterval) {
+		return // It repeats a closure that has passed this rule.
 	}
 	if erasure := c.review.findErasureInterval(c.history.LiveUntilInterval); c.firstInterval < erasure {
 		c.report(RuleClosure, "meters that leave: %d, whose rosters and secrets can be used until %s",
 			len(c.removed), c.review.formatInterval(erasure))
 	}
+}
+
+// allowsLeavingHolders reports whether leavingCount meters may hold any seats of a backfill epoch. That needs the
+// exception for losing a committee. A change that is possible without one gets no backfill by default.
+func (c *change) allowsLeavingHolders(leavingCount int) bool {
+	rule := RuleHolders
+	if c.isClosing() {
+		rule = RuleClosure
+	}
+	if !c.violatesRule(rule) && slices.Contains(c.review.decisions.Exceptions, Exception{rule, c.spec.NeighborhoodID}) {
+		c.report(rule, "meters that leave, and may hold seats in the backfill epoch: %d", leavingCount)
+	}
+	return c.violatesRule(rule)
 }
 
 // findNewcomers returns the slots of members that have joined within peerWindow.
@@ -104,6 +119,20 @@ func (c *change) findNewcomers(members []roster.Member) (newcomers slotset.Set) 
 	for slot, member := range members {
 		meter := c.getIdentity(member)
 		if !c.isContinuing(meter) || meter.Current.JoinVersion > c.history.Memberships[0].Version {
+			newcomers.Add(slot)
+		}
+	}
+	return newcomers
+}
+
+// findBackfillNewcomers is findNewcomers for the members of an earlier roster, which may have left since.
+func (c *change) findBackfillNewcomers(members []roster.Member) (newcomers slotset.Set) {
+	for slot, member := range members {
+		meter := c.getIdentity(member)
+		if len(c.history.Memberships) > 0 && !slices.ContainsFunc(
+			[]*enrollmentpb.MeterEnrollment{meter.Current, meter.Former}, func(e *enrollmentpb.MeterEnrollment) bool {
+				return c.isLocal(e) && e.JoinVersion <= c.history.Memberships[0].Version
+			}) {
 			newcomers.Add(slot)
 		}
 	}

@@ -3,9 +3,11 @@ package authority
 // Only the proposal that creates a neighborhood can name it before the center has it. If a signed move into it has
 // missed its time or is cancelled, a proposal for the source alone therefore discards it: the archive closes it, and
 // its meters return. The operator holds its roster, so the rules for a closure and a move apply.
+// The same holds for a neighborhood that has closed at the center because the closure's cancellation was missed.
 // Invariant: no signed file has that closure, unless a later proposal shows that the center has the neighborhood.
 
 import (
+	"maps"
 	"slices"
 
 	"fogsum.example/fogsum/internal/protocol/roster"
@@ -14,16 +16,41 @@ import (
 
 // discardNewNeighborhoods adds a closure for each neighborhood that the proposal discards.
 func (r *Review) discardNewNeighborhoods() {
+	r.discardClosedResets()
 	for _, c := range slices.Clone(r.changes) {
 		for _, step := range listStepsAfter(c.history, c.centerVersion) {
 			if !c.isMissed(step) && !c.cancelsStep(step) {
 				continue
 			}
 			for _, link := range step.Links {
-				if c.findCreationVersion(step, link) == link.Version && r.canDiscard(link.Neighborhood) {
+				if (c.findCreationVersion(step, link) == link.Version || r.isClosedAtCenter(link.Neighborhood)) &&
+					r.canDiscard(link.Neighborhood) {
 					c.isAbandoning = true
 					r.addClosure(r.authority.signed[link.Neighborhood].GetLatest())
 				}
+			}
+		}
+	}
+}
+
+// discardClosedResets replaces each reset with hasSupersededClosure by a closure, and makes the resets of the other
+// sides abandon their moves with any such neighborhood.
+func (r *Review) discardClosedResets() {
+	for _, c := range slices.Clone(r.changes) {
+		if c.hasSupersededClosure() {
+			r.changes = slices.DeleteFunc(r.changes, func(other *change) bool { return other == c })
+			r.addClosure(c.previous)
+		}
+	}
+	isClosed := func(link *enrollmentpb.StepLink) bool {
+		other := r.changeByNumber[link.Neighborhood]
+		return r.isClosedAtCenter(link.Neighborhood) && (other == nil || other.isDiscarding)
+	}
+	for _, c := range r.changes {
+		for _, step := range listStepsAfter(c.history, c.claimedVersion) {
+			if c.proposed.IsReset && c.isMissed(step) && slices.ContainsFunc(step.Links, isClosed) {
+				c.proposed.BaseVersion = c.claimedVersion
+				c.compareWithCenter()
 			}
 		}
 	}
@@ -64,6 +91,34 @@ func (r *Review) listSplits(number uint32) (splits []*enrollmentpb.Split) {
 		}
 	}
 	return splits
+}
+
+// listDiscarded returns, for a reset, the discarded neighborhoods that the center lacks. A restore skips them.
+func (r *Review) listDiscarded() (discarded []*enrollmentpb.DiscardedNeighborhood) {
+	held := r.proposal.CenterNeighborhoods
+	for _, number := range slices.Sorted(maps.Keys(r.authority.signed)) {
+		// A repeated proposal may predate the creation of a neighborhood that has closed since.
+		if len(held) > 0 && r.isDiscarded(number) && !slices.Contains(held, number) &&
+			r.authority.Histories[number].CenterInterval <= r.proposal.PlannedInterval {
+			discarded = append(discarded, &enrollmentpb.DiscardedNeighborhood{
+				Neighborhood: number, Version: uint32(r.authority.signed[number].GetLatest().Version),
+			})
+		}
+	}
+	return discarded
+}
+
+func (r *Review) isClosedAtCenter(number uint32) bool {
+	return slices.Contains(r.proposal.ClosedNeighborhoods, number)
+}
+
+// hasSupersededClosure reports whether a reset finds its neighborhood closed by a signed roster that later ones supersede.
+func (c *change) hasSupersededClosure() bool {
+	if !c.proposed.IsReset || !c.review.isClosedAtCenter(c.proposed.Neighborhood) {
+		return false
+	}
+	end := c.findRosterEnd(c.claimedVersion)
+	return end.expiryInterval != 0 && len(end.members) == 0 && c.claimedVersion < uint32(c.previous.Version)
 }
 
 func (r *Review) canDiscard(number uint32) bool {

@@ -1,8 +1,10 @@
 package authority_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -200,14 +202,67 @@ func TestQueueReservesTheNameOfANewNeighborhood(t *testing.T) {
 	f.requireSuccess(queue.CheckNameUnused("large"))
 }
 
-func TestResetRefusesToCancelAnAppliedSplit(t *testing.T) {
+func TestResetCancelsAnAppliedSplit(t *testing.T) {
+	for _, darkCount := range []int{0, 200} {
+		t.Run(fmt.Sprint("meters without a next key=", darkCount), func(t *testing.T) {
+			f, split := newSplitFixture(t)
+			f.applySigned(split)
+			f.options.CancelsScheduled, f.darkIDs = true, repeatRow(darkCount, "large-%d")
+			signed, diff := f.requireSignature(f.proposeReset(), discardExceptions...)
+			if strings.Contains(diff, "no total until their next rotation") {
+				t.Error("the reset has placeholder keys")
+			}
+			f.applySigned(signed)
+			f.requireOneNeighborhood("large-1", "large")
+			f.now, f.options.CancelsScheduled, f.darkIDs = f.now.Add(2*day), false, nil
+			f.applyProposal(f.proposeRotation())
+			f.requireOneNeighborhood("large-1", "large")
+		})
+	}
+}
+
+// The merge is then in force, and its source is closed for good.
+func TestMissedCancellationOfAMergeBlocksNoLaterChange(t *testing.T) {
+	for name, propose := range map[string]func(*fixture, ...string) *enrollmentpb.RosterProposal{
+		"rotation": (*fixture).proposeRotation, "reset": (*fixture).proposeReset,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newMoveFixture(t)
+			f.applyProposal(f.proposeMerge("large", "third"))
+			f.extraLead = 0
+			f.requireSignature(f.proposeCancellation("third"), "peers:third", "holders:large")
+			f.now = f.now.Add(2 * day)
+			signed, _ := f.requireSignature(propose(f))
+			f.applySigned(signed)
+			f.requireOneNeighborhood("third-1", "large")
+		})
+	}
+}
+
+func TestCancelledSplitBlocksNoRotation(t *testing.T) {
+	f, path := newMoveFixture(t), t.TempDir()
+	split := f.proposeChanges(listSplitRows("split")...)
+	queue := schemetest.Must(enrollment.OpenQueue(path, f.fleet.Rosters))
+	f.requireSuccess(errors.Join(queue.AddProposal(split, enrollmentpb.Digest{}), queue.Close()))
+	f.requireSignature(split, "holders:large")
+	f.extraLead, f.options.CancelsScheduled = 0, true
+	f.applyProposal(f.proposeChanges("retire,large-99"), discardExceptions...)
+	f.now, f.options.CancelsScheduled = f.now.Add(31*day), false
+	f.applyProposal(f.planRenewal(60).Proposal)
+	f.darkIDs = repeatRow(200, "large-%d") // No meter has uploaded its next key yet.
+	rotation := f.getProposal(enrollment.PlanRotation(f.fleet, nil, f.options))
+	_, err := f.newCheck().ReviewProposal(rotation)
+	f.requireSuccess(err)
+
+	queue = schemetest.Must(enrollment.OpenQueue(path, f.fleet.Rosters))
+	defer queue.Close()
+	_, err = f.newCheck(queue.Proposals...).ReviewProposal(rotation)
+	f.requireSuccess(err)
+}
+
+func TestMergeCannotPrecedeTheStartOfItsSource(t *testing.T) {
 	f, split := newSplitFixture(t)
 	f.applySigned(split)
-	f.options.CancelsScheduled = true
-	_, _, err := f.signProposal(f.proposeReset(), "move:large")
-	f.requireText(err, "without --cancel-scheduled")
-	f.options.CancelsScheduled = false
-	signed, _ := f.requireSignature(f.proposeReset())
-	f.applySigned(signed)
-	f.requireOneNeighborhood("large-1", "split")
+	_, err := enrollment.PlanClosure(f.fleet, []string{"split"}, "third", f.advanceOptions())
+	f.requireText(err, "has no meters to merge before")
 }

@@ -15,13 +15,7 @@ import (
 // cannot block its neighborhood's rotation.
 func (c *change) selectEpochKeys() {
 	var stale []roster.Member
-	useCounts, uploaded := make(map[keys.Public]int, len(c.spec.Members)), make(map[string][]byte, len(c.spec.Members))
-	// The operator lists the meters of an abandoned move, with their keys, in their former neighborhood.
-	for _, lister := range slices.Concat(c.linked, []*change{c}) {
-		for index, id := range lister.proposed.MeterIds {
-			uploaded[id] = lister.proposed.EpochKeys[index]
-		}
-	}
+	uploaded := c.indexUploadedKeys()
 	for index := range c.spec.Members {
 		member := &c.spec.Members[index]
 		var isUsed bool
@@ -32,15 +26,35 @@ func (c *change) selectEpochKeys() {
 		}
 	}
 	c.shareEpochKeys()
-	for _, member := range c.spec.Members {
-		useCounts[member.EpochKey]++
+	clearRepeatedKeys(c.spec.Members)
+	c.reportMembers(RuleStaleKey, stale, "with the epoch key of an earlier roster")
+}
+
+// indexUploadedKeys returns the encoded epoch keys by meter ID.
+func (c *change) indexUploadedKeys() map[string][]byte {
+	uploaded := make(map[string][]byte, len(c.spec.Members))
+	for _, step := range c.proposed.Changes {
+		uploaded[step.LeavingId] = step.LeavingEpochKey
 	}
-	for index, member := range c.spec.Members {
-		if useCounts[member.EpochKey] > 1 {
-			c.spec.Members[index].EpochKey = keys.Public{}
+	// The operator lists the meters of an abandoned move, with their keys, in their former neighborhood.
+	for _, lister := range slices.Concat(c.linked, []*change{c}) {
+		for index, id := range lister.proposed.MeterIds {
+			uploaded[id] = lister.proposed.EpochKeys[index]
 		}
 	}
-	c.reportMembers(RuleStaleKey, stale, "with the epoch key of an earlier roster")
+	return uploaded
+}
+
+func clearRepeatedKeys(members []roster.Member) {
+	useCounts := make(map[keys.Public]int, len(members))
+	for _, member := range members {
+		useCounts[member.EpochKey]++
+	}
+	for index, member := range members {
+		if useCounts[member.EpochKey] > 1 {
+			members[index].EpochKey = keys.Public{}
+		}
+	}
 }
 
 // findLastOpenRoster returns the last roster of the schedule that is no closure, or an empty one.
@@ -53,37 +67,59 @@ func (c *change) findLastOpenRoster() *roster.Roster {
 	return &roster.Roster{}
 }
 
-// getKeyOrigin returns the interval from which the lifetime of the keys in latest counts.
-func (c *change) getKeyOrigin(latest *roster.Roster) uint32 {
-	return cmp.Or(c.history.KeyOriginInterval, latest.FirstInterval)
+// getKeyOrigin returns the interval from which the lifetime of the keys in r counts. The archive has it only for
+// the last open roster, so for an earlier one it is the lowest that the expiry allows.
+func (c *change) getKeyOrigin(r *roster.Roster) uint32 {
+	if r.Epoch < c.findLastOpenRoster().Epoch {
+		lifetime := uint32(roster.MaxEpochLength / c.review.deployment.Timing.Interval)
+		return r.ExpiryInterval - min(r.ExpiryInterval, lifetime)
+	}
+	return cmp.Or(c.history.KeyOriginInterval, r.FirstInterval)
 }
 
-func (c *change) hasEnoughKeys() bool {
-	keyed := slices.DeleteFunc(slices.Clone(c.spec.Members), func(m roster.Member) bool { return !m.HasEpochKey() })
-	return len(keyed) >= roster.CountRequiredKeys(len(c.spec.Members))
+// limitKeyLifetime ends the new epoch with the lifetime of keys that are in use from origin.
+func (c *change) limitKeyLifetime(origin uint32) {
+	c.keyOrigin = min(cmp.Or(c.keyOrigin, origin), origin)
+	c.spec.ExpiryInterval = min(c.spec.ExpiryInterval, c.review.addDuration(origin, roster.MaxEpochLength))
+}
+
+func hasEnoughKeys(members []roster.Member) bool {
+	keyed := slices.DeleteFunc(slices.Clone(members), func(m roster.Member) bool { return !m.HasEpochKey() })
+	return len(keyed) >= roster.CountRequiredKeys(len(members))
 }
 
 // shareEpochKeys fills a lack of fresh keys with those of an epoch that had not begun when the
 // operator planned. Meters upload the next key only after they install that epoch, which takes
 // up to a day. They accept a key again within its lifetime, which the expiry therefore keeps.
-// The keys in a roster of an earlier format attest no root. A reset may also take those of an epoch
-// that has begun, because a meter that a forged roster omits can upload none.
+// A reset may also take those of an epoch that has begun, because a meter that a forged roster omits can upload
+// none. So may the meters of a cancelled move, which have spent their next keys in its destination.
 func (c *change) shareEpochKeys() {
-	members, source := c.spec.Members, c.findLastOpenRoster()
-	origin := min(c.getKeyOrigin(source), c.spec.FirstInterval)
-	keyExpiry := c.review.addDuration(origin, roster.MaxEpochLength)
-	if c.epochReason == "" || c.hasEnoughKeys() || source.Format != roster.CurrentFormat ||
-		(c.isAbandoning || source.FirstInterval < c.review.proposal.PlannedInterval) && !c.proposed.IsReset ||
-		keyExpiry <= c.spec.FirstInterval {
+	if c.epochReason == "" || c.isAbandoning && !c.proposed.IsReset {
 		return
 	}
-	listed := indexByID(source.Members)
+	if last := c.findLastOpenRoster(); c.proposed.IsReset || last.FirstInterval >= c.review.proposal.PlannedInterval {
+		c.copyEpochKeys(last, c.spec.Members)
+	}
+	if current := c.schedule.FindRoster(c.getBaseInterval()); c.proposed.CancelsScheduled && current != nil {
+		c.copyEpochKeys(current, c.joining)
+	}
+}
+
+// copyEpochKeys gives each of recipients that has no key the one in source, unless the new epoch has enough.
+// The keys in a roster of an earlier format attest no root.
+func (c *change) copyEpochKeys(source *roster.Roster, recipients []roster.Member) {
+	members, origin := c.spec.Members, min(c.getKeyOrigin(source), c.spec.FirstInterval)
+	if hasEnoughKeys(members) || source.Format != roster.CurrentFormat ||
+		c.review.addDuration(origin, roster.MaxEpochLength) <= c.spec.FirstInterval {
+		return
+	}
+	listed, recipientByID := indexByID(source.Members), indexByID(recipients)
 	for index, member := range members {
-		if !member.HasEpochKey() && listed[member.ID].Key == member.Key {
+		if !member.HasEpochKey() && listed[member.ID].Key == member.Key && recipientByID[member.ID].Key == member.Key {
 			members[index].EpochKey = listed[member.ID].EpochKey
 		}
 	}
-	c.keyOrigin, c.spec.ExpiryInterval = origin, min(c.spec.ExpiryInterval, keyExpiry)
+	c.limitKeyLifetime(origin)
 }
 
 // findEpochKey returns the member's key, or zero, and whether an earlier roster has used it.

@@ -6,96 +6,136 @@ package authority
 
 import (
 	"bytes"
-	"errors"
 	"slices"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
 // maxBackfillLength leaves 30 days of the keys' lifetime to the epoch that follows.
 const maxBackfillLength = roster.MaxEpochLength - 30*day
 
-// buildExtension returns an amendment that extends the previous roster towards the new epoch, as far as the
-// lifetime of its keys allows, or nothing.
-func (c *change) buildExtension() (roster.Schedule, error) {
+// findExtendedExpiry returns the interval to which an amendment extends the previous roster: towards the new epoch,
+// as far as the lifetime of its keys allows. It returns 0 for no extension.
+func (c *change) findExtendedExpiry() uint32 {
 	previous := c.previous
 	if previous == nil || previous.IsClosing() || previous.Format != roster.CurrentFormat || c.isAbandoning ||
 		c.proposed.IsReset {
-		return nil, nil
+		return 0
 	}
-	expiry := min(c.spec.FirstInterval, c.getKeyExpiry(previous))
-	if expiry <= previous.ExpiryInterval {
-		return nil, nil
-	}
-	extended, err := previous.Amend(roster.Amendment{ExpiryInterval: expiry})
-	return roster.Schedule{extended}, err
-}
-
-// findBaseExpiry returns the expiry of the roster that c follows at the center, or 0 if that is unknown.
-func (c *change) findBaseExpiry() uint32 {
-	switch steps := listStepsAfter(c.history, c.centerVersion); {
-	case c.previous != nil && !c.isAbandoning:
-		return c.previous.ExpiryInterval
-	case len(steps) > 0 && steps[0].BaseVersion == c.centerVersion:
-		return steps[0].BaseExpiryInterval
+	if expiry := min(c.spec.FirstInterval, c.getKeyExpiry(previous)); expiry > previous.ExpiryInterval {
+		return expiry
 	}
 	return 0
 }
 
-// findAppliedPredecessor returns the roster that the new epoch follows at the center, or nil. If an abandoned
-// roster has replaced it in the archive, it has the applied members that the archive lists at its expiry.
-func (c *change) findAppliedPredecessor() *roster.Roster {
-	if !c.isAbandoning {
-		return c.previous
-	}
-	for _, r := range c.schedule {
-		if uint32(r.Version) == c.centerVersion {
-			return r
+// buildGapRosters returns the extension and the backfill epoch, if any, and advances next past them. Ranks depend only
+// on the seed and the meter IDs, so a backfill with the seed of next is no additional draw.
+func (c *change) buildGapRosters(next *roster.Spec, seed roster.Seed) (rosters roster.Schedule, err error) {
+	if expiry := c.findExtendedExpiry(); expiry != 0 {
+		extended, err := c.previous.Amend(roster.Amendment{ExpiryInterval: expiry})
+		if err != nil {
+			return nil, err
 		}
+		rosters, next.Version = append(rosters, extended), next.Version+1
 	}
-	expiry := c.findBaseExpiry()
-	if expiry == 0 {
-		return nil
+	if c.backfill == nil {
+		return rosters, nil
 	}
-	last := max(expiry-1, c.schedule[0].FirstInterval)
-	predecessor := *c.schedule.FindRoster(last)
-	predecessor.ExpiryInterval, predecessor.Members = expiry, c.schedule.ListMembers(last)
-	// The source of an abandoned move still lists its meters.
-	predecessor.Members = slices.DeleteFunc(predecessor.Members, func(member roster.Member) bool {
-		current := c.getIdentity(member).GetCurrent()
-		return c.isLocal(current) && current.JoinVersion > c.centerVersion
-	})
-	return &predecessor
+	spec := *c.backfill
+	spec.Epoch, spec.Version = next.Epoch, next.Version
+	next.Epoch, next.Version = next.Epoch+1, next.Version+1
+	backfill, err := roster.New(spec, bytes.NewReader(seed[:]))
+	return append(rosters, backfill), err
 }
 
-// buildBackfill returns an epoch with the members of expired, from its expiry to next, or nil. It takes the
-// epoch number and version of next. Ranks depend only on seed and the meter IDs, so it is no additional draw.
-func (c *change) buildBackfill(expired *roster.Roster, next roster.Spec, seed roster.Seed) (*roster.Roster, error) {
-	if expired == nil || expired.IsClosing() || c.proposed.IsReset || c.keyOrigin != 0 {
-		return nil, nil
+// planBackfill sets c.backfill if the center's latest roster expires before the new epoch, and enough of its members
+// have a key. It follows selectEpochKeys and checkRules.
+func (c *change) planBackfill() {
+	expired := c.findAppliedRoster()
+	if c.epochReason == "" || len(expired.members) == 0 {
+		return
 	}
-	spec, current := next, c.review.currentInterval
-	spec.FirstInterval = max(expired.ExpiryInterval, current-min(current, deployment.RetainedIntervals))
-	spec.ExpiryInterval, spec.Scheme, spec.Limits = next.FirstInterval, expired.Scheme, expired.Limits
+	spec, current := c.spec, c.review.currentInterval
+	spec.FirstInterval = max(expired.expiryInterval, c.findExtendedExpiry(),
+		current-min(current, deployment.RetainedIntervals))
+	spec.ExpiryInterval, spec.Members = c.spec.FirstInterval, expired.members
 	if spec.FirstInterval >= spec.ExpiryInterval ||
 		c.review.addDuration(spec.FirstInterval, maxBackfillLength) < spec.ExpiryInterval {
-		return nil, nil
+		return
 	}
-	// A meter that leaves gets no key, and so no seat: its unused key may be listed in another neighborhood.
-	epochKeys := make(map[keys.Public]keys.Public, len(next.Members))
-	for _, member := range next.Members {
-		epochKeys[member.Key] = member.EpochKey
+	last := c.schedule.FindRoster(max(expired.expiryInterval-1, c.schedule[0].FirstInterval))
+	spec.Scheme, spec.Limits, spec.Newcomers = last.Scheme, last.Limits, c.findBackfillNewcomers(spec.Members)
+	leaving := c.selectBackfillKeys(spec.Members)
+	if !hasEnoughKeys(spec.Members) {
+		return
 	}
-	spec.Members = expired.ListRemainingMembers()
-	for index, member := range spec.Members {
-		spec.Members[index].EpochKey = epochKeys[member.Key]
+	// The operator may collect the meters that leave, so they get as few seats as newcomers, unless that is excepted.
+	restricted := slices.Clone(spec.Newcomers)
+	for slot := range leaving.All() {
+		restricted.Add(slot)
 	}
-	spec.Newcomers = c.findNewcomers(spec.Members)
-	backfill, err := roster.New(spec, bytes.NewReader(seed[:]))
-	if errors.Is(err, roster.ErrTooFewKeys) {
-		return nil, nil
+	if roster.CanFormCommittee(spec.Members, restricted) {
+		spec.Newcomers = restricted
+	} else if !c.allowsLeavingHolders(leaving.Count()) {
+		c.needsBackfillException = true
+		return
 	}
-	return backfill, err
+	c.backfill = &spec
+	c.limitKeyLifetime(spec.FirstInterval)
+}
+
+// selectBackfillKeys gives members their keys of the new epoch. Only if those are too few does it add the keys of the
+// meters that leave, whose slots it then returns.
+func (c *change) selectBackfillKeys(members []roster.Member) (leaving slotset.Set) {
+	staying := indexByID(c.spec.Members)
+	for slot, member := range members {
+		if members[slot].EpochKey = (keys.Public{}); staying[member.ID].Key == member.Key {
+			members[slot].EpochKey = staying[member.ID].EpochKey
+		}
+	}
+	if hasEnoughKeys(members) {
+		return nil
+	}
+	uploaded := c.indexUploadedKeys()
+	for slot, member := range members {
+		if staying[member.ID].Key == member.Key || c.hasUnlinkedDestination(member) {
+			continue
+		}
+		if key, isUsed := c.findEpochKey(member, uploaded[member.ID]); !isUsed {
+			members[slot].EpochKey = key
+			leaving.Add(slot)
+		}
+	}
+	clearRepeatedKeys(members)
+	return leaving
+}
+
+// hasUnlinkedDestination reports whether member has joined a neighborhood whose roster adoptBackfillKeys cannot adapt.
+func (c *change) hasUnlinkedDestination(member roster.Member) bool {
+	current := c.getIdentity(member).Current
+	return !c.isLocal(current) &&
+		!slices.ContainsFunc(c.linked, func(other *change) bool { return other.isLocal(current) })
+}
+
+// adoptBackfillKeys handles the joining meters whose keys are in the backfill of their source. A new epoch shares
+// those keys, and their lifetime. An amendment cannot shorten its epoch, so there the meters sign late keys.
+func (c *change) adoptBackfillKeys() {
+	for _, source := range c.linked {
+		if source.backfill == nil {
+			continue
+		}
+		listed := indexByID(source.backfill.Members)
+		for slot, member := range c.spec.Members {
+			switch {
+			case !member.HasEpochKey() || listed[member.ID].EpochKey != member.EpochKey:
+			case c.epochReason == "":
+				c.spec.Members[slot].EpochKey = keys.Public{}
+			default:
+				c.limitKeyLifetime(source.backfill.FirstInterval)
+			}
+		}
+	}
 }

@@ -1,12 +1,14 @@
 package authority_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"fogsum.example/fogsum/internal/operator/enrollment"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
 
 func TestNewEpochExtendsAnExpiredRosterWithinTheLifetimeOfItsKeys(t *testing.T) {
@@ -34,7 +36,7 @@ func (f *fixture) requireBackfill(expired *roster.Roster) {
 	switch {
 	case backfill.ExpiryInterval < latest.FirstInterval:
 		f.Errorf("no roster covers the intervals from %d to %d", first, latest.FirstInterval)
-	case !slices.EqualFunc(backfill.Members, expired.Members, func(a, b roster.Member) bool { return a.Key == b.Key }):
+	case backfill.MemberCount != expired.MemberCount || roster.SubtractMembers(expired.Members, backfill.Members) != nil:
 		f.Errorf("epoch %d has other members than the expired one", backfill.Epoch)
 	case backfill.Seed != latest.Seed:
 		f.Errorf("epoch %d has a committee draw of its own", backfill.Epoch)
@@ -124,4 +126,86 @@ func TestBackfillListsNoMeterOfAMissedMove(t *testing.T) {
 		t.Fatal("the expired roster has no backfill")
 	}
 	f.requireOneNeighborhood("third-1", "large")
+}
+
+func TestBackfillKeepsTheMeterOfAMissedMoveInItsSource(t *testing.T) {
+	for _, missedDays := range [][]int{nil, {30}, {30, 46}} {
+		t.Run(fmt.Sprint("missed rotations=", missedDays), func(t *testing.T) {
+			f := newMoveFixture(t)
+			source, destination, start := f.findRoster("third"), f.findRoster("large"), f.now
+			f.requireSignature(f.proposeChanges("move,third-1,large"))
+			for _, dayCount := range missedDays {
+				f.now = start.AddDate(0, 0, dayCount)
+				f.requireSignature(f.proposeRotation())
+			}
+			f.now = start.Add(48 * day)
+			f.applyProposal(f.proposeRotation())
+			f.requireBackfill(source)
+			f.requireBackfill(destination)
+			f.requireOneNeighborhood("third-1", "large")
+		})
+	}
+}
+
+func TestEveryChangeBackfillsAnExpiredRoster(t *testing.T) {
+	for name, c := range map[string]struct {
+		propose   func(*fixture, ...string) *enrollmentpb.RosterProposal
+		arguments []string
+	}{
+		"reset":              {(*fixture).proposeReset, []string{"third"}},
+		"closure":            {(*fixture).proposeMerge, []string{"", "third"}},
+		"merge":              {(*fixture).proposeMerge, []string{"large", "third"}},
+		"removal of a tenth": {(*fixture).proposeChanges, repeatRow(6, "retire,third-%d")},
+		"larger removal":     {(*fixture).proposeChanges, repeatRow(10, "retire,third-%d")},
+		"moves that amend":   {(*fixture).proposeChanges, repeatRow(7, "move,third-%d,large")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newMoveFixture(t)
+			expired := f.findRoster("third")
+			f.now = f.now.Add(44 * day)
+			f.applyProposal(f.proposeRotation("large"))
+			f.now = f.now.Add(3 * day)
+			signed, _ := f.requireSignature(c.propose(f, c.arguments...), "holders:third")
+			f.applySigned(signed)
+			f.requireBackfill(expired)
+			backfill, destination := f.findSchedule("third").FindRoster(expired.ExpiryInterval), f.findRoster("large")
+			if mover := backfill.Members[0]; mover.HasEpochKey() &&
+				slices.Contains(destination.ListEpochKeys(), mover.EpochKey) &&
+				destination.ExpiryInterval != backfill.FirstInterval+45*96 {
+				t.Errorf("the destination uses a key of the backfill until interval %d", destination.ExpiryInterval)
+			}
+		})
+	}
+}
+
+// Seven days after the expiry, the operator may collect any meters without an exception.
+func TestBackfillExposesNoCommitteeWithoutAnException(t *testing.T) {
+	f := newMoveFixture(t)
+	small, third := f.findRoster("small"), f.findRoster("third")
+	f.now, f.standingExceptions = f.now.Add(53*day), nil
+	f.applyChanges(repeatRow(90, "retire,large-%d")...)
+	backfill := f.findSchedule("large").FindRoster(f.options.PlannedInterval)
+	retiredSlots := slices.DeleteFunc(slices.Clone(backfill.Committee), func(slot int) bool { return slot >= 90 })
+	if backfill.Epoch != 2 || len(retiredSlots) > 6 {
+		t.Errorf("epoch %d has %d retired holders, expected epoch 2 with at most 6", backfill.Epoch, len(retiredSlots))
+	}
+	f.requireText(f.applyProposal(f.proposeMerge("", "small")), "backfill needs the exception")
+	if f.findSchedule("small").FindRoster(f.options.PlannedInterval).Epoch != small.Epoch {
+		t.Error("the closure without an exception has a backfill")
+	}
+	f.requireText(f.applyProposal(f.proposeMerge("", "third"), "closure:third"), "Exceptions: closure 1")
+	f.requireBackfill(third)
+}
+
+func TestResetSkipsItsBackfillWhileAForgedRosterIsValid(t *testing.T) {
+	f := newFixture(t)
+	forged := f.findRoster("small")
+	forged.ExpiryInterval += 10 * 96
+	f.fleet.Topology.Neighborhoods[forged.Neighborhood].ExpiryInterval = forged.ExpiryInterval
+	f.now = f.now.Add(47 * day)
+	signed, _ := f.requireSignature(f.proposeReset("small"))
+	f.applySigned(signed)
+	if count := len(f.findSchedule("small")); count != 2 || f.findRoster("small") == forged {
+		t.Errorf("the center has %d epochs, expected the forged one and the reset", count)
+	}
 }

@@ -302,7 +302,8 @@ func (f *fixture) tryApply(signed *enrollmentpb.SignedRosters) error {
 			&rpc.NeighborhoodStatus{Neighborhood: n})
 	}
 	for _, status := range f.fleet.Topology.Neighborhoods {
-		status.RosterVersion = uint32(f.findRoster(status.Neighborhood.Id).Version)
+		latest := f.findRoster(status.Neighborhood.Id)
+		status.RosterVersion, status.ExpiryInterval = uint32(latest.Version), latest.ExpiryInterval
 	}
 	return nil
 }

@@ -44,7 +44,7 @@ func (c *change) updateHistory() {
 	history.LiveUntilInterval = max(history.LiveUntilInterval, c.next.ExpiryInterval)
 	c.recordStep()
 	recordCommittees(history, c.rosters)
-	if c.epochReason != "" && !c.isClosing() {
+	if c.epochReason != "" && !c.isClosing() || c.backfill != nil {
 		history.KeyOriginInterval = c.keyOrigin
 		history.Draws = append(history.Draws, &enrollmentpb.CommitteeDraw{
 			UnixTime: a.now.Unix(), Epoch: uint32(c.next.Epoch), Version: version,
@@ -61,7 +61,7 @@ func (c *change) updateHistory() {
 	}
 	// The archive keeps only the rosters that can still be amended.
 	var schedule roster.Schedule
-	if !c.isAbandoning {
+	if !c.isAbandoning && !c.skipsUnappliedChange() {
 		schedule = c.schedule.SelectFrom(c.spec.IssuedInterval)
 	}
 	for _, next := range c.rosters {

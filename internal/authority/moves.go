@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 
+	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
 
@@ -79,18 +80,26 @@ func (r *Review) linkUnappliedMoves() error {
 }
 
 // linkResetMoves makes the resets on both sides of a move start together, unless the center is known to hold that
-// move. It fails if the proposal cancels a scheduled move on one side only.
+// move. It fails if the proposal cancels or delays a scheduled move on one side only.
 func (c *change) linkResetMoves() error {
 	if !c.proposed.IsReset {
 		return nil
 	}
 	r := c.review
 	cancelsChanges := c.proposed.CancelsScheduled && c.schedule.FindNextChange(r.proposal.EffectiveInterval-1) != 0
+	firstInterval := r.proposal.EffectiveInterval
+	if !cancelsChanges {
+		firstInterval = c.schedule.FindLastChange(firstInterval)
+	}
 	for _, step := range c.history.Steps {
 		for _, link := range step.Links {
 			switch other := r.changeByNumber[link.Neighborhood]; {
 			case other == nil && cancelsChanges && step.FirstInterval >= r.proposal.EffectiveInterval:
 				return fmt.Errorf("it would cancel one side of a signed move with %q; reset both",
+					r.authority.signed[link.Neighborhood].GetLatest().NeighborhoodID)
+			case other == nil && !c.isAbandoning && !r.isDiscarded(link.Neighborhood) &&
+				step.Version > c.claimedVersion && !c.isMissed(step) && step.FirstInterval < firstInterval:
+				return fmt.Errorf("it would start after its signed move with %q, which is not applied; apply that first",
 					r.authority.signed[link.Neighborhood].GetLatest().NeighborhoodID)
 			case other != nil && c.history.CenterVersion < step.Version && other.history.CenterVersion < link.Version:
 				c.linkWith(other)
@@ -255,6 +264,32 @@ func (c *change) checkLeaving() error {
 			return fmt.Errorf("meter %q cannot be removed here: another change moves it to %q; apply that first",
 				step.LeavingId, meter.signedNeighborhoodID)
 		}
+	}
+	return nil
+}
+
+// checkMergeSource refuses a merge and a join to its source that were planned without knowledge of each other. The
+// merge would retire that meter.
+func (c *change) checkMergeSource() error {
+	if !c.isClosing() {
+		isMerging := c.isBehind() && c.previous.IsClosing() && !c.proposed.CancelsScheduled && slices.ContainsFunc(
+			c.findRosterEnd(c.proposed.BaseVersion).members,
+			func(member roster.Member) bool { return !c.isLocal(c.getIdentity(member).Current) })
+		for _, step := range c.proposed.Changes {
+			if isMerging && step.JoiningId != "" {
+				return fmt.Errorf("meter %q cannot join: a signed roster closes the neighborhood", step.JoiningId)
+			}
+		}
+		return nil
+	}
+	unlisted, isMerging := c.listBaseMembers(), false
+	for _, step := range c.proposed.Changes {
+		unlisted = slices.DeleteFunc(unlisted, func(member roster.Member) bool { return member.ID == step.LeavingId })
+		isMerging = isMerging || c.review.getLeavingMeters()[step.LeavingId].isMoved
+	}
+	if isMerging && len(unlisted) > 0 {
+		return fmt.Errorf("the merge lacks meter %q, which another change adds; apply that first or, if it is too "+
+			"late, rotate the neighborhood", unlisted[0].ID)
 	}
 	return nil
 }

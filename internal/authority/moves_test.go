@@ -144,3 +144,39 @@ func TestPlannerPassesTheRotationThatCarriesAMissedMerge(t *testing.T) {
 	f.applySigned(signed)
 	f.requireOneNeighborhood("third-1", "large")
 }
+
+func TestMergeRetiresNoMeterOfAnUnappliedJoin(t *testing.T) {
+	for index, expected := range []string{`the merge lacks meter "new"`, `meter "new" cannot join`} {
+		t.Run(expected, func(t *testing.T) {
+			f := newMoveFixture(t)
+			proposals := []*enrollmentpb.RosterProposal{
+				f.proposeChanges("add,new,third"), f.proposeMerge("large", "third"),
+			}
+			f.requireSignature(proposals[index])
+			_, _, err := f.signProposal(proposals[1-index])
+			f.requireText(err, expected)
+		})
+	}
+}
+
+func TestCancellationFollowsConsecutiveMoves(t *testing.T) {
+	f := newMoveFixture(t)
+	f.applyChanges("move,third-1,large")
+	f.applyProposal(f.scheduleLater(f.proposeChanges, "move,third-1,small"), "move:small", "overlap:small")
+	signed, _ := f.requireSignature(f.proposeCancellation("third"), "overlap:third", "size:small")
+	f.applySigned(signed)
+	f.requireOneNeighborhood("third-1", "third")
+}
+
+func TestMergeCanBeCancelledBeforeItsMetersUploadAKey(t *testing.T) {
+	f := newMoveFixture(t)
+	current := f.findRoster("third")
+	f.applyProposal(f.proposeMerge("large", "third"))
+	f.extraLead, f.darkIDs = 0, slices.Concat(repeatRow(200, "large-%d"), repeatRow(60, "third-%d"))
+	f.applyProposal(f.proposeCancellation("third"), "peers:third", "holders:large")
+	f.requireOneNeighborhood("third-1", "third")
+	if next := f.findRoster("third"); !slices.Equal(next.ListEpochKeys(), current.ListEpochKeys()) ||
+		next.ExpiryInterval != current.ExpiryInterval {
+		t.Errorf("the cancellation is %+v, expected the keys and the expiry of epoch %d", next.Header, current.Epoch)
+	}
+}

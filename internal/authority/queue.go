@@ -100,7 +100,9 @@ func (c *change) cancelsStep(step *enrollmentpb.SigningStep) bool {
 // earlier. Otherwise a proposal that arrives late would abandon rosters that the center has applied.
 func (c *change) updateCenterVersion() {
 	if c.centerVersion = c.proposed.BaseVersion; c.proposed.IsReset {
-		return // Its base version is the archive's, and says nothing of the center.
+		// Its base version is the archive's, and shows only that the center has the neighborhood.
+		c.history.CenterVersion = max(c.history.CenterVersion, min(c.centerVersion, 1))
+		return
 	}
 	if planned := c.review.proposal.PlannedInterval; planned <= c.history.CenterInterval {
 		c.centerVersion = max(c.centerVersion, c.history.CenterVersion)
@@ -112,9 +114,6 @@ func (c *change) updateCenterVersion() {
 
 // compareWithCenter finds what the center holds of the signed rosters, and whether it can accept the others.
 func (c *change) compareWithCenter() {
-	if c.proposed.IsReset {
-		c.rebaseReset()
-	}
 	c.history = c.review.advanceHistory(c.proposed.Neighborhood, c.proposed.BaseVersion)
 	c.updateCenterVersion()
 	c.isAbandoning = c.isBehind() && !c.canCenterCatchUp()
@@ -138,7 +137,8 @@ func (c *change) enqueue() error {
 // changes, so it follows them if the operator could not know of the conflict.
 func (c *change) resolveAt(firstInterval uint32) error {
 	c.firstInterval = firstInterval
-	if c.isBehind() && !c.isDiscarding { // The archive has no members to merge with before its first roster.
+	// The archive has no members to merge with before its first roster.
+	if c.isBehind() && !c.isDiscarding || c.proposed.IsReset && c.previous != nil && c.schedule[0].IsClosing() {
 		c.firstInterval = max(firstInterval, c.schedule[0].FirstInterval)
 	}
 	if err := c.compareMembers(); err != nil {
@@ -155,12 +155,17 @@ func (c *change) resolveAt(firstInterval uint32) error {
 	return c.describeConflict()
 }
 
-// getBaseInterval returns the interval whose members the change starts from.
+// getBaseInterval returns the interval whose members the change starts from. The archive has none before its
+// first roster.
 func (c *change) getBaseInterval() uint32 {
+	interval := c.firstInterval
 	if c.proposed.CancelsScheduled {
-		return c.firstInterval - 1
+		interval--
 	}
-	return c.firstInterval
+	if len(c.schedule) == 0 {
+		return interval
+	}
+	return max(interval, c.schedule[0].FirstInterval)
 }
 
 // mergeChanges replaces spec.Members by the archive's members with the proposal's joins and
@@ -169,11 +174,11 @@ func (c *change) mergeChanges() error {
 	if c.review.proposal.PlannedInterval == 0 {
 		return errors.New("the proposal is outdated, and an earlier release has written it; plan it again")
 	}
-	if err := c.checkLeaving(); err != nil || c.isClosing() {
+	if err := runSteps(c.checkLeaving, c.checkMergeSource); err != nil || c.isClosing() {
 		return err
 	}
 	interval, proposedByID := c.getBaseInterval(), indexByID(c.spec.Members)
-	members := c.appendReturning(c.schedule.ListMembers(interval))
+	members := c.appendReturning(c.listBaseMembers())
 	base := c.schedule.FindRoster(interval)
 	isClosed := len(members) == 0 && base != nil && c.proposed.BaseVersion < uint32(base.Version) &&
 		!c.review.isDiscarded(c.spec.Neighborhood)
@@ -222,7 +227,7 @@ func indexByID(members []roster.Member) map[string]roster.Member {
 // isRedundant reports whether the signed rosters already do what is proposed.
 func (c *change) isRedundant() bool {
 	if c.proposed.IsReset {
-		return isResetRedundant(c.proposed, c.schedule)
+		return c.review.isResetRedundant(c.proposed)
 	}
 	if c.proposed.IsRenewal && !c.isAbandoning && len(c.added)+len(c.removed) == 0 && c.previous != nil {
 		// The latest roster lasts until a draw is possible again.
@@ -237,12 +242,10 @@ func (c *change) isRedundant() bool {
 // recordStep adds the signed rosters to the history's steps.
 func (c *change) recordStep() {
 	step := &enrollmentpb.SigningStep{
-		BaseVersion: uint32(c.spec.Version - 1), Version: uint32(c.next.Version), FirstInterval: c.firstInterval,
-		IsReplacement: c.isAbandoning, Links: c.listLinks(), BaseExpiryInterval: c.findBaseExpiry(),
+		BaseVersion: c.getStepBaseVersion(), Version: uint32(c.next.Version), FirstInterval: c.firstInterval,
+		IsReplacement: c.isAbandoning, Links: c.listLinks(),
 	}
-	if c.isAbandoning {
-		step.BaseVersion = c.centerVersion
-	}
+	c.recordBase(step)
 	if step.BaseVersion == 0 && len(step.Links) > 0 {
 		step.Placement = c.review.proposal.Placement
 	}
@@ -252,21 +255,23 @@ func (c *change) recordStep() {
 	}), step)
 }
 
+// getResumeVersion returns the first version of a replacement, which has cleared the schedule and may begin with a
+// backfill epoch.
+func (a *Authority) getResumeVersion(number uint32, replacement *enrollmentpb.SigningStep) uint32 {
+	return min(replacement.Version, uint32(a.signed[number][0].Version))
+}
+
 // appendMissingRosters adds to result the signed rosters that the center lacked when proposed was planned.
 func (a *Authority) appendMissingRosters(
 	result *enrollmentpb.SignedRosters, proposed *enrollmentpb.ProposedRoster,
 ) error {
-	if proposed.IsReset {
-		return a.appendReset(result, proposed)
-	}
 	baseVersion, resumeVersion := proposed.BaseVersion, proposed.BaseVersion+1
 	for _, step := range listStepsAfter(a.Histories[proposed.Neighborhood], proposed.BaseVersion) {
 		if result.EffectiveInterval == 0 || step.FirstInterval < result.EffectiveInterval {
 			result.EffectiveInterval = step.FirstInterval
 		}
-		if step.IsReplacement { // It has cleared the schedule, and may begin with a backfill epoch.
-			baseVersion = step.BaseVersion
-			resumeVersion = min(step.Version, uint32(a.signed[proposed.Neighborhood][0].Version))
+		if step.IsReplacement {
+			baseVersion, resumeVersion = step.BaseVersion, a.getResumeVersion(proposed.Neighborhood, step)
 		}
 	}
 	for _, signed := range a.signed[proposed.Neighborhood] {

@@ -7,7 +7,6 @@ package authority
 import (
 	"cmp"
 	"crypto/rand"
-	"errors"
 	"slices"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
@@ -18,6 +17,7 @@ import (
 // rebaseReset makes the proposed roster a rotation of the last signed one, which abandons a missed split.
 func (c *change) rebaseReset() {
 	p := c.proposed
+	c.claimedVersion = p.BaseVersion
 	p.BaseVersion, p.Rotate, p.KeepsScheme, p.KeepsLimits, p.IsRenewal = 0, true, true, true, false
 	if step := c.findMissedSplit(); step != nil {
 		p.BaseVersion = step.BaseVersion
@@ -26,36 +26,38 @@ func (c *change) rebaseReset() {
 	}
 }
 
-var errResetCancelsSplit = errors.New("a reset cannot cancel the move that creates this neighborhood; reset " +
-	"without --cancel-scheduled, and merge it after its start")
-
-// isResetCancellingSplit reports whether the sources would take back the meters of a neighborhood that has not
-// started. Its own reset would keep them too.
-func (c *change) isResetCancellingSplit() bool {
-	return c.proposed.IsReset && c.proposed.CancelsScheduled && c.previous != nil &&
-		c.schedule[0].Epoch == 1 && c.getBaseInterval() < c.schedule[0].FirstInterval &&
-		slices.ContainsFunc(c.previous.Members, func(member roster.Member) bool {
-			return c.getIdentity(member).GetFormer() != nil
+// skipsUnappliedChange reports whether a reset follows a join or removal that the center lacks, and may never get.
+// The members before the reset are then unknown, so no later change may precede it.
+func (c *change) skipsUnappliedChange() bool {
+	return c.proposed.IsReset &&
+		slices.ContainsFunc(listStepsAfter(c.history, c.claimedVersion), func(step *enrollmentpb.SigningStep) bool {
+			return step.FirstInterval < c.firstInterval && len(step.Added)+len(step.Removed) > 0
 		})
 }
 
-// listArchivedMembers returns the members of a reset. A neighborhood that the archive lacks has none, and closes.
+// listArchivedMembers returns the members of a reset. A neighborhood has none, and closes, if the archive lacks
+// it or the reset cancels its creation.
 func (c *change) listArchivedMembers() []roster.Member {
-	if c.previous == nil {
+	if steps := c.history.Steps; c.previous == nil || c.proposed.CancelsScheduled && len(steps) > 0 &&
+		steps[0].BaseVersion == 0 && c.firstInterval <= steps[0].FirstInterval {
 		return nil
 	}
-	return c.appendReturning(c.schedule.ListMembers(max(c.getBaseInterval(), c.schedule[0].FirstInterval)))
+	return c.appendReturning(c.listBaseMembers())
 }
 
-// isResetRedundant reports whether the neighborhood ends both at the center and in schedule.
-func isResetRedundant(proposed *enrollmentpb.ProposedRoster, schedule roster.Schedule) bool {
-	return len(proposed.MeterIds) == 0 && (len(schedule) == 0 || schedule.GetLatest().IsClosing())
+// isResetRedundant reports whether the neighborhood ends at the center, and in the archive before the reset would
+// begin or without the center's knowledge.
+func (r *Review) isResetRedundant(proposed *enrollmentpb.ProposedRoster) bool {
+	latest := r.authority.signed[proposed.Neighborhood].GetLatest()
+	return len(proposed.MeterIds) == 0 && (latest == nil || latest.IsClosing() &&
+		(latest.FirstInterval <= r.proposal.EffectiveInterval ||
+			r.authority.Histories[proposed.Neighborhood].GetCenterVersion() == 0))
 }
 
 // addPlaceholderKeys completes a reset that has too few epoch keys, with keys that nobody has. Its
 // epoch yields no total, but lists the meters again, so that they upload keys for the next one.
 func (c *change) addPlaceholderKeys() error {
-	if c.hasEnoughKeys() {
+	if hasEnoughKeys(c.spec.Members) {
 		return nil
 	}
 	c.hasPlaceholderKeys = true
@@ -71,20 +73,43 @@ func (c *change) addPlaceholderKeys() error {
 	return nil
 }
 
-// appendReset adds to result the last signed roster, which needs no earlier one.
-func (a *Authority) appendReset(result *enrollmentpb.SignedRosters, proposed *enrollmentpb.ProposedRoster) error {
-	schedule := a.signed[proposed.Neighborhood]
-	if isResetRedundant(proposed, schedule) {
+// appendReset adds to result the last signed roster, which needs no earlier one, and its backfill epoch.
+func (r *Review) appendReset(result *enrollmentpb.SignedRosters, proposed *enrollmentpb.ProposedRoster) error {
+	if r.isResetRedundant(proposed) {
 		return nil
 	}
+	schedule := r.authority.signed[proposed.Neighborhood]
 	latest := schedule.GetLatest()
-	encoded, err := latest.MarshalBinary()
-	entry := &enrollmentpb.SignedRoster{Roster: encoded, IsReset: true}
-	if steps := a.Histories[proposed.Neighborhood].GetSteps(); len(steps) > 0 && steps[len(steps)-1].IsReplacement {
-		// A restore skips the abandoned versions.
-		entry.BaseVersion, entry.ResumeVersion = steps[len(steps)-1].BaseVersion, uint32(latest.Version)
+	for _, signed := range schedule {
+		if signed != latest && !signed.IsBackfillOf(latest) {
+			continue
+		}
+		encoded, err := signed.MarshalBinary()
+		if err != nil {
+			return err
+		}
+		entry := &enrollmentpb.SignedRoster{Roster: encoded, IsReset: true}
+		entry.BaseVersion, entry.ResumeVersion = r.findAbandonedRange(proposed)
+		result.Rosters = append(result.Rosters, entry)
 	}
-	result.Rosters = append(result.Rosters, entry)
 	result.EffectiveInterval = min(cmp.Or(result.EffectiveInterval, latest.FirstInterval), latest.FirstInterval)
-	return err
+	return nil
+}
+
+// findAbandonedRange returns the versions between which a restore skips rosters: those that the reset has replaced,
+// or an earlier signature that the center lacks.
+func (r *Review) findAbandonedRange(proposed *enrollmentpb.ProposedRoster) (baseVersion, resumeVersion uint32) {
+	claimedVersion, steps := proposed.BaseVersion, r.authority.Histories[proposed.Neighborhood].GetSteps()
+	if c := r.changeByNumber[proposed.Neighborhood]; c != nil {
+		claimedVersion = c.claimedVersion
+	}
+	for index, step := range steps {
+		if step.IsReplacement && (index == len(steps)-1 || claimedVersion < step.Version) {
+			baseVersion, resumeVersion = step.BaseVersion, r.authority.getResumeVersion(proposed.Neighborhood, step)
+		}
+	}
+	if claimedVersion < resumeVersion {
+		baseVersion = max(baseVersion, claimedVersion)
+	}
+	return baseVersion, resumeVersion
 }

@@ -178,3 +178,39 @@ func TestResetCancelsBothSidesOfAMerge(t *testing.T) {
 	f.applySigned(signed)
 	f.requireOneNeighborhood("third-1", "third")
 }
+
+func TestResetIncludesANeighborhoodWithAScheduledClosure(t *testing.T) {
+	f := newMoveFixture(t)
+	f.applyProposal(f.scheduleLater(f.proposeMerge, "large", "third"))
+	closure := f.findRoster("third")
+	f.requireSuccess(f.installCertificate(f.requestCertificate(nil), "root-1", "root-2"))
+	signed, _ := f.requireSignature(f.proposeReset())
+	f.applySigned(signed)
+	if reset := f.findRoster("third"); !closure.IsRevokedBy(reset) || reset.FirstInterval != closure.FirstInterval {
+		t.Errorf("the last roster of third is %+v, expected its closure under the new certificate", reset.Header)
+	}
+	f.requireOneNeighborhood("third-1", "large")
+}
+
+func TestResetDelaysNoSingleSideOfAMove(t *testing.T) {
+	f := newMoveFixture(t)
+	move, _ := f.requireSignature(f.proposeChanges("move,third-1,large"))
+	_, _, err := f.signProposal(f.proposeReset("third"))
+	f.requireText(err, "apply that first")
+	f.applySigned(move)
+	signed, _ := f.requireSignature(f.proposeReset("third"))
+	f.applySigned(signed)
+	f.requireOneNeighborhood("third-1", "large")
+}
+
+func TestNoChangePrecedesAResetThatCarriesAMissedMove(t *testing.T) {
+	f := newMoveFixture(t)
+	f.requireSignature(f.proposeChanges("move,third-1,large"))
+	f.now = f.now.Add(2 * day)
+	signed, _ := f.requireSignature(f.proposeReset())
+	f.applySigned(signed)
+	f.extraLead = 0
+	signed, _ = f.requireSignature(f.proposeRotation("large"))
+	f.applySigned(signed)
+	f.requireOneNeighborhood("third-1", "large")
+}

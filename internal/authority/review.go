@@ -132,6 +132,9 @@ func (r *Review) addChange(proposed *enrollmentpb.ProposedRoster) *change {
 	schedule := r.authority.signed[proposed.Neighborhood]
 	c := &change{review: r, proposed: proposed, schedule: schedule, previous: schedule.GetLatest()}
 	r.changes, r.changeByNumber[proposed.Neighborhood] = append(r.changes, c), c
+	if proposed.IsReset {
+		c.rebaseReset()
+	}
 	c.compareWithCenter()
 	return c
 }
@@ -187,12 +190,19 @@ func (r *Review) checkCertificate() (err error) {
 }
 
 func (r *Review) buildRosters() error {
+	_ = r.processChanges(func(c *change) error {
+		if c.checkRegistry(); len(c.violations) == 0 {
+			c.selectEpochKeys()
+			c.checkRules()
+			c.planBackfill()
+		}
+		return nil
+	})
 	return r.processChanges(func(c *change) (err error) {
-		if c.checkRegistry(); len(c.violations) > 0 {
+		if c.violatesRule(RuleRegistry) {
 			return nil
 		}
-		c.selectEpochKeys()
-		c.checkRules()
+		c.adoptBackfillKeys()
 		if c.rosters, err = c.buildRosters(); err != nil {
 			return err
 		}

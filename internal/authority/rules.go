@@ -24,6 +24,10 @@ func (c *change) report(rule Rule, format string, arguments ...any) {
 	})
 }
 
+func (c *change) violatesRule(rule Rule) bool {
+	return slices.ContainsFunc(c.violations, func(violation Violation) bool { return violation.Rule == rule })
+}
+
 func (c *change) reportMembers(rule Rule, members []roster.Member, description string) {
 	if len(members) > 0 {
 		c.report(rule, "meters %s: %d, such as %q", description, len(members), members[0].ID)

@@ -23,9 +23,13 @@ func (r *Review) Sign() (*enrollmentpb.SignedRosters, error) {
 	if err := archive(); err != nil {
 		return nil, err
 	}
-	result := &enrollmentpb.SignedRosters{Placement: r.proposal.Placement}
+	result := &enrollmentpb.SignedRosters{Placement: r.proposal.Placement, Discarded: r.listDiscarded()}
 	for _, proposed := range r.proposal.Rosters {
-		if err := r.authority.appendMissingRosters(result, proposed); err != nil {
+		appendRosters := r.authority.appendMissingRosters
+		if proposed.IsReset {
+			appendRosters = r.appendReset
+		}
+		if err := appendRosters(result, proposed); err != nil {
 			return nil, err
 		}
 	}

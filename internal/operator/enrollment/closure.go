@@ -20,6 +20,9 @@ func PlanClosure(fleet *Fleet, names []string, destinationName string, options O
 			return nil, fmt.Errorf("neighborhood %q is named twice", n.Id)
 		case len(n.members) == 0 && n.nextChange == 0:
 			return nil, fmt.Errorf("neighborhood %q is already closed", name)
+		case len(n.members) == 0 && destinationName != "":
+			return nil, fmt.Errorf("neighborhood %q has no meters to merge before %s",
+				name, p.formatInterval(n.nextChange))
 		}
 		destination.members, destination.isChanged = append(destination.members, n.members...), true
 		n.members, n.isChanged = nil, true

@@ -65,6 +65,14 @@ type signedRoster struct {
 	parsed *roster.Roster
 	// splits has the moves that create its neighborhood.
 	splits []*enrollmentpb.Split
+	// isBackfill means that the epoch only covers the time from an expiry to the next entry.
+	isBackfill bool
+}
+
+// isNeedlessBackfill reports whether a center whose latest roster expires at expiryInterval has no gap for r. A
+// reset is signed without knowledge of that roster.
+func (r signedRoster) isNeedlessBackfill(expiryInterval uint32) bool {
+	return r.isBackfill && r.parsed.FirstInterval < expiryInterval
 }
 
 // checkNeeded reports whether a center whose latest roster has currentVersion lacks r. It fails if r cannot follow.
@@ -91,7 +99,10 @@ func decodeSigned(signed *enrollmentpb.SignedRosters) (rosters []signedRoster, p
 		if err != nil {
 			return nil, nil, err
 		}
-		rosters = append(rosters, signedRoster{entry, parsed, splits[parsed.Neighborhood]})
+		if last := len(rosters) - 1; last >= 0 {
+			rosters[last].isBackfill = rosters[last].parsed.IsBackfillOf(parsed)
+		}
+		rosters = append(rosters, signedRoster{SignedRoster: entry, parsed: parsed, splits: splits[parsed.Neighborhood]})
 		numberByID[parsed.NeighborhoodID] = parsed.Neighborhood
 	}
 	placement = &rpc.ApplyRequest{}
@@ -120,9 +131,10 @@ func BuildRequest(topology admin.Topology, signed *enrollmentpb.SignedRosters) (
 		return nil, err
 	}
 	request := &rpc.ApplyRequest{}
-	statusByNumber := map[uint32]*rpc.NeighborhoodStatus{}
+	statusByNumber, expiryByNumber := map[uint32]*rpc.NeighborhoodStatus{}, map[uint32]uint32{}
 	for _, status := range topology.Neighborhoods {
 		statusByNumber[status.Neighborhood.Number] = status
+		expiryByNumber[status.Neighborhood.Number] = status.ExpiryInterval
 	}
 	if len(statusByNumber) == 0 {
 		request.FogNodes = placement.FogNodes
@@ -140,8 +152,8 @@ func BuildRequest(topology admin.Topology, signed *enrollmentpb.SignedRosters) (
 		if err != nil {
 			return nil, fmt.Errorf("%w; plan the change again", err)
 		}
-		if isNeeded {
-			request.Rosters = append(request.Rosters, entry.Roster)
+		if number := entry.parsed.Neighborhood; isNeeded && !entry.isNeedlessBackfill(expiryByNumber[number]) {
+			request.Rosters, expiryByNumber[number] = append(request.Rosters, entry.Roster), entry.parsed.ExpiryInterval
 		}
 	}
 	for _, n := range placement.Neighborhoods {

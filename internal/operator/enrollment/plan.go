@@ -145,10 +145,17 @@ func (p *planner) findEnrolled(name string) (*neighborhood, error) {
 }
 
 func (p *planner) newPlan() *Plan {
-	return &Plan{Placement: &rpc.ApplyRequest{}, Proposal: &enrollmentpb.RosterProposal{
+	proposal := &enrollmentpb.RosterProposal{
 		Deployment: yamlfile.Encode(p.Deployment), EffectiveInterval: p.EffectiveInterval,
 		ExpiryInterval: p.ExpiryInterval, PlannedInterval: p.PlannedInterval,
-	}}
+	}
+	for _, status := range p.Topology.Neighborhoods {
+		latest := p.neighborhoods[status.Neighborhood.Id].previous
+		if latest != nil && latest.IsClosing() && latest.FirstInterval < p.PlannedInterval+roster.MinLead {
+			proposal.ClosedNeighborhoods = append(proposal.ClosedNeighborhoods, latest.Neighborhood)
+		}
+	}
+	return &Plan{Placement: &rpc.ApplyRequest{}, Proposal: proposal}
 }
 
 func (p *planner) buildPlan() (*Plan, error) {
@@ -212,13 +219,19 @@ func (p *planner) proposeRoster(n *neighborhood) *enrollmentpb.ProposedRoster {
 		MeterKeys: make([]byte, 0, len(n.members)*keys.Size),
 	}
 	for index, member := range n.members {
-		if epochKey, ok := p.epochKeys[member.Key]; ok {
-			proposed.EpochKeys[index] = epochKey.Append(make([]byte, 0, identity.EpochKeySize))
-		}
+		proposed.EpochKeys[index] = p.encodeEpochKey(member)
 		proposed.MeterIds = append(proposed.MeterIds, member.ID)
 		proposed.MeterKeys = append(proposed.MeterKeys, member.Key[:]...)
 	}
 	return proposed
+}
+
+// encodeEpochKey returns nil if member has uploaded no key.
+func (p *planner) encodeEpochKey(member roster.Member) []byte {
+	if epochKey, ok := p.epochKeys[member.Key]; ok {
+		return epochKey.Append(make([]byte, 0, identity.EpochKeySize))
+	}
+	return nil
 }
 
 // listChanges returns how the members of n differ from those that the center has.
@@ -242,13 +255,15 @@ func (p *planner) listChanges(n *neighborhood) (changes []*enrollmentpb.MeterCha
 		for _, id := range replacedIDs {
 			index := slices.IndexFunc(leaving, func(other roster.Member) bool { return other.ID == id })
 			if index >= 0 && change.LeavingId == "" {
-				change.LeavingId, leaving = id, slices.Delete(leaving, index, index+1)
+				change.LeavingId, change.LeavingEpochKey = id, p.encodeEpochKey(leaving[index])
+				leaving = slices.Delete(leaving, index, index+1)
 			}
 		}
 		changes = append(changes, change)
 	}
 	for _, member := range leaving {
-		changes = append(changes, &enrollmentpb.MeterChange{LeavingId: member.ID})
+		changes = append(changes,
+			&enrollmentpb.MeterChange{LeavingId: member.ID, LeavingEpochKey: p.encodeEpochKey(member)})
 	}
 	return changes
 }

@@ -15,6 +15,7 @@ import (
 
 	"fogsum.example/fogsum/internal/platform/atomicfile"
 	"fogsum.example/fogsum/internal/platform/filelock"
+	"fogsum.example/fogsum/internal/protocol/identity"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
@@ -90,8 +91,12 @@ func (q *Queue) readOutstanding(id string, schedules map[string]roster.Schedule)
 		return nil, err
 	}
 	storedCount := len(proposal.Rosters)
+	isStaying := findMetersOfSpentSplits(proposal, schedules)
 	proposal.Rosters = slices.DeleteFunc(proposal.Rosters, func(proposed *enrollmentpb.ProposedRoster) bool {
-		return isApplied(proposal, proposed, schedules[proposed.NeighborhoodId])
+		return isApplied(proposal, proposed, schedules[proposed.NeighborhoodId]) ||
+			slices.ContainsFunc(proposed.ListChanges(), func(step *enrollmentpb.MeterChange) bool {
+				return isStaying[step.JoiningId] || isStaying[step.LeavingId]
+			})
 	})
 	if len(proposal.Rosters) == 0 {
 		err = os.Remove(q.getPath(id))
@@ -99,6 +104,32 @@ func (q *Queue) readOutstanding(id string, schedules map[string]roster.Schedule)
 		_, err = enrollmentpb.WriteFile(q.getPath(id), proposal)
 	}
 	return proposal, err
+}
+
+// findMetersOfSpentSplits returns the IDs of the meters that proposal moves into a neighborhood that it can no longer
+// create, because later epochs of their sources have spent too many of their keys. A cancellation is such an epoch.
+func findMetersOfSpentSplits(
+	proposal *enrollmentpb.RosterProposal, schedules map[string]roster.Schedule,
+) map[string]bool {
+	epochByNumber, isStaying := map[uint32]uint16{}, map[string]bool{}
+	for _, schedule := range schedules {
+		epochByNumber[schedule.GetLatest().Neighborhood] = schedule.GetLatest().Epoch
+	}
+	for _, proposed := range proposal.Rosters {
+		if len(schedules[proposed.NeighborhoodId]) > 0 {
+			continue
+		}
+		unspentCount := len(proposed.MeterIds)
+		for _, encoded := range proposed.EpochKeys {
+			if key, err := identity.ParseEpochKey(encoded); err == nil && key.Epoch <= epochByNumber[key.Neighborhood] {
+				unspentCount--
+			}
+		}
+		for _, id := range proposed.MeterIds {
+			isStaying[id] = unspentCount < roster.CountRequiredKeys(len(proposed.MeterIds))
+		}
+	}
+	return isStaying
 }
 
 // isApplied reports whether schedule is newer than proposed, and has its joins, removals and epoch.

@@ -27,7 +27,8 @@ type Backup interface {
 // SignedFiles is the content of any number of signed files.
 type SignedFiles struct {
 	// entries ascend by neighborhood, certificate and version.
-	entries []fileEntry
+	entries   []fileEntry
+	discarded []*enrollmentpb.DiscardedNeighborhood
 }
 
 // fileEntry is a roster with the placement of its file.
@@ -47,6 +48,7 @@ func ReadSignedFiles(paths []string) (files SignedFiles, err error) {
 		if err != nil {
 			return files, fmt.Errorf("%s: %w", path, err)
 		}
+		files.discarded = append(files.discarded, signed.Discarded...)
 		for _, entry := range rosters {
 			files.entries = append(files.entries, fileEntry{entry, placement})
 		}
@@ -88,7 +90,8 @@ func (f SignedFiles) BuildRequest(backup Backup) (*rpc.ApplyRequest, error) {
 			latest == nil && entry.IsReset && entry.parsed.IsClosing() { // It closes what a stolen key has created.
 			continue
 		}
-		if latest == nil && f.isDiscarded(entry, backup) {
+		if latest == nil && f.isDiscarded(entry, backup) ||
+			latest != nil && entry.isNeedlessBackfill(latest.ExpiryInterval) {
 			continue
 		}
 		if isNeeded, err := entry.checkNeeded(currentVersion); err != nil {
@@ -125,6 +128,11 @@ func (e fileEntry) abandonsVersion(version uint32) bool {
 
 // isDiscarded reports whether backup or f abandons a move that creates the neighborhood of entry, which backup lacks.
 func (f SignedFiles) isDiscarded(entry fileEntry, backup Backup) bool {
+	for _, discarded := range f.discarded {
+		if discarded.Neighborhood == entry.parsed.Neighborhood && uint32(entry.parsed.Version) <= discarded.Version {
+			return true
+		}
+	}
 	return slices.ContainsFunc(entry.splits, func(split *enrollmentpb.Split) bool {
 		// A reset may have lowered a version under an earlier certificate.
 		if source := backup.GetLatestRoster(split.SourceNeighborhood); source != nil &&

@@ -43,10 +43,25 @@ func (p *planner) indexScheduledJoins() map[string]*neighborhood {
 	return destinations
 }
 
+// indexLaterNeighborhoods is indexScheduledJoins with each neighborhood that a meter joins and leaves again.
+func (p *planner) indexLaterNeighborhoods() map[string][]*neighborhood {
+	destinations := map[string][]*neighborhood{}
+	for _, id := range slices.Sorted(maps.Keys(p.neighborhoods)) {
+		n := p.neighborhoods[id]
+		for interval := n.nextChange; interval != 0; interval = n.schedule.FindNextChange(interval) {
+			after, before := n.schedule.ListMembers(interval), n.schedule.ListMembers(interval-1)
+			for _, member := range roster.SubtractMembers(after, before) {
+				destinations[member.ID] = append(destinations[member.ID], n)
+			}
+		}
+	}
+	return destinations
+}
+
 // cancelScheduled supersedes the scheduled changes of each changed neighborhood. It
 // follows scheduled moves: cancelling one side only would retire or duplicate a meter.
 func (p *planner) cancelScheduled() (warnings []string) {
-	destinations, linked := p.indexScheduledJoins(), map[*neighborhood][]*neighborhood{}
+	destinations, linked := p.indexLaterNeighborhoods(), map[*neighborhood][]*neighborhood{}
 	var queue []*neighborhood
 	for _, id := range slices.Sorted(maps.Keys(p.neighborhoods)) {
 		n := p.neighborhoods[id]
@@ -54,7 +69,7 @@ func (p *planner) cancelScheduled() (warnings []string) {
 			continue
 		}
 		for _, member := range p.listBaseMembers(n) {
-			if destination := destinations[member.ID]; destination != nil {
+			for _, destination := range destinations[member.ID] {
 				linked[n], linked[destination] = append(linked[n], destination), append(linked[destination], n)
 			}
 		}

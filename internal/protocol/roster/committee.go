@@ -64,6 +64,11 @@ func selectCommittee(seed Seed, initialMembers []Member, newcomers slotset.Set) 
 	return committee
 }
 
+// CanFormCommittee reports whether a committee is large enough despite the limit on the seats of newcomers.
+func CanFormCommittee(members []Member, newcomers slotset.Set) bool {
+	return len(selectCommittee(Seed{}, members, newcomers)) >= computeMinCommitteeSize(len(members))
+}
+
 // isCommitteeRanked reports whether the committee is a subsequence of the ranking.
 // Only the authority knows which members are newcomers.
 func (r *Roster) isCommitteeRanked(initialMembers []Member) bool {

@@ -1099,9 +1099,11 @@ type NeighborhoodStatus struct {
 	// The interval after the neighborhood's last. Zero if no closure is scheduled.
 	ClosingInterval uint32 `protobuf:"varint,31,opt,name=closing_interval,json=closingInterval,proto3" json:"closing_interval,omitempty"`
 	// The meters have passed through the intervals below, as their reports show.
-	PassedBefore  uint32 `protobuf:"varint,40,opt,name=passed_before,json=passedBefore,proto3" json:"passed_before,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PassedBefore uint32 `protobuf:"varint,40,opt,name=passed_before,json=passedBefore,proto3" json:"passed_before,omitempty"`
+	// Of the latest roster.
+	ExpiryInterval uint32 `protobuf:"varint,41,opt,name=expiry_interval,json=expiryInterval,proto3" json:"expiry_interval,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NeighborhoodStatus) Reset() {
@@ -1200,6 +1202,13 @@ func (x *NeighborhoodStatus) GetClosingInterval() uint32 {
 func (x *NeighborhoodStatus) GetPassedBefore() uint32 {
 	if x != nil {
 		return x.PassedBefore
+	}
+	return 0
+}
+
+func (x *NeighborhoodStatus) GetExpiryInterval() uint32 {
+	if x != nil {
+		return x.ExpiryInterval
 	}
 	return 0
 }
@@ -2961,7 +2970,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x05state\x18\v \x01(\tR\x05state\"\x1a\n" +
 	"\x18ListNeighborhoodsRequest\"`\n" +
 	"\x19ListNeighborhoodsResponse\x12C\n" +
-	"\rneighborhoods\x18\x01 \x03(\v2\x1d.fogsum.v1.NeighborhoodStatusR\rneighborhoods\"\xa9\x03\n" +
+	"\rneighborhoods\x18\x01 \x03(\v2\x1d.fogsum.v1.NeighborhoodStatusR\rneighborhoods\"\xd2\x03\n" +
 	"\x12NeighborhoodStatus\x12;\n" +
 	"\fneighborhood\x18\x01 \x01(\v2\x17.fogsum.v1.NeighborhoodR\fneighborhood\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12%\n" +
@@ -2972,7 +2981,8 @@ const file_admin_proto_rawDesc = "" +
 	"\rreplica_since\x18\b \x03(\rR\freplicaSince\x128\n" +
 	"\fsite_changes\x18\x1e \x03(\v2\x15.fogsum.v1.SiteChangeR\vsiteChanges\x12)\n" +
 	"\x10closing_interval\x18\x1f \x01(\rR\x0fclosingInterval\x12#\n" +
-	"\rpassed_before\x18( \x01(\rR\fpassedBeforeJ\x04\b\x02\x10\x03\"?\n" +
+	"\rpassed_before\x18( \x01(\rR\fpassedBefore\x12'\n" +
+	"\x0fexpiry_interval\x18) \x01(\rR\x0eexpiryIntervalJ\x04\b\x02\x10\x03\"?\n" +
 	"\x12ListRostersRequest\x12)\n" +
 	"\x10neighborhood_ids\x18\x01 \x03(\tR\x0fneighborhoodIds\"/\n" +
 	"\x13ListRostersResponse\x12\x18\n" +

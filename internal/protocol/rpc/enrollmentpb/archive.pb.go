@@ -471,8 +471,11 @@ type SigningStep struct {
 	Placement []byte `protobuf:"bytes,6,opt,name=placement,proto3" json:"placement,omitempty"`
 	// That of the roster with base_version, or 0 if it is unknown.
 	BaseExpiryInterval uint32 `protobuf:"varint,7,opt,name=base_expiry_interval,json=baseExpiryInterval,proto3" json:"base_expiry_interval,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// How the remaining members of version differ from those of base_version, unless that is 0.
+	Added         []*StepMember `protobuf:"bytes,8,rep,name=added,proto3" json:"added,omitempty"`
+	Removed       []*StepMember `protobuf:"bytes,9,rep,name=removed,proto3" json:"removed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SigningStep) Reset() {
@@ -554,6 +557,72 @@ func (x *SigningStep) GetBaseExpiryInterval() uint32 {
 	return 0
 }
 
+func (x *SigningStep) GetAdded() []*StepMember {
+	if x != nil {
+		return x.Added
+	}
+	return nil
+}
+
+func (x *SigningStep) GetRemoved() []*StepMember {
+	if x != nil {
+		return x.Removed
+	}
+	return nil
+}
+
+type StepMember struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StepMember) Reset() {
+	*x = StepMember{}
+	mi := &file_enrollmentpb_archive_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StepMember) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StepMember) ProtoMessage() {}
+
+func (x *StepMember) ProtoReflect() protoreflect.Message {
+	mi := &file_enrollmentpb_archive_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StepMember.ProtoReflect.Descriptor instead.
+func (*StepMember) Descriptor() ([]byte, []int) {
+	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *StepMember) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *StepMember) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
 // StepLink names the SigningStep of another neighborhood.
 type StepLink struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -565,7 +634,7 @@ type StepLink struct {
 
 func (x *StepLink) Reset() {
 	*x = StepLink{}
-	mi := &file_enrollmentpb_archive_proto_msgTypes[6]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +646,7 @@ func (x *StepLink) String() string {
 func (*StepLink) ProtoMessage() {}
 
 func (x *StepLink) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_archive_proto_msgTypes[6]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,7 +659,7 @@ func (x *StepLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepLink.ProtoReflect.Descriptor instead.
 func (*StepLink) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{6}
+	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StepLink) GetNeighborhood() uint32 {
@@ -618,7 +687,7 @@ type CommitteeDraw struct {
 
 func (x *CommitteeDraw) Reset() {
 	*x = CommitteeDraw{}
-	mi := &file_enrollmentpb_archive_proto_msgTypes[7]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -630,7 +699,7 @@ func (x *CommitteeDraw) String() string {
 func (*CommitteeDraw) ProtoMessage() {}
 
 func (x *CommitteeDraw) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_archive_proto_msgTypes[7]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -643,7 +712,7 @@ func (x *CommitteeDraw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitteeDraw.ProtoReflect.Descriptor instead.
 func (*CommitteeDraw) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{7}
+	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CommitteeDraw) GetUnixTime() int64 {
@@ -681,7 +750,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_enrollmentpb_archive_proto_msgTypes[8]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +762,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_archive_proto_msgTypes[8]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +775,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{8}
+	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Membership) GetVersion() uint32 {
@@ -740,7 +809,7 @@ type AuthorityLogEntry struct {
 
 func (x *AuthorityLogEntry) Reset() {
 	*x = AuthorityLogEntry{}
-	mi := &file_enrollmentpb_archive_proto_msgTypes[9]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +821,7 @@ func (x *AuthorityLogEntry) String() string {
 func (*AuthorityLogEntry) ProtoMessage() {}
 
 func (x *AuthorityLogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_archive_proto_msgTypes[9]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +834,7 @@ func (x *AuthorityLogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthorityLogEntry.ProtoReflect.Descriptor instead.
 func (*AuthorityLogEntry) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{9}
+	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AuthorityLogEntry) GetUnixTime() int64 {
@@ -832,7 +901,7 @@ const file_enrollmentpb_archive_proto_rawDesc = "" +
 	"\x0fexpiry_interval\x18\x02 \x01(\rR\x0eexpiryInterval\x12\x1f\n" +
 	"\vholder_keys\x18\x03 \x01(\fR\n" +
 	"holderKeys\x12#\n" +
-	"\rreturned_keys\x18\x04 \x01(\fR\freturnedKeys\"\x93\x02\n" +
+	"\rreturned_keys\x18\x04 \x01(\fR\freturnedKeys\"\xf1\x02\n" +
 	"\vSigningStep\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\rR\vbaseVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12%\n" +
@@ -840,7 +909,13 @@ const file_enrollmentpb_archive_proto_rawDesc = "" +
 	"\x0eis_replacement\x18\x04 \x01(\bR\risReplacement\x12)\n" +
 	"\x05links\x18\x05 \x03(\v2\x13.fogsum.v1.StepLinkR\x05links\x12\x1c\n" +
 	"\tplacement\x18\x06 \x01(\fR\tplacement\x120\n" +
-	"\x14base_expiry_interval\x18\a \x01(\rR\x12baseExpiryInterval\"H\n" +
+	"\x14base_expiry_interval\x18\a \x01(\rR\x12baseExpiryInterval\x12+\n" +
+	"\x05added\x18\b \x03(\v2\x15.fogsum.v1.StepMemberR\x05added\x12/\n" +
+	"\aremoved\x18\t \x03(\v2\x15.fogsum.v1.StepMemberR\aremoved\".\n" +
+	"\n" +
+	"StepMember\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\"H\n" +
 	"\bStepLink\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\"\\\n" +
@@ -870,7 +945,7 @@ func file_enrollmentpb_archive_proto_rawDescGZIP() []byte {
 	return file_enrollmentpb_archive_proto_rawDescData
 }
 
-var file_enrollmentpb_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_enrollmentpb_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_enrollmentpb_archive_proto_goTypes = []any{
 	(*AuthorityArchive)(nil),    // 0: fogsum.v1.AuthorityArchive
 	(*MeterIdentity)(nil),       // 1: fogsum.v1.MeterIdentity
@@ -878,29 +953,32 @@ var file_enrollmentpb_archive_proto_goTypes = []any{
 	(*NeighborhoodHistory)(nil), // 3: fogsum.v1.NeighborhoodHistory
 	(*Committee)(nil),           // 4: fogsum.v1.Committee
 	(*SigningStep)(nil),         // 5: fogsum.v1.SigningStep
-	(*StepLink)(nil),            // 6: fogsum.v1.StepLink
-	(*CommitteeDraw)(nil),       // 7: fogsum.v1.CommitteeDraw
-	(*Membership)(nil),          // 8: fogsum.v1.Membership
-	(*AuthorityLogEntry)(nil),   // 9: fogsum.v1.AuthorityLogEntry
-	nil,                         // 10: fogsum.v1.AuthorityArchive.HistoriesEntry
+	(*StepMember)(nil),          // 6: fogsum.v1.StepMember
+	(*StepLink)(nil),            // 7: fogsum.v1.StepLink
+	(*CommitteeDraw)(nil),       // 8: fogsum.v1.CommitteeDraw
+	(*Membership)(nil),          // 9: fogsum.v1.Membership
+	(*AuthorityLogEntry)(nil),   // 10: fogsum.v1.AuthorityLogEntry
+	nil,                         // 11: fogsum.v1.AuthorityArchive.HistoriesEntry
 }
 var file_enrollmentpb_archive_proto_depIdxs = []int32{
 	1,  // 0: fogsum.v1.AuthorityArchive.identities:type_name -> fogsum.v1.MeterIdentity
-	10, // 1: fogsum.v1.AuthorityArchive.histories:type_name -> fogsum.v1.AuthorityArchive.HistoriesEntry
-	9,  // 2: fogsum.v1.AuthorityArchive.log:type_name -> fogsum.v1.AuthorityLogEntry
+	11, // 1: fogsum.v1.AuthorityArchive.histories:type_name -> fogsum.v1.AuthorityArchive.HistoriesEntry
+	10, // 2: fogsum.v1.AuthorityArchive.log:type_name -> fogsum.v1.AuthorityLogEntry
 	2,  // 3: fogsum.v1.MeterIdentity.current:type_name -> fogsum.v1.MeterEnrollment
 	2,  // 4: fogsum.v1.MeterIdentity.former:type_name -> fogsum.v1.MeterEnrollment
-	7,  // 5: fogsum.v1.NeighborhoodHistory.draws:type_name -> fogsum.v1.CommitteeDraw
-	8,  // 6: fogsum.v1.NeighborhoodHistory.memberships:type_name -> fogsum.v1.Membership
+	8,  // 5: fogsum.v1.NeighborhoodHistory.draws:type_name -> fogsum.v1.CommitteeDraw
+	9,  // 6: fogsum.v1.NeighborhoodHistory.memberships:type_name -> fogsum.v1.Membership
 	4,  // 7: fogsum.v1.NeighborhoodHistory.committees:type_name -> fogsum.v1.Committee
 	5,  // 8: fogsum.v1.NeighborhoodHistory.steps:type_name -> fogsum.v1.SigningStep
-	6,  // 9: fogsum.v1.SigningStep.links:type_name -> fogsum.v1.StepLink
-	3,  // 10: fogsum.v1.AuthorityArchive.HistoriesEntry.value:type_name -> fogsum.v1.NeighborhoodHistory
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	7,  // 9: fogsum.v1.SigningStep.links:type_name -> fogsum.v1.StepLink
+	6,  // 10: fogsum.v1.SigningStep.added:type_name -> fogsum.v1.StepMember
+	6,  // 11: fogsum.v1.SigningStep.removed:type_name -> fogsum.v1.StepMember
+	3,  // 12: fogsum.v1.AuthorityArchive.HistoriesEntry.value:type_name -> fogsum.v1.NeighborhoodHistory
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_enrollmentpb_archive_proto_init() }
@@ -914,7 +992,7 @@ func file_enrollmentpb_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_enrollmentpb_archive_proto_rawDesc), len(file_enrollmentpb_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

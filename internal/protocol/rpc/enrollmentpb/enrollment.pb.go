@@ -40,6 +40,8 @@ type RosterProposal struct {
 	PlannedInterval uint32 `protobuf:"varint,9,opt,name=planned_interval,json=plannedInterval,proto3" json:"planned_interval,omitempty"`
 	// In a reset, the number of every neighborhood of which the center holds a roster.
 	CenterNeighborhoods []uint32 `protobuf:"varint,10,rep,packed,name=center_neighborhoods,json=centerNeighborhoods,proto3" json:"center_neighborhoods,omitempty"`
+	// The number of every neighborhood whose closure at the center can no longer be cancelled.
+	ClosedNeighborhoods []uint32 `protobuf:"varint,11,rep,packed,name=closed_neighborhoods,json=closedNeighborhoods,proto3" json:"closed_neighborhoods,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -119,6 +121,13 @@ func (x *RosterProposal) GetPlannedInterval() uint32 {
 func (x *RosterProposal) GetCenterNeighborhoods() []uint32 {
 	if x != nil {
 		return x.CenterNeighborhoods
+	}
+	return nil
+}
+
+func (x *RosterProposal) GetClosedNeighborhoods() []uint32 {
+	if x != nil {
+		return x.ClosedNeighborhoods
 	}
 	return nil
 }
@@ -311,11 +320,13 @@ func (x *ProposedRoster) GetIsReset() bool {
 
 // MeterChange is a join, a removal or, with both IDs, a swap.
 type MeterChange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	JoiningId     string                 `protobuf:"bytes,1,opt,name=joining_id,json=joiningId,proto3" json:"joining_id,omitempty"`
-	LeavingId     string                 `protobuf:"bytes,2,opt,name=leaving_id,json=leavingId,proto3" json:"leaving_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	JoiningId string                 `protobuf:"bytes,1,opt,name=joining_id,json=joiningId,proto3" json:"joining_id,omitempty"`
+	LeavingId string                 `protobuf:"bytes,2,opt,name=leaving_id,json=leavingId,proto3" json:"leaving_id,omitempty"`
+	// As in ProposedRoster.epoch_keys. Only a backfill epoch uses it.
+	LeavingEpochKey []byte `protobuf:"bytes,3,opt,name=leaving_epoch_key,json=leavingEpochKey,proto3" json:"leaving_epoch_key,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *MeterChange) Reset() {
@@ -362,6 +373,13 @@ func (x *MeterChange) GetLeavingId() string {
 	return ""
 }
 
+func (x *MeterChange) GetLeavingEpochKey() []byte {
+	if x != nil {
+		return x.LeavingEpochKey
+	}
+	return nil
+}
+
 // SignedRosters is the authority's answer to a RosterProposal.
 type SignedRosters struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -373,8 +391,10 @@ type SignedRosters struct {
 	// The earliest interval that one of the rosters changes.
 	EffectiveInterval uint32   `protobuf:"varint,4,opt,name=effective_interval,json=effectiveInterval,proto3" json:"effective_interval,omitempty"`
 	Splits            []*Split `protobuf:"bytes,6,rep,name=splits,proto3" json:"splits,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Only a reset has these. Any other file names the abandoned versions of the sources.
+	Discarded     []*DiscardedNeighborhood `protobuf:"bytes,7,rep,name=discarded,proto3" json:"discarded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SignedRosters) Reset() {
@@ -449,6 +469,66 @@ func (x *SignedRosters) GetSplits() []*Split {
 	return nil
 }
 
+func (x *SignedRosters) GetDiscarded() []*DiscardedNeighborhood {
+	if x != nil {
+		return x.Discarded
+	}
+	return nil
+}
+
+// DiscardedNeighborhood is one of which the center has had no roster up to version.
+type DiscardedNeighborhood struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Neighborhood  uint32                 `protobuf:"varint,1,opt,name=neighborhood,proto3" json:"neighborhood,omitempty"`
+	Version       uint32                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiscardedNeighborhood) Reset() {
+	*x = DiscardedNeighborhood{}
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiscardedNeighborhood) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiscardedNeighborhood) ProtoMessage() {}
+
+func (x *DiscardedNeighborhood) ProtoReflect() protoreflect.Message {
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiscardedNeighborhood.ProtoReflect.Descriptor instead.
+func (*DiscardedNeighborhood) Descriptor() ([]byte, []int) {
+	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *DiscardedNeighborhood) GetNeighborhood() uint32 {
+	if x != nil {
+		return x.Neighborhood
+	}
+	return 0
+}
+
+func (x *DiscardedNeighborhood) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // Split is a move that creates a neighborhood. A center that has passed source_version
 // without that neighborhood holds a roster that discards it.
 type Split struct {
@@ -463,7 +543,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_enrollmentpb_enrollment_proto_msgTypes[4]
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -475,7 +555,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_enrollment_proto_msgTypes[4]
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -488,7 +568,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{4}
+	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Split) GetNeighborhood() uint32 {
@@ -528,7 +608,7 @@ type SignedRoster struct {
 
 func (x *SignedRoster) Reset() {
 	*x = SignedRoster{}
-	mi := &file_enrollmentpb_enrollment_proto_msgTypes[5]
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +620,7 @@ func (x *SignedRoster) String() string {
 func (*SignedRoster) ProtoMessage() {}
 
 func (x *SignedRoster) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_enrollment_proto_msgTypes[5]
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +633,7 @@ func (x *SignedRoster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedRoster.ProtoReflect.Descriptor instead.
 func (*SignedRoster) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{5}
+	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SignedRoster) GetRoster() []byte {
@@ -588,7 +668,7 @@ var File_enrollmentpb_enrollment_proto protoreflect.FileDescriptor
 
 const file_enrollmentpb_enrollment_proto_rawDesc = "" +
 	"\n" +
-	"\x1denrollmentpb/enrollment.proto\x12\tfogsum.v1\"\xcb\x02\n" +
+	"\x1denrollmentpb/enrollment.proto\x12\tfogsum.v1\"\xfe\x02\n" +
 	"\x0eRosterProposal\x12\x1e\n" +
 	"\n" +
 	"deployment\x18\x01 \x01(\fR\n" +
@@ -599,7 +679,8 @@ const file_enrollmentpb_enrollment_proto_rawDesc = "" +
 	"\tplacement\x18\b \x01(\fR\tplacement\x12)\n" +
 	"\x10planned_interval\x18\t \x01(\rR\x0fplannedInterval\x121\n" +
 	"\x14center_neighborhoods\x18\n" +
-	" \x03(\rR\x13centerNeighborhoodsJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xf1\x04\n" +
+	" \x03(\rR\x13centerNeighborhoods\x121\n" +
+	"\x14closed_neighborhoods\x18\v \x03(\rR\x13closedNeighborhoodsJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xf1\x04\n" +
 	"\x0eProposedRoster\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12'\n" +
 	"\x0fneighborhood_id\x18\x02 \x01(\tR\x0eneighborhoodId\x12!\n" +
@@ -621,19 +702,24 @@ const file_enrollmentpb_enrollment_proto_rawDesc = "" +
 	"is_renewal\x18\x0e \x01(\bR\tisRenewal\x12!\n" +
 	"\fkeeps_scheme\x18\x0f \x01(\bR\vkeepsScheme\x12!\n" +
 	"\fkeeps_limits\x18\x10 \x01(\bR\vkeepsLimits\x12\x19\n" +
-	"\bis_reset\x18\x11 \x01(\bR\aisReset\"K\n" +
+	"\bis_reset\x18\x11 \x01(\bR\aisReset\"w\n" +
 	"\vMeterChange\x12\x1d\n" +
 	"\n" +
 	"joining_id\x18\x01 \x01(\tR\tjoiningId\x12\x1d\n" +
 	"\n" +
-	"leaving_id\x18\x02 \x01(\tR\tleavingId\"\xfc\x01\n" +
+	"leaving_id\x18\x02 \x01(\tR\tleavingId\x12*\n" +
+	"\x11leaving_epoch_key\x18\x03 \x01(\fR\x0fleavingEpochKey\"\xbc\x02\n" +
 	"\rSignedRosters\x121\n" +
 	"\arosters\x18\x01 \x03(\v2\x17.fogsum.v1.SignedRosterR\arosters\x12\x1b\n" +
 	"\tfog_nodes\x18\x02 \x03(\fR\bfogNodes\x12$\n" +
 	"\rneighborhoods\x18\x03 \x03(\fR\rneighborhoods\x12\x1c\n" +
 	"\tplacement\x18\x05 \x01(\fR\tplacement\x12-\n" +
 	"\x12effective_interval\x18\x04 \x01(\rR\x11effectiveInterval\x12(\n" +
-	"\x06splits\x18\x06 \x03(\v2\x10.fogsum.v1.SplitR\x06splits\"\x83\x01\n" +
+	"\x06splits\x18\x06 \x03(\v2\x10.fogsum.v1.SplitR\x06splits\x12>\n" +
+	"\tdiscarded\x18\a \x03(\v2 .fogsum.v1.DiscardedNeighborhoodR\tdiscarded\"U\n" +
+	"\x15DiscardedNeighborhood\x12\"\n" +
+	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\rR\aversion\"\x83\x01\n" +
 	"\x05Split\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12/\n" +
 	"\x13source_neighborhood\x18\x02 \x01(\rR\x12sourceNeighborhood\x12%\n" +
@@ -656,25 +742,27 @@ func file_enrollmentpb_enrollment_proto_rawDescGZIP() []byte {
 	return file_enrollmentpb_enrollment_proto_rawDescData
 }
 
-var file_enrollmentpb_enrollment_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_enrollmentpb_enrollment_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_enrollmentpb_enrollment_proto_goTypes = []any{
-	(*RosterProposal)(nil), // 0: fogsum.v1.RosterProposal
-	(*ProposedRoster)(nil), // 1: fogsum.v1.ProposedRoster
-	(*MeterChange)(nil),    // 2: fogsum.v1.MeterChange
-	(*SignedRosters)(nil),  // 3: fogsum.v1.SignedRosters
-	(*Split)(nil),          // 4: fogsum.v1.Split
-	(*SignedRoster)(nil),   // 5: fogsum.v1.SignedRoster
+	(*RosterProposal)(nil),        // 0: fogsum.v1.RosterProposal
+	(*ProposedRoster)(nil),        // 1: fogsum.v1.ProposedRoster
+	(*MeterChange)(nil),           // 2: fogsum.v1.MeterChange
+	(*SignedRosters)(nil),         // 3: fogsum.v1.SignedRosters
+	(*DiscardedNeighborhood)(nil), // 4: fogsum.v1.DiscardedNeighborhood
+	(*Split)(nil),                 // 5: fogsum.v1.Split
+	(*SignedRoster)(nil),          // 6: fogsum.v1.SignedRoster
 }
 var file_enrollmentpb_enrollment_proto_depIdxs = []int32{
 	1, // 0: fogsum.v1.RosterProposal.rosters:type_name -> fogsum.v1.ProposedRoster
 	2, // 1: fogsum.v1.ProposedRoster.changes:type_name -> fogsum.v1.MeterChange
-	5, // 2: fogsum.v1.SignedRosters.rosters:type_name -> fogsum.v1.SignedRoster
-	4, // 3: fogsum.v1.SignedRosters.splits:type_name -> fogsum.v1.Split
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6, // 2: fogsum.v1.SignedRosters.rosters:type_name -> fogsum.v1.SignedRoster
+	5, // 3: fogsum.v1.SignedRosters.splits:type_name -> fogsum.v1.Split
+	4, // 4: fogsum.v1.SignedRosters.discarded:type_name -> fogsum.v1.DiscardedNeighborhood
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_enrollmentpb_enrollment_proto_init() }
@@ -688,7 +776,7 @@ func file_enrollmentpb_enrollment_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_enrollmentpb_enrollment_proto_rawDesc), len(file_enrollmentpb_enrollment_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,275 @@
+package authority_test
+
+// Random sequences of moves, splits, merges, cancellations and resets against the center's ledger. Each signed file
+// is applied at a random time, or missed.
+
+import (
+	"cmp"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"fogsum.example/fogsum/internal/authority"
+	"fogsum.example/fogsum/internal/center/centertest"
+	"fogsum.example/fogsum/internal/center/keyvalue/keyvaluetest"
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/operator/enrollment"
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
+)
+
+var sequenceSeedCount = flag.Int("sequence-seeds", 40, "random sequences of moves, splits, merges and resets")
+
+const sequenceMeterCount = 60
+
+type sequence struct {
+	*fixture
+	random    *rand.Rand
+	center    *centertest.Center
+	queuePath string
+	// unappliedFiles may be too late.
+	unappliedFiles, appliedFiles []*enrollmentpb.SignedRosters
+}
+
+func newSequence(t *testing.T, seed uint64) *sequence {
+	s, fleet := &sequence{fixture: newEmptyFixture(t), random: rand.New(rand.NewPCG(seed, 2))}, centertest.NewFleet()
+	s.queuePath, fleet.Deployment.Root = t.TempDir(), s.fleet.Deployment.Root
+	s.fleet.Deployment, s.center = fleet.Deployment, centertest.NewFleetCenter(keyvaluetest.NewMemoryStore(), fleet)
+	for index, node := range centertest.NewFogNodes(3) {
+		node.Name, node.FailureDomain = fmt.Sprint("s", index), fmt.Sprint("s", index)
+		s.fleet.Topology.FogNodes[index].Node = node
+	}
+	var rows []string
+	for index := range sequenceMeterCount {
+		rows = append(rows, fmt.Sprintf("add,m%d,n%d,,f,s0", index, index%3))
+	}
+	s.requireSuccess(s.applyFile(schemetest.Must(s.signWithExceptions(s.proposeChanges(rows...)))))
+	return s
+}
+
+// signWithExceptions grants each exception but overlap, which allows a meter in two neighborhoods.
+func (s *sequence) signWithExceptions(proposal *enrollmentpb.RosterProposal) (*enrollmentpb.SignedRosters, error) {
+	signed, _, err := s.signProposal(proposal)
+	if refusal, isRefusal := errors.AsType[authority.Refusal](err); isRefusal {
+		var exceptions []string
+		for _, violation := range refusal {
+			if violation.Rule != authority.RuleOverlap {
+				exceptions = append(exceptions, fmt.Sprint(violation.Rule, ":", violation.NeighborhoodID))
+			}
+		}
+		signed, _, err = s.signProposal(proposal, exceptions...)
+	}
+	s.Log("sign", describeFile(signed), err)
+	return signed, err
+}
+
+func describeFile(signed *enrollmentpb.SignedRosters) (descriptions []string) {
+	for _, entry := range signed.GetRosters() {
+		r := schemetest.Must(roster.Parse(entry.Roster))
+		descriptions = append(descriptions, fmt.Sprintf("(%s v%d e%d from %d: %d meters at %d)", r.NeighborhoodID,
+			r.Version, r.Epoch, r.FirstInterval, len(r.ListRemainingMembers()), r.FindLastChange()))
+	}
+	return descriptions
+}
+
+func (s *sequence) applyFile(signed *enrollmentpb.SignedRosters) error {
+	request, err := enrollment.BuildRequest(s.fleet.Topology, signed)
+	if s.center.Now = s.now; err == nil {
+		_, err = s.center.CommitChange(request)
+	}
+	if s.Log("apply at", s.fleet.Deployment.Timing.IntervalAt(s.now), describeFile(signed), err); err != nil ||
+		len(request.Rosters) == 0 {
+		return err
+	}
+	s.appliedFiles, s.fleet.Rosters = append(s.appliedFiles, signed), schemetest.Must(s.center.ListRosters(nil))
+	s.fleet.Topology.Neighborhoods = schemetest.Must(s.center.ListNeighborhoods(s.now))
+	s.fleet.Topology.Meshes = s.center.ListMeshes(s.center.Store, s.now)
+	s.requireEachMeterOnce()
+	return nil
+}
+
+// requireEachMeterOnce checks every interval at which the center's memberships change.
+func (s *sequence) requireEachMeterOnce() {
+	var intervals []uint32
+	for _, r := range s.fleet.Rosters {
+		intervals = append(intervals, r.FirstInterval)
+		for _, member := range r.Members {
+			intervals = append(intervals, member.From, max(member.From, member.Until))
+		}
+	}
+	slices.Sort(intervals)
+	for _, interval := range slices.Compact(intervals) {
+		idsByMeter := map[string][]string{}
+		for _, id := range s.listNeighborhoodIDs() {
+			for _, member := range s.findSchedule(id).ListMembers(interval) {
+				idsByMeter[member.ID] = append(idsByMeter[member.ID], id)
+			}
+		}
+		for _, meterID := range repeatRow(sequenceMeterCount, "m%d") {
+			if len(idsByMeter[meterID]) != 1 {
+				s.Fatalf("at interval %d, meter %s is in %v", interval, meterID, idsByMeter[meterID])
+			}
+		}
+	}
+}
+
+func (s *sequence) listNeighborhoodIDs() (ids []string) {
+	for _, status := range s.fleet.Topology.Neighborhoods {
+		ids = append(ids, status.Neighborhood.Id)
+	}
+	return ids
+}
+
+func (s *sequence) planRandomChange(step int) (*enrollment.Plan, error) {
+	ids := s.listNeighborhoodIDs()
+	s.random.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
+	s.extraLead, s.options.CancelsScheduled = time.Duration(s.random.IntN(4))*9*time.Hour, s.random.IntN(4) == 0
+	planMoves := func(count int, destination string) (*enrollment.Plan, error) {
+		rows, members := []string{}, s.findRoster(ids[0]).ListRemainingMembers()
+		if target := s.findRoster(destination); len(members) < count || target != nil && target.IsClosing() {
+			return nil, errors.New("the source is too small, or the destination's closure would retire the meters")
+		}
+		for _, member := range members[:count] {
+			rows = append(rows, fmt.Sprintf("move,%s,%s", member.ID, destination))
+		}
+		return s.planChanges(rows...)
+	}
+	kinds := []string{"move", "moves", "split", "merge", "rotate", "renew", "cancel", "reset", "reset all"}
+	kind := kinds[s.random.IntN(len(kinds))]
+	s.Log("plan", kind, ids[:2], "cancel scheduled:", s.options.CancelsScheduled)
+	switch kind {
+	case "move":
+		return planMoves(1, ids[1])
+	case "moves":
+		return planMoves(4, ids[1])
+	case "split":
+		return planMoves(6, fmt.Sprintf("split%d,,f,s0", step))
+	case "merge":
+		if s.findRoster(ids[1]).IsClosing() {
+			return nil, errors.New("the destination's closure would retire the meters")
+		}
+		return enrollment.PlanClosure(s.fleet, ids[:1], ids[1], s.advanceOptions())
+	case "rotate":
+		return enrollment.PlanRotation(s.fleet, ids[:2], s.advanceOptions())
+	case "renew":
+		return enrollment.PlanRenewal(s.fleet, nil, 1<<31, s.advanceOptions())
+	case "cancel":
+		return enrollment.PlanCancellation(s.fleet, ids[:1], s.advanceOptions())
+	case "reset":
+		return enrollment.PlanReset(s.fleet, ids[:1], s.advanceOptions())
+	}
+	return enrollment.PlanReset(s.fleet, nil, s.advanceOptions())
+}
+
+// enqueuePlan checks and queues a proposal as the commands do.
+func (s *sequence) enqueuePlan(plan *enrollment.Plan, err error) (*enrollmentpb.RosterProposal, error) {
+	if err != nil || len(plan.Proposal.Rosters) == 0 {
+		return nil, cmp.Or(err, errors.New("the proposal has no rosters"))
+	}
+	proposal := s.getProposal(plan, nil)
+	if proposal.Rosters[0].IsReset || proposal.Rosters[0].IsRenewal {
+		return proposal, nil
+	}
+	queue := schemetest.Must(enrollment.OpenQueue(s.queuePath, s.fleet.Rosters))
+	defer queue.Close()
+	if _, err := s.newCheck(queue.Proposals...).ReviewProposal(proposal); err != nil {
+		return nil, err
+	}
+	_, digest, err := enrollmentpb.Encode(proposal)
+	return proposal, cmp.Or(err, queue.AddProposal(proposal, digest))
+}
+
+func (s *sequence) runStep(step int) {
+	switch choice := s.random.IntN(20); {
+	case choice < 10 && len(s.unappliedFiles) > 0:
+		index := max(s.random.IntN(len(s.unappliedFiles)), s.random.IntN(len(s.unappliedFiles)))
+		_ = s.applyFile(s.unappliedFiles[index])
+		s.unappliedFiles = slices.Delete(s.unappliedFiles, index, index+1)
+	case choice < 18:
+		if proposal, err := s.enqueuePlan(s.planRandomChange(step)); err != nil {
+			s.Log(err)
+		} else if signed, err := s.signWithExceptions(proposal); err == nil {
+			s.unappliedFiles = append(s.unappliedFiles, signed)
+		}
+	default:
+		s.now = s.now.Add([]time.Duration{day, 2 * day, 46 * day}[s.random.IntN(3)])
+	}
+}
+
+// requireRotation checks that, once every file is too late, each open neighborhood can start an epoch.
+func (s *sequence) requireRotation() {
+	s.now, s.extraLead, s.options.CancelsScheduled = s.now.Add(46*day), 0, false
+	planEpochs := enrollment.PlanRotation
+	if s.random.IntN(2) == 0 {
+		s.Log("final reset")
+		planEpochs = enrollment.PlanReset
+	}
+	signed, err := s.signWithExceptions(s.getProposal(planEpochs(s.fleet, nil, s.advanceOptions())))
+	s.requireSuccess(err)
+	s.requireSuccess(s.applyFile(signed))
+	for _, id := range s.listNeighborhoodIDs() {
+		if r := s.findRoster(id); !r.IsClosing() && r.FirstInterval != s.options.EffectiveInterval {
+			s.Fatalf("%s has no new epoch", id)
+		}
+	}
+}
+
+// requireRestore checks that the applied files bring backup to the center's rosters.
+func (s *sequence) requireRestore(backup *keyvaluetest.MemoryStore) {
+	var paths []string
+	for _, signed := range s.appliedFiles {
+		paths = append(paths, filepath.Join(s.TempDir(), "signed"))
+		schemetest.Must(enrollmentpb.WriteFile(paths[len(paths)-1], signed))
+	}
+	restored := centertest.NewFleetCenter(backup, s.center.Fleet)
+	request, err := schemetest.Must(enrollment.ReadSignedFiles(paths)).BuildRequest(restored.Ledger().GetState())
+	s.requireSuccess(err)
+	_, err = restored.Ledger().Restore(backup, request, s.now, s.now)
+	s.requireSuccess(err)
+	restored.Ledger().Committed(0)
+	interval := s.fleet.Deployment.Timing.IntervalAt(s.now)
+	for number, group := range s.center.Ledger().GetState().Groups() {
+		if !slices.EqualFunc(restored.GetGroup(number).Rosters.SelectFrom(interval), group.Rosters.SelectFrom(interval),
+			func(a, b *roster.Roster) bool { return a.Header == b.Header }) {
+			s.Fatalf("the restored center has other rosters of %s", group.Id)
+		}
+	}
+	if count := len(schemetest.Must(restored.ListNeighborhoods(s.now))); count != len(s.listNeighborhoodIDs()) {
+		s.Fatalf("the restored center has %d neighborhoods, expected %v", count, s.listNeighborhoodIDs())
+	}
+}
+
+func TestRandomSequencesKeepEachMeterInOneNeighborhood(t *testing.T) {
+	for seed := range uint64(*sequenceSeedCount) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := newSequence(t, seed)
+			backup := s.center.Store.Clone()
+			for step := range 2 + int(seed%12) {
+				s.runStep(step)
+			}
+			s.requireRotation()
+			s.requireRestore(backup)
+		})
+	}
+}
+
+func TestRestoreSkipsAMissedSplitAfterAMissedReset(t *testing.T) {
+	t.Parallel()
+	s := newSequence(t, 0)
+	backup := s.center.Store.Clone()
+	split := schemetest.Must(s.signWithExceptions(s.proposeChanges(repeatRow(9, "move,m%d,split,,f,s0")...)))
+	var reset *enrollmentpb.SignedRosters
+	for range 2 {
+		s.now = s.now.Add(day)
+		reset = schemetest.Must(s.signWithExceptions(s.proposeReset()))
+	}
+	s.requireSuccess(s.applyFile(reset))
+	s.appliedFiles = append(s.appliedFiles, split)
+	s.requireRestore(backup)
+}
