@@ -10,6 +10,7 @@ import (
 
 func (n *Node) applyAssignment(assignment *rpc.Assignment) {
 	n.assignmentVersion, n.certificateKeys = assignment.Version, assignment.CertificateKeys
+	n.storeCertificateKeys()
 	n.assignPeers(assignment.Peers)
 
 	groups, groupsByMesh := map[uint32]*group{}, map[uint32][]*group{}
@@ -50,7 +51,8 @@ func (n *Node) applyAssignment(assignment *rpc.Assignment) {
 		n.formerNeighborhoods[former.Neighborhood] = former
 	}
 	n.log.State.DeleteGroups(func(neighborhood uint32) bool {
-		return groups[neighborhood] == nil && n.formerNeighborhoods[neighborhood] == nil
+		return groups[neighborhood] == nil && n.formerNeighborhoods[neighborhood] == nil &&
+			neighborhood != localGroupNumber
 	})
 }
 

@@ -22,7 +22,11 @@ func (n *Node) isSyncCertified(p *peer.Peer, message *rpc.GroupMessage) bool {
 }
 
 // isNewerThanAssignment reports whether certificate follows a change of a neighborhood whose records this node has.
+// Without an assignment, that of any leader may.
 func (n *Node) isNewerThanAssignment(certificate *rpc.ReplicaCertificate) bool {
+	if n.isRegistrationOverdue() {
+		return certificate.GetFence() != 0
+	}
 	if g := n.groups[certificate.GetNeighborhood()]; g != nil {
 		return certificate.GetConfigVersion() > g.latestConfigVersion
 	}

@@ -19,8 +19,14 @@ func (n *Node) HandleEnvelope(sender uint32, envelope *rpc.Envelope) {
 			return
 		}
 	}
-	messages, ok := p.Receive(n.now, n.incarnation, envelope)
+	messages, ok := p.Receive(n.now, n.getPeerIncarnation(), envelope)
 	if !ok {
+		return
+	}
+	if n.incarnation == 0 {
+		for _, message := range messages {
+			n.serveUnregistered(p, message)
+		}
 		return
 	}
 	for _, status := range envelope.Meshes {
@@ -82,9 +88,9 @@ func (n *Node) HandleDisconnect(sender uint32) {
 
 func (n *Node) expirePeers() {
 	for _, p := range n.peers {
-		if p.IsReachable() && n.now >= p.GetExpiry() {
+		if p.IsConnected() && n.now >= p.GetExpiry() {
 			p.Disconnect()
-		} else if p.IsReachable() {
+		} else if p.IsConnected() {
 			n.wakeBy(p.GetExpiry())
 		}
 	}
@@ -127,7 +133,7 @@ func (n *Node) emitEnvelopes(isFlushed bool) {
 		isDue := p.SendAt <= dueBefore || p.SendAt > n.now+period+n.tuning.heartbeat || isFlushed && p.HasMessages() ||
 			p.Heartbeat.GetAwaitsDisk() && durableBatch != p.ConfirmedBatch
 		for ; isDue; isDue = p.HasMessages() {
-			envelope := p.TakeEnvelope(n.now, n.incarnation, period)
+			envelope := p.TakeEnvelope(n.now, n.getPeerIncarnation(), period)
 			envelope.CenterUnreachable, envelope.Reachable = n.announced.isCenterUnreachable, n.announced.reachable
 			envelope.DurableBatch, p.ConfirmedBatch = durableBatch, durableBatch
 			n.addLeaderStatus(p, envelope)
@@ -159,7 +165,7 @@ func (n *Node) addLeaderStatus(p *peer.Peer, envelope *rpc.Envelope) {
 func (n *Node) getHeartbeatPeriod(p *peer.Peer) time.Duration {
 	period := n.tuning.idlePeriod
 	for _, m := range n.meshes {
-		if m.hasReplica(p.Node) {
+		if m.hasReplica(p.Node) || m.seeksFormerReplica(p) {
 			period = min(period, m.heartbeatPeriod)
 		}
 	}

@@ -257,7 +257,7 @@ func (n *Node) handleResponse(exchange pendingExchange, response *rpc.ExchangeRe
 		c.pollAt = min(c.pollAt, n.now+n.tuning.stallTimeout)
 	}
 	if n.incarnation == 0 {
-		n.incarnation = response.Incarnation
+		n.incarnation, n.peers = response.Incarnation, nil
 		n.Logger.Info("registered", "incarnation", n.incarnation)
 	}
 	if response.Assignment.GetVersion() > n.assignmentVersion {

@@ -21,6 +21,13 @@ func (g *group) assignFormerReplicas(nodes []uint32) {
 	g.SetFormerReplicas(peers, n.now+n.tuning.stallTimeout+connectRoundTripCount*n.center.roundTrip)
 }
 
+// seeksFormerReplica reports whether this node leads, and has no connection to the former replica p. If p is
+// unregistered, it sends nothing until it gets an envelope.
+func (m *mesh) seeksFormerReplica(p *peer.Peer) bool {
+	return m.leader != nil && !p.IsConnected() &&
+		slices.ContainsFunc(m.groups, func(g *group) bool { return g.HasFormerReplica(p) })
+}
+
 // serveFormerGroup answers a Sync from a current replica of a former neighborhood, and reports whether message is one.
 func (n *Node) serveFormerGroup(p *peer.Peer, message *rpc.GroupMessage) bool {
 	former, sync := n.formerNeighborhoods[message.Neighborhood], message.GetSync()

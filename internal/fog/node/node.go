@@ -80,6 +80,8 @@ type Node struct {
 	// incarnation is 0 until the center has registered the node.
 	incarnation       uint64
 	assignmentVersion uint64
+	// provisionalIncarnation is 0 until getPeerIncarnation has needed it.
+	provisionalIncarnation uint64
 	// meshes and peers are in ascending order.
 	meshes []*mesh
 	peers  []*peer.Peer
@@ -113,11 +115,13 @@ func New(config Config, state *store.State) *Node {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	return &Node{
+	n := &Node{
 		Config: config, tuning: newTuning(config.Deployment.Timing),
 		log: replication.NewLog(config.Node, state), center: newCenterClient(), flushAt: never,
 		unassignedSenders: map[uint32]bool{},
 	}
+	n.loadCertificateKeys()
+	return n
 }
 
 // SetTime sets the time for the calls that follow. wall may step in either

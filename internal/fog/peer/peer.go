@@ -16,7 +16,14 @@ const (
 	maxEnvelopeSize = 1 << 20
 	// maxRoundTrip keeps a pause or a slow connection from delaying failure detection for long.
 	maxRoundTrip = 2 * time.Second
+	// provisionalFlag marks an incarnation that an unregistered node has chosen itself.
+	provisionalFlag = 1 << 63
 )
+
+// MakeProvisionalIncarnation returns the incarnation of an unregistered node that has started at startTime.
+func MakeProvisionalIncarnation(startTime time.Time) uint64 {
+	return provisionalFlag | uint64(startTime.UnixNano())
+}
 
 // Peer is another fog node with which this node shares a mesh.
 type Peer struct {
@@ -30,8 +37,10 @@ type Peer struct {
 	roundTrip  time.Duration
 	receivedAt time.Duration
 	expiresAt  time.Duration
-	// isReachable means that envelopes flow in both directions.
-	isReachable bool
+	// isConnected means that envelopes flow in both directions.
+	isConnected bool
+	// registered is the last Heartbeat with an incarnation from the center, or nil.
+	registered *rpc.Envelope
 
 	// session changes whenever either node may have missed a message. resetCount counts the
 	// changes that this node noticed first.
@@ -50,8 +59,11 @@ func New(node uint32, now, tolerance time.Duration) *Peer {
 	return &Peer{Node: node, tolerance: tolerance, session: 1, sentCount: uint64(now.Microseconds())}
 }
 
-// IsReachable reports whether envelopes flow in both directions. It is false for a nil Peer.
-func (p *Peer) IsReachable() bool { return p != nil && p.isReachable }
+// IsConnected reports whether envelopes flow in both directions. It is false for a nil Peer.
+func (p *Peer) IsConnected() bool { return p != nil && p.isConnected }
+
+// IsReachable reports whether the peer is connected and registered. An unregistered one only answers a Sync.
+func (p *Peer) IsReachable() bool { return p.IsConnected() && p.Heartbeat == p.registered }
 
 // Reaches reports whether the peer is reachable and reaches node.
 func (p *Peer) Reaches(node uint32) bool {
@@ -79,43 +91,59 @@ func (p *Peer) GetExpiry() time.Duration { return p.expiresAt }
 // ok is false if the envelope is older than the last one.
 func (p *Peer) Receive(now time.Duration, incarnation uint64, envelope *rpc.Envelope) (_ []*rpc.GroupMessage, ok bool) {
 	switch last := p.Heartbeat; {
-	case envelope.Incarnation > last.GetIncarnation():
-		p.Disconnect()
-	case envelope.Incarnation < last.GetIncarnation() || envelope.Sequence <= last.GetSequence():
+	case p.isOutdated(now, envelope):
 		return nil, false
+	case envelope.Incarnation != last.GetIncarnation():
+		p.Disconnect()
 	case envelope.Sequence > last.GetSequence()+1:
 		p.ResetSession()
 	case envelope.ResetCount != last.GetResetCount():
 		p.session++
 	}
-	isReachable := envelope.ReceiverIncarnation == incarnation
-	if p.isReachable && !isReachable {
+	isConnected := envelope.ReceiverIncarnation == incarnation
+	if p.isConnected && !isConnected {
 		p.Disconnect()
 	}
-	if now >= p.expiresAt || isReachable != p.isReachable {
+	if now >= p.expiresAt || isConnected != p.isConnected {
 		p.Expedite()
 	}
-	if isReachable {
+	if isConnected {
 		// The estimate falls at once and rises slowly, because a queue or a pause only adds delay.
 		sample := min(max(now-time.Duration(envelope.EchoMs)*time.Millisecond, 0), maxRoundTrip)
-		if !p.isReachable || sample < p.roundTrip {
+		if !p.isConnected || sample < p.roundTrip {
 			p.roundTrip = sample
 		}
 		p.roundTrip += (sample - p.roundTrip) / 4
 	}
 	messages := envelope.Messages
 	envelope.Messages = nil
-	p.Heartbeat, p.isReachable, p.receivedAt = envelope, isReachable, now
+	p.Heartbeat, p.isConnected, p.receivedAt = envelope, isConnected, now
+	if envelope.Incarnation&provisionalFlag == 0 {
+		p.registered = envelope
+	}
 	p.expiresAt = now + time.Duration(envelope.NextWithinMs)*time.Millisecond + p.GetTimeout()
-	if !isReachable {
+	if !isConnected {
 		return nil, true
 	}
 	return messages, true
 }
 
+// isOutdated reports whether envelope may be older than one that has arrived. Provisional incarnations have no order,
+// so one replaces a registered incarnation only after that has expired.
+func (p *Peer) isOutdated(now time.Duration, envelope *rpc.Envelope) bool {
+	last := p.registered
+	if envelope.Incarnation&provisionalFlag != 0 {
+		if last = p.Heartbeat; envelope.Incarnation != last.GetIncarnation() {
+			return last == p.registered && now < p.expiresAt
+		}
+	}
+	return envelope.Incarnation < last.GetIncarnation() ||
+		envelope.Incarnation == last.GetIncarnation() && envelope.Sequence <= last.GetSequence()
+}
+
 // Disconnect makes the peer unreachable until its next envelope.
 func (p *Peer) Disconnect() {
-	p.isReachable, p.expiresAt, p.outbox = false, 0, nil
+	p.isConnected, p.expiresAt, p.outbox = false, 0, nil
 	p.ResetSession()
 }
 
@@ -128,21 +156,21 @@ func (p *Peer) ResetSession() {
 
 // ExtendExpiry discounts a period in which this node did not run.
 func (p *Peer) ExtendExpiry(duration time.Duration) {
-	if p.isReachable {
+	if p.isConnected {
 		p.expiresAt += duration
 	}
 }
 
 // HandleTraffic records that a part of an envelope arrived at receivedAt.
 func (p *Peer) HandleTraffic(receivedAt time.Duration) {
-	if p.isReachable {
+	if p.isConnected {
 		p.expiresAt = max(p.expiresAt, receivedAt+p.GetTimeout())
 	}
 }
 
-// Send queues message for the next envelope, unless the peer is unreachable.
+// Send queues message for the next envelope, if the peer is connected.
 func (p *Peer) Send(message *rpc.GroupMessage) {
-	if p.IsReachable() {
+	if p.IsConnected() {
 		p.outbox = append(p.outbox, message)
 	}
 }

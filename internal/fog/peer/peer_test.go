@@ -58,3 +58,20 @@ func TestTrafficExtendsTheExpiry(t *testing.T) {
 		t.Errorf("later bytes move the expiry to %s, expected %s", p.GetExpiry(), expiry+tolerance)
 	}
 }
+
+func TestProvisionalIncarnationNeverReplacesALiveRegisteredOne(t *testing.T) {
+	p, _, now := connect(0)
+	provisional := &rpc.Envelope{Incarnation: peer.MakeProvisionalIncarnation(time.Unix(1, 0)), ReceiverIncarnation: 10}
+	if _, ok := p.Receive(now, 10, provisional); ok || !p.IsReachable() {
+		t.Error("a delayed provisional envelope is accepted, expected it to be dropped")
+	}
+	if p.Receive(p.GetExpiry(), 10, provisional); !p.IsConnected() || p.IsReachable() {
+		t.Errorf("after the expiry: connected %t, reachable %t, expected true, false", p.IsConnected(), p.IsReachable())
+	}
+	for _, incarnation := range []uint64{19, 21} {
+		p.Receive(p.GetExpiry()-1, 10, &rpc.Envelope{Incarnation: incarnation, ReceiverIncarnation: 10})
+		if expected := incarnation > 20; p.IsReachable() != expected {
+			t.Errorf("incarnation %d after 20: reachable %t, expected %t", incarnation, !expected, expected)
+		}
+	}
+}

@@ -53,7 +53,9 @@ type follower struct {
 	rejectedVersion *FilterVersion
 }
 
-func (f *follower) isSynced() bool { return f.syncedBatch != 0 && f.session == f.GetSession() }
+func (f *follower) isSynced() bool {
+	return f.syncedBatch != 0 && f.session == f.GetSession() && f.IsReachable()
+}
 
 // addReceived adds well-formed records to f.received, and reports whether that lacked any.
 func (f *follower) addReceived(records []byte) (hasGrown bool) {
@@ -158,7 +160,7 @@ func (g *Group) sendAppend(p *peer.Peer, records []byte) {
 	p.Send(&rpc.GroupMessage{Neighborhood: g.neighborhood, Kind: &rpc.GroupMessage_Append{Append: message}})
 }
 
-// SyncFollowers starts a sync with each reachable follower that may have missed a message.
+// SyncFollowers starts a sync with each connected follower that may have missed a message.
 func (g *Group) SyncFollowers(now time.Duration) {
 	for index := range g.followers {
 		g.invalidateMerge(&g.followers[index])
@@ -168,7 +170,7 @@ func (g *Group) SyncFollowers(now time.Duration) {
 }
 
 func (g *Group) startSync(now time.Duration, f *follower) {
-	if f.IsReachable() && f.session != f.GetSession() {
+	if f.IsConnected() && f.session != f.GetSession() {
 		f.progressAt = now
 		g.sendSync(f)
 	}
@@ -246,7 +248,7 @@ func (g *Group) handleSyncReply(now time.Duration, p *peer.Peer, reply *rpc.Sync
 		g.sendSync(f)
 		return nil
 	}
-	if !isFormer {
+	if !isFormer && f.IsReachable() {
 		for records := range encodeMissingRecords(g.Records, reply.Inventory) {
 			g.sendAppend(p, records)
 		}

@@ -48,7 +48,7 @@ func (g *Group) invalidateMerge(f *follower) {
 }
 
 // GetMergeTime returns the time from which the leader may act as if it had the records of
-// every reachable replica. One that refuses a Sync is awaited only for as long as it needs to poll the center.
+// every connected replica. One that refuses a Sync is awaited only for as long as it needs to poll the center.
 func (g *Group) GetMergeTime() (at time.Duration) {
 	for index := range g.followers {
 		at = max(at, g.followers[index].getMergeTime())
@@ -58,7 +58,7 @@ func (g *Group) GetMergeTime() (at time.Duration) {
 
 func (f *follower) getMergeTime() time.Duration {
 	switch {
-	case !f.IsReachable() || f.isMerged:
+	case !f.IsConnected() || f.isMerged:
 		return 0
 	case f.hasRefused:
 		return f.progressAt + 4*f.GetTimeout()

@@ -24,6 +24,8 @@ const (
 	kindMarkers
 	// KindFrozenSet has the included set of a total in slot 0.
 	KindFrozenSet
+	// KindCertificateKey has a public signing key of the center in slot 0.
+	KindCertificateKey
 	kindCount
 )
 
