@@ -69,6 +69,7 @@ type column struct {
 	header, tariff, unit string
 	isImport, isExport   bool
 	evidence             unitEvidence
+	commas               commaEvidence
 }
 
 // NewLayout returns the layout of the file that has row. Its values are cumulative
@@ -135,12 +136,12 @@ func (l *Layout) ParseRow(row table.Row) ([]Channel, error) {
 		if c.unit == "kwh" {
 			wh *= 1000
 		}
-		switch note := row.FindContinuingNote(c.header); {
+		switch next := row.FindIgnoredCell(c.header); {
 		case isEmpty(row.Text(c.header)):
 			return nil, row.Errorf("%s is empty; write its value or 0, or delete the column", c.header)
 		case err != nil:
 			return nil, row.Errorf("%s is not a number, or its thousands separator could be a decimal mark", c.header)
-		case note != "" && (c.unit == "kwh" || len(note) >= 3): // Fewer digits are a fraction of a Wh.
+		case next.IsNote && next.CanContinue && (c.unit == "kwh" || len(next.Text) >= 3): // Or a fraction of a Wh.
 			return nil, row.Errorf("%s and its note can be one number; quote a number that has a comma", c.header)
 		case math.Abs(wh) >= 1<<(Bits-1):
 			return nil, row.Errorf("%s: reading is out of range", c.header)
@@ -153,6 +154,7 @@ func (l *Layout) ParseRow(row table.Row) ([]Channel, error) {
 		c := &l.columns[index]
 		c.evidence.addValue(channel.Wh, l.isRegister)
 		c.evidence.addSpelling(row.Text(c.header), channel.Wh)
+		c.commas.addCells(row.Text(c.header), channel.Wh, c.unit, row.FindIgnoredCell(c.header))
 	}
 	l.addRow(channels)
 	return channels, nil

@@ -64,9 +64,14 @@ func (l *Layout) addRow(channels []Channel) {
 	l.maxRunLength = max(l.maxRunLength, l.runLength)
 }
 
-// CheckUnits fails if the rows that ParseRow has read look like kWh, or like thousands, in a column of Wh.
+// CheckUnits fails if the rows that ParseRow has read look like kWh, or like thousands, in a column of Wh, or
+// like numbers that were cut at a comma.
 func (l *Layout) CheckUnits() error {
 	for _, c := range l.columns {
+		if c.commas.isSplit() {
+			return fmt.Errorf("column %q and the next can be one number in each row that has both; quote a number "+
+				"that has a comma", c.header)
+		}
 		if c.unit == "wh" && c.evidence.hasGrouped && c.evidence.hasInteger && !c.evidence.hasDecimalPoint {
 			return fmt.Errorf("column %q has whole numbers, and others whose point may separate thousands; write "+
 				"them without that separator, or with a fourth decimal", c.header)

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"fogsum.example/fogsum/internal/verify/knownbug"
 	"fogsum.example/fogsum/meter"
 )
 
@@ -33,13 +34,16 @@ func TestInputCutAtAnyByteGivesNoWrongReading(t *testing.T) {
 
 func TestMisleadingFileGivesOnlyTrueReadings(t *testing.T) {
 	for name, text := range map[string]string{
-		"leading zeros":       formatRows("read_at,wh", "0", "0", "120824", "121236"),
-		"spike twice":         formatRows("read_at,wh", "9800000", "9800412", "9999999", "9999999", "9801648"),
-		"stuck import":        formatRows("read_at,import_wh,export_wh", "9000,30", "9442,60", "0,90", "0,120"),
-		"sentinel":            formatRows("read_at,wh", "9000", "9412", "4294967295", "4294967295"),
-		"comma before a note": formatRows("interval_start,kwh,note", "0.412", "0,412"),
-		"comma":               formatRows("interval_start,wh,note", "412,", "1,412,"),
-		"second header":       formatRows("interval_start,wh", "412") + formatRows("\ninterval_start,kwh", "", "2"),
+		"leading zeros":         formatRows("read_at,wh", "0", "0", "120824", "121236"),
+		"spike twice":           formatRows("read_at,wh", "9800000", "9800412", "9999999", "9999999", "9801648"),
+		"stuck import":          formatRows("read_at,import_wh,export_wh", "9000,30", "9442,60", "0,90", "0,120"),
+		"sentinel":              formatRows("read_at,wh", "9000", "9412", "4294967295", "4294967295"),
+		"comma before a note":   formatRows("interval_start,kwh,note", "0.412", "0,412"),
+		"comma":                 formatRows("interval_start,wh,note", "412,", "1,412,"),
+		"thousands, no cost":    formatRows("interval_start,wh,cost", "412", "1,412"),
+		"decimals, no cost":     formatRows("interval_start,kwh,cost", "0,412", "1,412", "0,087"),
+		"whole kWh, no voltage": formatRows("interval_start,kwh,voltage", "0,412", "1", "0,412"),
+		"second header":         formatRows("interval_start,wh", "412") + formatRows("\ninterval_start,kwh", "", "2"),
 		"wider header": formatRows("interval_start,wh", "412") +
 			formatRows("\ninterval_start,wh,outage_s", "", "412,0"),
 		"price":                  formatRows("interval_start,Import (kWh),Export (€/kWh)", "0.412,0.08"),
@@ -93,9 +97,13 @@ func TestLineOfTheOpenIntervalIsRefused(t *testing.T) {
 
 func TestOrdinaryFileIsNotTakenForAMisleadingOne(t *testing.T) {
 	for expected, text := range map[string]string{
-		"0:412 1:83": formatRows("interval_start,wh", "412", "83.333"),
-		"0:405":      formatRows("interval_start,wh,note", "405,17"),
-		"0:412":      formatRows("interval_start,Import - T1 (kWh),Export-T1 (kWh)", "0.612,0.200,"),
+		"0:412 1:83":     formatRows("interval_start,wh", "412", "83.333"),
+		"0:412 1:5 2:83": formatRows("interval_start,wh,voltage", "412,230", "5", "83,231"),
+		"0:0 1:0 2:0":    formatRows("interval_start,kwh,voltage", "0,230", "0,", "0,231"),
+		"0:412 1:1000":   formatRows("interval_start,kwh,cost", "0.412", "1,25"),
+		"0:1000 1:2000":  formatRows("interval_start,kwh,cost", "1,412", "2,824"),
+		"0:405":          formatRows("interval_start,wh,note", "405,17"),
+		"0:412":          formatRows("interval_start,Import - T1 (kWh),Export-T1 (kWh)", "0.612,0.200,"),
 		"0:-210 1:99 2:100 3:99 4:-50 5:-50": formatRows("interval_start,import_wh,export_wh", "100,310", "100,0.6",
 			"100,0.3", "100,0.8", "100,150", "100,150"),
 	} {
@@ -103,6 +111,19 @@ func TestOrdinaryFileIsNotTakenForAMisleadingOne(t *testing.T) {
 		if refusals, err := feedText(t, Process{}, client, true, text); client.formatReadings() != expected {
 			t.Errorf("readings are %q, expected %q: %v, %v", client.formatReadings(), expected, refusals, err)
 		}
+	}
+}
+
+// Each file is also the text of a fault: a register that is given as readings, or rows of 30 minutes.
+func TestTrueFileThatEqualsAMisleadingOneIsRecorded(t *testing.T) {
+	for errorPattern, values := range map[string][]string{
+		"as a cumulative register does": listRegisters(3, ""),
+		"several intervals apart":       {"824", "824", "", "824", "", "", "", "824"},
+	} {
+		knownbug.Expect(t, "ambiguous-rows-refused", errorPattern, func() error {
+			refusals, err := feedText(t, Process{}, &fakeRecorder{}, true, formatRows("interval_start,wh", values...))
+			return errors.Join(append(refusals, err)...)
+		})
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -45,6 +46,7 @@ func (s *source) readRows(text io.Reader, handleLongRow func(error), visit func(
 		} else if row.Number <= s.header.rowNumber || len(row.fields) == 0 {
 			continue
 		}
+		row.fieldCount = len(fields)
 		row.MayBeTruncated = limiter.isUnterminated(reader.InputOffset()) && s.header.hasColumnFrom(len(fields)-1)
 		// A surplus field that is empty is a trailing separator, unless a number's comma can have added it.
 		if len(row.fields) > len(s.header.fields) || len(fields) > headerFieldCount && s.header.separator == ',' &&
@@ -61,15 +63,32 @@ func (s *source) readRows(text io.Reader, handleLongRow func(error), visit func(
 	}
 }
 
-// FindContinuingNote returns the note after column if both can be one number with a comma, or else "".
-func (r Row) FindContinuingNote(column string) string {
-	index, isPresent := r.source.header.indexes[column]
-	if isPresent && r.source.header.separator == ',' && index+1 < len(r.fields) &&
-		notePattern.MatchString(NormalizeName(r.source.header.fields[index+1])) &&
-		splitNumberPattern.MatchString(r.fields[index]+"\n"+r.fields[index+1]) {
-		return r.fields[index+1]
+// IgnoredCell is a cell of a column that the format ignores.
+type IgnoredCell struct {
+	Text   string
+	IsNote bool
+	// IsOmitted means that the row ends before the cell's separator.
+	IsOmitted bool
+	// CanContinue means that the previous cell and this one can be one number with a comma.
+	CanContinue bool
+}
+
+// FindIgnoredCell returns the ignored cell that follows column after a comma, or else the zero value.
+func (r Row) FindIgnoredCell(column string) IgnoredCell {
+	header := r.source.header
+	index, isPresent := header.indexes[column]
+	if !isPresent || header.separator != ',' || index+1 == len(header.fields) ||
+		slices.Contains(slices.Collect(maps.Values(header.indexes)), index+1) {
+		return IgnoredCell{}
 	}
-	return ""
+	cell := IgnoredCell{
+		IsNote: notePattern.MatchString(NormalizeName(header.fields[index+1])), IsOmitted: r.fieldCount <= index+1,
+	}
+	if index+1 < len(r.fields) {
+		cell.Text = r.fields[index+1]
+		cell.CanContinue = splitNumberPattern.MatchString(r.fields[index] + "\n" + cell.Text)
+	}
+	return cell
 }
 
 // isHeader reports whether r names every required column, and has no number or date.

@@ -49,6 +49,7 @@ type Row struct {
 	// MayBeTruncated means that the file ends without a line break, in or before a value of a known column.
 	MayBeTruncated bool
 	fields         []string
+	fieldCount     int // It includes the empty fields at the end.
 	source         *source
 }
 

@@ -1,0 +1,38 @@
+package energy
+
+import (
+	"math"
+	"strings"
+
+	"fogsum.example/fogsum/internal/platform/table"
+)
+
+// maxThousands bounds the digits before the thousands separator of a likely reading in Wh.
+const maxThousands = 100
+
+// commaEvidence collects the signs that a column's values have an unquoted comma, and so extend into the ignored
+// column after it.
+type commaEvidence struct {
+	// hasAmbiguousRow means that one row has a different reading if its two cells are one number.
+	hasAmbiguousRow bool
+	// isMalformed means that a row lacks the next cell, or that the cell starts with a zero, as only a fraction does.
+	isMalformed bool
+	// isSeparate means that a row shows the comma to be a separator.
+	isSeparate bool
+}
+
+func (e *commaEvidence) addCells(text string, wh float64, unit string, next table.IgnoredCell) {
+	switch {
+	case unit == "kwh" && strings.Contains(text, "."):
+		e.isSeparate = true
+	case next.Text == "":
+		e.isMalformed = e.isMalformed || next.IsOmitted
+	case !next.CanContinue || unit == "wh" && (len(next.Text) < 3 || math.Abs(wh) >= maxThousands):
+		e.isSeparate = true
+	case unit == "wh" || strings.Trim(next.Text, "0") != "":
+		e.hasAmbiguousRow = true
+		e.isMalformed = e.isMalformed || next.Text[0] == '0'
+	}
+}
+
+func (e *commaEvidence) isSplit() bool { return e.hasAmbiguousRow && e.isMalformed && !e.isSeparate }
