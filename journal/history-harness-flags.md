@@ -1,0 +1,15 @@
+# The history harness flagged totals that keep the promises
+
+After the fixes, the checker of the history harness failed seeds 91001 to 91003, with no wrong total and no false ack. A second run of them gave
+15 `state_regression`, 5 `overdue_not_listed` and 2 `pending_at_deadline`. We compared each total's states with the log of the harness's radio.
+
+| Flag | What the record shows | Verdict |
+| --- | --- | --- |
+| `state_regression` | A withheld total read `collecting` again. In all 15, the radio had carried enough reports before. | A leader now withdraws a count that is no longer true. F2 says that such a total is `pending`. The table of states in docs/api.md lacked the state, and docs/promises.md denied it. |
+| `overdue_not_listed` | The checker took a total for pending from its deadline to its last `collecting`, including the time in which it was withheld. | It follows from the first. A provisional total is not overdue (T12). |
+| `pending_at_deadline` | Only the downlink had failed. Enough reports arrived within 1 s, and no holder could be asked for eight intervals. | The total meets its floor, so `withheld` would be false. F1 assumes 44 reachable holders. |
+
+Our first guess was the sealed state, which reads `recovering`. The checker already allows that one.
+
+The adapted checker, in [scripts/adapted.patch](scripts/adapted.patch), allows each of the three only once the radio's log shows the floor to be met. It passes the three records,
+and detects all 27 alterations of the harness's self-test. The log lacks the ages of an answer's reports, so the checker takes them for the newest.
