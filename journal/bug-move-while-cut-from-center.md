@@ -16,7 +16,7 @@ A certificate without the config version would let a removed leader regain its p
 **Wrong guess.** The first test passed without the fix: the one replica that stayed had copied the report from the old leader. The test now separates those two as well.
 
 **Cost.** New fields in `Assignment`, `Envelope` and `Sync`: about 100 bytes and one signature for each neighborhood in an assignment.
-A node that restarts during the partition has no incarnation, and counts as down until it reaches the center.
+A node that restarts during the partition needed [another fix](bug-unregistered-replica-not-merged.md).
 
 **Test.** `TestReceiptedReportSurvivesTheReplacementOfItsReplicas/former_replicas_lack_the_center` in `internal/verify/simtest` failed for 4 of 4 seeds without the fix.
 `TestUnknownNodeBecomesAPeerOnlyWithANewerCertificate` is in `internal/fog/node`.
