@@ -52,3 +52,14 @@ func TestUnappliedRosterWithRevokedCenterKeysIsReplaced(t *testing.T) {
 	f.applyProposal(second)
 	f.requireCurrentCenterKeys("third")
 }
+
+func TestRotationGivesAScheduledClosureTheCurrentCenterKeys(t *testing.T) {
+	f := newFixture(t)
+	f.applyProposal(f.scheduleLater(f.proposeMerge, "", "small"), "closure:small")
+	f.rotateCenterKeys()
+	f.applyProposal(f.proposeRotation())
+	if serial := f.findRoster("small").Center.Serial; serial != 1 {
+		t.Errorf("the closure has the center keys of serial %d, expected 1", serial)
+	}
+	f.requireSchedule("large 2:200 2:200 small 1:12 3:0")
+}

@@ -57,6 +57,8 @@ type change struct {
 	violations  []Violation
 	// hasPlaceholderKeys means that next is a reset that yields no total.
 	hasPlaceholderKeys bool
+	// omitsExtension means that an extension of previous would spend keys of next.
+	omitsExtension bool
 	// backfill is nil unless an epoch precedes next: see expiry.go.
 	backfill *roster.Spec
 	// needsBackfillException means that only an exception would allow a backfill.

@@ -112,7 +112,7 @@ func (r *Review) isClosedAtCenter(number uint32) bool {
 	return slices.Contains(r.proposal.ClosedNeighborhoods, number)
 }
 
-// hasSupersededClosure reports whether a reset finds its neighborhood closed by a signed roster that later ones supersede.
+// hasSupersededClosure reports whether a reset finds a genuine closure in force that the archive has superseded.
 func (c *change) hasSupersededClosure() bool {
 	if !c.proposed.IsReset || !c.review.isClosedAtCenter(c.proposed.Neighborhood) {
 		return false

@@ -6,10 +6,12 @@ package authority
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/identity"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 )
@@ -22,13 +24,32 @@ const maxBackfillLength = roster.MaxEpochLength - 30*day
 func (c *change) findExtendedExpiry() uint32 {
 	previous := c.previous
 	if previous == nil || previous.IsClosing() || previous.Format != roster.CurrentFormat || c.isAbandoning ||
-		c.proposed.IsReset {
+		c.proposed.IsReset || c.omitsExtension {
 		return 0
 	}
 	if expiry := min(c.spec.FirstInterval, c.getKeyExpiry(previous)); expiry > previous.ExpiryInterval {
 		return expiry
 	}
 	return 0
+}
+
+// planExtension handles a meter that has returned after the expiry of the previous roster, and has signed its unused
+// key from there for the next epoch too. An extension would spend that key, and so start its lifetime.
+func (c *change) planExtension() {
+	if c.findExtendedExpiry() == 0 {
+		return
+	}
+	uploaded, origin := c.indexUploadedKeys(), c.getKeyOrigin(c.previous)
+	isRecent := c.spec.FirstInterval <= c.review.addDuration(origin, maxBackfillLength)
+	for _, member := range c.previous.Members {
+		switch signed, err := identity.ParseEpochKey(uploaded[member.ID]); {
+		case err != nil || signed.Key != member.EpochKey:
+		case isRecent && !c.isLeaving[member.Key]:
+			c.limitKeyLifetime(origin)
+		default:
+			c.omitsExtension = true
+		}
+	}
 }
 
 // buildGapRosters returns the extension and the backfill epoch, if any, and advances next past them. Ranks depend only
@@ -51,22 +72,31 @@ func (c *change) buildGapRosters(next *roster.Spec, seed roster.Seed) (rosters r
 	return append(rosters, backfill), err
 }
 
-// planBackfill sets c.backfill if the center's latest roster expires before the new epoch, and enough of its members
-// have a key. It follows selectEpochKeys and checkRules.
-func (c *change) planBackfill() {
+// planGapRosters covers the time from the expiry of the center's latest roster to the new epoch. It fails if the
+// operator has made that too long. It follows selectEpochKeys and checkRules.
+func (c *change) planGapRosters() error {
 	expired := c.findAppliedRoster()
 	if c.epochReason == "" || len(expired.members) == 0 {
-		return
+		return nil
 	}
-	spec, current := c.spec, c.review.currentInterval
-	spec.FirstInterval = max(expired.expiryInterval, c.findExtendedExpiry(),
-		current-min(current, deployment.RetainedIntervals))
-	spec.ExpiryInterval, spec.Members = c.spec.FirstInterval, expired.members
-	if spec.FirstInterval >= spec.ExpiryInterval ||
-		c.review.addDuration(spec.FirstInterval, maxBackfillLength) < spec.ExpiryInterval {
-		return
+	c.planExtension()
+	current := c.review.currentInterval
+	first := max(expired.expiryInterval, c.findExtendedExpiry(), current-min(current, deployment.RetainedIntervals))
+	switch limit := c.review.addDuration(first, maxBackfillLength); {
+	case first < c.spec.FirstInterval && c.spec.FirstInterval <= limit:
+		c.planBackfill(expired, first)
+	case !c.proposed.Rotate && current+roster.MinLead <= expired.expiryInterval: // The planner allows no such gap.
+	case c.spec.FirstInterval > limit && !c.isPostponed():
+		return fmt.Errorf("its roster expires at %s, and nothing would cover the time until %s; choose an earlier time",
+			c.review.formatInterval(expired.expiryInterval), c.review.formatInterval(c.spec.FirstInterval))
 	}
-	last := c.schedule.FindRoster(max(expired.expiryInterval-1, c.schedule[0].FirstInterval))
+	return nil
+}
+
+// planBackfill sets c.backfill, unless too few members of expired have a key, or may have a seat.
+func (c *change) planBackfill(expired rosterEnd, firstInterval uint32) {
+	spec, last := c.spec, c.schedule.FindRoster(max(expired.expiryInterval-1, c.schedule[0].FirstInterval))
+	spec.FirstInterval, spec.ExpiryInterval, spec.Members = firstInterval, c.spec.FirstInterval, expired.members
 	spec.Scheme, spec.Limits, spec.Newcomers = last.Scheme, last.Limits, c.findBackfillNewcomers(spec.Members)
 	leaving := c.selectBackfillKeys(spec.Members)
 	if !hasEnoughKeys(spec.Members) {

@@ -5,8 +5,10 @@ import (
 	"slices"
 	"testing"
 
+	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/operator/enrollment"
 	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/identity"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
@@ -36,7 +38,8 @@ func (f *fixture) requireBackfill(expired *roster.Roster) {
 	switch {
 	case backfill.ExpiryInterval < latest.FirstInterval:
 		f.Errorf("no roster covers the intervals from %d to %d", first, latest.FirstInterval)
-	case backfill.MemberCount != expired.MemberCount || roster.SubtractMembers(expired.Members, backfill.Members) != nil:
+	case backfill.MemberCount != expired.MemberCount ||
+		roster.SubtractMembers(expired.Members, backfill.Members) != nil:
 		f.Errorf("epoch %d has other members than the expired one", backfill.Epoch)
 	case backfill.Seed != latest.Seed:
 		f.Errorf("epoch %d has a committee draw of its own", backfill.Epoch)
@@ -207,5 +210,39 @@ func TestResetSkipsItsBackfillWhileAForgedRosterIsValid(t *testing.T) {
 	f.applySigned(signed)
 	if count := len(f.findSchedule("small")); count != 2 || f.findRoster("small") == forged {
 		t.Errorf("the center has %d epochs, expected the forged one and the reset", count)
+	}
+}
+
+func TestNewEpochLeavesNoFutureIntervalWithoutARoster(t *testing.T) {
+	f := newFixture(t)
+	f.extraLead = 65 * day
+	for _, proposal := range []*enrollmentpb.RosterProposal{f.proposeRotation("small"), f.proposeReset("small")} {
+		_, _, err := f.signProposal(proposal)
+		f.requireText(err, "choose an earlier time")
+		_, err = f.newCheck().ReviewProposal(proposal)
+		f.requireText(err, "choose an earlier time")
+	}
+}
+
+// A meter that returns after the expiry signs the key of the expired roster for the next epoch.
+func TestExtensionSpendsNoKeyThatTheNextEpochOutlasts(t *testing.T) {
+	for _, validDayCount := range []uint32{2, 40} {
+		t.Run(fmt.Sprint("valid days=", validDayCount), func(t *testing.T) {
+			f := newFixture(t)
+			options := f.advanceOptions()
+			options.ExpiryInterval = options.EffectiveInterval + validDayCount*96
+			f.applyProposal(f.getProposal(enrollment.PlanRotation(f.fleet, []string{"small"}, options)))
+			expired := f.findRoster("small")
+			f.now = f.now.AddDate(0, 0, int(validDayCount)+1)
+			rotation, member := f.proposeRotation("small"), expired.Members[0]
+			rotation.Rosters[0].EpochKeys[0] = identity.SignEpochKey(f.meterKeys[member.Key], f.fleet.Deployment,
+				expired.Neighborhood, expired.Epoch+1, member.EpochKey, keys.SignatureRandomness{}).Append(nil)
+			f.applyProposal(rotation)
+			gapRoster := f.findSchedule("small").FindRoster(options.ExpiryInterval)
+			if expiry := f.findRoster("small").ExpiryInterval; !gapRoster.Covers(options.ExpiryInterval) ||
+				expiry != gapRoster.FirstInterval+45*96 {
+				t.Errorf("the key of %+v is in use until interval %d", gapRoster.Header, expiry)
+			}
+		})
 	}
 }

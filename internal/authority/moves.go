@@ -99,7 +99,7 @@ func (c *change) linkResetMoves() error {
 					r.authority.signed[link.Neighborhood].GetLatest().NeighborhoodID)
 			case other == nil && !c.isAbandoning && !r.isDiscarded(link.Neighborhood) &&
 				step.Version > c.claimedVersion && !c.isMissed(step) && step.FirstInterval < firstInterval:
-				return fmt.Errorf("it would start after its signed move with %q, which is not applied; apply that first",
+				return fmt.Errorf("it would start after its unapplied move with %q; apply that first",
 					r.authority.signed[link.Neighborhood].GetLatest().NeighborhoodID)
 			case other != nil && c.history.CenterVersion < step.Version && other.history.CenterVersion < link.Version:
 				c.linkWith(other)

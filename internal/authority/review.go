@@ -190,14 +190,16 @@ func (r *Review) checkCertificate() (err error) {
 }
 
 func (r *Review) buildRosters() error {
-	_ = r.processChanges(func(c *change) error {
-		if c.checkRegistry(); len(c.violations) == 0 {
-			c.selectEpochKeys()
-			c.checkRules()
-			c.planBackfill()
+	if err := r.processChanges(func(c *change) error {
+		if c.checkRegistry(); len(c.violations) > 0 {
+			return nil
 		}
-		return nil
-	})
+		c.selectEpochKeys()
+		c.checkRules()
+		return c.planGapRosters()
+	}); err != nil {
+		return err
+	}
 	return r.processChanges(func(c *change) (err error) {
 		if c.violatesRule(RuleRegistry) {
 			return nil

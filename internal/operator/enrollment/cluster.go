@@ -102,7 +102,8 @@ func decodeSigned(signed *enrollmentpb.SignedRosters) (rosters []signedRoster, p
 		if last := len(rosters) - 1; last >= 0 {
 			rosters[last].isBackfill = rosters[last].parsed.IsBackfillOf(parsed)
 		}
-		rosters = append(rosters, signedRoster{SignedRoster: entry, parsed: parsed, splits: splits[parsed.Neighborhood]})
+		rosters = append(rosters,
+			signedRoster{SignedRoster: entry, parsed: parsed, splits: splits[parsed.Neighborhood]})
 		numberByID[parsed.NeighborhoodID] = parsed.Neighborhood
 	}
 	placement = &rpc.ApplyRequest{}

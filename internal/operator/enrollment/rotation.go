@@ -44,7 +44,9 @@ func PlanRotation(fleet *Fleet, ids []string, options Options) (*Plan, error) {
 			if n.nextChange != 0 {
 				p.delayRotation(n, n.schedule.FindLastChange(options.EffectiveInterval))
 			}
-			n.isRotated = len(n.members) > 0
+			// The latest roster selects the center's signing key, so a scheduled closure is signed again.
+			n.isRotated = len(n.members) > 0 ||
+				n.delayIntervalCount > 0 && n.previous.Center.Serial < p.Deployment.GetCenterKeys().Serial
 		}
 	}
 	return p.buildPlan()
