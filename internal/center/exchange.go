@@ -66,6 +66,9 @@ func (s *exchangeServer) serveExchange(
 	if err := s.checkReady(); err != nil {
 		return nil, err
 	}
+	if request.ReturnedCopies != nil {
+		return s.importCopies(ctx, fogNode, request.ReturnedCopies.Copies)
+	}
 	s.queryGate.recordOperations(len(request.Operations))
 	defer s.queryGate.recordOperations(len(request.Operations))
 	if s.service.IsBehind(fogNode, request) {
@@ -88,4 +91,25 @@ func (s *exchangeServer) serveExchange(
 		}
 	}
 	return s.service.Respond(s.raft.Reader(), fogNode, request, applied)
+}
+
+func (s *exchangeServer) importCopies(
+	ctx context.Context, fogNode uint32, copies []*rpc.OutcomeCopy,
+) (*rpc.ExchangeResponse, error) {
+	// A fog node returns each copy once, so this node must know the whole hold.
+	if err := s.raft.ReadBarrier(ctx); err != nil {
+		return nil, err
+	}
+	result, err := s.service.ImportCopies(ctx, s.proposeCommand, s.raft.Reader(), copies)
+	if err != nil {
+		return nil, err
+	}
+	if result.NewCount > 0 {
+		s.logger.Info("imported outcome copies", "fog_node", fogNode, "outcome_count", result.NewCount)
+	}
+	if len(result.Failures) > 0 {
+		s.logger.Warn("skipped invalid outcome copies", "fog_node", fogNode, "copy_count", len(result.Failures),
+			"first_error", result.Failures[0])
+	}
+	return &rpc.ExchangeResponse{HeldRange: s.getState().FindImportableRange()}, nil
 }

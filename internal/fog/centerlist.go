@@ -1,6 +1,7 @@
 package fog
 
 // Center nodes are replaced while a fog node runs, so it follows the members that the responses list.
+// If all were replaced while it was down or cut off, it finds the new ones through its peers.
 
 import (
 	"errors"
@@ -11,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -27,6 +29,8 @@ import (
 const (
 	centersName          = "centers.yaml"
 	centersFormatVersion = 1
+	// maxPeerAddressCount bounds the connections that one peer's list can cause.
+	maxPeerAddressCount = 16
 )
 
 // centersFile holds the center's members for the next start.
@@ -48,19 +52,24 @@ type centerList struct {
 	host       host.Host
 	logger     *slog.Logger
 	failureLog rate.Sometimes
+	// listedMembers holds members once the center itself has listed them. A heartbeat reads it
+	// without the mutex, which is held during a write to the disk.
+	listedMembers atomic.Value
 
 	mutex sync.Mutex
-	// conns has the members and the configured addresses.
+	// conns has the members and the addresses of listFallbacks.
 	conns                  map[string]*grpc.ClientConn
 	members, storedMembers []string
 	// preferredIndex locates in members the node that is asked first.
 	preferredIndex int
+	// peerMembers maps a fog node to its listedMembers.
+	peerMembers map[uint32][]string
 }
 
 func newCenterList(c *config.Fog, h host.Host, logger *slog.Logger) (*centerList, error) {
 	l := &centerList{
 		config: c, host: h, logger: logger, failureLog: rate.Sometimes{Interval: time.Minute},
-		conns: map[string]*grpc.ClientConn{}, storedMembers: c.Centers,
+		conns: map[string]*grpc.ClientConn{}, storedMembers: c.Centers, peerMembers: map[uint32][]string{},
 	}
 	if err := l.setMembers(c.Centers); err != nil {
 		l.close()
@@ -89,7 +98,8 @@ func (l *centerList) loadMembers() error {
 
 // setMembers keeps the preferred node if that remains a member. The caller holds the mutex.
 func (l *centerList) setMembers(members []string) error {
-	for _, address := range members {
+	addresses := slices.Concat(members, l.listFallbacks())
+	for _, address := range addresses {
 		if l.conns[address] == nil {
 			conn, err := transport.DialBackhaul(l.host, l.config.TLS, address,
 				pki.Identity{Role: pki.RoleCenter, Node: pki.AnyNode})
@@ -105,7 +115,7 @@ func (l *centerList) setMembers(members []string) error {
 	}
 	l.members, l.preferredIndex = members, preferredIndex
 	maps.DeleteFunc(l.conns, func(address string, conn *grpc.ClientConn) bool {
-		isUnused := !slices.Contains(members, address) && !slices.Contains(l.config.Centers, address)
+		isUnused := !slices.Contains(addresses, address)
 		if isUnused {
 			_ = conn.Close()
 		}
@@ -119,7 +129,10 @@ func (l *centerList) setMembers(members []string) error {
 func (l *centerList) updateMembers(source string, members []string) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if !slices.Contains(members, source) || slices.Equal(members, l.members) && slices.Equal(members, l.storedMembers) {
+	if !slices.Contains(members, source) {
+		return
+	}
+	if l.listedMembers.Store(members); slices.Equal(members, l.members) && slices.Equal(members, l.storedMembers) {
 		return
 	}
 	if !slices.Equal(members, l.members) {
@@ -137,15 +150,40 @@ func (l *centerList) updateMembers(source string, members []string) {
 	l.storedMembers = members
 }
 
-// listInOrder returns the members from the preferred one on, and then the other configured addresses.
+func (l *centerList) getListedMembers() []string {
+	members, _ := l.listedMembers.Load().([]string)
+	return members
+}
+
+// setPeerMembers adds fallbacks. The peer needs no trust, because TLS authenticates each center node.
+func (l *centerList) setPeerMembers(peer uint32, members []string) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.peerMembers[peer] = members[:min(len(members), maxPeerAddressCount)]
+	if err := l.setMembers(l.members); err != nil {
+		delete(l.peerMembers, peer)
+		l.failureLog.Do(func() { l.logger.Error("cannot use the center nodes of a peer", "peer", peer, "error", err) })
+	}
+}
+
+// listFallbacks returns the configured addresses, and then those of the peers. The caller holds the mutex.
+func (l *centerList) listFallbacks() []string {
+	addresses := slices.Clone(l.config.Centers)
+	for _, members := range l.peerMembers {
+		addresses = append(addresses, members...)
+	}
+	return addresses
+}
+
+// listInOrder returns the members from the preferred one on, and then the fallbacks.
 func (l *centerList) listInOrder() (conns []centerConn) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	others := slices.DeleteFunc(slices.Clone(l.config.Centers), func(address string) bool {
-		return slices.Contains(l.members, address)
-	})
-	for _, address := range slices.Concat(l.members[l.preferredIndex:], l.members[:l.preferredIndex], others) {
-		conns = append(conns, centerConn{l.conns[address], address})
+	index := l.preferredIndex
+	for _, address := range slices.Concat(l.members[index:], l.members[:index], l.listFallbacks()) {
+		if conn := (centerConn{l.conns[address], address}); !slices.Contains(conns, conn) {
+			conns = append(conns, conn)
+		}
 	}
 	return conns
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -149,9 +148,7 @@ func (p *centerPool) sendPoll(conn *grpc.ClientConn) error {
 	ctx, cancel := context.WithTimeout(context.Background(), pollTimeout)
 	defer cancel()
 	start := time.Now()
-	// A poll must not register the node, and no incarnation or assignment is newer than these.
-	poll := &rpc.ExchangeRequest{Incarnation: math.MaxUint64, AssignmentVersion: math.MaxUint64}
-	if _, err := rpcgrpc.NewCenterClient(conn).Exchange(ctx, poll); err != nil {
+	if _, err := rpcgrpc.NewCenterClient(conn).Exchange(ctx, rpc.NewPollRequest()); err != nil {
 		return err
 	}
 	limit := min(2*time.Duration(p.roundTrip.Load())+roundTripStep, transport.MaxRoundTrip)

@@ -23,7 +23,6 @@ import (
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
-	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 // scriptedCenter answers a registration with its own incarnation value.
@@ -231,24 +230,5 @@ func TestPoolKeepsAddressesThatTheCenterDoesNotUse(t *testing.T) {
 		if conns := pool.listInOrder(); len(conns) != 1 {
 			t.Errorf("the pool has %d addresses, expected only the configured one", len(conns))
 		}
-	})
-}
-
-func TestPoolFindsACenterThatWasReplacedWhileItWasDown(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		old, replacement := &scriptedCenter{}, &scriptedCenter{}
-		pool := startCenterPool(t, old, replacement)
-		addresses := pool.config.Centers
-		old.members, replacement.members = addresses[:1], addresses[1:]
-		pool.startPool(t, *pool.config, addresses[0])
-		pool.measureExchange(t, old)
-		old.err = status.Error(codes.Unavailable, "removed")
-		pool.startPool(t, *pool.config, addresses[0])
-		knownbug.Expect(t, "stopped-fog-misses-new-centers", "removed", func() error {
-			if pool.exchange(t.Context(), &rpc.ExchangeRequest{}) == nil {
-				return fmt.Errorf("no center node answered; log: %s", &pool.log)
-			}
-			return nil
-		})
 	})
 }

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"fogsum.example/fogsum/internal/fog/node"
+	"fogsum.example/fogsum/internal/fog/outcomecopy"
 	"fogsum.example/fogsum/internal/fog/store"
 	"fogsum.example/fogsum/internal/platform/config"
 	"fogsum.example/fogsum/internal/platform/host"
@@ -42,6 +43,7 @@ type server struct {
 	writes   chan *store.Write
 	socket   meterSocket
 	centers  *centerPool
+	copies   *outcomecopy.Client
 	senders  map[uint32]*peerSender
 	receiver peerReceiver
 }
@@ -80,6 +82,9 @@ func Run(ctx context.Context, c *config.Fog, h host.Host, logger *slog.Logger) (
 		return err
 	}
 	defer s.centers.close()
+	if s.copies, err = outcomecopy.NewClient(h.FS, c.DataDirectory, s.centers.exchange, logger); err != nil {
+		return err
+	}
 	s.socket.host = h
 	if s.socket.Socket, err = udp.Listen("udp", c.MeterListen); err != nil {
 		return fmt.Errorf("meter_listen: %w", err)
@@ -100,6 +105,7 @@ func Run(ctx context.Context, c *config.Fog, h host.Host, logger *slog.Logger) (
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return telemetry.Serve(ctx, c.MetricsListen, registry, s.checkReadiness) })
 	group.Go(func() error { return s.runWriter(ctx, log) })
+	group.Go(func() error { return s.copies.Run(ctx) })
 	group.Go(func() error {
 		if err := rpcServer.Serve(listener); ctx.Err() == nil {
 			return err
@@ -164,7 +170,7 @@ func (s *server) runEventLoop(ctx context.Context, machine *node.Node) {
 func (s *server) dispatch(ctx context.Context, output *node.Output) {
 	for _, exchange := range output.Exchanges {
 		s.tasks.Go(func() {
-			response := s.centers.exchange(ctx, exchange.Request)
+			response := s.copies.Exchange(ctx, exchange.Request)
 			s.enqueueEvent(func(machine *node.Node) {
 				machine.HandleExchange(exchange.ID, response)
 				s.stopObsoleteSenders(machine)

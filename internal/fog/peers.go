@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -28,6 +29,7 @@ const (
 // peerSender is the queue of envelopes to one fog node.
 type peerSender struct {
 	address     string
+	centers     *centerList
 	queue       chan *rpc.Envelope
 	queuedBytes atomic.Int64
 	// connected is false while there is no stream to the peer.
@@ -47,7 +49,9 @@ func (s *server) sendEnvelope(ctx context.Context, envelope node.Envelope) {
 		if sender != nil {
 			sender.stop()
 		}
-		sender = &peerSender{address: envelope.Address, queue: make(chan *rpc.Envelope, maxQueuedEnvelopes)}
+		sender = &peerSender{
+			address: envelope.Address, centers: s.centers.centerList, queue: make(chan *rpc.Envelope, maxQueuedEnvelopes),
+		}
 		ctx, sender.stop = context.WithCancel(ctx)
 		s.senders[envelope.Node] = sender
 		s.tasks.Go(func() { sender.run(ctx, conn) })
@@ -91,12 +95,16 @@ func (p *peerSender) runStream(ctx context.Context, client rpcgrpc.FogClient) {
 	stream, err := client.Deliver(ctx, grpc.WaitForReady(true))
 	p.connected.Store(err == nil)
 	defer p.connected.Store(false)
+	var sentMembers []string
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case envelope := <-p.queue:
 			p.queuedBytes.Add(-int64(proto.Size(envelope)))
+			if members := p.centers.getListedMembers(); !slices.Equal(members, sentMembers) {
+				envelope.CenterAddresses, sentMembers = members, members
+			}
 			if err != nil || stream.Send(envelope) != nil {
 				return
 			}
@@ -141,6 +149,9 @@ func (r *peerReceiver) Deliver(stream grpc.ClientStreamingServer[rpc.Envelope, r
 			return stream.SendAndClose(&rpc.DeliverResponse{})
 		} else if err != nil {
 			return err
+		}
+		if len(envelope.CenterAddresses) > 0 {
+			r.server.centers.setPeerMembers(sender, envelope.CenterAddresses)
 		}
 		if !r.server.enqueueEvent(func(machine *node.Node) { machine.HandleEnvelope(sender, envelope) }) {
 			return status.Error(codes.Unavailable, "node is stopping")

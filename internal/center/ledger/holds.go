@@ -8,8 +8,10 @@ package ledger
 // abandoned: fog nodes see it as settled, and only an import can give it an outcome.
 
 import (
-	"cmp"
+	"math"
 	"slices"
+
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 // importDelayIntervals is the time that an operator has to begin the import. A total that is published
@@ -40,12 +42,23 @@ func (g *Group) HasOpenHold() bool { return g.CountHeld() > 0 && !g.IsHoldDismis
 // FindHeldRange returns a range that has the intervals of every open hold. An import can move a
 // neighborhood to another feeder or substation there.
 func (s *State) FindHeldRange() (from, to uint32) {
+	return s.findHeldRange(func(group *Group) bool { return group.HasOpenHold() && group.HeldFrom != 0 })
+}
+
+// FindImportableRange is FindHeldRange with the dismissed holds.
+func (s *State) FindImportableRange() *rpc.HeldRange {
+	from, to := s.findHeldRange(func(group *Group) bool { return group.CountHeld() > 0 })
+	return &rpc.HeldRange{From: from, To: to}
+}
+
+func (s *State) findHeldRange(isSelected func(*Group) bool) (from, to uint32) {
+	from = math.MaxUint32
 	for _, group := range s.Groups() {
-		if group.HasOpenHold() && group.HeldFrom != 0 {
-			from, to = min(cmp.Or(from, group.HeldFrom), group.HeldFrom), max(to, group.HeldBefore)
+		if isSelected(group) {
+			from, to = min(from, group.HeldFrom), max(to, group.HeldBefore)
 		}
 	}
-	return from, to
+	return min(from, to), to
 }
 
 // holdIntervals holds the unsettled intervals below end in every group.

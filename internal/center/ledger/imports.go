@@ -35,8 +35,13 @@ func (i outcomeImport) readRecord(neighborhood, interval uint32) (*Record, error
 	return ReadRecord(i.tx, neighborhood, interval)
 }
 
+// ParseImportedRecord decodes item.Record.
+func ParseImportedRecord(item *ledgerpb.ImportedOutcome) (*Record, error) {
+	return parseRecord(item.Neighborhood, item.Interval, item.Record)
+}
+
 func (i outcomeImport) importOutcome(item *ledgerpb.ImportedOutcome) error {
-	record, err := parseRecord(item.Neighborhood, item.Interval, item.Record)
+	record, err := ParseImportedRecord(item)
 	if err != nil {
 		return Rejectf("%v", err)
 	}

@@ -3,6 +3,7 @@ package ledger
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/protocol/outcome"
@@ -129,25 +130,33 @@ func scanEncodedRecords(
 	return nil
 }
 
-// ReadFeed returns up to limit outcomes in commit order, beginning with sequence
+// FeedEntry identifies an outcome.
+type FeedEntry struct{ Neighborhood, Interval uint32 }
+
+// ReadFeedEntries returns up to limit entries in commit order, beginning with sequence
 // after+1. The first outcome has sequence 1.
-func ReadFeed(reader keyvalue.Reader, after uint64, limit int) ([]outcome.Outcome, error) {
-	var entries []byte
-	err := reader.Scan(append(makeFeedKey(after), 0), makeKey(prefixFeed+1), func(key, value []byte) bool {
+func ReadFeedEntries(reader keyvalue.Reader, after uint64, limit int) (entries []FeedEntry, err error) {
+	err = reader.Scan(append(makeFeedKey(after), 0), makeKey(prefixFeed+1), func(key, value []byte) bool {
 		unreadCount := min(binary.BigEndian.Uint64(key[1:])-after, uint64(len(value)/feedEntrySize))
-		entries = append(entries, value[len(value)-int(unreadCount)*feedEntrySize:]...)
-		return len(entries)/feedEntrySize < limit
+		for entry := range slices.Chunk(value[len(value)-int(unreadCount)*feedEntrySize:], feedEntrySize) {
+			entries = append(entries, FeedEntry{binary.BigEndian.Uint32(entry), binary.BigEndian.Uint32(entry[4:])})
+		}
+		return len(entries) < limit
 	})
+	return entries[:min(limit, len(entries))], err
+}
+
+// ReadFeed returns the outcomes of ReadFeedEntries.
+func ReadFeed(reader keyvalue.Reader, after uint64, limit int) ([]outcome.Outcome, error) {
+	entries, err := ReadFeedEntries(reader, after, limit)
 	if err != nil {
 		return nil, err
 	}
-	outcomes := make([]outcome.Outcome, min(limit, len(entries)/feedEntrySize))
-	for index := range outcomes {
-		entry := entries[index*feedEntrySize:]
-		neighborhood, interval := binary.BigEndian.Uint32(entry), binary.BigEndian.Uint32(entry[4:])
-		value, _, err := reader.Get(makeOutcomeKey(neighborhood, interval))
+	outcomes := make([]outcome.Outcome, len(entries))
+	for index, entry := range entries {
+		value, _, err := reader.Get(makeOutcomeKey(entry.Neighborhood, entry.Interval))
 		if err == nil {
-			outcomes[index], err = outcome.Parse(neighborhood, interval, value)
+			outcomes[index], err = outcome.Parse(entry.Neighborhood, entry.Interval, value)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("feed sequence %d: %w", after+uint64(index)+1, err)

@@ -65,21 +65,7 @@ func TestRestoredResetWithholdsNoFrozenTotal(t *testing.T) {
 	}
 }
 
-// K7: fog nodes and meters delete the reports of a settled total.
-func TestRestoreKeepsATotalThatNobodyExported(t *testing.T) {
-	original := centertest.NewProvisionedCenter(centertest.NewSpec(0, 5))
-	original.LeadMesh(0, 0)
-	backup := centertest.NewCenter(original.Store.Clone())
-	publishAtClose(original, 100)
-	c := restoreCenter(backup, original.Now)
-	knownbug.Expect(t, "K7", "restore_hold", func() error {
-		if reason := schemetest.Must(c.Explain(c.Store, "n0", 100, c.Now)).Reason; reason != "" {
-			return fmt.Errorf("the published total has the reason %s", reason)
-		}
-		return nil
-	})
-}
-
+// No fog node with a copy of the outcome returns in time, and another one still has the reports.
 func TestTotalThatIsPublishedBeforeItsImportKeepsItsFeeder(t *testing.T) {
 	original := centertest.NewProvisionedCenter(centertest.NewSpec(0, 5))
 	original.LeadMesh(0, 0)

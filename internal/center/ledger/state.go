@@ -63,6 +63,9 @@ func (s *State) clone() *State {
 // CountOutcomes returns the number of outcomes, which is the last feed sequence.
 func (s *State) CountOutcomes() uint64 { return s.Metadata.PublishedCount + s.Metadata.WithheldCount }
 
+// CountGroups returns the number of neighborhoods, including closed ones.
+func (s *State) CountGroups() int { return s.groups.Len() }
+
 // GetFogNode returns the record of a fog node, or nil.
 func (s *State) GetFogNode(node uint32) *ledgerpb.FogNode {
 	_, record, _ := s.fogNodes.Get(node)

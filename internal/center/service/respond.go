@@ -54,6 +54,12 @@ func (s *Service) Respond(
 	if record.AssignmentVersion > request.AssignmentVersion {
 		response.Assignment = s.buildAssignment(state, node)
 	}
+	if request.CopyCursor != nil {
+		var err error
+		if response.CopyPage, err = s.readCopyPage(reader, state, node, request.CopyCursor); err != nil {
+			return nil, err
+		}
+	}
 	writeResults, configBytes := written.Results, 0
 	var incomplete []int
 	var requestedRosters []*roster.Roster

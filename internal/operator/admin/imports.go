@@ -72,7 +72,7 @@ func (c *Client) ImportOutcomes(ctx context.Context, paths []string) (result Imp
 		return int(response.GetNewOutcomeCount()), refusal, err
 	}
 	importErr := i.importFiles(paths)
-	if result.NewCount = i.newCount; i.newCount > 0 {
+	if result.NewCount = i.newCount; i.newCount > 0 || importErr == nil { // Fog nodes may have returned every row.
 		result.Warnings, err = c.compareSites(ctx, i.lastRows)
 	}
 	return result, errors.Join(importErr, err)

@@ -104,9 +104,13 @@ type ExchangeRequest struct {
 	// In a registration: the node's software version.
 	Version string `protobuf:"bytes,7,opt,name=version,proto3" json:"version,omitempty"`
 	// From the leader of a mesh, about once per interval.
-	Measurements  []*LinkMeasurement `protobuf:"bytes,8,rep,name=measurements,proto3" json:"measurements,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Measurements []*LinkMeasurement `protobuf:"bytes,8,rep,name=measurements,proto3" json:"measurements,omitempty"`
+	// If present, the response has the outcome copies that follow. A cursor of another history gives the latest ones.
+	CopyCursor *CopyCursor `protobuf:"bytes,20,opt,name=copy_cursor,json=copyCursor,proto3" json:"copy_cursor,omitempty"`
+	// If present, the center imports the outcomes that it lacks, applies nothing else, and returns held_range.
+	ReturnedCopies *OutcomeCopies `protobuf:"bytes,21,opt,name=returned_copies,json=returnedCopies,proto3" json:"returned_copies,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ExchangeRequest) Reset() {
@@ -188,6 +192,20 @@ func (x *ExchangeRequest) GetMeasurements() []*LinkMeasurement {
 	return nil
 }
 
+func (x *ExchangeRequest) GetCopyCursor() *CopyCursor {
+	if x != nil {
+		return x.CopyCursor
+	}
+	return nil
+}
+
+func (x *ExchangeRequest) GetReturnedCopies() *OutcomeCopies {
+	if x != nil {
+		return x.ReturnedCopies
+	}
+	return nil
+}
+
 type ExchangeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The new incarnation, if the request registered the node.
@@ -203,8 +221,11 @@ type ExchangeResponse struct {
 	NowUnixMs int64 `protobuf:"varint,5,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"`
 	// The RPC address of each center node, learners included.
 	CenterAddresses []string `protobuf:"bytes,20,rep,name=center_addresses,json=centerAddresses,proto3" json:"center_addresses,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From the same ledger state as results.
+	CopyPage      *CopyPage  `protobuf:"bytes,21,opt,name=copy_page,json=copyPage,proto3" json:"copy_page,omitempty"`
+	HeldRange     *HeldRange `protobuf:"bytes,22,opt,name=held_range,json=heldRange,proto3" json:"held_range,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExchangeResponse) Reset() {
@@ -275,6 +296,20 @@ func (x *ExchangeResponse) GetNowUnixMs() int64 {
 func (x *ExchangeResponse) GetCenterAddresses() []string {
 	if x != nil {
 		return x.CenterAddresses
+	}
+	return nil
+}
+
+func (x *ExchangeResponse) GetCopyPage() *CopyPage {
+	if x != nil {
+		return x.CopyPage
+	}
+	return nil
+}
+
+func (x *ExchangeResponse) GetHeldRange() *HeldRange {
+	if x != nil {
+		return x.HeldRange
 	}
 	return nil
 }
@@ -2154,7 +2189,7 @@ var File_center_proto protoreflect.FileDescriptor
 const file_center_proto_rawDesc = "" +
 	"\n" +
 	"\fcenter.proto\x12\tfogsum.v1\x1a\x0fdiagnosis.proto\x1a\n" +
-	"link.proto\"\xc7\x02\n" +
+	"link.proto\x1a\x13outcomecopies.proto\"\xc2\x03\n" +
 	"\x0fExchangeRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12-\n" +
 	"\x12assignment_version\x18\x02 \x01(\x04R\x11assignmentVersion\x124\n" +
@@ -2164,7 +2199,10 @@ const file_center_proto_rawDesc = "" +
 	"\x12registration_nonce\x18\x04 \x01(\x06R\x11registrationNonce\x12\x1e\n" +
 	"\vnow_unix_ms\x18\x06 \x01(\x03R\tnowUnixMs\x12\x18\n" +
 	"\aversion\x18\a \x01(\tR\aversion\x12>\n" +
-	"\fmeasurements\x18\b \x03(\v2\x1a.fogsum.v1.LinkMeasurementR\fmeasurementsJ\x04\b\x05\x10\x06\"\x90\x02\n" +
+	"\fmeasurements\x18\b \x03(\v2\x1a.fogsum.v1.LinkMeasurementR\fmeasurements\x126\n" +
+	"\vcopy_cursor\x18\x14 \x01(\v2\x15.fogsum.v1.CopyCursorR\n" +
+	"copyCursor\x12A\n" +
+	"\x0freturned_copies\x18\x15 \x01(\v2\x18.fogsum.v1.OutcomeCopiesR\x0ereturnedCopiesJ\x04\b\x05\x10\x06\"\xf7\x02\n" +
 	"\x10ExchangeResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12+\n" +
 	"\x11stale_incarnation\x18\x02 \x01(\bR\x10staleIncarnation\x125\n" +
@@ -2173,7 +2211,10 @@ const file_center_proto_rawDesc = "" +
 	"assignment\x12+\n" +
 	"\aresults\x18\x04 \x03(\v2\x11.fogsum.v1.ResultR\aresults\x12\x1e\n" +
 	"\vnow_unix_ms\x18\x05 \x01(\x03R\tnowUnixMs\x12)\n" +
-	"\x10center_addresses\x18\x14 \x03(\tR\x0fcenterAddresses\"\xc2\x02\n" +
+	"\x10center_addresses\x18\x14 \x03(\tR\x0fcenterAddresses\x120\n" +
+	"\tcopy_page\x18\x15 \x01(\v2\x13.fogsum.v1.CopyPageR\bcopyPage\x123\n" +
+	"\n" +
+	"held_range\x18\x16 \x01(\v2\x14.fogsum.v1.HeldRangeR\theldRange\"\xc2\x02\n" +
 	"\n" +
 	"Assignment\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12E\n" +
@@ -2367,48 +2408,56 @@ var file_center_proto_goTypes = []any{
 	(*EpochConfig)(nil),          // 26: fogsum.v1.EpochConfig
 	(*Frozen)(nil),               // 27: fogsum.v1.Frozen
 	(*LinkMeasurement)(nil),      // 28: fogsum.v1.LinkMeasurement
-	(*SetDiagnosis)(nil),         // 29: fogsum.v1.SetDiagnosis
-	(*CheckDiagnostic)(nil),      // 30: fogsum.v1.CheckDiagnostic
-	(*Diagnosis)(nil),            // 31: fogsum.v1.Diagnosis
+	(*CopyCursor)(nil),           // 29: fogsum.v1.CopyCursor
+	(*OutcomeCopies)(nil),        // 30: fogsum.v1.OutcomeCopies
+	(*CopyPage)(nil),             // 31: fogsum.v1.CopyPage
+	(*HeldRange)(nil),            // 32: fogsum.v1.HeldRange
+	(*SetDiagnosis)(nil),         // 33: fogsum.v1.SetDiagnosis
+	(*CheckDiagnostic)(nil),      // 34: fogsum.v1.CheckDiagnostic
+	(*Diagnosis)(nil),            // 35: fogsum.v1.Diagnosis
 }
 var file_center_proto_depIdxs = []int32{
 	11, // 0: fogsum.v1.ExchangeRequest.operations:type_name -> fogsum.v1.Operation
 	28, // 1: fogsum.v1.ExchangeRequest.measurements:type_name -> fogsum.v1.LinkMeasurement
-	3,  // 2: fogsum.v1.ExchangeResponse.assignment:type_name -> fogsum.v1.Assignment
-	22, // 3: fogsum.v1.ExchangeResponse.results:type_name -> fogsum.v1.Result
-	9,  // 4: fogsum.v1.Assignment.neighborhoods:type_name -> fogsum.v1.AssignedNeighborhood
-	10, // 5: fogsum.v1.Assignment.peers:type_name -> fogsum.v1.FogPeer
-	8,  // 6: fogsum.v1.Assignment.meshes:type_name -> fogsum.v1.MeshState
-	4,  // 7: fogsum.v1.Assignment.former_neighborhoods:type_name -> fogsum.v1.FormerNeighborhood
-	7,  // 8: fogsum.v1.Mesh.radio:type_name -> fogsum.v1.Radio
-	6,  // 9: fogsum.v1.MeshState.mesh:type_name -> fogsum.v1.Mesh
-	23, // 10: fogsum.v1.MeshState.members:type_name -> fogsum.v1.Member
-	5,  // 11: fogsum.v1.AssignedNeighborhood.certificate:type_name -> fogsum.v1.ReplicaCertificate
-	13, // 12: fogsum.v1.Operation.get_state:type_name -> fogsum.v1.GetState
-	14, // 13: fogsum.v1.Operation.get_config:type_name -> fogsum.v1.GetConfig
-	15, // 14: fogsum.v1.Operation.get_frozen:type_name -> fogsum.v1.GetFrozen
-	19, // 15: fogsum.v1.Operation.freeze:type_name -> fogsum.v1.Freeze
-	21, // 16: fogsum.v1.Operation.publish:type_name -> fogsum.v1.Publish
-	20, // 17: fogsum.v1.Operation.count:type_name -> fogsum.v1.Count
-	16, // 18: fogsum.v1.Operation.store_epoch_key:type_name -> fogsum.v1.StoreEpochKey
-	17, // 19: fogsum.v1.Operation.store_addresses:type_name -> fogsum.v1.AddressBackup
-	18, // 20: fogsum.v1.Operation.locate_meter:type_name -> fogsum.v1.LocateMeter
-	12, // 21: fogsum.v1.Operation.lead:type_name -> fogsum.v1.Lead
-	29, // 22: fogsum.v1.Operation.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
-	30, // 23: fogsum.v1.Operation.check_diagnostic:type_name -> fogsum.v1.CheckDiagnostic
-	23, // 24: fogsum.v1.Lead.members:type_name -> fogsum.v1.Member
-	0,  // 25: fogsum.v1.Result.code:type_name -> fogsum.v1.Code
-	24, // 26: fogsum.v1.Result.state:type_name -> fogsum.v1.GroupState
-	25, // 27: fogsum.v1.Result.config:type_name -> fogsum.v1.NeighborhoodConfig
-	27, // 28: fogsum.v1.Result.frozen:type_name -> fogsum.v1.Frozen
-	31, // 29: fogsum.v1.GroupState.diagnoses:type_name -> fogsum.v1.Diagnosis
-	26, // 30: fogsum.v1.NeighborhoodConfig.epochs:type_name -> fogsum.v1.EpochConfig
-	17, // 31: fogsum.v1.NeighborhoodConfig.address_backups:type_name -> fogsum.v1.AddressBackup
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	29, // 2: fogsum.v1.ExchangeRequest.copy_cursor:type_name -> fogsum.v1.CopyCursor
+	30, // 3: fogsum.v1.ExchangeRequest.returned_copies:type_name -> fogsum.v1.OutcomeCopies
+	3,  // 4: fogsum.v1.ExchangeResponse.assignment:type_name -> fogsum.v1.Assignment
+	22, // 5: fogsum.v1.ExchangeResponse.results:type_name -> fogsum.v1.Result
+	31, // 6: fogsum.v1.ExchangeResponse.copy_page:type_name -> fogsum.v1.CopyPage
+	32, // 7: fogsum.v1.ExchangeResponse.held_range:type_name -> fogsum.v1.HeldRange
+	9,  // 8: fogsum.v1.Assignment.neighborhoods:type_name -> fogsum.v1.AssignedNeighborhood
+	10, // 9: fogsum.v1.Assignment.peers:type_name -> fogsum.v1.FogPeer
+	8,  // 10: fogsum.v1.Assignment.meshes:type_name -> fogsum.v1.MeshState
+	4,  // 11: fogsum.v1.Assignment.former_neighborhoods:type_name -> fogsum.v1.FormerNeighborhood
+	7,  // 12: fogsum.v1.Mesh.radio:type_name -> fogsum.v1.Radio
+	6,  // 13: fogsum.v1.MeshState.mesh:type_name -> fogsum.v1.Mesh
+	23, // 14: fogsum.v1.MeshState.members:type_name -> fogsum.v1.Member
+	5,  // 15: fogsum.v1.AssignedNeighborhood.certificate:type_name -> fogsum.v1.ReplicaCertificate
+	13, // 16: fogsum.v1.Operation.get_state:type_name -> fogsum.v1.GetState
+	14, // 17: fogsum.v1.Operation.get_config:type_name -> fogsum.v1.GetConfig
+	15, // 18: fogsum.v1.Operation.get_frozen:type_name -> fogsum.v1.GetFrozen
+	19, // 19: fogsum.v1.Operation.freeze:type_name -> fogsum.v1.Freeze
+	21, // 20: fogsum.v1.Operation.publish:type_name -> fogsum.v1.Publish
+	20, // 21: fogsum.v1.Operation.count:type_name -> fogsum.v1.Count
+	16, // 22: fogsum.v1.Operation.store_epoch_key:type_name -> fogsum.v1.StoreEpochKey
+	17, // 23: fogsum.v1.Operation.store_addresses:type_name -> fogsum.v1.AddressBackup
+	18, // 24: fogsum.v1.Operation.locate_meter:type_name -> fogsum.v1.LocateMeter
+	12, // 25: fogsum.v1.Operation.lead:type_name -> fogsum.v1.Lead
+	33, // 26: fogsum.v1.Operation.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
+	34, // 27: fogsum.v1.Operation.check_diagnostic:type_name -> fogsum.v1.CheckDiagnostic
+	23, // 28: fogsum.v1.Lead.members:type_name -> fogsum.v1.Member
+	0,  // 29: fogsum.v1.Result.code:type_name -> fogsum.v1.Code
+	24, // 30: fogsum.v1.Result.state:type_name -> fogsum.v1.GroupState
+	25, // 31: fogsum.v1.Result.config:type_name -> fogsum.v1.NeighborhoodConfig
+	27, // 32: fogsum.v1.Result.frozen:type_name -> fogsum.v1.Frozen
+	35, // 33: fogsum.v1.GroupState.diagnoses:type_name -> fogsum.v1.Diagnosis
+	26, // 34: fogsum.v1.NeighborhoodConfig.epochs:type_name -> fogsum.v1.EpochConfig
+	17, // 35: fogsum.v1.NeighborhoodConfig.address_backups:type_name -> fogsum.v1.AddressBackup
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_center_proto_init() }
@@ -2418,6 +2467,7 @@ func file_center_proto_init() {
 	}
 	file_diagnosis_proto_init()
 	file_link_proto_init()
+	file_outcomecopies_proto_init()
 	file_center_proto_msgTypes[10].OneofWrappers = []any{
 		(*Operation_GetState)(nil),
 		(*Operation_GetConfig)(nil),

@@ -93,8 +93,10 @@ type Envelope struct {
 	Certificates []*ReplicaCertificate `protobuf:"bytes,15,rep,name=certificates,proto3" json:"certificates,omitempty"`
 	// False for the fourth release, which refuses a message with such a record.
 	AcceptsFrozenSets bool `protobuf:"varint,16,opt,name=accepts_frozen_sets,json=acceptsFrozenSets,proto3" json:"accepts_frozen_sets,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The center nodes that the sender uses: in the first envelope of a stream, and after a change.
+	CenterAddresses []string `protobuf:"bytes,30,rep,name=center_addresses,json=centerAddresses,proto3" json:"center_addresses,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Envelope) Reset() {
@@ -237,6 +239,13 @@ func (x *Envelope) GetAcceptsFrozenSets() bool {
 		return x.AcceptsFrozenSets
 	}
 	return false
+}
+
+func (x *Envelope) GetCenterAddresses() []string {
+	if x != nil {
+		return x.CenterAddresses
+	}
+	return nil
 }
 
 // LeaderStatus is what a leader's successor starts from.
@@ -1098,7 +1107,7 @@ var File_fog_proto protoreflect.FileDescriptor
 const file_fog_proto_rawDesc = "" +
 	"\n" +
 	"\tfog.proto\x12\rfogsum.fog.v3\x1a\fcenter.proto\"\x11\n" +
-	"\x0fDeliverResponse\"\xfe\x04\n" +
+	"\x0fDeliverResponse\"\xa9\x05\n" +
 	"\bEnvelope\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x121\n" +
 	"\x14receiver_incarnation\x18\x02 \x01(\x04R\x13receiverIncarnation\x12\x1a\n" +
@@ -1118,7 +1127,8 @@ const file_fog_proto_rawDesc = "" +
 	"\x06meshes\x18\r \x03(\v2\x1b.fogsum.fog.v3.LeaderStatusR\x06meshes\x127\n" +
 	"\bmessages\x18\x0e \x03(\v2\x1b.fogsum.fog.v3.GroupMessageR\bmessages\x12A\n" +
 	"\fcertificates\x18\x0f \x03(\v2\x1d.fogsum.v1.ReplicaCertificateR\fcertificates\x12.\n" +
-	"\x13accepts_frozen_sets\x18\x10 \x01(\bR\x11acceptsFrozenSets\"\xd1\x02\n" +
+	"\x13accepts_frozen_sets\x18\x10 \x01(\bR\x11acceptsFrozenSets\x12)\n" +
+	"\x10center_addresses\x18\x1e \x03(\tR\x0fcenterAddresses\"\xd1\x02\n" +
 	"\fLeaderStatus\x12\x12\n" +
 	"\x04mesh\x18\x01 \x01(\rR\x04mesh\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12+\n" +

@@ -57,10 +57,10 @@ time fogsum token list
 start_export
 wait_for_new_total
 
-echo '# Every disk is lost.'
+echo '# Every disk is lost, and so are the copies of the outcomes on the fog nodes.'
 fogsum-trial stop center-{1..5}
 stop_time=$(date -u +%FT%T.%NZ)
-rm -r deployment/center-{0,1,2,3,5}/data
+rm -r deployment/center-{0,1,2,3,5}/data deployment/fog-*/data/outcomes/*
 fogsum center restore center.backup --config deployment/center-0/config.yaml --stopped-at "$stop_time"
 
 echo '# One node was not erased, and status names it.'

@@ -52,4 +52,23 @@ fogsum totals 2>&1 | grep unauthenticated
 FOGSUM_TOKEN=$new_token
 export_published after.jsonl
 head -n "$(wc -l <before.jsonl)" after.jsonl | cmp - before.jsonl
+
+echo '# The fog nodes return the totals since the backup, which nobody has exported.'
+fogsum-trial start fog-{0..2}
+fogsum-trial meters routes/elm.route m-{1..10}
+fogsum neighborhood update elm --feeder after-backup --yes
+until export_published before.jsonl && grep -q '"after-backup"' before.jsonl; do sleep 0.2; done
+kill -KILL "$(<run/center-0.pid)"
+flock run/center-0.pid true
+rm -r deployment/center-0/data
+fogsum-trial stop fog-{0..2}
+fogsum center restore center.backup --config $center_config --stopped-at "$(date -u +%FT%T.%NZ)"
+fogsum-trial start center-0 fog-{0..2}
+FOGSUM_TOKEN=$(fogsum token create test --scopes totals,meters)
+for _ in {1..40}; do
+  export_published after.jsonl
+  if head -n "$(wc -l <before.jsonl)" after.jsonl | cmp -s - before.jsonl; then break; fi
+  sleep 0.5
+done
+head -n "$(wc -l <before.jsonl)" after.jsonl | diff - before.jsonl
 fogsum-trial stop

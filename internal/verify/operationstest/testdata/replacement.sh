@@ -45,4 +45,12 @@ echo '# Nobody has copied the new configuration to the fog nodes.'
 for node in fog-{0..2}; do mv "$node.yaml" "deployment/$node/config.yaml"; done
 fogsum-trial restart fog-{0..2}
 wait_for_new_totals
+
+echo '# A fog node that has missed every replacement finds the center through its peers, and then serves alone.'
+fogsum-trial stop fog-2
+rm deployment/fog-2/data/centers.yaml
+fogsum-trial start fog-2
+wait_for_new_totals
+fogsum-trial stop fog-{0,1}
+wait_for_new_totals
 fogsum-trial stop

@@ -1,0 +1,119 @@
+package ledger_test
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"reflect"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"fogsum.example/fogsum/internal/center/centertest"
+	"fogsum.example/fogsum/internal/center/service"
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+// fetchCopies returns every copy for node.
+func fetchCopies(c *centertest.Center, node uint32) (copies []*rpc.OutcomeCopy) {
+	page := &rpc.CopyPage{HasMore: true, NextCursor: &rpc.CopyCursor{History: c.Ledger().GetState().Metadata.History}}
+	for page.HasMore {
+		request := rpc.NewPollRequest()
+		request.CopyCursor = page.NextCursor
+		page = schemetest.Must(c.Exchange(node, request)).CopyPage
+		copies = append(copies, page.Copies...)
+	}
+	return copies
+}
+
+func importCopies(t *testing.T, c *centertest.Center, copies ...*rpc.OutcomeCopy) service.CopyImportResult {
+	t.Helper()
+	return schemetest.Must(c.ImportCopies(t.Context(), c.ProposeCommand, c.Store, copies))
+}
+
+func newBackedUpCenter() (original, backup *centertest.Center) {
+	original = centertest.NewProvisionedCenter(centertest.NewSpec(0, 5))
+	original.LeadMesh(0, 0)
+	return original, centertest.NewCenter(original.Store.Clone())
+}
+
+// A fog node deletes the reports upon the response to its Publish, so that response must have the copy.
+func TestRestoreKeepsATotalThatNobodyExported(t *testing.T) {
+	original, backup := newBackedUpCenter()
+	schemetest.Must(original.CommitChange(&rpc.ApplyRequest{
+		SiteChanges: []*rpc.SiteChange{{FirstInterval: 100, Feeder: "F1"}},
+	}))
+	original.SetClock(100, time.Minute)
+	freeze, publish := original.BuildInterval(0, 0, 100, schemetest.NewSlotRange(0, 5))
+	centertest.RequireOK(original.RunOperation(0, 0, freeze))
+	request := original.NewRequest(0, 0, publish)
+	request.CopyCursor = &rpc.CopyCursor{History: math.MaxUint64}
+	copies := schemetest.Must(original.Exchange(0, request)).GetCopyPage().GetCopies()
+
+	c := restoreCenter(backup, original.Now.Add(time.Minute))
+	for _, expectedCount := range []int{1, 0} {
+		if result := importCopies(t, c, copies...); result.NewCount != expectedCount || result.Failures != nil {
+			t.Fatalf("the import gives %+v, expected %d new outcomes", result, expectedCount)
+		}
+	}
+	if actual, expected := exportOutcomes(c), exportOutcomes(original); !reflect.DeepEqual(actual, expected) {
+		t.Errorf("the outcomes are %+v, expected %+v", actual, expected)
+	}
+	t.Logf("a copy has %d bytes", proto.Size(copies[0]))
+	checkReload(t, c)
+}
+
+func TestCopiesRestoreExpiredOutcomesOfSeveralPages(t *testing.T) {
+	original, backup := newBackedUpCenter()
+	publishAtClose(original, 600+deployment.RetainedIntervals)
+	if count := original.ExpireIntervals(); count < 450 {
+		t.Fatalf("%d intervals expired, expected at least 450", count)
+	}
+	c := restoreCenter(backup, original.Now)
+	for _, sealed := range fetchCopies(original, 1) {
+		importCopies(t, c, sealed)
+	}
+	if actual, expected := exportOutcomes(c), exportOutcomes(original); !reflect.DeepEqual(actual, expected) {
+		t.Errorf("the %d restored outcomes differ from the %d original ones", len(actual), len(expected))
+	}
+}
+
+func TestFogNodeCanNeitherReadNorAlterACopy(t *testing.T) {
+	original, backup := newBackedUpCenter()
+	publishAtClose(original, 100)
+	if copies := fetchCopies(original, 5); len(copies) != 0 {
+		t.Errorf("a node that is no replica gets %d copies, expected none", len(copies))
+	}
+	sealed, published := fetchCopies(original, 0)[0], exportOutcomes(original)[0].Outcome
+	if bytes.Contains(sealed.Ciphertext, binary.BigEndian.AppendUint64(nil, uint64(published.TotalWh))) {
+		t.Errorf("the copy contains the total %d Wh", published.TotalWh)
+	}
+	copies := []*rpc.OutcomeCopy{{Interval: 100, KeySerial: 1, Ciphertext: sealed.Ciphertext}, {}}
+	for index := range sealed.Ciphertext {
+		altered := proto.CloneOf(sealed)
+		altered.Ciphertext[index] ^= 1
+		copies = append(copies, altered)
+	}
+	c := restoreCenter(backup, original.Now)
+	if result := importCopies(t, c, append(copies, sealed)...); result.NewCount != 1 ||
+		len(result.Failures) != len(copies) {
+		t.Errorf("%d outcomes and %d failures, expected 1 and %d", result.NewCount, len(result.Failures), len(copies))
+	}
+	if result := importCopies(t, backup, sealed); result.NewCount != 0 {
+		t.Errorf("a center without a hold imported %d outcomes, expected none", result.NewCount)
+	}
+}
+
+func TestCopyIsNotImportedUnderAnotherRoster(t *testing.T) {
+	original, _ := newBackedUpCenter()
+	publishAtClose(original, 100)
+	spec := centertest.NewSpec(0, 5)
+	spec.Members[4].ID += "-other"
+	c := restoreCenter(centertest.NewProvisionedCenter(spec), original.Now)
+	if result := importCopies(t, c, fetchCopies(original, 0)...); result.NewCount != 0 || len(result.Failures) != 1 {
+		t.Errorf("the import gives %+v, expected only a failure", result)
+	}
+}

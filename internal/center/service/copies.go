@@ -1,0 +1,186 @@
+package service
+
+// Fog nodes store a copy of each outcome of their neighborhoods, and return it after a restore.
+// Invariants:
+//   - Only the center can read or create a copy, because a fog node may not learn a total.
+//   - A returned copy gets the checks of an exported row, and fills only a held interval.
+
+import (
+	"context"
+	"crypto/aes"
+	"crypto/cipher"
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"fogsum.example/fogsum/internal/center/keyvalue"
+	"fogsum.example/fogsum/internal/center/ledger"
+	"fogsum.example/fogsum/internal/center/site"
+	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/protocol/outcome"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
+)
+
+const (
+	// copyKeyLabel also versions the plaintext.
+	copyKeyLabel = "fogsum/v1/outcome-copy"
+	// A page ends after this many feed entries, or once its ciphertexts have this size.
+	maxCopyPageEntries = 1 << 15
+	maxCopyPageBytes   = 64 << 10
+	// initialCopyIntervals is how far a node without a cursor reads back. It covers the copies that a crash interrupted.
+	initialCopyIntervals = 2
+)
+
+func (s *Service) newCopyCipher(serial uint32) (cipher.AEAD, error) {
+	secrets := s.config.Secrets.ListSerials()
+	if serial >= uint32(len(secrets)) {
+		return nil, fmt.Errorf("key_serial is %d, expected less than %d", serial, len(secrets))
+	}
+	block, err := aes.NewCipher(keys.Secret(secrets[serial].Agreement.Bytes()).DeriveBytes(copyKeyLabel, nil, keys.Size))
+	if err != nil {
+		return nil, err
+	}
+	return cipher.NewGCMWithRandomNonce(block)
+}
+
+func (s *Service) readCopyPage(
+	reader keyvalue.Reader, state *ledger.State, node uint32, cursor *rpc.CopyCursor,
+) (*rpc.CopyPage, error) {
+	head, next := state.CountOutcomes(), &rpc.CopyCursor{History: state.Metadata.History, Sequence: cursor.Sequence}
+	if cursor.History != next.History {
+		next.Sequence = head - min(head, uint64(initialCopyIntervals*state.CountGroups()))
+	}
+	page := &rpc.CopyPage{NextCursor: next, LatestInterval: state.Metadata.LatestInterval}
+	if next.Sequence >= head {
+		return page, nil
+	}
+	entries, err := ledger.ReadFeedEntries(reader, next.Sequence, int(min(head-next.Sequence, maxCopyPageEntries)))
+	if err != nil {
+		return nil, err
+	}
+	for size := 0; len(entries) > 0 && size < maxCopyPageBytes; entries = entries[1:] {
+		next.Sequence++
+		if group := state.GetAssignedGroup(node, entries[0].Neighborhood); group != nil {
+			sealed, err := s.sealCopy(reader, state, group, entries[0].Interval)
+			if err != nil {
+				return nil, err
+			}
+			page.Copies, page.Sequences = append(page.Copies, sealed), append(page.Sequences, next.Sequence)
+			size += len(sealed.Ciphertext)
+		}
+	}
+	page.HasMore = next.Sequence < head
+	return page, nil
+}
+
+func (s *Service) sealCopy(
+	reader keyvalue.Reader, state *ledger.State, group *ledger.Group, interval uint32,
+) (*rpc.OutcomeCopy, error) {
+	record, err := ledger.ReadRecord(reader, group.Number, interval)
+	if record == nil {
+		return nil, errors.Join(err,
+			fmt.Errorf("neighborhood %q has no outcome for interval %d of the feed", group.Id, interval))
+	}
+	current := site.BuildHistory(state.ListSiteChanges(group)).FindSite(interval)
+	plaintext, encodeErr := proto.Marshal(&ledgerpb.ImportedOutcome{
+		Neighborhood: group.Number, Interval: interval, Record: record.Encode(),
+		Name: current.Name, Feeder: current.Feeder, Substation: current.Substation,
+	})
+	serial := uint32(group.GetCenterKeySerial())
+	aead, err := s.newCopyCipher(serial)
+	if err := errors.Join(encodeErr, err); err != nil {
+		return nil, err
+	}
+	return &rpc.OutcomeCopy{Interval: interval, KeySerial: serial, Ciphertext: aead.Seal(nil, nil, plaintext, nil)}, nil
+}
+
+// CopyImportResult is the result of ImportCopies.
+type CopyImportResult struct {
+	NewCount int
+	// Failures has an error for each invalid copy.
+	Failures []error
+}
+
+// ImportCopies passes the valid copies of held intervals to ImportOutcomes.
+func (s *Service) ImportCopies(
+	ctx context.Context, propose ProposeFunc, reader keyvalue.Reader, copies []*rpc.OutcomeCopy,
+) (result CopyImportResult, err error) {
+	if len(copies) > MaxOperationCount {
+		return result, ledger.Rejectf("returned_copies has %d copies, expected at most %d", len(copies), MaxOperationCount)
+	}
+	state := s.ledger.GetState()
+	var exported []ExportedOutcome
+	isSelected := make(map[ledger.FeedEntry]bool)
+	for _, sealed := range copies {
+		item, err := s.openCopy(sealed)
+		if err != nil {
+			result.Failures = append(result.Failures, fmt.Errorf("interval %d: %w", sealed.Interval, err))
+			continue
+		}
+		key := ledger.FeedEntry{Neighborhood: item.Neighborhood, Interval: item.Interval}
+		group := state.GetGroup(item.Neighborhood)
+		if group == nil || !group.IsHeld(item.Interval) || item.Interval < group.FirstInterval || isSelected[key] {
+			continue
+		}
+		if stored, err := ledger.ReadRecord(reader, item.Neighborhood, item.Interval); err != nil {
+			return result, err
+		} else if stored != nil {
+			continue
+		}
+		verified, err := s.verifyCopy(reader, group, item)
+		if err != nil {
+			result.Failures = append(result.Failures,
+				fmt.Errorf("neighborhood %q, interval %d: %w", group.Id, item.Interval, err))
+			continue
+		}
+		exported, isSelected[key] = append(exported, verified), true
+	}
+	if len(exported) > 0 {
+		result.NewCount, err = s.ImportOutcomes(ctx, propose, reader, exported)
+	}
+	return result, err
+}
+
+func (s *Service) openCopy(sealed *rpc.OutcomeCopy) (*ledgerpb.ImportedOutcome, error) {
+	aead, err := s.newCopyCipher(sealed.KeySerial)
+	if err != nil {
+		return nil, err
+	}
+	plaintext, err := aead.Open(nil, nil, sealed.Ciphertext, nil)
+	if err != nil {
+		return nil, err
+	}
+	item := &ledgerpb.ImportedOutcome{}
+	return item, proto.Unmarshal(plaintext, item)
+}
+
+// verifyCopy resolves the slots of item, and checks its signature and included list.
+func (s *Service) verifyCopy(
+	reader keyvalue.Reader, group *ledger.Group, item *ledgerpb.ImportedOutcome,
+) (ExportedOutcome, error) {
+	record, err := ledger.ParseImportedRecord(item)
+	if err != nil {
+		return ExportedOutcome{}, err
+	}
+	exported := ExportedOutcome{
+		NeighborhoodID: group.Id, Outcome: record.Outcome, IncludedIDs: record.IncludedIDs,
+		Name: item.Name, Feeder: item.Feeder, Substation: item.Substation,
+	}
+	// A withheld outcome is valid without its roster.
+	r, rosterErr := group.ReadRoster(reader, record)
+	if rosterErr == nil && record.Status == outcome.Published && len(record.IncludedIDs) == 0 {
+		exported.IncludedIDs = ledger.ListMeterIDs(r, record.Slots)
+	}
+	if rosterErr == nil && hasReportedSlots(record) {
+		exported.MissingIDs = ledger.ListMeterIDs(r, findMissingSlots(r, record))
+	}
+	if record.Status == outcome.Published && record.IncludedHash != outcome.HashIncluded(
+		s.signer.FindSalt(&record.Outcome, exported.IncludedIDs), slices.Values(exported.IncludedIDs)) {
+		return exported, errors.Join(rosterErr, fmt.Errorf("the included list does not match its hash: the restore "+
+			"may lack roster version %d", record.RosterVersion))
+	}
+	return exported, record.Verify(s.config.Deployment, group.Id)
+}

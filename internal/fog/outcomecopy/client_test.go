@@ -1,0 +1,138 @@
+package outcomecopy
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+// fakeCenter has one outcome for each interval from 1 to head, whose sequence is the interval.
+type fakeCenter struct {
+	sync.Mutex
+	history, head     uint64
+	held              *rpc.HeldRange
+	returnCount       int
+	returnedIntervals []uint32
+}
+
+// serveExchange fails every second return of copies.
+func (c *fakeCenter) serveExchange(_ context.Context, request *rpc.ExchangeRequest) *rpc.ExchangeResponse {
+	const pageLength = 100
+	c.Lock()
+	defer c.Unlock()
+	if request.ReturnedCopies != nil {
+		if c.returnCount++; c.returnCount%2 == 1 {
+			return nil
+		}
+		for _, sealed := range request.ReturnedCopies.Copies {
+			c.returnedIntervals = append(c.returnedIntervals, sealed.Interval)
+		}
+		return &rpc.ExchangeResponse{HeldRange: c.held}
+	}
+	next := &rpc.CopyCursor{History: c.history, Sequence: request.CopyCursor.Sequence}
+	if request.CopyCursor.History != c.history {
+		next.Sequence = c.head
+	}
+	page := &rpc.CopyPage{NextCursor: next, LatestInterval: uint32(c.head)}
+	for next.Sequence < c.head && len(page.Copies) < pageLength {
+		next.Sequence++
+		page.Sequences = append(page.Sequences, next.Sequence)
+		page.Copies = append(page.Copies, &rpc.OutcomeCopy{Interval: uint32(next.Sequence), Ciphertext: []byte("sealed")})
+	}
+	page.HasMore = next.Sequence < c.head
+	return &rpc.ExchangeResponse{CopyPage: page}
+}
+
+// runNode runs a client with concurrent exchanges for each of heads, and returns its disk after a power failure.
+func runNode(t *testing.T, disk *vfs.MemFS, center *fakeCenter, heads ...uint64) *vfs.MemFS {
+	t.Helper()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer synctest.Wait()
+	defer cancel()
+	exchange := func(ctx context.Context, request *rpc.ExchangeRequest) *rpc.ExchangeResponse {
+		time.Sleep(time.Millisecond)
+		return center.serveExchange(ctx, request)
+	}
+	client, err := NewClient(disk, "/", exchange, slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	go func() {
+		if err := client.Run(ctx); err != nil {
+			t.Error(err)
+		}
+	}()
+	for _, head := range heads {
+		center.Lock()
+		center.head = head
+		center.Unlock()
+		for range 2 {
+			go client.Exchange(ctx, rpc.NewPollRequest())
+		}
+		time.Sleep(time.Minute)
+	}
+	return disk.CrashClone(vfs.CrashCloneCfg{})
+}
+
+func checkReturnedRange(t *testing.T, center *fakeCenter, from, to uint32) {
+	t.Helper()
+	var expected []uint32
+	for interval := from; interval < to; interval++ {
+		expected = append(expected, interval)
+	}
+	if !slices.Equal(center.returnedIntervals, expected) {
+		t.Errorf("the returned intervals are %v, expected [%d, %d)", center.returnedIntervals, from, to)
+	}
+}
+
+func TestHeldCopiesAreReturnedOnceAfterAPowerFailure(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		original := &fakeCenter{}
+		disk := runNode(t, vfs.NewCrashableMem(), original, 0, 1, 2, 500)
+		if original.returnCount != 0 {
+			t.Errorf("a center that was never restored got %d returns, expected none", original.returnCount)
+		}
+		// The restored center may be far ahead when the node returns.
+		restored := &fakeCenter{history: 1, held: &rpc.HeldRange{From: 2, To: 500}}
+		runNode(t, disk, restored, 5000)
+		checkReturnedRange(t, restored, 2, 500)
+	})
+}
+
+func TestCopiesExpireAfterTheRetainedIntervals(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const head = 3 + deployment.RetainedIntervals
+		disk := runNode(t, vfs.NewCrashableMem(), &fakeCenter{}, 0, 1, 2, 3, head)
+		restored := &fakeCenter{history: 1, held: &rpc.HeldRange{To: head + 1}}
+		runNode(t, disk, restored, 0)
+		checkReturnedRange(t, restored, 3, head+1)
+	})
+}
+
+func TestInterruptedWriteHidesNoOtherCopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := runNode(t, vfs.NewCrashableMem(), &fakeCenter{}, 0, 2)
+		names, _ := disk.List(directoryName)
+		file, err := disk.OpenReadWrite(disk.PathJoin(directoryName, names[0]), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			t.Fatal(err)
+		}
+		info, _ := file.Stat()
+		if _, err := file.WriteAt([]byte{100, 8}, info.Size()); err != nil {
+			t.Fatal(err)
+		}
+		disk = runNode(t, disk, &fakeCenter{}, 2, 4)
+		restored := &fakeCenter{history: 1, held: &rpc.HeldRange{To: 10}}
+		runNode(t, disk, restored, 0)
+		checkReturnedRange(t, restored, 1, 5)
+	})
+}
