@@ -91,7 +91,8 @@ while sleep 0.2; do
   fogsum-trial start "${centers[@]}"
   fogsum status --wait
 done
-rm -r deployment/center-*/data
+# Without the copies on the fog nodes, only the import can fill the hold.
+rm -r deployment/center-*/data deployment/fog-*/data/outcomes/*
 mkdir export
 cp outcomes.jsonl export/
 # manual: fogsum center restore
