@@ -1,6 +1,7 @@
 package center
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
@@ -45,6 +46,7 @@ type burst struct {
 	meters            *schemetest.Neighborhood
 	fogNodes          [burstFogNodeCount]struct {
 		client                         rpcgrpc.CenterClient
+		copyCursor                     *rpc.CopyCursor
 		incarnation, assignmentVersion uint64
 	}
 }
@@ -131,9 +133,11 @@ func (r *burst) sendRequest(node uint32, operations []*rpc.Operation) *rpc.Excha
 	response := schemetest.Must(retryUnavailable(r.tb, func() (*rpc.ExchangeResponse, error) {
 		return fog.client.Exchange(r.tb.Context(), &rpc.ExchangeRequest{
 			Incarnation: fog.incarnation, AssignmentVersion: fog.assignmentVersion, Operations: operations,
+			CopyCursor: cmp.Or(fog.copyCursor, &rpc.CopyCursor{}),
 		})
 	}))
 	fog.assignmentVersion = max(fog.assignmentVersion, response.Assignment.GetVersion())
+	fog.copyCursor = response.CopyPage.GetNextCursor()
 	return response
 }
 

@@ -50,7 +50,8 @@ func (s *server) sendEnvelope(ctx context.Context, envelope node.Envelope) {
 			sender.stop()
 		}
 		sender = &peerSender{
-			address: envelope.Address, centers: s.centers.centerList, queue: make(chan *rpc.Envelope, maxQueuedEnvelopes),
+			address: envelope.Address, centers: s.centers.centerList,
+			queue: make(chan *rpc.Envelope, maxQueuedEnvelopes),
 		}
 		ctx, sender.stop = context.WithCancel(ctx)
 		s.senders[envelope.Node] = sender

@@ -30,7 +30,7 @@ const (
 	// A page ends after this many feed entries, or once its ciphertexts have this size.
 	maxCopyPageEntries = 1 << 15
 	maxCopyPageBytes   = 64 << 10
-	// initialCopyIntervals is how far a node without a cursor reads back. It covers the copies that a crash interrupted.
+	// initialCopyIntervals is how far a node without a cursor reads back. It covers a write that a crash interrupted.
 	initialCopyIntervals = 2
 )
 
@@ -39,7 +39,8 @@ func (s *Service) newCopyCipher(serial uint32) (cipher.AEAD, error) {
 	if serial >= uint32(len(secrets)) {
 		return nil, fmt.Errorf("key_serial is %d, expected less than %d", serial, len(secrets))
 	}
-	block, err := aes.NewCipher(keys.Secret(secrets[serial].Agreement.Bytes()).DeriveBytes(copyKeyLabel, nil, keys.Size))
+	key := keys.Secret(secrets[serial].Agreement.Bytes()).DeriveBytes(copyKeyLabel, nil, keys.Size)
+	block, err := aes.NewCipher(key)
 	if err != nil {
 		return nil, err
 	}
@@ -109,7 +110,8 @@ func (s *Service) ImportCopies(
 	ctx context.Context, propose ProposeFunc, reader keyvalue.Reader, copies []*rpc.OutcomeCopy,
 ) (result CopyImportResult, err error) {
 	if len(copies) > MaxOperationCount {
-		return result, ledger.Rejectf("returned_copies has %d copies, expected at most %d", len(copies), MaxOperationCount)
+		return result, ledger.Rejectf("returned_copies has %d copies, expected at most %d",
+			len(copies), MaxOperationCount)
 	}
 	state := s.ledger.GetState()
 	var exported []ExportedOutcome

@@ -46,7 +46,7 @@ func (c *fakeCenter) serveExchange(_ context.Context, request *rpc.ExchangeReque
 	for next.Sequence < c.head && len(page.Copies) < pageLength {
 		next.Sequence++
 		page.Sequences = append(page.Sequences, next.Sequence)
-		page.Copies = append(page.Copies, &rpc.OutcomeCopy{Interval: uint32(next.Sequence), Ciphertext: []byte("sealed")})
+		page.Copies = append(page.Copies, &rpc.OutcomeCopy{Interval: uint32(next.Sequence), Ciphertext: []byte{1}})
 	}
 	page.HasMore = next.Sequence < c.head
 	return &rpc.ExchangeResponse{CopyPage: page}
