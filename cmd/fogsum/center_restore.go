@@ -32,8 +32,9 @@ Stop every center node, run this on exactly one, and start all of them: the othe
 with empty data directories.
 
 The previous center may have settled intervals after the backup. They stay pending,
-with the reason restore_hold, until "fogsum backup import" supplies their signed
-outcomes. The others are published if enough meters have reported, and never withheld.
+with the reason restore_hold, until a fog node or "fogsum backup import" supplies
+their signed outcomes. The others are published if enough meters have reported, and
+never withheld.
 
 Every API token is revoked. Replace them with "fogsum token create".`,
 		Args: cobra.ExactArgs(1),
