@@ -10,8 +10,6 @@
   The center takes it only together with the epoch that follows, so a file still has one deadline, on which the queue relies. Meters and fog nodes are unchanged.
 - **Result on real processes:** with 48 meters, a roster that expired after 10 intervals of 3 s, a missed rotation and then a move, 22 of 22 `no_roster` totals were published, exact and complete. Before, none was.
 - **Cost:** the keys' 45 days count from the backfill, so the new epoch is up to 15 days shorter, and meters set up two epochs at once. The archive keeps a neighborhood's superseded roster until its next signing, because the center may still hold it.
-- **Limits:** there is no backfill before a reset, a closure, or a change that leaves under 90% of the expired roster's meters with a key. [Missed files](bug-missed-file-prevents-backfill.md) needed a further fix.
+- **Later fixes:** [missed files](bug-missed-file-prevents-backfill.md), [other changes](bug-expired-roster-without-backfill.md), [dark meters](bug-dark-meter-refuses-backfill.md) and [long expiries](bug-renewal-after-long-expiry.md).
 - **Tests:** `TestRenewalAfterTheDefaultValidityLeavesNoIntervalWithoutARoster`, which was an expected failure, `TestBackfillKeepsTheMembersFromBeforeAChange`, `TestBackfillFollowsAMissedFile` and
   `TestNewEpochExtendsAnExpiredRosterWithinTheLifetimeOfItsKeys` in `internal/authority`; `TestBackfillEpochPublishesTheTotalsAfterAnExpiry` in `internal/verify/simtest`.
-
-**Still open.** `TestEveryChangeBackfillsAnExpiredRoster` in `internal/authority` is an expected failure for the three changes without a backfill.

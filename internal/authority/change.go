@@ -57,7 +57,7 @@ type change struct {
 	violations  []Violation
 	// hasPlaceholderKeys means that next is a reset that yields no total.
 	hasPlaceholderKeys bool
-	// omitsExtension means that an extension of previous would spend keys of next.
+	// omitsExtension means that an extension of previous would be useless, or spend keys of next.
 	omitsExtension bool
 	// backfill is nil unless an epoch precedes next: see expiry.go.
 	backfill *roster.Spec

@@ -33,12 +33,20 @@ func (c *change) findExtendedExpiry() uint32 {
 	return 0
 }
 
-// planExtension handles a meter that has returned after the expiry of the previous roster, and has signed its unused
-// key from there for the next epoch too. An extension would spend that key, and so start its lifetime.
+// addRetention returns the interval at which meters erase what ends at interval.
+func (r *Review) addRetention(interval uint32) uint32 {
+	return min(interval+deployment.RetainedIntervals, r.findErasureInterval(interval))
+}
+
+// planExtension omits an extension whose keys the meters may erase before it arrives. It also handles a meter that has
+// returned after the expiry, and has signed its unused key from the previous roster for the next epoch too. An
+// extension would spend that key, and so start its lifetime.
 func (c *change) planExtension() {
 	if c.findExtendedExpiry() == 0 {
 		return
 	}
+	expiry := c.previous.ExpiryInterval
+	c.omitsExtension = expiry <= c.review.currentInterval && c.review.addRetention(expiry) <= c.spec.FirstInterval
 	uploaded, origin := c.indexUploadedKeys(), c.getKeyOrigin(c.previous)
 	isRecent := c.spec.FirstInterval <= c.review.addDuration(origin, maxBackfillLength)
 	for _, member := range c.previous.Members {
@@ -96,7 +104,9 @@ func (c *change) planGapRosters() error {
 // planBackfill sets c.backfill, unless too few members of expired have a key, or may have a seat.
 func (c *change) planBackfill(expired rosterEnd, firstInterval uint32) {
 	spec, last := c.spec, c.schedule.FindRoster(max(expired.expiryInterval-1, c.schedule[0].FirstInterval))
-	spec.FirstInterval, spec.ExpiryInterval, spec.Members = firstInterval, c.spec.FirstInterval, expired.members
+	spec.FirstInterval, spec.Members = firstInterval, expired.members
+	// The new epoch supersedes it, but a dark meter that still has its readings would refuse an expired roster.
+	spec.ExpiryInterval = min(c.spec.ExpiryInterval, c.review.addRetention(c.spec.FirstInterval))
 	spec.Scheme, spec.Limits, spec.Newcomers = last.Scheme, last.Limits, c.findBackfillNewcomers(spec.Members)
 	leaving := c.selectBackfillKeys(spec.Members)
 	if !hasEnoughKeys(spec.Members) {

@@ -15,15 +15,20 @@ import (
 
 func TestNewEpochExtendsAnExpiredRosterWithinTheLifetimeOfItsKeys(t *testing.T) {
 	f := newFixture(t)
-	for _, absentDayCount := range []uint32{12, 50} {
+	for _, c := range []struct{ validDayCount, absentDayCount, maxDayCount uint32 }{
+		{10, 12, 45}, {40, 46, 45},
+		{10, 50, 10}, // The meters have erased the keys.
+	} {
 		options := f.advanceOptions()
-		options.ExpiryInterval = options.EffectiveInterval + 10*96
+		options.ExpiryInterval = options.EffectiveInterval + c.validDayCount*96
 		f.applyProposal(f.getProposal(enrollment.PlanRotation(f.fleet, []string{"small"}, options)))
-		f.now = f.now.AddDate(0, 0, int(absentDayCount))
+		f.now = f.now.AddDate(0, 0, int(c.absentDayCount))
 		f.applyRenewal()
-		expected := min(f.findRoster("small").FirstInterval, options.EffectiveInterval+45*96)
-		if expiry := f.findSchedule("small").FindRoster(options.EffectiveInterval).ExpiryInterval; expiry != expected {
-			t.Errorf("after %d days the roster expires at %d, expected %d", absentDayCount, expiry, expected)
+		expected := min(f.findRoster("small").FirstInterval, options.EffectiveInterval+c.maxDayCount*96)
+		if r := f.findSchedule("small").FindRoster(options.EffectiveInterval); r.ExpiryInterval != expected {
+			t.Errorf("%+v: the roster expires at %d, expected %d", c, r.ExpiryInterval, expected)
+		} else if c.absentDayCount > c.maxDayCount {
+			f.requireBackfill(r)
 		}
 	}
 }
@@ -36,8 +41,8 @@ func (f *fixture) requireBackfill(expired *roster.Roster) {
 	first := max(expired.ExpiryInterval, f.options.PlannedInterval-deployment.RetainedIntervals)
 	backfill, latest := schedule.FindRoster(first), schedule.GetLatest()
 	switch {
-	case backfill.ExpiryInterval < latest.FirstInterval:
-		f.Errorf("no roster covers the intervals from %d to %d", first, latest.FirstInterval)
+	case backfill.ExpiryInterval < latest.FirstInterval+deployment.RetainedIntervals:
+		f.Errorf("a dark meter would find no valid roster for the intervals from %d to %d", first, latest.FirstInterval)
 	case backfill.MemberCount != expired.MemberCount ||
 		roster.SubtractMembers(expired.Members, backfill.Members) != nil:
 		f.Errorf("epoch %d has other members than the expired one", backfill.Epoch)

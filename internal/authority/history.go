@@ -111,5 +111,8 @@ func (c *change) endEnrollment(enrollment *enrollmentpb.MeterEnrollment) {
 	if enrollment.UntilInterval == 0 || enrollment.UntilInterval > c.firstInterval {
 		enrollment.UntilInterval = c.firstInterval
 		enrollment.LiveUntilInterval = c.review.authority.Histories[enrollment.Neighborhood].LiveUntilInterval
+		if source := c.review.changeByNumber[enrollment.Neighborhood]; source != nil && source.backfill != nil {
+			enrollment.LiveUntilInterval = max(enrollment.LiveUntilInterval, source.backfill.ExpiryInterval)
+		}
 	}
 }
