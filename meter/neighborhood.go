@@ -93,8 +93,8 @@ func (m *Meter) acceptBootstrapRoute(encoded []byte) error {
 	return err
 }
 
-// storeRoute persists route, unless the meter holds that or a newer one.
-func (m *Meter) storeRoute(route *verifiedRoute, isConfigured bool) (*neighborhood, error) {
+// storeRoute persists route, unless the meter holds that or a newer one. It has arrived together with batch.
+func (m *Meter) storeRoute(route *verifiedRoute, isConfigured bool, batch ...*verifiedRoute) (*neighborhood, error) {
 	n := m.findNeighborhood(route.Neighborhood)
 	if n != nil && !m.isRouteNewer(n, route) {
 		return n, nil
@@ -111,12 +111,15 @@ func (m *Meter) storeRoute(route *verifiedRoute, isConfigured bool) (*neighborho
 		n.setRoute(route)
 		return n, m.commitChanges(append(changes, n.makeContactRecord())...)
 	}
-	// A fog node can forward the meter to any neighborhood, so keep at most one
-	// that has not delivered a roster.
-	if index := slices.IndexFunc(m.neighborhoods, func(n *neighborhood) bool {
-		return len(n.epochs) == 0
-	}); index >= 0 {
-		changes = append(changes, m.removeNeighborhood(index)...)
+	// A fog node can forward the meter to any neighborhood, so keep only the last batch
+	// of those that have not delivered a roster.
+	for index := len(m.neighborhoods) - 1; index >= 0; index-- {
+		other := m.neighborhoods[index]
+		if len(other.epochs) == 0 && !slices.ContainsFunc(batch, func(listed *verifiedRoute) bool {
+			return listed.Neighborhood == other.route.Neighborhood
+		}) {
+			changes = append(changes, m.removeNeighborhood(index)...)
+		}
 	}
 	n, err := m.addNeighborhood(route)
 	if err != nil {

@@ -46,7 +46,7 @@ type syncSession struct {
 	candidate       *candidateRoster
 	// keyless is the header of the manifest's first epoch while its late key is being uploaded, if that has ended.
 	keyless *candidateRoster
-	// isLeaving is the manifest's HasForward, also after that download.
+	// isLeaving means that the manifest has a forward route, also after that download.
 	isLeaving bool
 	// lacksRouteKey means that a route waits for the roster that names its signing key.
 	lacksRouteKey bool

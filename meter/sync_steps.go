@@ -4,6 +4,7 @@ package meter
 
 import (
 	"fmt"
+	"slices"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/protocol/roster"
@@ -41,8 +42,8 @@ func (m *Meter) handleSection(now Time, n *neighborhood, out *Output) (err error
 		s.manifest.NextKeyEpoch = 0
 	case rostersync.SectionCommittee, rostersync.SectionMembers:
 		return m.installCandidate(now, n, section, out)
-	case rostersync.SectionRoute, rostersync.SectionForward:
-		err = m.handleRoute(n, section)
+	case rostersync.SectionRoute, rostersync.SectionForward, rostersync.SectionForwards:
+		err = m.handleRoutes(n, section)
 	}
 	if err != nil {
 		return err
@@ -55,7 +56,7 @@ func (m *Meter) handleManifest(now Time, n *neighborhood, section []byte, out *O
 	if s.manifest, err = rostersync.ParseManifest(section); err != nil {
 		return err
 	}
-	s.manifestHorizon, s.isLeaving, n.servedFrom = m.getContactHorizon(now), s.manifest.HasForward, 0
+	s.manifestHorizon, s.isLeaving, n.servedFrom = m.getContactHorizon(now), s.manifest.ForwardCount > 0, 0
 	entries := s.manifest.Epochs
 	n.withheldCount = 0
 	if len(entries) > 0 {
@@ -128,11 +129,27 @@ func (m *Meter) installCandidate(now Time, n *neighborhood, peers []byte, out *O
 	return m.startNextDownload(now, n, out)
 }
 
-func (m *Meter) handleRoute(n *neighborhood, section []byte) error {
-	route, err := m.parseRoute(section)
-	if err == nil {
-		err = m.verifyRoute(route, false)
+// verifyRoutes returns the routes of a section.
+func (m *Meter) verifyRoutes(section []byte) (routes []*verifiedRoute, _ error) {
+	parts := roster.SplitRoutes(section)
+	if len(parts) > rostersync.MaxForwardCount {
+		return nil, fmt.Errorf("section has %d routes, expected at most %d", len(parts), rostersync.MaxForwardCount)
 	}
+	for _, encoded := range parts {
+		route, err := m.parseRoute(encoded)
+		if err == nil {
+			err = m.verifyRoute(route, false)
+		}
+		if err != nil {
+			return nil, err
+		}
+		routes = append(routes, route)
+	}
+	return routes, nil
+}
+
+func (m *Meter) handleRoutes(n *neighborhood, section []byte) error {
+	routes, err := m.verifyRoutes(section)
 	s := n.sync
 	if err != nil && s.lastEntry != nil {
 		// The center signs with the key of the latest roster, whether or not that lists the meter.
@@ -144,31 +161,40 @@ func (m *Meter) handleRoute(n *neighborhood, section []byte) error {
 	} else if err != nil {
 		return err
 	}
-	isForward := s.download.Section() == rostersync.SectionForward
-	if !isForward && route.Neighborhood != n.route.Neighborhood {
-		return fmt.Errorf("route is for neighborhood %d, expected %d", route.Neighborhood, n.route.Neighborhood)
-	}
-	known := m.findNeighborhood(route.Neighborhood)
-	isReplaced := known != nil && m.isRouteNewer(known, route)
-	isNew := known == nil || len(known.epochs) == 0 || isReplaced
-	target, err := m.storeRoute(route, false)
-	if err != nil {
-		return err
-	}
-	// Two neighborhoods forward to each other if the meter is scheduled to return.
-	if isNew || !m.hasOpenEnrollment() {
-		m.ensureSync(target)
-		target.sync.request = nil // its sender's index may have changed
-	}
-	if isForward && isReplaced {
-		target.sync.expedite()
+	isForward := s.download.Section() != rostersync.SectionRoute
+	for _, route := range routes {
+		if !isForward && route.Neighborhood != n.route.Neighborhood {
+			return fmt.Errorf("route is for neighborhood %d, expected %d", route.Neighborhood, n.route.Neighborhood)
+		}
+		known := m.findNeighborhood(route.Neighborhood)
+		isReplaced := known != nil && m.isRouteNewer(known, route)
+		isNew := known == nil || len(known.epochs) == 0 || isReplaced
+		target, err := m.storeRoute(route, false, routes...)
+		if err != nil {
+			return err
+		}
+		// Two neighborhoods forward to each other if the meter is scheduled to return.
+		if isNew || !m.hasOpenEnrollment() {
+			m.ensureSync(target)
+			target.sync.request = nil // its sender's index may have changed
+		}
+		if isForward && isReplaced {
+			target.sync.expedite()
+		}
 	}
 	if isForward {
-		s.manifest.HasForward = false
+		s.manifest.ForwardCount = 0
 	} else {
 		s.manifest.RouteVersion = 0
 	}
 	return nil
+}
+
+// hasReadingWithoutEpoch reports whether no known roster enrolls the meter for a reading that waits.
+func (m *Meter) hasReadingWithoutEpoch() bool {
+	return slices.ContainsFunc(m.pending, func(report pendingReport) bool {
+		return report.epoch == nil && m.findEpoch(report.interval) == nil
+	})
 }
 
 // hasLostKey reports whether the center lacks a late key that the meter uses, as after a restore.
@@ -199,6 +225,8 @@ func (m *Meter) startNextDownload(now Time, n *neighborhood, out *Output) error 
 	}
 	n.confirmFromManifest()
 	hasAllRosters := len(s.manifest.Epochs) == 0
+	needsForwards := n.hasEndingEnrollment() && (hasAllRosters || !s.lacksRouteKey) ||
+		hasAllRosters && m.hasReadingWithoutEpoch()
 	switch {
 	case s.request != nil && !n.lacksRoster(s.request) && s.lateKeyDownloadCount < 2:
 		s.lateKeyDownloadCount++
@@ -209,8 +237,10 @@ func (m *Meter) startNextDownload(now Time, n *neighborhood, out *Output) error 
 	case !s.lacksRouteKey && s.manifest.RouteVersion > n.route.Version,
 		hasAllRosters && n.needsRoute(s.manifest.RouteVersion):
 		s.download = m.newDownloadWithNonce(rostersync.SectionRoute)
-	case s.manifest.HasForward && n.hasEndingEnrollment() && (hasAllRosters || !s.lacksRouteKey):
+	case needsForwards && s.manifest.ForwardCount == 1:
 		s.download = m.newDownloadWithNonce(rostersync.SectionForward)
+	case needsForwards && s.manifest.ForwardCount > 1:
+		s.download = m.newDownloadWithNonce(rostersync.SectionForwards)
 	case !hasAllRosters && n.hasLostKey(s.manifest.Epochs[0]):
 		return m.startUpload(n, s.manifest.Epochs[0].Epoch)
 	case !hasAllRosters:

@@ -10,6 +10,7 @@ import (
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rostersync"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
@@ -53,31 +54,38 @@ func (m *moveIndex) refreshIndex(state *ledger.State) {
 func (s *Service) addRoute(
 	reader keyvalue.Reader, state *ledger.State, source *ledger.Group, key []byte, result *rpc.Result,
 ) (err error) {
-	var destination *ledger.Group
+	var groups []*ledger.Group
 	var wasMember bool
 	if result.Code == rpc.Code_CODE_OK {
-		if destination, err = s.moves.locateMeter(reader, state, source, key); destination == nil {
+		if groups, err = s.moves.locateMeter(reader, state, source, key); len(groups) == 0 {
 			result.Code, result.Detail = rpc.Code_CODE_NOT_FOUND, "meter_key has not moved to another neighborhood"
 		}
 	} else if len(key) == keys.Size {
 		if wasMember, err = ledger.HasListedKey(reader, source.Number, keys.Public(key)); wasMember {
-			destination = source
+			groups = append(groups, source)
 		}
 	}
-	if destination != nil {
-		result.Route, _, err = s.signRoute(state, destination, source)
+	for _, group := range groups {
+		route, _, err := s.signRoute(state, group, source)
+		if err != nil {
+			return err
+		}
+		result.Route = append(result.Route, route...)
 	}
 	return err
 }
 
-// locateMeter returns the group of the forward route, also for a meter that only the dropped epochs of source list.
+// locateMeter returns the groups of the forward routes, also for a meter that only the dropped epochs of source list.
 func (m *moveIndex) locateMeter(
 	reader keyvalue.Reader, state *ledger.State, source *ledger.Group, key []byte,
-) (*ledger.Group, error) {
+) (groups []*ledger.Group, _ error) {
 	if len(key) != keys.Size || slices.ContainsFunc(source.Rosters, func(r *roster.Roster) bool {
 		return slices.ContainsFunc(r.Members, func(member roster.Member) bool { return member.Key == keys.Public(key) })
 	}) {
-		return cmp.Or(m.findDestination(state, source.Number, key), m.findUnsettledOrigin(state, source, key)), nil
+		if destination := m.findDestination(state, source.Number, key); destination != nil {
+			groups = append(groups, destination)
+		}
+		return m.appendUnsettledOrigins(groups, state, source, key), nil
 	}
 	if wasMember, err := ledger.HasListedKey(reader, source.Number, keys.Public(key)); !wasMember {
 		return nil, err
@@ -85,7 +93,7 @@ func (m *moveIndex) locateMeter(
 	for _, period := range m.searchPeriods(state, keys.Public(key)) {
 		if group := state.GetGroup(period.neighborhood); group != nil && period.from < period.end &&
 			period.neighborhood != source.Number {
-			return group, nil
+			return m.appendUnsettledOrigins(append(groups, group), state, source, key), nil
 		}
 	}
 	return nil, nil
@@ -121,17 +129,19 @@ func (m *moveIndex) findDestination(state *ledger.State, source uint32, key []by
 	return nil
 }
 
-// findUnsettledOrigin returns the first other group that the meter with key has left, and that has unsettled totals
-// from before then, or nil. A meter that was dark during both moves has never heard of it.
-func (m *moveIndex) findUnsettledOrigin(state *ledger.State, source *ledger.Group, key []byte) *ledger.Group {
+// appendUnsettledOrigins appends each other group that the meter with key has left, and that has unsettled totals
+// from before then. A meter that was dark during both moves has never heard of it.
+func (m *moveIndex) appendUnsettledOrigins(
+	groups []*ledger.Group, state *ledger.State, source *ledger.Group, key []byte,
+) []*ledger.Group {
 	for _, period := range m.listPeriods(state, key) {
 		group := state.GetGroup(period.neighborhood)
 		if group != nil && group.Number != source.Number && max(period.from, group.State.SettledBefore) < period.end &&
-			period.end <= max(source.PassedBefore, source.State.SettledBefore) {
-			return group
+			period.end <= max(source.PassedBefore, source.State.SettledBefore) && !slices.Contains(groups, group) {
+			groups = append(groups, group)
 		}
 	}
-	return nil
+	return groups[:min(len(groups), rostersync.MaxForwardCount)]
 }
 
 func findMoves(state *ledger.State) map[keys.Public][]enrollmentPeriod {

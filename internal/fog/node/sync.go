@@ -6,6 +6,7 @@ import (
 
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/fog/link"
+	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/rostersync"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/wire"
@@ -92,7 +93,7 @@ func (g *group) serveRoster(u uplink, send func(wire.Header, []byte)) Dispositio
 	// A meter that leaves must not get an answer before the center has said where it goes.
 	expiry, isLocated := config.locatedUntil[key]
 	isOutdated := g.node.now >= expiry && rostersync.IsManifestRequest(u.body) && !g.node.isCenterUnreachable()
-	if (!isLocated || isOutdated) && config.mayBeEnrolledElsewhere(key) {
+	if (!isLocated || isOutdated) && g.mayBeEnrolledElsewhere(key) {
 		u.body = slices.Clone(u.body)
 		g.request(operationKey{kind: operationLocateMeter, subject: uint32(slot)}, func() *rpc.Operation {
 			return &rpc.Operation{Kind: &rpc.Operation_LocateMeter{LocateMeter: &rpc.LocateMeter{MeterKey: key[:]}}}
@@ -120,9 +121,14 @@ func (g *group) respondToSync(key keys.Public, body []byte) ([]byte, error) {
 	return g.config.syncServer.Respond(key, body)
 }
 
-// mayBeEnrolledElsewhere reports whether the meter with key lacks an enrollment for any interval of the epochs of c.
-func (c *neighborhoodConfig) mayBeEnrolledElsewhere(key keys.Public) bool {
-	return slices.ContainsFunc(c.epochs, func(e *epoch) bool {
+// mayBeEnrolledElsewhere reports whether the meter with key lacks an enrollment for any interval of the epochs of g,
+// or may keep readings from the time of an epoch that the center has dropped.
+func (g *group) mayBeEnrolledElsewhere(key keys.Public) bool {
+	first, openInterval := g.config.epochs[0].roster, g.mesh.timing.IntervalAt(g.node.clock.origin.Add(g.node.now))
+	if first.Epoch > 1 && openInterval < first.FirstInterval+deployment.RetainedIntervals {
+		return true
+	}
+	return slices.ContainsFunc(g.config.epochs, func(e *epoch) bool {
 		slot := e.findSlot(key)
 		return slot < 0 || e.roster.Members[slot].Until != 0 || e.roster.Members[slot].From > e.roster.FirstInterval
 	})

@@ -257,3 +257,21 @@ func ParseRoute(data []byte) (*Route, error) {
 	}
 	return route, nil
 }
+
+// SplitRoutes returns the parts of a concatenation of encoded routes. Any malformed rest is the last part.
+func SplitRoutes(data []byte) (routes [][]byte) {
+	for len(data) > 0 {
+		size := len(data)
+		if size >= routePrefixSize {
+			// ParseRoute reports the errors of these reads.
+			input := bytes.NewReader(data[routePrefixSize:])
+			for range data[routePrefixSize-1] {
+				_, _ = readEndpoint(input, data[0])
+			}
+			_, _ = readLinkFields(input, data[0])
+			size -= max(input.Len()-ed25519.SignatureSize, 0)
+		}
+		routes, data = append(routes, data[:size]), data[size:]
+	}
+	return routes
+}

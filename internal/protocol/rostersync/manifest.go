@@ -7,6 +7,9 @@ import (
 )
 
 const (
+	// MaxForwardCount bounds the routes that a fog node can make a meter store without a roster.
+	MaxForwardCount = 16
+
 	manifestPrefixSize = 8
 	manifestEntrySize  = 14
 	// maxManifestEpochs keeps a manifest in one chunk, because replicas may
@@ -19,8 +22,8 @@ type Manifest struct {
 	// Generation is the value that the node's acks carry.
 	Generation   uint8
 	RouteVersion uint32
-	// HasForward is true if SectionForward is not empty.
-	HasForward bool
+	// ForwardCount is the number of routes in SectionForwards.
+	ForwardCount uint8
 	// NextKeyEpoch is the epoch after the latest, or 0 if the center needs no key of
 	// the meter for it.
 	NextKeyEpoch uint16
@@ -43,7 +46,7 @@ type ManifestEntry struct {
 // Append appends the encoding of SectionManifest.
 func (m *Manifest) Append(dst []byte) []byte {
 	dst = binary.BigEndian.AppendUint32(append(dst, m.Generation), m.RouteVersion)
-	dst = binary.BigEndian.AppendUint16(appendBool(dst, m.HasForward), m.NextKeyEpoch)
+	dst = binary.BigEndian.AppendUint16(append(dst, m.ForwardCount), m.NextKeyEpoch)
 	for _, entry := range m.Epochs {
 		dst = binary.BigEndian.AppendUint16(dst, entry.Epoch)
 		dst = binary.BigEndian.AppendUint16(dst, entry.Version)
@@ -62,7 +65,7 @@ func ParseManifest(section []byte) (*Manifest, error) {
 			len(section), manifestPrefixSize, manifestEntrySize)
 	}
 	manifest := &Manifest{
-		Generation: section[0], RouteVersion: binary.BigEndian.Uint32(section[1:]), HasForward: section[5] != 0,
+		Generation: section[0], RouteVersion: binary.BigEndian.Uint32(section[1:]), ForwardCount: section[5],
 		NextKeyEpoch: binary.BigEndian.Uint16(section[6:]),
 	}
 	for entry := range slices.Chunk(section[manifestPrefixSize:], manifestEntrySize) {

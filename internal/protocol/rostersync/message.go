@@ -20,15 +20,15 @@ import (
 // Section names a byte string that a meter can download.
 type Section uint8
 
-// The ID of the first three sections is a nonce that the reply echoes. The ID of
-// the last two is an epoch, and that of the others is a roster version.
+// The ID of the enrollment, the committee and the members is a roster version. That of the late keys
+// and of an upload is an epoch. That of the others is a nonce that the reply echoes.
 // A section that the server lacks is empty.
 const (
 	// SectionManifest lists the versions that the server holds.
 	SectionManifest Section = iota + 1
 	// SectionRoute is the neighborhood's signed route.
 	SectionRoute
-	// SectionForward is the signed route of the meter's next neighborhood.
+	// SectionForward is the first route of SectionForwards.
 	SectionForward
 	// SectionEnrollment is the signed header, with the meter's own membership
 	// proof and grant if it is a member.
@@ -41,6 +41,9 @@ const (
 	SectionLateKeys
 	// SectionEpochKey is the result of an upload: see upload.go.
 	SectionEpochKey
+	// SectionForwards concatenates the signed routes of the meter's next neighborhood, and of
+	// each former one with unsettled totals.
+	SectionForwards
 )
 
 const (
@@ -90,7 +93,7 @@ func IsPublicRequest(body []byte) bool {
 	}
 	section := parseChunkAddress(body[keys.Size:]).section
 	return section == SectionManifest || section == SectionEnrollment || section == SectionRoute ||
-		section == SectionForward
+		section == SectionForward || section == SectionForwards
 }
 
 // IsManifestRequest reports whether body asks for SectionManifest.

@@ -29,7 +29,7 @@ type Server struct {
 	route        []byte
 	routeVersion uint32
 	epochs       []servedEpoch
-	forwards     sync.Map // keys.Public to []byte
+	forwards     sync.Map // keys.Public to [][]byte
 
 	mutex sync.Mutex
 	// nextKeySlots is that of the latest epoch, plus the uploads since.
@@ -114,14 +114,15 @@ func (s *Server) getLatestVersion() uint16 {
 // Generation returns the value for wire.Ack.Generation.
 func (s *Server) Generation() uint8 { return uint8(s.getLatestVersion()) + uint8(s.routeVersion) }
 
-// SetForward records the signed route of the neighborhood to which the meter
-// with key moves. An empty route removes it.
-func (s *Server) SetForward(key keys.Public, route []byte) { s.forwards.Store(key, route) }
+// SetForward records SectionForwards for the meter with key. Empty routes remove it.
+func (s *Server) SetForward(key keys.Public, routes []byte) {
+	s.forwards.Store(key, roster.SplitRoutes(routes))
+}
 
-func (s *Server) getForward(key keys.Public) []byte {
+func (s *Server) listForwards(key keys.Public) [][]byte {
 	value, _ := s.forwards.Load(key)
-	route, _ := value.([]byte)
-	return route
+	routes, _ := value.([][]byte)
+	return routes
 }
 
 // Respond returns the reply body for a request that the caller has authenticated
@@ -138,7 +139,11 @@ func (s *Server) Respond(key keys.Public, requestBody []byte) (replyBody []byte,
 	case SectionRoute:
 		section = s.route
 	case SectionForward:
-		section = s.getForward(key)
+		if routes := s.listForwards(key); len(routes) > 0 {
+			section = routes[0]
+		}
+	case SectionForwards:
+		section = slices.Concat(s.listForwards(key)...)
 	case SectionLateKeys:
 		for index := range s.epochs {
 			if r := s.epochs[index].Roster; r.Epoch == address.id {
@@ -159,7 +164,7 @@ func (s *Server) Respond(key keys.Public, requestBody []byte) (replyBody []byte,
 
 func (s *Server) makeManifest(key keys.Public) *Manifest {
 	manifest := &Manifest{
-		Generation: s.Generation(), RouteVersion: s.routeVersion, HasForward: len(s.getForward(key)) > 0,
+		Generation: s.Generation(), RouteVersion: s.routeVersion, ForwardCount: uint8(len(s.listForwards(key))),
 		NextKeyEpoch: s.FindNextKeyEpoch(key),
 	}
 	for index := range s.epochs {

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
@@ -107,33 +106,6 @@ func TestReturnedFollowerMeetsTheDeadlineAfterATotalBelowItsFloor(t *testing.T) 
 			s.scheduleFault(FogCrash, closeAt+40*time.Second, closeAt+s.Timing.Interval, 0)
 			s.advanceIntervals(5)
 			s.requirePublishedFrom(last)
-		})
-	})
-}
-
-// See journal/bug-round-trip-drops-readings.md.
-func TestScheduledMoveAfterARoundTripLosesNoTotal(t *testing.T) {
-	const errorPattern = `neighborhood 1, interval \d+ is not published`
-	expectTriggeredBug(t, "round-trip-drops-readings", errorPattern, func(hasThirdMove bool) error {
-		plan := NewFaultFreePlan(0)
-		plan.MeterCounts = []int{12, 6, 12}
-		return playEpochScript(plan, func(s *simulation) {
-			mover := s.listNextMembers(s.operator.neighborhoods[0].roster, nil)[0]
-			moveMeter := func(source, destination int, interval uint32) {
-				s.commitAmendment(source, roster.Amendment{Interval: interval, Remove: []string{mover.ID}})
-				s.commitAmendment(destination, roster.Amendment{Interval: interval, Add: []roster.Member{mover}})
-				mover.EpochKey = keys.Public{}
-			}
-			s.applyFault(MeterDark, &s.meters[0].process, s.getDeadlineAfter(14)-s.now)
-			for source := range 2 {
-				moveMeter(source, 1-source, s.getOpenInterval()+4)
-				s.advanceIntervals(5)
-			}
-			if hasThirdMove {
-				moveMeter(0, 2, s.getOpenInterval()+12)
-			}
-			s.advanceIntervals(20)
-			s.requireCompleteTotals(s.getOpenInterval() - 2)
 		})
 	})
 }

@@ -1,6 +1,7 @@
 package simtest
 
 import (
+	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -148,4 +149,50 @@ func TestMeterReportsToANeighborhoodThatItJoinedAndLeftWhileDark(t *testing.T) {
 			s.requireCompleteTotals(s.getOpenInterval() - 2)
 		})
 	})
+}
+
+// The totals of the neighborhoods 1 and 3 need the meter, which is dark during each of its trips.
+func TestChangesAfterARoundTripLoseNoTotal(t *testing.T) {
+	for name, c := range map[string]struct {
+		path             []int
+		rotationCount    int
+		hasScheduledMove bool
+	}{
+		"scheduled move":           {[]int{0, 1, 0}, 0, true},
+		"two trips":                {[]int{0, 1, 0, 3, 0}, 0, false},
+		"two trips, and a move":    {[]int{0, 1, 0, 3, 0}, 0, true},
+		"rotations after the trip": {[]int{0, 1, 0}, 3, false},
+	} {
+		runForSeeds(t, name, 2, func(t *testing.T, plan Plan) {
+			if plan.MeterCounts = []int{12, 6, 12}; slices.Contains(c.path, 3) {
+				plan.MeterCounts = append(plan.MeterCounts, 18)
+			}
+			runEpochScript(t, plan, func(s *simulation) {
+				mover := s.listNextMembers(s.operator.neighborhoods[0].roster, nil)[0]
+				moveMeter := func(source, destination int, interval uint32) {
+					s.commitAmendment(source, roster.Amendment{Interval: interval, Remove: []string{mover.ID}})
+					s.commitAmendment(destination, roster.Amendment{Interval: interval, Add: []roster.Member{mover}})
+					mover.EpochKey = keys.Public{}
+				}
+				darkCount := uint32(5*(len(c.path)+c.rotationCount) - 1)
+				s.applyFault(MeterDark, &s.meters[0].process, s.getDeadlineAfter(darkCount)-s.now)
+				if len(plan.MeterCounts) > 3 {
+					s.scheduleFault(MeterReboot, s.now, s.getDeadlineAfter(darkCount), len(s.meters)-1)
+				}
+				for index, destination := range c.path[1:] {
+					moveMeter(c.path[index], destination, s.getOpenInterval()+4)
+					s.advanceIntervals(5)
+				}
+				for range c.rotationCount {
+					s.commitRequest(s.buildChange(RotateEpoch))
+					s.advanceIntervals(5)
+				}
+				if c.hasScheduledMove {
+					moveMeter(0, 2, s.getOpenInterval()+12)
+				}
+				s.advanceIntervals(20)
+				s.requireCompleteTotals(s.getOpenInterval() - 2)
+			})
+		})
+	}
 }
