@@ -117,7 +117,7 @@ func (m *Meter) installRoster(now Time, n *neighborhood, candidate *candidateRos
 		if changes, err = m.appendMemberRecords(changes, &next, candidate); err != nil {
 			return err
 		}
-		if n.revokesEverywhere(&next) {
+		if m.revokesEverywhere(&next) {
 			changes = append(changes, m.makeTrustRecords(next.header)...)
 		}
 		// The roster may cancel a move, which only the other neighborhood can confirm.

@@ -218,6 +218,9 @@ func (m *Meter) performDueWork(now Time, out *Output) error {
 	if err := m.encryptWaitingReadings(now, out); err != nil {
 		return err
 	}
+	if err := m.completeRevocation(now); err != nil {
+		return err
+	}
 	for _, n := range m.neighborhoods {
 		m.sendAnnouncement(now, n, out)
 	}

@@ -44,15 +44,42 @@ func (m *Meter) makeTrustRecords(header *verifiedHeader) []Entry {
 }
 
 // revokesEverywhere reports whether e, which is being installed, revokes earlier certificates in all neighborhoods.
-// It does not if the meter leaves, because the destination's roster may be older. Only the unsigned manifest
-// shows that a later epoch ends the enrollment, so that claim holds only until the certificate's next rotation.
-func (n *neighborhood) revokesEverywhere(e *epoch) bool {
+// It does not while a forward route may lead to an older roster. Only the unsigned manifest shows
+// that, so the claim holds only until the certificate's next rotation.
+func (m *Meter) revokesEverywhere(e *epoch) bool {
+	n := e.neighborhood
+	isForwarded := n.sync.isLeaving || slices.ContainsFunc(m.neighborhoods, func(other *neighborhood) bool {
+		return other != n && other.sync != nil && other.syncedThrough == 0
+	})
 	isNextRotation := !n.findEpochByNumber(e.header.Epoch).hasSlot() &&
 		slices.ContainsFunc(n.epochs, func(earlier *epoch) bool {
 			return earlier.header.certificateRank == e.header.certificateRank &&
 				earlier.header.IssuedInterval+maxPacingIntervals < e.header.IssuedInterval
 		})
-	return e.until == 0 && (!n.sync.isLeaving || isNextRotation)
+	return e.until == 0 && (!isForwarded || isNextRotation)
+}
+
+// completeRevocation makes up for a revocation that revokesEverywhere has deferred, once the meter
+// has followed its forward routes, and no longer needs a roster of a lower rank.
+func (m *Meter) completeRevocation(now Time) error {
+	var current *epoch
+	for _, n := range m.neighborhoods {
+		if n.sync != nil {
+			return nil
+		} else if n.syncedThrough > 0 && n.hasOpenEnrollment() {
+			current = n.getLatestEpoch()
+		}
+	}
+	if current == nil || current.header.certificateRank <= m.certificateSerial || m.hasUnencryptedReading() {
+		return nil
+	}
+	for e := range m.iterateEpochs {
+		if e.neighborhood != current.neighborhood && e.header.certificateRank < current.header.certificateRank &&
+			e.getEnd() > m.getOpenInterval(now) {
+			return nil
+		}
+	}
+	return m.commitChanges(m.makeTrustRecords(current.header)...)
 }
 
 // getPinnedSuccessor returns the ID of the root that has replaced the deployment's, or nil.
