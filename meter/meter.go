@@ -226,6 +226,7 @@ func (m *Meter) performDueWork(now Time, out *Output) error {
 	}
 	if !m.isQuiet(now) {
 		for _, n := range m.neighborhoods {
+			m.scheduleResetCheck(now, n)
 			m.sendSyncRequests(now, n, out)
 			for _, e := range n.epochs {
 				m.sendOffsets(now, e, out)

@@ -31,6 +31,8 @@ type neighborhood struct {
 	syncedThrough uint32
 	// servedFrom is the first interval whose epoch the fog nodes still have, or 0 if they may have all.
 	servedFrom uint32
+	// resetCheckInterval is the last interval that scheduleResetCheck has handled.
+	resetCheckInterval uint32
 	// withheldCount counts the replicas that have withheld the manifest: see handleWithheldManifest.
 	withheldCount int
 	// rosterVersion is the highest version ever accepted.

@@ -56,7 +56,7 @@ func (m *Meter) observeRouteNotice(now Time, n *neighborhood, body []byte) {
 		return
 	}
 	if route, err := m.parseRoute(encoded); err == nil && route.Version > n.route.Version {
-		n.confirmedThrough = min(n.confirmedThrough, m.getOpenInterval(now)-2)
+		m.withdrawConfirmation(now, n)
 		if m.ensureSync(n); n.sync.manifest != nil && n.sync.manifest.RouteVersion < route.Version {
 			m.restartSync(n)
 		}

@@ -185,6 +185,7 @@ func (m *Meter) observeGeneration(now Time, n *neighborhood, interval uint32, ge
 	case !hasManifest && generation == n.generation^wire.UnconfirmedGenerationMask,
 		hasManifest && generation == s.manifest.Generation^wire.UnconfirmedGenerationMask:
 	case !hasManifest:
+		m.observeResetStep(now, n, generation)
 		m.ensureSync(n)
 	case generation == s.manifest.Generation:
 		s.manifestHorizon = min(max(s.manifestHorizon, provenHorizon), horizon)

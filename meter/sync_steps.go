@@ -57,6 +57,7 @@ func (m *Meter) handleManifest(now Time, n *neighborhood, section []byte, out *O
 		return err
 	}
 	s.manifestHorizon, s.isLeaving, n.servedFrom = m.getContactHorizon(now), s.manifest.ForwardCount > 0, 0
+	m.observeResetStep(now, n, s.manifest.Generation)
 	entries := s.manifest.Epochs
 	n.withheldCount = 0
 	if len(entries) > 0 {
@@ -259,6 +260,7 @@ func (m *Meter) startNextDownload(now Time, n *neighborhood, out *Output) error 
 // a meter that waits for one schedules another.
 func (m *Meter) finishSync(now Time, n *neighborhood) error {
 	m.connection.hasSynced, n.syncedThrough = true, n.sync.manifestHorizon
+	isStored := n.generation == n.sync.manifest.Generation
 	n.generation, n.sync.request = n.sync.manifest.Generation, nil
 	switch {
 	case m.hasOpenEnrollment():
@@ -268,6 +270,9 @@ func (m *Meter) finishSync(now Time, n *neighborhood) error {
 	default:
 		m.restartSync(n)
 		n.sync.delayStart(now, m.deployment.Timing.Interval*3/4)
+	}
+	if isStored {
+		return nil
 	}
 	return m.commitChanges(n.makeContactRecord())
 }

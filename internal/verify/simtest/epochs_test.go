@@ -11,7 +11,6 @@ import (
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/wire"
-	"fogsum.example/fogsum/internal/verify/knownbug"
 	"fogsum.example/fogsum/meter"
 )
 
@@ -297,7 +296,5 @@ func TestResetKeepsTheTotalOfItsOwnInterval(t *testing.T) {
 func TestResetBehindANATKeepsTheTotalOfItsOwnInterval(t *testing.T) {
 	plan := NewFaultFreePlan(0)
 	plan.Mesh.NATTimeout = plan.Timing.Cutoff * 2 / 3
-	knownbug.Expect(t, "reset-loses-its-interval", "interval 1000007 is not published", func() error {
-		return playEpochScript(plan, (*simulation).resetForgedEpochInForce)
-	})
+	runEpochScript(t, plan, (*simulation).resetForgedEpochInForce)
 }
