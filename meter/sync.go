@@ -330,7 +330,11 @@ func (m *Meter) handleSyncReply(now Time, n *neighborhood, replica int, body []b
 		return nil
 	}
 	if route := s.download.ParseRedirect(body); len(route) > 0 {
-		return m.handleSyncError(now, n, m.followRedirect(n, route), out)
+		// The request stays open for a redirect under another of the center's keys.
+		if err := m.followRedirect(n, route); err != nil && m.stopErr == nil {
+			out.addEvent(EventRefused, 0, fmt.Errorf("redirect: %w", err))
+		}
+		return m.stopErr
 	}
 	isNew, err := s.download.HandleReply(body)
 	if !isNew && err == nil {

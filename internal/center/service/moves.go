@@ -54,16 +54,18 @@ func (m *moveIndex) refreshIndex(state *ledger.State) {
 func (s *Service) addRoute(
 	reader keyvalue.Reader, state *ledger.State, source *ledger.Group, key []byte, result *rpc.Result,
 ) (err error) {
-	var groups []*ledger.Group
-	var wasMember bool
-	if result.Code == rpc.Code_CODE_OK {
-		if groups, err = s.moves.locateMeter(reader, state, source, key); len(groups) == 0 {
-			result.Code, result.Detail = rpc.Code_CODE_NOT_FOUND, "meter_key has not moved to another neighborhood"
+	if result.Code != rpc.Code_CODE_OK {
+		var wasMember bool
+		if len(key) == keys.Size {
+			if wasMember, err = ledger.HasListedKey(reader, source.Number, keys.Public(key)); wasMember {
+				result.Route, err = s.signRedirects(state, source)
+			}
 		}
-	} else if len(key) == keys.Size {
-		if wasMember, err = ledger.HasListedKey(reader, source.Number, keys.Public(key)); wasMember {
-			groups = append(groups, source)
-		}
+		return err
+	}
+	groups, err := s.moves.locateMeter(reader, state, source, key)
+	if len(groups) == 0 {
+		result.Code, result.Detail = rpc.Code_CODE_NOT_FOUND, "meter_key has not moved to another neighborhood"
 	}
 	for _, group := range groups {
 		route, _, err := s.signRoute(state, group, source)

@@ -3,6 +3,7 @@ package service
 import (
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/protocol/roster"
 )
 
 // signRoute signs the route of group with the key that the meters of recipient know.
@@ -19,9 +20,30 @@ func (s *Service) signRoute(
 		// has rotated to serial by then, which changes its mesh key.
 		route.KeySerial, route.Version = serial, route.Version-1
 	}
-	if err := route.Sign(s.config.Deployment.ID, s.getSecrets(route.KeySerial).Signing); err != nil {
-		return nil, nil, err
-	}
-	encoded, err = route.MarshalBinary()
+	encoded, err = s.encodeSignedRoute(route)
 	return encoded, meshKey, err
+}
+
+// signRedirects concatenates the route of group under each of the center's keys up to its own, oldest first.
+// A meter that has been out of contact knows none of the later keys.
+func (s *Service) signRedirects(state *ledger.State, group *ledger.Group) (routes []byte, _ error) {
+	route, _, err := state.BuildRoute(group, s.getSecrets(group.GetCenterKeySerial()).Agreement)
+	if err != nil {
+		return nil, err
+	}
+	for route.KeySerial = range group.GetCenterKeySerial() + 1 {
+		encoded, err := s.encodeSignedRoute(route)
+		if err != nil {
+			return nil, err
+		}
+		routes = append(routes, encoded...)
+	}
+	return routes, nil
+}
+
+func (s *Service) encodeSignedRoute(route *roster.Route) ([]byte, error) {
+	if err := route.Sign(s.config.Deployment.ID, s.getSecrets(route.KeySerial).Signing); err != nil {
+		return nil, err
+	}
+	return route.MarshalBinary()
 }

@@ -68,16 +68,7 @@ func TestMeshKeySurvivesARestore(t *testing.T) {
 func TestMeshKeyFollowsTheCenterKeysOfItsNeighborhood(t *testing.T) {
 	c := centertest.NewProvisionedCenter(centertest.NewSpec(0, 20), centertest.NewSpec(1, 20))
 	source, destination := fetchKeyedRoute(t, c, 1, 0), fetchKeyedRoute(t, c, 1, 1)
-	secrets, previous := c.Secrets, c.Deployment.GetCenterKeys()
-	secrets.Previous = []config.CenterSecrets{c.Secrets}
-	secrets.Agreement, secrets.Signing = centertest.DeriveKey("next"), ed25519.NewKeyFromSeed(make([]byte, 32))
-	c.Deployment.PreviousCenterKeys = []deployment.PreviousCenterKeys{{
-		SigningKey: previous.Signing, AgreementKey: previous.Agreement,
-	}}
-	c.Deployment.CenterAgreementKey = secrets.Agreement.Public()
-	c.Deployment.CenterSigningKey = deployment.Hex(secrets.Signing[ed25519.SeedSize:])
-	c.Service = service.New(service.Config{Deployment: c.Deployment, Secrets: secrets})
-	schemetest.Must(0, c.Ledger().Reload(c.Store))
+	rotateCenterKeys(c)
 
 	// Neighborhood 0 rotates, and a meter moves from it to neighborhood 1, which does not.
 	rotated, mover := centertest.NewSpec(0, 19), centertest.NewMember("n0-m19")
@@ -98,5 +89,38 @@ func TestMeshKeyFollowsTheCenterKeysOfItsNeighborhood(t *testing.T) {
 	if err != nil || forwarded.KeySerial != 1 || forwarded.Version >= destination.Version {
 		t.Errorf("the forwarded route is %+v with error %v, expected serial 1 and a version below %d",
 			forwarded, err, destination.Version)
+	}
+}
+
+func rotateCenterKeys(c *centertest.Center) {
+	secrets, previous := c.Secrets, c.Deployment.GetCenterKeys()
+	secrets.Previous = []config.CenterSecrets{c.Secrets}
+	secrets.Agreement, secrets.Signing = centertest.DeriveKey("next"), ed25519.NewKeyFromSeed(make([]byte, 32))
+	c.Deployment.PreviousCenterKeys = []deployment.PreviousCenterKeys{{
+		SigningKey: previous.Signing, AgreementKey: previous.Agreement,
+	}}
+	c.Deployment.CenterAgreementKey = secrets.Agreement.Public()
+	c.Deployment.CenterSigningKey = deployment.Hex(secrets.Signing[ed25519.SeedSize:])
+	c.Service = service.New(service.Config{Deployment: c.Deployment, Secrets: secrets})
+	schemetest.Must(0, c.Ledger().Reload(c.Store))
+}
+
+func TestRedirectVerifiesUnderEachCenterKey(t *testing.T) {
+	c := centertest.NewProvisionedCenter(centertest.NewSpec(0, 20))
+	rotateCenterKeys(c)
+	rotated, member := centertest.NewSpec(0, 20), centertest.NewMember("n0-m0")
+	rotated.Epoch, rotated.Version, rotated.FirstInterval = 2, 2, 105
+	schemetest.Must(c.CommitChange(&rpc.ApplyRequest{Rosters: [][]byte{c.SignRoster(rotated)}}))
+	current := fetchKeyedRoute(t, c, 1, 0)
+	routes := roster.SplitRoutes(c.RunOperation(3, 0, &rpc.LocateMeter{MeterKey: member.Key[:]}).Route)
+	if len(routes) != 2 {
+		t.Fatalf("the redirect has %d routes, expected 2", len(routes))
+	}
+	for serial, center := range c.Deployment.ListCenterKeys() {
+		route := schemetest.Must(roster.ParseRoute(routes[serial]))
+		err := route.Verify(c.Deployment.ID, []ed25519.PublicKey{center.Signing[:]})
+		if err != nil || route.KeySerial != center.Serial || route.Version != current.Version {
+			t.Errorf("route %d is %+v with error %v, expected version %d", serial, route, err, current.Version)
+		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rostersync"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/wire"
@@ -93,8 +94,10 @@ func (n *Node) redirectMeter(source netip.AddrPort, body, datagram []byte) {
 	}
 	if r := n.admitUnlisted(&n.center.redirectDueAt, source, datagram); r != nil {
 		n.locateUnlisted(r, func(result *rpc.Result) {
-			if result.GetCode() == rpc.Code_CODE_NOT_ASSIGNED && len(result.Route) > 0 {
-				n.replyToUnlisted(r, rostersync.MakeRedirect(r.body, result.Route))
+			if result.GetCode() == rpc.Code_CODE_NOT_ASSIGNED {
+				for _, route := range roster.SplitRoutes(result.Route) {
+					n.replyToUnlisted(r, rostersync.MakeRedirect(r.body, route))
+				}
 			}
 		})
 	}
