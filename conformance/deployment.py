@@ -117,3 +117,16 @@ def decode_route(deployment_id: bytes, center_keys: CenterKeys, data: bytes) -> 
     route = Route(neighborhood, version, replicas, *struct.unpack(">II?H32s", data[offset:-64]))
     require(route.key_serial == center_keys.serial, f"key_serial is {route.key_serial}, expected {center_keys.serial}")
     return route
+
+
+def split_routes(section: bytes) -> list[bytes]:
+    """Returns the routes of the forwards section."""
+    routes = []
+    while section:
+        size = 10
+        for _ in range(section[9]):
+            size += 39 + section[size + 38]
+        size += struct.calcsize(">II?H32s64s")
+        routes.append(section[:size])
+        section = section[size:]
+    return routes

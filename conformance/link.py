@@ -61,6 +61,7 @@ class Section(IntEnum):
     MEMBERS = 6
     LATE_KEYS = 7
     KEY_UPLOAD = 8
+    TIME = 10
 
 
 class Message(NamedTuple):
@@ -83,7 +84,7 @@ class Link:
             secret = compute_x25519(identity.private, peer_key)
             return derive_key(secret, label, deployment_id + identity.public + peer_key, 32)
 
-        self.socket, self.route = udp_socket, route
+        self.socket, self.route, self.unanswered_count = udp_socket, route, 0
         self.keys = [derive_shared_key("v1/link", replica.public_key) for replica in route.replicas]
         self.relay_key = derive_shared_key("v3/relay", route.mesh_key)
 
@@ -97,6 +98,7 @@ class Link:
 
     def send_message(self, replica_index: int, message: Message) -> None:
         datagram = self.encode_tagged(self.keys[replica_index], message)
+        self.unanswered_count += 1
         self.socket.sendto(datagram, self.route.replicas[replica_index].address)
 
     def decode_datagram(self, datagram: bytes) -> tuple[int, Message]:
@@ -107,7 +109,14 @@ class Link:
         require(neighborhood == self.route.neighborhood, f"neighborhood {neighborhood} is not the route's")
         expected_tags = [compute_tag(key, data) for key in self.keys]
         require(tag in expected_tags, "the tag matches no link key")
+        self.unanswered_count = 0
         return expected_tags.index(tag), Message(first_byte & 15, epoch, slot, data[DATAGRAM_HEADER.size :])
+
+
+def decode_redirect(body: bytes, request_id: int) -> bytes:
+    """Returns the route if the body of a sync reply is the whole of that section under request_id, and else b""."""
+    route = body[11:]
+    return route if body.startswith(struct.pack(">BHII", Section.ROUTE, request_id, 0, len(route))) else b""
 
 
 def decode_included_slots(slot_count: int, absent_code: bytes) -> list[int]:

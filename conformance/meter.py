@@ -1,5 +1,6 @@
 """The message exchanges of a meter and share holder with one request in flight."""
 
+import contextlib
 import itertools
 import math
 import secrets
@@ -12,7 +13,9 @@ from deployment import decode_route
 from diagnosis import compute_diagnosis_payload
 from epoch import Epoch
 from link import (
+    DATAGRAM_HEADER,
     MAX_DATAGRAM_SIZE,
+    VERSION,
     Address,
     Flag,
     Link,
@@ -21,15 +24,21 @@ from link import (
     Status,
     Type,
     decode_included_slots,
+    decode_redirect,
     encode_answer,
 )
-from primitives import ProtocolError, encode_u32, generate_key_pair, require, sign_message
+from primitives import TAG_SIZE, ProtocolError, encode_u32, generate_key_pair, require, sign_message
 from relay import HANDOFF, HANDOFF_ACK_BYTE, HANDOFF_BYTE, Relay
 from roster import ELGAMAL, NO_KEY, Roster, decode_enrollment, encode_key_fields, encode_key_message
 from state import State
 
 RETRY_TICKS = 7
+MAX_UNANSWERED_COUNT = 6
 OUTCOME_STATUSES = (Status.INCLUDED, Status.EXCLUDED, Status.WITHHELD)
+
+
+class RouteReplacedError(Exception):
+    """Ends a request whose replicas are no longer those of the stored route."""
 
 
 def encode_wall_time() -> bytes:
@@ -41,13 +50,35 @@ class Meter:
         self.socket, self.state, self.deployment, self.log_event = udp_socket, state, state.deployment, log_event
         self.link = self.create_link(route)
         self.preferred_index = self.generation = self.confirmed_interval = 0
+        # No reading is encrypted while this is set, so any change of the generation is treated as a reset's step.
         self.needs_sync = True
+        self.manifest_id: int | None = None
         self.clock_origin_s = 0.0
         self.relay: Relay | None = None
 
     def create_link(self, data: bytes) -> Link:
         route = decode_route(self.deployment.id, self.state.center_keys, data)
         return Link(self.socket, self.state.identity, self.deployment.id, route)
+
+    def store_route(self, data: bytes) -> None:
+        link = self.create_link(data)
+        require(link.route.neighborhood == self.link.route.neighborhood, "the route is for another neighborhood")
+        old_order, new_order = ((route.key_serial, route.version) for route in (self.link.route, link.route))
+        require(new_order > old_order, f"route_version {link.route.version} is stale")
+        self.link, self.preferred_index, self.needs_sync = link, 0, True
+
+    def handle_unverified_datagram(self, datagram: bytes) -> None:
+        """Follows the route notice of an unknown replica, while the known ones do not reply."""
+        route = decode_redirect(datagram[DATAGRAM_HEADER.size : -TAG_SIZE], 0)
+        is_notice = route and datagram[0] == VERSION << 4 | Type.SYNC_REPLY
+        if is_notice and self.link.unanswered_count >= MAX_UNANSWERED_COUNT:
+            self.store_route(route)
+
+    def handle_sync_reply(self, body: bytes) -> None:
+        if self.manifest_id is not None and (route := decode_redirect(body, self.manifest_id)):
+            self.store_route(route)
+        elif route := decode_redirect(body, 0):
+            self.needs_sync |= int.from_bytes(route[5:9], "big") > self.link.route.version
 
     def get_cutoff_s(self) -> float:
         return self.link.route.cutoff_ms / 1000 or self.deployment.cutoff_s
@@ -81,7 +112,11 @@ class Meter:
             if datagram.startswith((HANDOFF_BYTE, HANDOFF_ACK_BYTE)):
                 self.handle_neighbor_datagram(source, datagram)
                 return None
-            replica_index, message = self.link.decode_datagram(datagram)
+            try:
+                replica_index, message = self.link.decode_datagram(datagram)
+            except ProtocolError:
+                self.handle_unverified_datagram(datagram)
+                raise
             if message.type in (Type.ACK, Type.REPORT_REQUEST, Type.SYNC_REPLY):
                 self.preferred_index = replica_index
             for reply in self.handle_message(message):
@@ -103,6 +138,8 @@ class Meter:
                 return [self.answer_diagnosis_request(message)]
             case Type.ACK:
                 self.handle_ack(message)
+            case Type.SYNC_REPLY:
+                self.handle_sync_reply(message.body)
         return []
 
     def select_relay(self, interval: int) -> Relay | None:
@@ -225,12 +262,14 @@ class Meter:
 
     def send_request(self, request: Message, reply_type: Type, reply_prefix: bytes) -> bytes:
         """Repeats request at each replica in turn, and returns the reply's body after reply_prefix."""
-        attempts = itertools.count(self.preferred_index)
+        attempts, link = itertools.count(self.preferred_index), self.link
         while True:
             self.link.send_message(next(attempts) % len(self.link.keys), request)
             deadline = time.monotonic() + self.get_cutoff_s() / 15
             while (remaining_s := deadline - time.monotonic()) > 0:
                 reply = self.serve_datagram(remaining_s)
+                if self.link is not link and request.type == Type.SYNC_REQUEST:
+                    raise RouteReplacedError
                 if reply and reply[:2] == (reply_type, request.epoch) and reply.body.startswith(reply_prefix):
                     return reply.body.removeprefix(reply_prefix)
 
@@ -269,15 +308,25 @@ class Meter:
             roster.load_committee(self.fetch_section(Section.COMMITTEE, roster_version))
         return roster
 
+    def fetch_manifest(self) -> bytes:
+        while True:
+            self.manifest_id = secrets.randbits(16)
+            if manifest := self.fetch_section(Section.MANIFEST, self.manifest_id):
+                self.manifest_id = None
+                return manifest
+            next_index = (self.preferred_index + 1) % len(self.link.keys)
+            self.serve_datagram(self.get_cutoff_s() / 15)
+            self.preferred_index = next_index
+
     def sync_rosters(self) -> None:
         state = self.state
         self.confirm_roster()
-        manifest = self.fetch_section(Section.MANIFEST, secrets.randbits(16))
-        generation, route_version, _has_forward, next_key_epoch = struct.unpack_from(">BIBH", manifest)
-        for number, roster_version, _first, is_member, lacks_key in struct.iter_unpack(">HHI??4x", manifest[8:]):
+        manifest = self.fetch_manifest()
+        generation, route_version, _forward_count, next_key_epoch = struct.unpack_from(">BIBH", manifest)
+        for number, roster_version, _first, is_member, lacks_key, rank in struct.iter_unpack(">HHI??I", manifest[8:]):
             if lacks_key and number in state.epochs:
                 self.upload_key(number, state.epochs[number].key.public)
-            if roster_version > state.get_known_version(number) and (is_member or state.epochs):
+            if state.needs_roster(number, roster_version, rank) and (is_member or state.epochs):
                 epoch = state.install_roster(self.fetch_roster(roster_version))
                 self.log_event(f"set_up {number} {type(epoch.scheme).__name__.lower()}")
         for number, epoch in state.epochs.items():
@@ -285,19 +334,17 @@ class Meter:
                 epoch.roster.load_late_keys(self.deployment, self.fetch_section(Section.LATE_KEYS, number))
                 epoch.set_roster(epoch.roster)
         if route_version > self.link.route.version or self.link.route.key_serial != state.center_keys.serial:
-            link = self.create_link(self.fetch_section(Section.ROUTE, secrets.randbits(16)))
-            require(link.route.neighborhood == self.link.route.neighborhood, "the route is for another neighborhood")
-            old_order, new_order = ((route.key_serial, route.version) for route in (self.link.route, link.route))
-            require(new_order > old_order, f"route_version {link.route.version} is stale")
-            self.link, self.preferred_index = link, 0
+            self.store_route(self.fetch_section(Section.ROUTE, secrets.randbits(16)))
         if next_key_epoch == state.latest_epoch + 1:
             self.upload_key(next_key_epoch, state.unused_key.public)
         self.generation, self.needs_sync = generation, False
 
     def complete_setup(self) -> None:
         """Syncs and sends offsets, where either is due."""
-        if self.needs_sync:
-            self.sync_rosters()
+        while self.needs_sync:
+            with contextlib.suppress(RouteReplacedError):
+                self.sync_rosters()
+                break
         for epoch in self.state.epochs.values():
             if epoch.needs_offsets:
                 body = epoch.scheme.offsets_payload + epoch.roster.header.context[:8]
@@ -306,13 +353,28 @@ class Meter:
                 for interval in epoch.unacked_intervals:
                     self.link.send_message(self.preferred_index, epoch.build_report(interval))
 
+    def is_clock_refuted(self, origin_s: float) -> bool:
+        """Returns whether the wall clock and the fog both contradict a clock that showed origin_s at monotonic 0."""
+        tolerance_s = max(self.deployment.interval_s / 2, 10)
+        while abs(time.time() - time.monotonic() - origin_s) > tolerance_s:
+            with contextlib.suppress(RouteReplacedError):
+                (fog_ms,) = struct.unpack(">Q", self.fetch_section(Section.TIME, secrets.randbits(16)))
+                return bool(abs(fog_ms / 1000 - time.monotonic() - origin_s) > tolerance_s)
+        return False
+
     def report_reading(self, interval: int, reading_wh: int, duration_s: float) -> None:
         length_s = self.deployment.interval_s
         require(abs(duration_s - length_s) <= length_s / 10, f"duration_s is {duration_s}, expected about {length_s}")
         require(abs(reading_wh) <= 2**23, f"reading_wh is {reading_wh}, expected a magnitude of at most 2^23")
         self.handle_clock_step()
         self.needs_sync |= interval > self.confirmed_interval
+        self.needs_sync |= self.link.route.has_nat and self.state.has_fallback_epoch(interval)
+        origin_s = self.clock_origin_s
         self.complete_setup()
+        if self.is_clock_refuted(origin_s):
+            self.state.reported_intervals.add(interval)
+            self.log_event(f"dropped {interval}")
+            return
         epoch = self.state.store_report(interval, reading_wh)
         report, relay = epoch.build_report(interval), self.select_relay(interval)
         if self.link.route.has_nat:

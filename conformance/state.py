@@ -52,10 +52,41 @@ class State:
         self.check_key_lifetime(roster, origin)
         return sharing[0].key, origin
 
+    def revoke_epochs(self, roster: Roster) -> None:
+        """Erases the epochs of a lower rank that contradict roster, which lists the meter."""
+        header, held = roster.header, self.epochs.get(roster.header.epoch)
+        if header.certificate.rank > self.rank:
+            self.roster_version = header.roster_version - 1
+        numbers = [number for number in self.epochs if number >= header.epoch]
+        if held and held.roster.header.committee_hash == header.committee_hash:
+            try:
+                verify_amendment(held.roster, roster)
+                require(header.roster_version > held.roster.header.roster_version, "roster_version is stale")
+                numbers = []
+            except ProtocolError:
+                numbers = [header.epoch]
+        for number in numbers:
+            if self.epochs[number].roster.header.certificate.rank < header.certificate.rank:
+                for key in (self.epochs.pop(number).key, self.spare_keys.pop(number, None)):
+                    if key and key.public == roster.entry.listed_key:
+                        self.unused_key = key
+                self.latest_epoch = max(self.epochs, default=0)
+
+    def needs_roster(self, epoch_number: int, roster_version: int, rank: int) -> bool:
+        epoch = self.epochs.get(epoch_number)
+        stored_rank = epoch.roster.header.certificate.rank if epoch else self.rank
+        return rank >= self.rank and (rank > stored_rank or roster_version > self.get_known_version(epoch_number))
+
+    def has_fallback_epoch(self, interval: int) -> bool:
+        """Returns whether an earlier epoch would be in force for interval if the present one were revoked."""
+        headers = (epoch.roster.header for epoch in self.epochs.values())
+        return sum(header.first_interval <= interval < header.expiry_interval for header in headers) > 1
+
     def install_roster(self, roster: Roster) -> Epoch:
         header, certificate = roster.header, roster.header.certificate
         require(certificate.rank >= self.rank, f"certificate rank {certificate.rank} is superseded")
         require(self.successor_id in (b"", certificate.successor_id), "the certificate lacks the pinned succession")
+        self.revoke_epochs(roster)
         require(
             header.roster_version > self.get_known_version(header.epoch),
             f"roster_version {header.roster_version} is stale",

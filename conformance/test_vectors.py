@@ -30,8 +30,7 @@ def list_datagrams(vector: Any, direction: str) -> list[tuple[bytes, Address]]:
     return [(bytes.fromhex(entry["udp_payload"]), ADDRESSES[entry[direction]]) for entry in entries]
 
 
-def create_meter(vectors: Any, vector: Any) -> tuple[Meter, mock.Mock]:
-    """Returns the meter of vector, and its socket, which receives the datagrams of the transcript."""
+def create_state(vectors: Any, vector: Any) -> State:
     fields = vectors["deployment"]
     root = Root(fields["root"]["threshold"], list(map(bytes.fromhex, fields["root"]["keys"])))
     keys = CenterKeys(
@@ -39,12 +38,15 @@ def create_meter(vectors: Any, vector: Any) -> tuple[Meter, mock.Mock]:
     )
     # The cutoff gives a retry timeout of 60 s, which no slow test machine reaches.
     deployment = Deployment(bytes.fromhex(fields["id"]), root, keys, fields["interval_s"], 900, 120)
+    identity, epoch_key = (derive_key_pair(bytes.fromhex(vector[key])) for key in ("private_key", "epoch_private_key"))
+    return State(deployment, identity, epoch_key)
+
+
+def create_meter(vectors: Any, vector: Any) -> tuple[Meter, mock.Mock]:
+    """Returns the meter of vector, and its socket, which receives the datagrams of the transcript."""
     udp_socket = mock.Mock(socket.socket)
     udp_socket.recvfrom.side_effect = list_datagrams(vector, "from")
-    identity, epoch_key = (derive_key_pair(bytes.fromhex(vector[key])) for key in ("private_key", "epoch_private_key"))
-    meter = Meter(
-        udp_socket, State(deployment, identity, epoch_key), bytes.fromhex(vectors["epoch"]["route"]), mock.Mock()
-    )
+    meter = Meter(udp_socket, create_state(vectors, vector), bytes.fromhex(vectors["epoch"]["route"]), mock.Mock())
     meter.relay = Relay() if vector["is_relay"] else None
     return meter, udp_socket
 

@@ -26,12 +26,16 @@ type Client struct {
 	socket      *net.UDPConn
 	handleEvent func(Event)
 	origin      time.Time
+	// suspendedAtOrigin is readSuspendedTime at origin.
+	suspendedAtOrigin time.Duration
 
 	mutex  sync.Mutex
 	meter  *Meter
 	output Output
 	// addressDueAt is the monotonic time of the next check of the address.
 	addressDueAt time.Duration
+	// suspended is the time since origin that the monotonic clock of package time has not counted.
+	suspended time.Duration
 }
 
 // NewClient starts a meter that uses socket, which must not be connected: see ListenUDP. The
@@ -43,7 +47,9 @@ func NewClient(config Config, socket *net.UDPConn, handleEvent func(Event)) (*Cl
 		return nil, err
 	}
 	m.defersSettlement = true
-	return &Client{socket: socket, handleEvent: handleEvent, origin: time.Now(), meter: m}, nil
+	return &Client{
+		socket: socket, handleEvent: handleEvent, origin: time.Now(), suspendedAtOrigin: readSuspendedTime(), meter: m,
+	}, nil
 }
 
 // Run receives datagrams and runs timers. It returns nil once ctx is done, and
@@ -124,7 +130,8 @@ func (c *Client) applyInput(input func(Time, *Output) error) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	instant := time.Now()
-	now := Time{Wall: instant.Round(0), Monotonic: instant.Sub(c.origin)}
+	c.suspended = max(c.suspended, readSuspendedTime()-c.suspendedAtOrigin)
+	now := Time{Wall: instant.Round(0), Monotonic: instant.Sub(c.origin) + c.suspended}
 	err := input(now, &c.output)
 	for _, datagram := range c.output.Datagrams {
 		// A failed send is a lost datagram, which the meter or fog node repeats.

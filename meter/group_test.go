@@ -274,6 +274,8 @@ func (g *group) makeReplies(d *device, node uint32, datagram []byte) (replies []
 		if key := rostersync.GetUploadedKey(body); key != nil {
 			g.storeEpochKey(d, key)
 			body = g.server.RespondToUpload(d.key, body, true)
+		} else if rostersync.IsTimeRequest(body) {
+			body = rostersync.MakeTimeReply(body, g.network.getWallTime())
 		} else {
 			body = requireValue(g.server.Respond(requireValue(rostersync.RequestKey(body)), body))
 		}

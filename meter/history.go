@@ -58,6 +58,9 @@ type Reading struct {
 	// a remote disconnection. Readings of a blackout are known to be 0, so their total
 	// would be the reading of a home whose clock reaches that interval at another time.
 	Outage time.Duration
+	// HasOwnTimestamp means that Interval does not come from the clock of Time.Wall,
+	// so that a step of that clock casts no doubt on it.
+	HasOwnTimestamp bool
 }
 
 // Record persists a reading and reports it. Recording the same value again has
@@ -80,6 +83,9 @@ func (m *Meter) Record(now Time, reading Reading, out *Output) error {
 		return errors.Join(err, m.performDueWork(now, out))
 	}
 	m.uptime.advance(now)
+	if err := m.observeClock(now); err != nil {
+		return err
+	}
 	if err := m.addPendingReport(now, reading, m.makeHistoryRecords(reading)...); err != nil {
 		return err
 	}

@@ -117,6 +117,7 @@ type Meter struct {
 
 	// clockOrigin is the wall time of monotonic time 0, as of the last Tick.
 	clockOrigin time.Time
+	clock       clockState
 
 	connection      connection
 	droppedCount    uint64
@@ -153,7 +154,7 @@ func New(config Config) (*Meter, error) {
 	}
 	for _, load := range []func() error{
 		m.loadKey, m.upgradeState, m.checkDeployment, m.loadUptime, m.loadNeighborhoods, m.loadEpochs, m.loadHistory,
-		m.loadPendingReports, m.loadAnswers, m.loadSchedule,
+		m.loadPendingReports, m.loadAnswers, m.loadSchedule, m.loadClock,
 	} {
 		if err := load(); err != nil {
 			return nil, err

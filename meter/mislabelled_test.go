@@ -1,14 +1,18 @@
 package meter_test
 
+// See journal/bug-mislabelled-reading.md.
+
 import (
-	"errors"
+	"bytes"
+	"slices"
 	"testing"
+	"time"
 
 	"fogsum.example/fogsum/internal/crypto/scheme"
-	"fogsum.example/fogsum/internal/verify/knownbug"
+	"fogsum.example/fogsum/meter"
 )
 
-// The clock is wrong only while the meter is dark. See journal/bug-fast-clock-reading-published.md.
+// The clock is wrong only while the meter is dark.
 func TestReadingUnderAWrongClockIsNotReportedAfterAnOutage(t *testing.T) {
 	const measured = firstInterval + 1
 	n := newNetwork(t)
@@ -21,10 +25,83 @@ func TestReadingUnderAWrongClockIsNotReportedAfterAnOutage(t *testing.T) {
 	d.isDark, d.skew = false, 0
 	d.startMeter()
 	n.runFor(n.timing.Interval)
-	knownbug.Expect(t, "mislabelled-reading", "for the next one", func() error {
-		if g.reports[messageID{d, measured + 1}] != nil {
-			return errors.New("the energy of one interval is reported for the next one")
-		}
-		return nil
-	})
+	if g.reports[messageID{d, measured + 1}] != nil {
+		t.Error("the energy of one interval is reported for the next one")
+	}
+}
+
+func TestClockStepDropsOnlyMislabelledReadings(t *testing.T) {
+	type step struct {
+		skew      time.Duration
+		isRestart bool
+	}
+	const hour, year = time.Hour, 365 * 24 * time.Hour
+	for name, c := range map[string]struct {
+		// skew is that of the wall clock at the reading, and labelSkew that of the clock that has numbered it.
+		skew, labelSkew time.Duration
+		steps           []step
+	}{
+		"ahead":                       {hour, hour, []step{{0, false}}},
+		"behind":                      {-hour, -hour, []step{{0, false}}},
+		"ahead until a restart":       {hour, hour, []step{{0, true}}},
+		"ahead, then a restart":       {hour, hour, []step{{0, false}, {0, true}}},
+		"ahead, then behind":          {hour, hour, []step{{-hour, false}}},
+		"right, then ahead":           {0, 0, []step{{hour, false}}},
+		"right, then behind":          {0, 0, []step{{-hour, false}}},
+		"right, behind, right":        {0, 0, []step{{-hour, false}, {0, false}}},
+		"right, reset at a restart":   {0, 0, []step{{-20 * year, true}, {0, false}}},
+		"right, ahead at a restart":   {0, 0, []step{{year, true}, {0, false}}},
+		"numbered by another's clock": {hour, 0, []step{{0, false}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t)
+			g, d := n.startGroup(scheme.ElGamal, 1), n.devices[0]
+			d.isDark, d.skew = true, c.skew
+			n.runUntil(firstInterval+10, 0)
+			interval := n.timing.IntervalAt(n.getWallTime().Add(c.labelSkew)) - 1
+			d.checkError(d.recordReading(d.makeReading(interval)))
+			for _, step := range c.steps {
+				n.runFor(2 * hour)
+				if d.skew = step.skew; step.isRestart {
+					d.restartAfter(n.timing.Interval)
+				}
+				d.checkError(d.callMeter(d.Tick))
+			}
+			d.isDark = false
+			n.runFor(2 * hour)
+			isReported := g.reports[messageID{d, interval}] != nil
+			isDropped := slices.Contains(d.listEvents(meter.EventDropped), interval)
+			if isRight := c.labelSkew == 0; isReported != isRight || isDropped == isRight {
+				t.Errorf("isReported is %t and isDropped is %t, expected %t and %t",
+					isReported, isDropped, isRight, !isRight)
+			}
+		})
+	}
+}
+
+func (d *device) restartAfter(downtime time.Duration) {
+	d.wakeup = idle
+	d.network.runFor(downtime)
+	d.startMeter()
+}
+
+// One meter is right, and off for an interval. The other is an interval ahead, and corrected while it is off for two.
+// Both start again at the same time with the same state, so no rule can report only the first one's reading.
+func TestClockThatIsCorrectedDuringALongerDowntimeLeavesNoEvidence(t *testing.T) {
+	const interval = firstInterval + 10
+	var states [][]byte
+	for _, aheadCount := range []uint32{0, 1} {
+		n := newNetwork(t)
+		n.startGroup(scheme.ElGamal, 1)
+		d := n.devices[0]
+		d.isDark, d.skew, d.wakeup = true, time.Duration(aheadCount)*n.timing.Interval, idle
+		n.runUntil(interval-1-aheadCount, 0)
+		d.startMeter()
+		n.runFor(n.timing.Interval)
+		d.checkError(d.recordReading(d.makeReading(interval)))
+		states = append(states, requireValue(d.storage.(*meter.MemoryStorage).MarshalBinary()))
+	}
+	if !bytes.Equal(states[0], states[1]) {
+		t.Error("the states differ, so the meter could tell the wrong clock")
+	}
 }

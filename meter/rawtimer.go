@@ -3,6 +3,7 @@
 package meter
 
 import (
+	"fmt"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -11,10 +12,12 @@ import (
 // ReadRawTimer returns the time on CLOCK_MONOTONIC_RAW, from which Reading.Duration can
 // be measured. The monotonic clock of package time does not suit that: Linux lets time
 // synchronization change its rate. The timer restarts at a reboot.
-func ReadRawTimer() time.Duration {
+func ReadRawTimer() time.Duration { return readClock(unix.CLOCK_MONOTONIC_RAW) }
+
+func readClock(id int32) time.Duration {
 	var now unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_MONOTONIC_RAW, &now); err != nil {
-		panic("clock_gettime(CLOCK_MONOTONIC_RAW): " + err.Error()) // Every kernel that Go supports has it.
+	if err := unix.ClockGettime(id, &now); err != nil {
+		panic(fmt.Sprintf("clock_gettime(%d): %v", id, err)) // Every kernel that Go supports has these clocks.
 	}
 	return time.Duration(now.Nano())
 }

@@ -16,7 +16,7 @@ type Time struct {
 	// Wall is the calendar time. It is untrusted and may step.
 	Wall time.Time
 	// Monotonic is the non-negative time since an arbitrary origin. It never
-	// decreases during the life of a Meter.
+	// decreases during the life of a Meter, and keeps running while the device sleeps.
 	Monotonic time.Duration
 }
 

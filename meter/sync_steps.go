@@ -34,6 +34,8 @@ func (m *Meter) handleSection(now Time, n *neighborhood, out *Output) (err error
 		}
 	case rostersync.SectionLateKeys:
 		err = m.installLateKeys(s.lateKeyEpoch, section, s.request)
+	case rostersync.SectionTime:
+		err = m.handleFogTime(now, section, out)
 	case rostersync.SectionEpochKey:
 		if len(s.manifest.Epochs) > 0 {
 			m.retrySync(now, n) // the grant for a late key reaches the fog nodes with their next configuration
@@ -232,6 +234,8 @@ func (m *Meter) startNextDownload(now Time, n *neighborhood, out *Output) error 
 	case s.request != nil && !n.lacksRoster(s.request) && s.lateKeyDownloadCount < 2:
 		s.lateKeyDownloadCount++
 		s.fetchLateKeys(n.findEpochByNumber(s.request.epoch), s.lateKeyDownloadCount == 1)
+	case m.needsFogTime():
+		s.download = m.newDownloadWithNonce(rostersync.SectionTime)
 	case s.announcedEpoch != nil:
 		s.fetchLateKeys(s.announcedEpoch, true)
 		s.announcedEpoch = nil

@@ -24,9 +24,7 @@ import (
 	"fogsum.example/fogsum/meter"
 )
 
-const vectorsPath = "../docs/vectors/protocol.json"
-
-var updateVectors = flag.Bool("update", false, "rewrite "+vectorsPath)
+var updateVectors = flag.Bool("update", false, "rewrite the vectors in ../docs/vectors")
 
 type object = map[string]any
 
@@ -268,13 +266,7 @@ func recordTranscripts(t *testing.T) object {
 		})
 	}
 	return object{
-		"deployment": object{
-			"id":                   n.deployment.ID,
-			"root":                 object{"threshold": n.deployment.Root.Threshold, "keys": n.deployment.Root.Keys},
-			"interval_s":           n.timing.Interval.Seconds(),
-			"center_signing_key":   n.deployment.CenterSigningKey,
-			"center_agreement_key": n.deployment.CenterAgreementKey,
-		},
+		"deployment": makeDeploymentVector(n),
 		"epoch": object{
 			"route": deployment.Hex(g.route), "neighborhood": r.Neighborhood, "epoch": r.Epoch,
 			"roster_version": r.Version,
@@ -285,6 +277,16 @@ func recordTranscripts(t *testing.T) object {
 			"number": firstInterval, "absent_slots": absentSlots, "set_hash": deployment.Hex(setHash[:]),
 		},
 		"meters": meters, "certificate_with_succession": makeSuccessionVector(n),
+	}
+}
+
+func makeDeploymentVector(n *network) object {
+	return object{
+		"id":                   n.deployment.ID,
+		"root":                 object{"threshold": n.deployment.Root.Threshold, "keys": n.deployment.Root.Keys},
+		"interval_s":           n.timing.Interval.Seconds(),
+		"center_signing_key":   n.deployment.CenterSigningKey,
+		"center_agreement_key": n.deployment.CenterAgreementKey,
 	}
 }
 
@@ -305,7 +307,12 @@ func makeSuccessionVector(n *network) object {
 }
 
 func TestProtocolVectorsAreCurrent(t *testing.T) {
-	actual := append(requireValue(json.MarshalIndent(recordTranscripts(t), "", "  ")), '\n')
+	checkVectors(t, "../docs/vectors/protocol.json", recordTranscripts(t))
+}
+
+func checkVectors(t *testing.T, vectorsPath string, vectors object) {
+	t.Helper()
+	actual := append(requireValue(json.MarshalIndent(vectors, "", "  ")), '\n')
 	if *updateVectors {
 		requireNoError(os.WriteFile(vectorsPath, actual, 0o644))
 	}

@@ -42,6 +42,9 @@ type lateKeyNotices struct {
 }
 
 func (l *leader) advanceNotices() {
+	for _, s := range l.epochs {
+		s.announceReset()
+	}
 	if len(l.notices.epochs) == 0 {
 		return
 	} else if l.node.now < l.notices.dueAt {

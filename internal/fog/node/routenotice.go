@@ -1,11 +1,15 @@
 package node
 
-// A route notice makes a meter sync that would otherwise do so too late, or never. It needs a link without a NAT.
+// A route notice makes a meter sync that would otherwise do so too late, or never.
+// Behind a NAT it can only be a reply.
 
 import (
 	"fmt"
+	"net/netip"
+	"time"
 
 	"fogsum.example/fogsum/internal/fog/collection"
+	"fogsum.example/fogsum/internal/protocol/rostersync"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
@@ -19,14 +23,37 @@ func (s *servedEpoch) notifySilentMeter(state *collection.Meter) {
 }
 
 // announceReset keeps the meters from encrypting their next reading under an epoch that has just been revoked.
+// Until the next close it repeats the notice to those that have not synced, each time after half of the time left.
 func (s *servedEpoch) announceReset() {
 	l, resetAt := s.leader, s.group.config.resetAt
-	if resetAt > s.announcedResetAt && l.node.now < resetAt+l.timing.Interval && s.IsInForce(l.openInterval) {
-		s.announcedResetAt = resetAt
+	if resetAt == 0 || l.node.now >= resetAt+l.timing.Interval || !s.IsInForce(l.openInterval) {
+		return
+	}
+	closeAt := l.collection.GetCloseTime(l.timing.IntervalAt(l.origin.Add(resetAt)))
+	getDueTime := func() time.Duration {
+		return s.announcedResetAt + max((closeAt-s.announcedResetAt)/2, l.timing.RadioTimeout())
+	}
+	if resetAt > s.announcedResetAt || getDueTime() <= l.node.now && l.node.now < closeAt {
+		s.announcedResetAt = l.node.now
 		for slot := range s.epoch.roster.Members {
-			s.queueRouteNotice(s.GetMeter(slot))
+			if !l.hasSyncedSince(s.getMeter(slot), resetAt) {
+				s.queueRouteNotice(s.GetMeter(slot))
+			}
 		}
 	}
+	if dueAt := getDueTime(); l.node.now < dueAt && dueAt < closeAt {
+		l.node.wakeBy(dueAt)
+	}
+}
+
+// hasSyncedSince reports whether m has had a sync reply after since, in this interval.
+func (l *leader) hasSyncedSince(m meter, since time.Duration) bool {
+	for alias := range m.iterateAliases {
+		if l.setup.servedAt[alias.getID()] > since {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *servedEpoch) queueRouteNotice(state *collection.Meter) {
@@ -38,4 +65,17 @@ func (s *servedEpoch) queueRouteNotice(state *collection.Meter) {
 		s.leader.send(s.getMeter(int(state.Slot)), wire.TypeSyncReply, notice)
 		state.AddOneWay(wire.Overhead + len(notice))
 	})
+}
+
+// answerWithRouteNotice follows a datagram of m with an invalid tag. If this node has taken over the address of a
+// former replica, m may have been dark since then, and lack the link key.
+func (m meter) answerWithRouteNotice(source netip.AddrPort, header wire.Header, body []byte) {
+	n := m.group.node
+	if header.Type != wire.TypeSyncRequest || !rostersync.IsManifestRequest(body) {
+		return
+	}
+	if notice := m.group.config.syncServer.MakeRouteNotice(); notice != nil && n.admitRequest(&n.center.redirectDueAt) {
+		header.Type = wire.TypeSyncReply
+		m.send(path{address: source, gateway: n.Node}, header, notice)
+	}
 }

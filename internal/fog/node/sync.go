@@ -118,6 +118,9 @@ func (g *group) respondToSync(key keys.Public, body []byte) ([]byte, error) {
 	if rostersync.IsManifestRequest(body) && !g.canConfirmRoster() {
 		return rostersync.MakeEmptyReply(body), nil
 	}
+	if rostersync.IsTimeRequest(body) {
+		return rostersync.MakeTimeReply(body, g.node.clock.origin.Add(g.node.now)), nil
+	}
 	return g.config.syncServer.Respond(key, body)
 }
 

@@ -32,14 +32,22 @@ type unlistedRequest struct {
 	body    []byte
 }
 
+// admitRequest reports whether one more request is within the rate that dueAt limits, and then counts it.
+func (n *Node) admitRequest(dueAt *time.Duration) bool {
+	if *dueAt > n.now+unlistedBurstSize*unlistedRequestPeriod {
+		return false
+	}
+	*dueAt = max(*dueAt, n.now) + unlistedRequestPeriod
+	return true
+}
+
 // admitUnlisted returns nil unless datagram is an authentic, public sync request within the rate that dueAt limits.
 func (n *Node) admitUnlisted(dueAt *time.Duration, source netip.AddrPort, datagram []byte) *unlistedRequest {
 	header, body, _ := wire.Split(datagram)
 	key, err := rostersync.RequestKey(body)
-	if err != nil || !rostersync.IsPublicRequest(body) || *dueAt > n.now+unlistedBurstSize*unlistedRequestPeriod {
+	if err != nil || !rostersync.IsPublicRequest(body) || !n.admitRequest(dueAt) {
 		return nil
 	}
-	*dueAt = max(*dueAt, n.now) + unlistedRequestPeriod
 	secret, err := n.Key.Agree(key)
 	linkKey := wire.DeriveLinkKey(secret, n.Deployment.ID, key, n.Key.Public())
 	if err != nil || !wire.Verify(datagram, &linkKey) {

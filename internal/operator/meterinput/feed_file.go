@@ -127,6 +127,7 @@ func (f *feeder) performSteps(ctx context.Context, steps []fileStep) error {
 			if step.err != nil {
 				return nil
 			}
+			step.reading.HasOwnTimestamp = true
 			return f.client.Record(step.reading)
 		})); err != nil {
 			return err

@@ -44,6 +44,8 @@ const (
 	// SectionForwards concatenates the signed routes of the meter's next neighborhood, and of
 	// each former one with unsettled totals.
 	SectionForwards
+	// SectionTime is the time on the center's clock, as the fog node follows it.
+	SectionTime
 )
 
 const (
@@ -93,7 +95,7 @@ func IsPublicRequest(body []byte) bool {
 	}
 	section := parseChunkAddress(body[keys.Size:]).section
 	return section == SectionManifest || section == SectionEnrollment || section == SectionRoute ||
-		section == SectionForward || section == SectionForwards
+		section == SectionForward || section == SectionForwards || section == SectionTime
 }
 
 // IsManifestRequest reports whether body asks for SectionManifest.

@@ -11,6 +11,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/wire"
+	"fogsum.example/fogsum/internal/verify/knownbug"
 	"fogsum.example/fogsum/meter"
 )
 
@@ -297,4 +298,37 @@ func TestResetBehindANATKeepsTheTotalOfItsOwnInterval(t *testing.T) {
 	plan := NewFaultFreePlan(0)
 	plan.Mesh.NATTimeout = plan.Timing.Cutoff * 2 / 3
 	runEpochScript(t, plan, (*simulation).resetForgedEpochInForce)
+}
+
+// resetBeforeClose applies the reset of a forged epoch that is in force at lead before a close. It calls
+// prepare just before.
+func (s *simulation) resetBeforeClose(lead time.Duration, prepare func()) {
+	forged := s.buildEpoch(2, 2, s.listNextMembers(s.operator.neighborhoods[0].roster, nil), 0)
+	s.applyRoster(forged, 1)
+	s.advanceIntervals(5)
+	s.runUntil(s.getCloseTime(s.getOpenInterval()) - lead)
+	prepare()
+	s.applyRoster(s.buildEpoch(2, 2, s.listNextMembers(forged, nil), 0), 2)
+	s.advanceIntervals(6)
+	s.requireCompleteTotals(firstInterval)
+}
+
+func TestResetWithoutItsFirstNoticeKeepsItsTotal(t *testing.T) {
+	for _, hasNAT := range []bool{false, true} {
+		runForSeeds(t, fmt.Sprint("hasNAT=", hasNAT), 2, func(t *testing.T, plan Plan) {
+			if plan.Timing, plan.CenterCount = deployment.DefaultTiming(), 1; hasNAT {
+				plan.Mesh.NATTimeout = plan.Timing.Cutoff * 2 / 3
+			}
+			runEpochScript(t, plan, func(s *simulation) {
+				s.resetBeforeClose(3*time.Minute, func() { s.scheduleFault(MeterDark, s.now, s.now+time.Minute, 0, 1, 2) })
+			})
+		})
+	}
+}
+
+// The reports under the forged epoch have been sent. See journal/bug-reset-loses-its-interval.md.
+func TestResetDuringACollectionKeepsItsTotal(t *testing.T) {
+	knownbug.Expect(t, "reset-loses-its-interval", "interval 1000007 is not published", func() error {
+		return playEpochScript(NewFaultFreePlan(0), func(s *simulation) { s.resetBeforeClose(0, func() {}) })
+	})
 }

@@ -87,6 +87,21 @@ func TestMeterReturnsAfterAllItsFogNodesHaveStopped(t *testing.T) {
 	runEpochScript(t, plan, func(s *simulation) { s.replaceReplicasOfADarkMeter(true) })
 }
 
+// Each new node has the address of the one that it replaces, and another key.
+func TestMeterBehindANATReturnsToNewNodesAtTheOldAddresses(t *testing.T) {
+	plan := NewFaultFreePlan(0)
+	plan.FogCount, plan.MeshCount, plan.Mesh.NATTimeout = 6, 1, plan.Timing.Cutoff*2/3
+	runEpochScript(t, plan, func(s *simulation) {
+		s.network.interceptDatagram = func(m *meterNode, datagram *meter.Datagram) {
+			if replaced := *datagram; m == s.meters[0] && replaced.Node < 3 {
+				replaced.Node += 3
+				m.sendUplink(replaced)
+			}
+		}
+		s.replaceReplicasOfADarkMeter(true)
+	})
+}
+
 // See journal/bug-k3-dark-meter-stays-missing.md.
 func TestMeterBehindANATReturnsAfterAllItsFogNodesHaveStopped(t *testing.T) {
 	plan := NewFaultFreePlan(0)

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package meter
+
+import "time"
+
+func readSuspendedTime() time.Duration { return 0 }

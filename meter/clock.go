@@ -1,0 +1,126 @@
+package meter
+
+// A reading that is taken under a wrong clock has the number of another interval. A step of the wall clock shows that
+// the clock was wrong either before or after it, so the reading stays unencrypted until a fog node's time decides.
+// See journal/bug-mislabelled-reading.md.
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"fogsum.example/fogsum/internal/protocol/rostersync"
+)
+
+// clockSavesPerInterval bounds the part of a step back that a restart hides.
+const clockSavesPerInterval = 4
+
+var errMislabelled = errors.New("the reading was taken under a clock that was wrong by over half an interval")
+
+// clockState follows the steps of the wall clock. It is stored only while a reading has a clockLabel.
+type clockState struct {
+	// stepSum is the sum of all steps. The time for which the meter was off counts as one.
+	stepSum time.Duration
+	// last is the last observation, or before the first the stored wall time.
+	last      Time
+	isStarted bool
+	saveDueAt time.Duration
+}
+
+// clockLabel describes the clock that has numbered an unencrypted reading.
+type clockLabel struct {
+	stepSum time.Duration
+	// precedesStart means that the reading was recorded before this start.
+	precedesStart bool
+}
+
+// makeClockLabel returns nil unless the wall clock shows about the close of interval. Any other
+// reading has been numbered by the clock of its source.
+func (m *Meter) makeClockLabel(now Time, reading Reading) *clockLabel {
+	age := now.Wall.Sub(m.deployment.Timing.CloseTime(reading.Interval))
+	if reading.HasOwnTimestamp || age.Abs() > m.getClockTolerance()/2 {
+		return nil
+	}
+	return &clockLabel{stepSum: m.clock.stepSum}
+}
+
+// getClockTolerance returns the error from which most of a reading belongs to another interval.
+func (m *Meter) getClockTolerance() time.Duration {
+	return max(m.deployment.Timing.Interval/2, minFutureTolerance)
+}
+
+// observeClock adds a step since the last call to m.clock, and stores that if it is due.
+func (m *Meter) observeClock(now Time) error {
+	c := &m.clock
+	step := now.Wall.Round(0).Sub(c.last.Wall)
+	if c.isStarted {
+		step -= now.Monotonic - c.last.Monotonic
+	}
+	// A smaller difference may be the drift of the monotonic timer.
+	if !c.last.Wall.IsZero() && step.Abs() > m.deployment.Timing.Cutoff {
+		c.stepSum, c.saveDueAt = c.stepSum+step, 0
+	}
+	c.last, c.isStarted = now, true
+	if !slices.ContainsFunc(m.pending, func(report pendingReport) bool { return report.label != nil }) ||
+		!m.expireOrArmTimer(now, c.saveDueAt) {
+		return nil
+	}
+	return m.commitChanges(m.makeClockRecord())
+}
+
+// makeClockRecord returns the record that the caller must commit.
+func (m *Meter) makeClockRecord() Entry {
+	c := &m.clock
+	c.saveDueAt = c.last.Monotonic + m.deployment.Timing.Interval/clockSavesPerInterval
+	m.scheduleWakeup(c.saveDueAt)
+	value := binary.BigEndian.AppendUint64(nil, uint64(c.stepSum))
+	return Entry{Key: kindClock.makeKey(0), Value: binary.BigEndian.AppendUint64(value, uint64(c.last.Wall.UnixMilli()))}
+}
+
+func (m *Meter) loadClock() error {
+	const size = 16
+	value := m.storage.Get(kindClock.makeKey(0))
+	if value == nil {
+		return nil
+	} else if len(value) != size {
+		return describeCorruption(kindClock, 0, fmt.Errorf("%d bytes, expected %d", len(value), size))
+	}
+	m.clock.stepSum = time.Duration(binary.BigEndian.Uint64(value))
+	m.clock.last.Wall = time.UnixMilli(int64(binary.BigEndian.Uint64(value[8:])))
+	return nil
+}
+
+// isMislabelled reports whether the interval of report is wrong, if the true time is the wall clock plus skew.
+func (m *Meter) isMislabelled(report *pendingReport, skew time.Duration) bool {
+	if report.label == nil {
+		return false
+	}
+	lag, tolerance := m.clock.stepSum-report.label.stepSum+skew, m.getClockTolerance()
+	return lag < -tolerance || lag > tolerance && !report.label.precedesStart
+}
+
+// needsFogTime reports whether the wall clock contradicts the one that has numbered a reading.
+func (m *Meter) needsFogTime() bool {
+	return slices.ContainsFunc(m.pending, func(report pendingReport) bool { return m.isMislabelled(&report, 0) })
+}
+
+// handleFogTime drops the readings that both the wall clock and the fog's time contradict, and releases
+// those that only the wall clock does.
+func (m *Meter) handleFogTime(now Time, section []byte, out *Output) error {
+	fogTime, err := rostersync.ParseTime(section)
+	if err == nil {
+		err = m.observeClock(now)
+	}
+	for index := len(m.pending) - 1; index >= 0 && err == nil; index-- {
+		switch report := &m.pending[index]; {
+		case !m.isMislabelled(report, 0):
+		case m.isMislabelled(report, fogTime.Sub(now.Wall)):
+			err = m.settleReport(index, EventDropped, errMislabelled, out)
+		default:
+			report.label = nil
+		}
+	}
+	return err
+}
