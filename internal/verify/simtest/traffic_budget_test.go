@@ -64,6 +64,26 @@ func TestMonthlyTrafficBehindANAT(t *testing.T) {
 	}
 }
 
+// For 7 days after a rotation, a meter fetches a manifest before each close.
+func TestResetCheckBehindANATTakesOneExchange(t *testing.T) {
+	t.Parallel()
+	const meterCount, measuredCount, maxBytes = 100, 6, 250
+	runEpochScript(t, natLink.newPlan(*firstSeed, 0, meterCount), func(s *simulation) {
+		measureBytes := func() int {
+			before := s.sumFrameBytes(s.meters, udpHeaderBytes)
+			s.advanceIntervals(measuredCount)
+			return (s.sumFrameBytes(s.meters, udpHeaderBytes) - before) / meterCount / measuredCount
+		}
+		calmBytes := measureBytes()
+		s.applyRoster(s.buildEpoch(2, 2, s.listNextMembers(s.operator.neighborhoods[0].roster, nil), 0), 1)
+		s.advanceIntervals(5)
+		addedBytes := measureBytes() - calmBytes
+		if t.Logf("an interval takes %d bytes, and %d more", calmBytes, addedBytes); addedBytes > maxBytes {
+			t.Errorf("expected at most %d more", maxBytes)
+		}
+	})
+}
+
 var centerOutageCount = flag.Int("center-outage", 12,
 	"number of intervals of the outage in TestOutageOfTheCenterAtMostDoublesTheTraffic; a day has 96")
 
