@@ -23,7 +23,7 @@ type servedEpoch struct {
 	sources map[int]sources
 	// noticeIntervals holds, by slot, the interval of the last route notice.
 	noticeIntervals map[uint16]uint32
-	// announcedResetAt is the last neighborhoodConfig.resetAt of which the meters have been told.
+	// announcedResetAt is the time at which announceReset last queued its notices.
 	announcedResetAt time.Duration
 	// sealedOutageInterval is the last interval of a center outage that this leader has sealed: see updatePauses.
 	sealedOutageInterval uint32

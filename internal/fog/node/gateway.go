@@ -76,6 +76,7 @@ func (n *Node) routeDatagram(source netip.AddrPort, datagram []byte) Disposition
 		return UnknownMeter
 	}
 	if linkKey := n.getLinkKey(sender.epoch, sender.slot); linkKey == nil || !wire.Verify(datagram, linkKey) {
+		sender.answerWithRouteNotice(source, header, body)
 		return Forged
 	}
 	u := uplink{meter: sender, from: path{address: source, gateway: n.Node}, header: header, body: body}
