@@ -4,7 +4,7 @@ import time
 
 from deployment import Deployment
 from epoch import Epoch, Report
-from primitives import KeyPair, generate_key_pair, require
+from primitives import KeyPair, ProtocolError, generate_key_pair, require
 from roster import Roster, verify_amendment
 
 

@@ -13,8 +13,7 @@ With the tester's script, intervals of 14 s and a clock one interval ahead, 1 of
 
 **Cost.** A new ack status, which earlier firmware ignores, and five echoes in an interval that has such a report. A meter whose clock is over 7.5 minutes ahead counts as missing.
 
-**What remains.** A clock that is behind, less than half an interval ahead, or ahead while the fog or the center is out of reach still relabels readings. After a restart with the right time,
-such a meter has the same state as one with a true backlog, so neither side can tell them apart. Comparing the clock of each meter that sends a late report has not been tried.
+**What remains** is in [mislabelled-reading](bug-mislabelled-reading.md).
 
 **Test.** `TestReportIsPrematureOnlyIfTheOtherMetersAgree`, `TestReportOfAnIntervalThatHasNotBegunIsRefused`, which fails without the second fix, and `TestReportIsStoredOnlyFromTheMiddleOfItsInterval` in `internal/fog/node`;
-`TestFinalRepliesEndRetries` in `meter`. `TestReadingUnderAWrongClockIsNotReportedAfterAnOutage` there is expected to fail.
+`TestFinalRepliesEndRetries` in `meter`.

@@ -11,9 +11,15 @@ A node without the neighborhood answers a manifest request with that neighborhoo
 So a leader sends the route to each silent meter that it has never heard, once per interval on an idle link. The meter takes it without a link key, but only while its own datagrams go unanswered.
 Otherwise a stolen signing key of the center would reroute any meter without the key of a fog node.
 
-**What remains.** Behind a NAT, or at a new address, neither side can send the other a datagram, so the meter needs a route file. A route under center keys that the meter has never seen does not verify either.
+**Third fix.** A redirect was signed with the center's latest key, which a meter that was dark during a rotation has never seen. The center now signs it with each of its keys, and the node sends them all.
+And a new node at a former one's address dropped the meter's requests, whose tags are for the old key. It now answers a manifest request with a route notice, which passes a NAT as a reply.
+
+**What remains has no fix.** If no fog node listens at any address that the meter knows, and the meter is behind a NAT or at a new address, no datagram of either side reaches the other.
+More addresses in a route would only raise the number of nodes that it takes. The meter then needs a route file.
 
 **Cost.** One search of all served rosters per former member and roster change. After any change of the route, one datagram per interval for each dead meter. Redirects and notices need new firmware.
+A redirect is one datagram for each of the center's keys. Whoever knows a meter's public key can make a node send two notices a second.
 
 **Test.** `TestMeterFindsAMoveAfterItsEpochIsDropped`, `TestFormerReplicaGivesAMeterItsRoute` and `TestMeterReturnsAfterAllItsFogNodesHaveStopped`, which fails without the second fix, in `internal/verify/simtest`.
+`TestMeterBehindANATReturnsToNewNodesAtTheOldAddresses` there and `TestRedirectVerifiesUnderEachCenterKey` in `internal/center/service` fail without the third.
 `TestMeterBehindANATReturnsAfterAllItsFogNodesHaveStopped` is expected to fail.

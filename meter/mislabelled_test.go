@@ -4,11 +4,13 @@ package meter_test
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/verify/knownbug"
 	"fogsum.example/fogsum/meter"
 )
 
@@ -104,4 +106,22 @@ func TestClockThatIsCorrectedDuringALongerDowntimeLeavesNoEvidence(t *testing.T)
 	if !bytes.Equal(states[0], states[1]) {
 		t.Error("the states differ, so the meter could tell the wrong clock")
 	}
+}
+
+func TestClockThatIsCorrectedWithoutPowerMislabelsNoReading(t *testing.T) {
+	const measured = firstInterval + 5
+	n := newNetwork(t)
+	g, d := n.startGroup(scheme.ElGamal, 1), n.devices[0]
+	d.isDark, d.skew = true, n.timing.Interval
+	n.runUntil(measured, 0)
+	d.checkError(d.recordReading(d.makeReading(measured + 1)))
+	d.isDark, d.skew = false, 0
+	d.restartAfter(2 * n.timing.Interval)
+	n.runFor(n.timing.Interval)
+	knownbug.Expect(t, "mislabelled-reading", "for the next one", func() error {
+		if g.reports[messageID{d, measured + 1}] != nil {
+			return errors.New("the energy of one interval is reported for the next one")
+		}
+		return nil
+	})
 }

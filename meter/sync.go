@@ -39,6 +39,11 @@ type syncSession struct {
 	// failureCount counts the preceding sessions that ended without a result.
 	failureCount uint16
 
+	// requestHorizon is the contact horizon at the first request with the manifest's nonce, or 0 before that.
+	// The reply may be that old.
+	requestHorizon uint32
+	// timeRequestedAt is the monotonic time at which the download of the fog's time began.
+	timeRequestedAt time.Duration
 	// manifest is nil until it has arrived. Each part is removed once it is done.
 	manifest *rostersync.Manifest
 	// manifestHorizon is the highest interval for which the manifest is complete.
@@ -218,6 +223,7 @@ func (m *Meter) handleClockStep(now Time) {
 	for _, n := range m.neighborhoods {
 		if s := n.sync; s != nil {
 			s.manifestHorizon -= min(s.manifestHorizon, intervalCount)
+			s.requestHorizon -= min(s.requestHorizon, intervalCount)
 		}
 		n.confirmedThrough -= min(n.confirmedThrough, intervalCount)
 		n.syncedThrough -= min(n.syncedThrough, intervalCount)
@@ -295,6 +301,12 @@ func (m *Meter) sendSyncRequests(now Time, n *neighborhood, out *Output) {
 	}
 	if s.manifest == nil && s.timer.attemptCount >= fastAttemptCount && n.hasOpenEnrollment() {
 		m.syncFormerNeighborhoods(now)
+	}
+	if s.download.Section() == rostersync.SectionManifest && s.requestHorizon < m.getOpenInterval(now) {
+		if s.requestHorizon != 0 {
+			s.download = m.newDownloadWithNonce(rostersync.SectionManifest)
+		}
+		s.requestHorizon = m.getContactHorizon(now)
 	}
 	if !s.hasProgress {
 		s.download.HandleTimeout()

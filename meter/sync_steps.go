@@ -35,7 +35,9 @@ func (m *Meter) handleSection(now Time, n *neighborhood, out *Output) (err error
 	case rostersync.SectionLateKeys:
 		err = m.installLateKeys(s.lateKeyEpoch, section, s.request)
 	case rostersync.SectionTime:
-		err = m.handleFogTime(now, section, out)
+		if now.Monotonic-s.timeRequestedAt <= m.getClockTolerance()/2 {
+			err = m.handleFogTime(now, section, out)
+		}
 	case rostersync.SectionEpochKey:
 		if len(s.manifest.Epochs) > 0 {
 			m.retrySync(now, n) // the grant for a late key reaches the fog nodes with their next configuration
@@ -58,7 +60,8 @@ func (m *Meter) handleManifest(now Time, n *neighborhood, section []byte, out *O
 	if s.manifest, err = rostersync.ParseManifest(section); err != nil {
 		return err
 	}
-	s.manifestHorizon, s.isLeaving, n.servedFrom = m.getContactHorizon(now), s.manifest.ForwardCount > 0, 0
+	s.manifestHorizon = min(s.requestHorizon, m.getContactHorizon(now))
+	s.isLeaving, n.servedFrom = s.manifest.ForwardCount > 0, 0
 	m.observeResetStep(now, n, s.manifest.Generation)
 	entries := s.manifest.Epochs
 	n.withheldCount = 0
@@ -66,7 +69,7 @@ func (m *Meter) handleManifest(now Time, n *neighborhood, section []byte, out *O
 		s.lastEntry = &entries[len(entries)-1]
 	}
 	// The center drops an epoch only once the next one has ended, and every total of both is final.
-	if len(entries) > 1 && entries[1].FirstInterval <= m.getOpenInterval(now) &&
+	if len(entries) > 1 && entries[1].FirstInterval < min(s.manifestHorizon, m.getOpenInterval(now)+1) &&
 		(len(n.epochs) == 0 || n.epochs[0].header.Format != roster.LegacyFormat) {
 		n.servedFrom = min(entries[0].FirstInterval, entries[1].FirstInterval)
 	}
@@ -235,7 +238,7 @@ func (m *Meter) startNextDownload(now Time, n *neighborhood, out *Output) error 
 		s.lateKeyDownloadCount++
 		s.fetchLateKeys(n.findEpochByNumber(s.request.epoch), s.lateKeyDownloadCount == 1)
 	case m.needsFogTime():
-		s.download = m.newDownloadWithNonce(rostersync.SectionTime)
+		s.download, s.timeRequestedAt = m.newDownloadWithNonce(rostersync.SectionTime), now.Monotonic
 	case s.announcedEpoch != nil:
 		s.fetchLateKeys(s.announcedEpoch, true)
 		s.announcedEpoch = nil
