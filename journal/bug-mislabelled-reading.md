@@ -21,10 +21,11 @@ are both stepped wrongly while it waits, or if a hypervisor stops the meter's ti
 | --- | --- |
 | The clock is an interval ahead, and is corrected during two intervals without power. | One interval without power |
 | It is behind, and is corrected at a restart. | A longer time without power |
+| It is behind, is corrected, and the meter then restarts. | It is right, steps ahead, and is corrected during a longer time without power. |
 | It is behind or ahead, and is never corrected. | The center's clock is wrong. The fog refuses a report that the other meters call premature. |
 | It is corrected by under half an interval. | It steps that far from the right time. Most of the reading belongs to its interval, so it is kept. |
 
-The first two readings of an outage are encrypted at once, and the meter cannot know whether the fog has them. A step forward is also forgotten at a later restart, although that is rarely its reversal.
+The first two readings of an outage are encrypted at once, and the meter cannot know whether the fog has them.
 
 **Tests,** in `meter`. `TestReadingUnderAWrongClockIsNotReportedAfterAnOutage` and `TestClockStepDropsOnlyMislabelledReadings` fail without the fix.
 `TestClockThatIsCorrectedDuringALongerDowntimeLeavesNoEvidence` shows that both sides of the first row store the same bytes, and `TestClockThatIsCorrectedWithoutPowerMislabelsNoReading` is expected to fail.

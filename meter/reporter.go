@@ -20,7 +20,7 @@ import (
 )
 
 // A kindReport record is the epoch's record ID followed by the payload, or
-// reportPrefixSize zeros while the reading waits for its epoch.
+// reportPrefixSize zeros and any clockLabel.stepSum while the reading waits for its epoch.
 const reportPrefixSize = 8
 
 var (
@@ -38,6 +38,8 @@ type pendingReport struct {
 	needsOffsets bool
 	// epoch is nil until the reading is encrypted.
 	epoch *epoch
+	// label is nil unless the reading is unencrypted, and numbered by the wall clock.
+	label *clockLabel
 	// due is the time from which the meter sends it unasked.
 	due time.Duration
 }
@@ -63,6 +65,10 @@ func (m *Meter) addPendingReport(now Time, reading Reading, history ...Entry) er
 	record, err := m.makeReportRecord(report.epoch, reading.Interval, reading.Wh)
 	if err != nil {
 		return err
+	}
+	if label := m.makeClockLabel(now, reading); label != nil && report.epoch == nil {
+		record.Value = binary.BigEndian.AppendUint64(record.Value, uint64(label.stepSum))
+		report.label, history = label, append(history, m.makeClockRecord())
 	}
 	if err := m.commitChanges(append(history, record)...); err != nil {
 		return err
@@ -101,6 +107,9 @@ func (m *Meter) makeReportRecord(e *epoch, interval uint32, wh int64) (Entry, er
 // encryptWaitingReadings encrypts each reading whose epoch has been confirmed,
 // and drops those that precede the meter's enrollment.
 func (m *Meter) encryptWaitingReadings(now Time, out *Output) error {
+	if err := m.observeClock(now); err != nil {
+		return err
+	}
 	for index := len(m.pending) - 1; index >= 0; index-- {
 		report := &m.pending[index]
 		if report.epoch != nil {
@@ -108,6 +117,8 @@ func (m *Meter) encryptWaitingReadings(now Time, out *Output) error {
 		}
 		var err error
 		switch e := m.findEpoch(report.interval); {
+		case e != nil && m.isMislabelled(report, 0):
+			m.ensureSync(e.neighborhood)
 		case e != nil && e.isConfirmed(report.interval):
 			err = m.encryptReading(now, report, e)
 		case e != nil:
@@ -144,7 +155,7 @@ func (m *Meter) encryptReading(now Time, report *pendingReport, e *epoch) error 
 	if err := m.commitChanges(record); err != nil {
 		return err
 	}
-	report.epoch = e
+	report.epoch, report.label = e, nil
 	m.scheduleFirstAttempt(now, report)
 	return nil
 }
@@ -329,6 +340,8 @@ func (m *Meter) loadPendingReports() error {
 			if report.epoch = m.findEpochByID(epochID); report.epoch == nil {
 				return describeCorruption(kindReport, id, errors.New("report has an unknown epoch"))
 			}
+		} else if label := value[reportPrefixSize:]; len(label) == 8 {
+			report.label = &clockLabel{stepSum: time.Duration(binary.BigEndian.Uint64(label)), precedesStart: true}
 		}
 		m.pending = append(m.pending, report)
 	}
