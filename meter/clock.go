@@ -76,7 +76,8 @@ func (m *Meter) makeClockRecord() Entry {
 	c.saveDueAt = c.last.Monotonic + m.deployment.Timing.Interval/clockSavesPerInterval
 	m.scheduleWakeup(c.saveDueAt)
 	value := binary.BigEndian.AppendUint64(nil, uint64(c.stepSum))
-	return Entry{Key: kindClock.makeKey(0), Value: binary.BigEndian.AppendUint64(value, uint64(c.last.Wall.UnixMilli()))}
+	value = binary.BigEndian.AppendUint64(value, uint64(c.last.Wall.UnixMilli()))
+	return Entry{Key: kindClock.makeKey(0), Value: value}
 }
 
 func (m *Meter) loadClock() error {

@@ -44,6 +44,7 @@ func (m *Meter) scheduleResetCheck(now Time, n *neighborhood) {
 // hasFallbackEpoch reports whether an earlier epoch would enroll the meter for interval if a later one were revoked.
 func (n *neighborhood) hasFallbackEpoch(interval uint32) bool {
 	return slices.ContainsFunc(n.epochs, func(e *epoch) bool {
-		return e.hasSlot() && e.header.Covers(interval) && e.getEnd() <= interval && (e.until == 0 || interval < e.until)
+		return e.hasSlot() && e.header.Covers(interval) && e.getEnd() <= interval &&
+			(e.until == 0 || interval < e.until)
 	}) && slices.ContainsFunc(n.epochs, func(e *epoch) bool { return e.coversInterval(interval) })
 }

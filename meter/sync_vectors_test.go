@@ -96,7 +96,8 @@ func (r *stepRecorder) makeEcho(interval uint32) deployment.Hex {
 }
 
 func (r *stepRecorder) makeSyncReply(node uint32, body []byte) deployment.Hex {
-	return r.group.makeDatagram(r.device, node, wire.Header{Type: wire.TypeSyncReply, Neighborhood: r.group.number}, body)
+	header := wire.Header{Type: wire.TypeSyncReply, Neighborhood: r.group.number}
+	return r.group.makeDatagram(r.device, node, header, body)
 }
 
 // runResets has the meter install a forged epoch twice. A generation shows the first reset, and a notice the second.
@@ -152,8 +153,10 @@ func recordSyncSteps(t *testing.T) object {
 	r.makeReply = func(meter.Datagram) []byte { return r.makeSyncReply(2, g.server.MakeRouteNotice()) }
 	r.runStep(firstInterval+24, true, vectorStep{Name: "route notice of an unknown replica"})
 	r.skew = time.Hour
-	r.runStep(firstInterval+32, true, vectorStep{Name: "fast clock is corrected", ClockStepMs: -time.Hour.Milliseconds()})
-	r.runStep(firstInterval+40, true, vectorStep{Name: "right clock steps back", ClockStepMs: -n.timing.Interval.Milliseconds()})
+	r.runStep(firstInterval+32, true,
+		vectorStep{Name: "fast clock is corrected", ClockStepMs: -time.Hour.Milliseconds()})
+	r.runStep(firstInterval+40, true,
+		vectorStep{Name: "right clock steps back", ClockStepMs: -n.timing.Interval.Milliseconds()})
 
 	other := n.addGroup(scheme.ElGamal, n.addDevices(6))
 	return object{
@@ -162,7 +165,8 @@ func recordSyncSteps(t *testing.T) object {
 		"next_epoch_private_keys": r.draws[keys.Size], "signature_randomness": r.draws[len(keys.SignatureRandomness{})],
 		"steps": r.steps,
 		"forwards": object{
-			"section": deployment.Hex(slices.Concat(other.route, g.route)), "neighborhoods": []uint32{other.number, g.number},
+			"section":       deployment.Hex(slices.Concat(other.route, g.route)),
+			"neighborhoods": []uint32{other.number, g.number},
 		},
 	}
 }

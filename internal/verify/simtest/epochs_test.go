@@ -320,7 +320,9 @@ func TestResetWithoutItsFirstNoticeKeepsItsTotal(t *testing.T) {
 				plan.Mesh.NATTimeout = plan.Timing.Cutoff * 2 / 3
 			}
 			runEpochScript(t, plan, func(s *simulation) {
-				s.resetBeforeClose(3*time.Minute, func() { s.scheduleFault(MeterDark, s.now, s.now+time.Minute, 0, 1, 2) })
+				s.resetBeforeClose(3*time.Minute, func() {
+					s.scheduleFault(MeterDark, s.now, s.now+time.Minute, 0, 1, 2)
+				})
 			})
 		})
 	}
