@@ -120,6 +120,10 @@ func (e *epoch) answerSyncRequests(d *device, substitutes map[rostersync.Section
 				new(rostersync.Server).RespondToUpload(d.member.Key, request, true))
 			continue
 		}
+		if rostersync.IsTimeRequest(request) {
+			e.sendDatagram(d, e.makeHeader(wire.TypeSyncReply), rostersync.MakeTimeReply(request, e.now.Wall))
+			continue
+		}
 		served, section := *e.roster, rostersync.Section(request[keys.Size])
 		if e.beforeReply != nil {
 			e.beforeReply(section)
