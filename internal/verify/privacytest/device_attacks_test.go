@@ -115,6 +115,7 @@ func blockRostersByFutureReading(f *fixture) (*int64, int64) {
 	f.setClock(futureInterval)
 	f.recordReading(f.getVictim(), futureInterval)
 	f.setClock(firstInterval)
+	f.fogSkew = f.deployment.Timing.CloseTime(futureInterval).Sub(f.now.Wall) // The victim then keeps the reading.
 	next := f.makeSpec(f.listMembers())
 	next.Epoch, next.Version, next.FirstInterval = 2, 2, targetInterval
 	return reportSuccess(len(f.startEpoch(next).collectReports(targetInterval)) != 5)

@@ -48,7 +48,9 @@ type fixture struct {
 	random     *rand.ChaCha8
 	deployment *deployment.Deployment
 	now        meter.Time
-	devices    []*device
+	// fogSkew is how far the time that the fog states is ahead of now.
+	fogSkew time.Duration
+	devices []*device
 	// equipDevice, if set, is called for each new meter before it generates its identity.
 	equipDevice func(*device)
 

@@ -121,7 +121,8 @@ func (e *epoch) answerSyncRequests(d *device, substitutes map[rostersync.Section
 			continue
 		}
 		if rostersync.IsTimeRequest(request) {
-			e.sendDatagram(d, e.makeHeader(wire.TypeSyncReply), rostersync.MakeTimeReply(request, e.now.Wall))
+			reply := rostersync.MakeTimeReply(request, e.now.Wall.Add(e.fogSkew))
+			e.sendDatagram(d, e.makeHeader(wire.TypeSyncReply), reply)
 			continue
 		}
 		served, section := *e.roster, rostersync.Section(request[keys.Size])
