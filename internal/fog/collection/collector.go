@@ -53,6 +53,8 @@ type Collector struct {
 	replies []reply
 	// excessReplies wait for the window like acks.
 	excessReplies Queue[*Meter]
+	// lackingOffsets holds the meters for which UrgentSetup has a request for their share offsets.
+	lackingOffsets map[*Meter]bool
 	// replyCount is the number of replies since the last echo that they caused.
 	replyCount int
 	reminders  reminders
@@ -148,8 +150,9 @@ func (c *Collector) sendNext(class Class) bool {
 			return false
 		}
 		meter := (*due)[0]
-		meter.unschedule()
-		meter.ask()
+		if meter.unschedule(); !c.isOffsetsRequestQueued(meter) {
+			meter.ask()
+		}
 	}
 	return true
 }

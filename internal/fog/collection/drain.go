@@ -44,8 +44,23 @@ func (meter *Meter) getAbsenceTime() time.Duration {
 		return absentAt
 	}
 	burstEnd := m.GetCloseTime(m.Timing.IntervalAt(m.origin.Add(meter.heardAt))) + m.getBurstEnd()
-	if meter.collector.window.Rate.IsLimit() {
+	// A fast link queues too, under the share requests of a backlog.
+	if c := meter.collector; c.window.Rate.IsLimit() && max(c.GetRoundTime(), c.getPollTime()) > m.Timing.Burst()/2 {
 		return max(absentAt, burstEnd)
 	}
 	return burstEnd
+}
+
+// IsNeededForDrain reports whether the meter should keep its binding open, because it will be asked for a later part.
+func (meter *Meter) IsNeededForDrain() bool {
+	e, m, slot := meter.Epoch, meter.Epoch.mesh, int(meter.Slot)
+	isDraining := m.now < e.resumedUntil+m.Timing.Cutoff || !m.IsOverdue(m.closedInterval)
+	hasUnfetchedReport, hasRecoverableTotal := false, false
+	for _, t := range e.Totals {
+		if isDraining && m.IsBacklog(t.Interval) {
+			hasUnfetchedReport = hasUnfetchedReport || t.isMissing(slot) && !t.lacking.Contains(slot)
+			hasRecoverableTotal = hasRecoverableTotal || t.MeetsFloor()
+		}
+	}
+	return hasUnfetchedReport && (hasRecoverableTotal || e.isResumed())
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/slotset"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
@@ -17,6 +18,8 @@ type Source interface {
 	GetAddress(slot int) netip.AddrPort
 	// CanStore reports whether there is memory for the backlog reports of interval.
 	CanStore(interval uint32) bool
+	// GetPausedSlots returns the meters that may send nothing until their reading of interval.
+	GetPausedSlots(interval uint32) slotset.Set
 	// GetDetour returns the time that a request and its answer spend between replicas.
 	GetDetour(meter *Meter) time.Duration
 	SendRequest(meter *Meter, request wire.ReportRequest)
@@ -45,11 +48,8 @@ type Epoch struct {
 	source    Source
 	meters    []*Meter
 	isInForce bool
-	// pausedUntil holds, by slot, the time until which totals wait for a meter: see paused.go.
-	pausedUntil map[uint16]time.Duration
-	// PausedBefore is the interval whose reading ends the pauses that this leader has not seen, or 0.
-	// The caller sets it.
-	PausedBefore uint32
+	// unpausedAt holds, by slot, the time of the last manifest behind a NAT, unless one has been withheld since.
+	unpausedAt map[uint16]time.Duration
 	// collectors lists those of the meters.
 	collectors []*Collector
 	// resumedUntil is the time until which silent meters are asked for overdue reports.
@@ -59,7 +59,10 @@ type Epoch struct {
 
 // NewEpoch returns an epoch without meters.
 func (m *Mesh) NewEpoch(config EpochConfig, source Source) *Epoch {
-	return &Epoch{EpochConfig: config, mesh: m, source: source, resumedUntil: longAgo, drain: newDrain()}
+	return &Epoch{
+		EpochConfig: config, mesh: m, source: source, resumedUntil: longAgo, drain: newDrain(),
+		unpausedAt: map[uint16]time.Duration{},
+	}
 }
 
 // Grow adds meters until there are slotCount.

@@ -5,35 +5,31 @@ package collection
 
 import "time"
 
-// HandleManifestRequest records whether the reply to the meter is a manifest.
+// HandleManifestRequest records whether the reply to the meter is a manifest, which ends its pause.
 func (meter *Meter) HandleManifestRequest(isWithheld bool) {
 	e, m := meter.Epoch, meter.Epoch.mesh
-	if until, found := e.pausedUntil[meter.Slot]; found && !isWithheld {
-		e.pausedUntil[meter.Slot] = min(until, m.now+m.getRetryTime())
-	} else if isWithheld && m.HasNAT {
-		if e.pausedUntil == nil {
-			e.pausedUntil = map[uint16]time.Duration{}
-		}
-		e.pausedUntil[meter.Slot] = m.now + m.Timing.Interval + m.Timing.Cutoff
+	if delete(e.unpausedAt, meter.Slot); !isWithheld && m.HasNAT {
+		e.unpausedAt[meter.Slot] = m.now
 	}
 }
 
 // getPauseEnd returns the time by which every missing meter has ended its pause, or a past time.
 func (t *Total) getPauseEnd() time.Duration {
-	end, m := longAgo, t.epoch.mesh
-	if t.Interval < t.epoch.PausedBefore {
-		for meter := range t.iterateMissing {
-			if !t.hasNoReading(meter) {
-				end = m.GetCloseTime(t.epoch.PausedBefore) + m.Timing.Burst() + m.Timing.Cutoff
-				break
-			}
+	end, e, m := longAgo, t.epoch, t.epoch.mesh
+	for interval := m.closedInterval + 2; m.HasNAT; interval-- {
+		readingEnd := m.GetCloseTime(interval) + m.Timing.Burst() + m.Timing.Cutoff
+		if readingEnd <= m.now {
+			break
 		}
-	}
-	for slot, until := range t.epoch.pausedUntil {
-		if until <= t.epoch.mesh.now {
-			delete(t.epoch.pausedUntil, slot)
-		} else if t.isMissing(int(slot)) && !t.hasNoReading(t.epoch.meters[slot]) {
-			end = max(end, until)
+		for slot := range e.source.GetPausedSlots(interval).All() {
+			if !t.isMissing(slot) || t.hasNoReading(e.meters[slot]) {
+				continue
+			}
+			unpausedAt, found := e.unpausedAt[uint16(slot)]
+			if !found || unpausedAt < m.GetCloseTime(interval-1) {
+				return max(end, readingEnd)
+			}
+			end = max(end, min(readingEnd, unpausedAt+m.getRetryTime()))
 		}
 	}
 	return end

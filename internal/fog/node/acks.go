@@ -264,7 +264,7 @@ func (l *leader) getPollDelay(m meter, ack wire.Ack) (delay time.Duration) {
 		return 0
 	}
 	for alias := range m.iterateActiveAliases {
-		if l.needsPolls(alias) {
+		if l.needsPolls(alias) || alias.getState().IsNeededForDrain() {
 			return l.timing.KeepalivePeriod()
 		} else if !slices.Contains(alias.epoch.roster.Committee, alias.slot) {
 			continue

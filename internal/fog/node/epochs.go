@@ -25,8 +25,6 @@ type servedEpoch struct {
 	noticeIntervals map[uint16]uint32
 	// announcedResetAt is the last neighborhoodConfig.resetAt of which the meters have been told.
 	announcedResetAt time.Duration
-	// sealedOutageInterval is the last interval of a center outage that this leader has sealed: see updatePauses.
-	sealedOutageInterval uint32
 	// announcements is in descending order of interval.
 	announcements []*announcement
 	// hasRefusedStore means that CanStore has returned false since the last update of the totals.
@@ -46,7 +44,6 @@ func (l *leader) serveEpoch(g *group, e *epoch) *servedEpoch {
 	e.served.epoch, g.config.collectedBefore = e, l.getCollectionEnd(g)
 	e.served.Grow(len(r.Members))
 	e.served.announceReset()
-	e.served.updatePauses()
 	return e.served
 }
 

@@ -125,9 +125,6 @@ type centerClient struct {
 	respondedAt  time.Duration
 	// recoveredAt is the last time at which the center stopped being unreachable.
 	recoveredAt time.Duration
-	// checkedAt is the time of the last response, and outageEndedAt that of the last one that came after the close of
-	// the horizon, or 0.
-	checkedAt, outageEndedAt time.Duration
 	// wallOrigin is the clock's as of the last response.
 	wallOrigin time.Time
 	// redirectDueAt limits the rate of redirectMeter.

@@ -83,6 +83,7 @@ func (n *Node) routeDatagram(source netip.AddrPort, datagram []byte) Disposition
 		return Accepted
 	}
 	if l := g.mesh.leader; l != nil && !l.isReplaced() {
+		u.recordPause()
 		return l.handleUplink(u)
 	}
 	if p := g.findLeader(); p.IsReachable() {
@@ -91,6 +92,7 @@ func (n *Node) routeDatagram(source netip.AddrPort, datagram []byte) Disposition
 	}
 	if header.Type == wire.TypeSyncRequest {
 		sender.storeFirstAddress(source)
+		u.recordPause()
 		return g.serveRoster(u, func(reply wire.Header, body []byte) { sender.send(u.from, reply, body) })
 	}
 	return Unavailable
@@ -137,7 +139,9 @@ func (g *group) relay(p *peer.Peer, message *rpc.GroupMessage) {
 func (g *group) handleRelayedUplink(p *peer.Peer, relay *rpc.Relay) {
 	address, header, body, ok := parseRelay(relay)
 	if sender, found := g.findSender(header, body); ok && found && g.mesh.leader != nil {
-		g.mesh.leader.handleUplink(uplink{meter: sender, from: path{address, p.Node}, header: header, body: body})
+		u := uplink{meter: sender, from: path{address, p.Node}, header: header, body: body}
+		u.recordPause()
+		g.mesh.leader.handleUplink(u)
 	}
 }
 

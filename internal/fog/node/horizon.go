@@ -6,11 +6,9 @@ package node
 // Invariant: no datagram confirms the roster for an interval from getHorizon on.
 
 import (
-	"time"
-
-	"fogsum.example/fogsum/internal/fog/collection"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/wire"
+	"time"
 )
 
 // horizonMarginDivisor gives the part of an interval that allows for a lagging center node, and the part that
@@ -19,10 +17,7 @@ const horizonMarginDivisor = 4
 
 // recordConfigCheck follows the center's response to an exchange that was sent at sentAt.
 func (n *Node) recordConfigCheck(sentAt time.Duration) {
-	if n.Deployment.Timing.IntervalAt(n.clock.origin.Add(n.now)) > n.computeHorizon(n.center.checkedAt) {
-		n.center.outageEndedAt = n.now
-	}
-	n.center.wallOrigin, n.center.checkedAt = n.clock.wallOrigin, n.now
+	n.center.wallOrigin = n.clock.wallOrigin
 	for _, m := range n.meshes {
 		for _, g := range m.groups {
 			if g.hasCurrentConfig() {
@@ -36,33 +31,9 @@ func (n *Node) recordConfigCheck(sentAt time.Duration) {
 }
 
 // getHorizon returns the first interval for which the center may have a roster that g.config lacks.
-func (g *group) getHorizon() uint32 { return g.node.computeHorizon(g.config.checkedAt) }
-
-func (n *Node) computeHorizon(checkedAt time.Duration) uint32 {
-	timing := n.Deployment.Timing
-	return timing.IntervalAt(n.clock.origin.Add(checkedAt-timing.Interval/horizonMarginDivisor)) + roster.MinLead
-}
-
-// updatePauses makes the totals of this node's last long outage of the center wait for the meters from which other
-// replicas may have withheld the manifest. There are none if another leader has decided totals during that outage.
-func (s *servedEpoch) updatePauses() {
-	l, endedAt := s.leader, s.leader.node.center.outageEndedAt
-	if endedAt == 0 || !l.collection.HasNAT {
-		return
-	}
-	if l.since < endedAt+l.timing.Cutoff { // The previous leader may have been without the center until then.
-		endedAt = max(endedAt, l.since)
-	}
-	s.PausedBefore = l.timing.IntervalAt(l.origin.Add(endedAt))
-	overdue := s.PausedBefore - 2
-	if e := s.group.config.findEpochInForce(overdue); e != nil && e.served != nil && e.served.leader == l {
-		if t := e.served.totals[overdue]; t != nil && t.GetState() == collection.Sealed {
-			s.sealedOutageInterval = overdue
-		}
-	}
-	if s.group.state.IsDecided(overdue) && s.sealedOutageInterval != overdue {
-		s.PausedBefore = 0
-	}
+func (g *group) getHorizon() uint32 {
+	timing, checkedAt := g.node.Deployment.Timing, g.node.clock.origin.Add(g.config.checkedAt)
+	return timing.IntervalAt(checkedAt.Add(-timing.Interval/horizonMarginDivisor)) + roster.MinLead
 }
 
 // getCollectionEnd returns the interval after the last one of g whose reports may be requested.

@@ -57,6 +57,8 @@ func (g *group) acceptsRecord(record store.Record) bool {
 		return false
 	case record.Kind == store.KindReport:
 		return size == m.epoch.sizes.Report
+	case record.Kind == store.KindPause:
+		return size == 1
 	case record.Kind == store.KindFrozenSet:
 		return record.Slot == 0
 	case record.TableKey != m.epoch.getTableKey(record.Kind):

@@ -31,9 +31,6 @@ func (l *leader) refreshTotals() {
 // updateChangedTotals is updateTotals for l.changedGroups alone.
 func (l *leader) updateChangedTotals() {
 	for _, s := range l.epochs {
-		s.updatePauses() // It reads the totals of other epochs as of the previous state.
-	}
-	for _, s := range l.epochs {
 		if slices.Contains(l.changedGroups, s.group) {
 			previous := s.totals
 			active := l.updateEpochTotals(s)

@@ -20,7 +20,7 @@ func selectKnownKinds(p *peer.Peer, records []byte) (selected []byte) {
 		return records
 	}
 	_ = store.ForEachRecord(records, func(record store.Record) (bool, error) {
-		if record.Kind != store.KindFrozenSet {
+		if record.Kind <= store.KindReport {
 			selected = record.Append(selected)
 		}
 		return false, nil

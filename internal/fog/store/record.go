@@ -26,11 +26,13 @@ const (
 	KindFrozenSet
 	// KindCertificateKey has a public signing key of the center in slot 0.
 	KindCertificateKey
+	// KindPause marks a meter that may send nothing until its reading of the interval.
+	KindPause
 	kindCount
 )
 
 // IsPerTotal reports whether records of this kind are obsolete once their interval is settled.
-func (k Kind) IsPerTotal() bool { return k == KindReport || k == KindFrozenSet }
+func (k Kind) IsPerTotal() bool { return k == KindReport || k == KindFrozenSet || k == KindPause }
 
 const (
 	recordHeaderSize = 11

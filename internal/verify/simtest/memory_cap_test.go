@@ -3,11 +3,8 @@ package simtest
 // These tests scale the fog's memory cap down. With paillier, 500 meters fill its first half in 4 days.
 
 import (
-	"fmt"
 	"testing"
 	"time"
-
-	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 const elGamalReportSize = 32
@@ -59,26 +56,19 @@ func TestBacklogBeyondTheMemoryCapIsFetchedAgain(t *testing.T) {
 	}
 }
 
-// The backlog is fetched in four parts, from meters of which a third send only after a close. Half of the seeds fail.
+// The backlog is fetched in four parts, from meters of which a third send only after a close.
 func TestCappedBacklogBehindANATMeetsTheNextDeadline(t *testing.T) {
-	t.Parallel()
 	const meterCount, darkCount, darkIntervalCount = 100, 15, 40
-	knownbug.Expect(t, "capped-backlog-behind-nat", "after the next deadline", func() error {
-		for seed := range uint64(16) {
-			plan := natLink.newPlan(*firstSeed+seed, darkIntervalCount+3, meterCount)
-			plan.MaxReportSize = darkIntervalCount / 2 * meterCount * elGamalReportSize
-			s := newLinkSimulation(plan)
-			darkTime := s.getCloseTime(firstInterval+1) - time.Second
-			returnTime := s.getCloseTime(firstInterval+darkIntervalCount) - s.Timing.Interval/2
-			s.scheduleFault(MeterDark, darkTime, returnTime, listIndexes(darkCount)...)
-			s.scheduleFault(MeterDark, returnTime, never/4, darkCount)
-			requireNoViolation(t, s)
-			latest := requirePublishedBy(t, s, s.listTotalIDs(firstInterval+darkIntervalCount), s.getHealTime())
-			if excess := latest - s.getNextDeadline(returnTime); excess > 0 {
-				return fmt.Errorf("seed %d: the last total is published %s after the next deadline", s.Seed, excess)
-			}
-		}
-		return nil
+	runForSeeds(t, natLink.name, 16, func(t *testing.T, seeded Plan) {
+		plan := natLink.newPlan(seeded.Seed, darkIntervalCount+3, meterCount)
+		plan.MaxReportSize = darkIntervalCount / 2 * meterCount * elGamalReportSize
+		s := newLinkSimulation(plan)
+		darkTime := s.getCloseTime(firstInterval+1) - time.Second
+		returnTime := s.getCloseTime(firstInterval+darkIntervalCount) - s.Timing.Interval/2
+		s.scheduleFault(MeterDark, darkTime, returnTime, listIndexes(darkCount)...)
+		s.scheduleFault(MeterDark, returnTime, never/4, darkCount)
+		requireNoViolation(t, s)
+		requirePublishedBy(t, s, s.listTotalIDs(firstInterval+darkIntervalCount), s.getNextDeadline(returnTime))
 	})
 }
 

@@ -1,0 +1,37 @@
+package collection
+
+// After the loss of every disk, a whole mesh uploads its share offsets again. See journal/loss-of-every-disk.md.
+
+import (
+	"fmt"
+
+	"fogsum.example/fogsum/internal/fog/congestion"
+	"fogsum.example/fogsum/internal/protocol/wire"
+)
+
+// RequestOffsets calls sendRequest when the link has room for an upload of offsetsSize bytes. A short queue drops
+// uploads before any echo shows a delay, and their retries back off, so they also follow the link's rate.
+func (meter *Meter) RequestOffsets(offsetsSize int, sendRequest func()) {
+	const ackSize = wire.Overhead + wire.AckSize
+	c, uploadSize := meter.collector, wire.Overhead+offsetsSize
+	if c.lackingOffsets == nil {
+		c.lackingOffsets = map[*Meter]bool{}
+	}
+	c.lackingOffsets[meter] = true
+	meter.AwaitOffsets()
+	c.UrgentSetup.Add(fmt.Sprint(meter.GetID()), func() {
+		delete(c.lackingOffsets, meter)
+		sendRequest()
+		meter.AddOneWay(ackSize)
+		meter.AddOneWay(uploadSize)
+		// The upload is followed by its ack, a report and a receipt.
+		c.window.LimitRate(c.mesh.now, congestion.GetCost(uploadSize)+4*congestion.GetCost(ackSize))
+		meter.AwaitOffsets()
+	})
+}
+
+// isOffsetsRequestQueued reports whether the fog would discard a report of the meter. Sending that request makes the
+// meter due again.
+func (c *Collector) isOffsetsRequestQueued(meter *Meter) bool {
+	return c.lackingOffsets[meter] && !c.UrgentSetup.IsEmpty()
+}

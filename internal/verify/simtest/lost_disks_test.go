@@ -1,0 +1,25 @@
+package simtest
+
+import (
+	"testing"
+	"time"
+)
+
+// This is the last outage of scenarios/audit/all-disks-lost.yaml at the default deadline. The first two
+// neighborhoods are exactly at their floor. A quarter of the promised two deadlines must be left.
+func TestFullLinkRecoversFromTheLossOfEveryDiskWithSlack(t *testing.T) {
+	runForSeeds(t, "channel", 2, func(t *testing.T, seeded Plan) {
+		plan := channelLink.newPlan(seeded.Seed, 4, 300, 100, 100, 5)
+		plan.Timing.Interval, plan.LinkLimitTime, plan.Burst = 140*time.Second, 130*time.Second, 10*time.Second
+		plan.Radio.LossPercent, plan.HasScriptedOutage = 3, true
+		s := newLinkSimulation(plan)
+		darkIndexes := append(listIndexes(30), listIndexes(310)[300:]...)
+		s.scheduleFault(MeterDark, s.getCloseTime(firstInterval)-3*time.Second, never/4, darkIndexes...)
+		outageStart := s.getCloseTime(firstInterval+2) + 3*time.Second
+		outageEnd := outageStart + 160*time.Second
+		s.scheduleFault(FogEmptyDisk, outageStart, outageEnd, 0, 1, 2)
+		requireNoViolation(t, s)
+		latest := requirePublishedBy(t, s, s.listTotalIDs(firstInterval+4), outageEnd+2*s.Timing.Deadline*3/4)
+		t.Logf("the last total is published %.0f s after the outage", (latest - outageEnd).Seconds())
+	})
+}
