@@ -210,6 +210,16 @@ func (l *leader) queueReceipt(reply waitingReply) {
 	}
 }
 
+// expediteReceipts follows a flush. The followers must confirm its batch even if that has no records, as after a
+// repeated report, and the next heartbeat of an idle leader may be far off.
+func (l *leader) expediteReceipts() {
+	if len(l.acks.receipts) > 0 && !l.isCollecting() {
+		for _, p := range l.mesh.peers {
+			p.Expedite()
+		}
+	}
+}
+
 // estimateStorageTime returns the time until the receipt for a report that a follower has relayed. The report waits
 // for a read and a flush, and crosses the backhaul for the relay and for the replication.
 func (l *leader) estimateStorageTime() time.Duration {

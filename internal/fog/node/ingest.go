@@ -1,8 +1,6 @@
 package node
 
 import (
-	"fmt"
-
 	"fogsum.example/fogsum/internal/fog/collection"
 	"fogsum.example/fogsum/internal/fog/store"
 	"fogsum.example/fogsum/internal/protocol/slotset"
@@ -217,16 +215,9 @@ func (l *leader) replyToReport(u uplink, interval uint32, disposition Dispositio
 	}
 }
 
-// requestOffsets waits for the window, which it charges for the upload. After the loss of every disk, the
-// uploads of a whole mesh would otherwise fill its queue.
 func (l *leader) requestOffsets(u uplink, interval uint32) {
-	state := u.getState()
-	state.AwaitOffsets()
-	state.GetCollector().UrgentSetup.Add(fmt.Sprint(u.getID()), func() {
+	u.getState().RequestOffsets(u.epoch.sizes.Offsets, func() {
 		l.sendAck(u.meter, u.from, wire.Ack{Interval: interval, Status: wire.StatusNeedOffsets})
-		state.AddOneWay(wire.Overhead + wire.AckSize)
-		state.AddOneWay(wire.Overhead + u.epoch.sizes.Offsets)
-		state.AwaitOffsets()
 	})
 }
 

@@ -183,6 +183,11 @@ func (n *Node) flush() {
 		n.scheduleFlush(n.tuning.heartbeat)
 	}
 	n.scheduleWrite(n.hasLeader((*leader).awaitsDisks))
+	for _, m := range n.meshes {
+		if m.leader != nil {
+			m.leader.expediteReceipts()
+		}
+	}
 }
 
 // scheduleWrite lets changes accumulate unless something waits for them. No total does.
