@@ -4,10 +4,10 @@
 
 **Cause.** The [fix for paused meters](bug-outage-end-omits-paused-meters.md) took a node's own outage for that of every replica.
 
-**Fix.** A leader assumes no pauses if another one has frozen or settled the interval before the last closed one, which took the center. It checks that at each change of the state, because its first one may be old. The tester's three variants now take 3.0 to 3.3 s.
+**First fix.** A leader assumed no pauses if another one had frozen or settled the interval before the last closed one. The tester's three variants then took 3.0 to 3.3 s, but the delay remained if that interval was below its floor.
 
-**Cost.** If that interval is below its floor, the delay remains. A second change of leader after a real outage, before the next reading, can again leave out paused meters.
+**Fix.** A leader assumes nothing from its own outage. It waits only for the meters of which a replica has [recorded a pause](bug-outage-end-omits-paused-meters.md).
 
-**Test.** `TestFailoverAfterAFollowersOwnOutageMeetsTheDeadline` in `internal/verify/simtest`, which fails without the fix.
+**Cost.** That of those records.
 
-**Still open.** `TestReturnedFollowerMeetsTheDeadlineAfterATotalBelowItsFloor` in `internal/verify/simtest` is an expected failure for the delay after a total below its floor.
+**Tests.** `TestFailoverAfterAFollowersOwnOutageMeetsTheDeadline` and `TestReturnedFollowerMeetsTheDeadlineAfterATotalBelowItsFloor` in `internal/verify/simtest`. The second failed with the first fix alone.

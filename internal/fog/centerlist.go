@@ -44,6 +44,7 @@ type centersFile struct {
 type centerConn struct {
 	*grpc.ClientConn
 	address string
+	traffic *transport.Traffic
 }
 
 // centerList holds the connections to the center nodes. It is safe for concurrent use.
@@ -58,7 +59,7 @@ type centerList struct {
 
 	mutex sync.Mutex
 	// conns has the members and the addresses of listFallbacks.
-	conns                  map[string]*grpc.ClientConn
+	conns                  map[string]centerConn
 	members, storedMembers []string
 	// preferredIndex locates in members the node that is asked first.
 	preferredIndex int
@@ -69,7 +70,7 @@ type centerList struct {
 func newCenterList(c *config.Fog, h host.Host, logger *slog.Logger) (*centerList, error) {
 	l := &centerList{
 		config: c, host: h, logger: logger, failureLog: rate.Sometimes{Interval: time.Minute},
-		conns: map[string]*grpc.ClientConn{}, storedMembers: c.Centers, peerMembers: map[uint32][]string{},
+		conns: map[string]centerConn{}, storedMembers: c.Centers, peerMembers: map[uint32][]string{},
 	}
 	if err := l.setMembers(c.Centers); err != nil {
 		l.close()
@@ -100,13 +101,13 @@ func (l *centerList) loadMembers() error {
 func (l *centerList) setMembers(members []string) error {
 	addresses := slices.Concat(members, l.listFallbacks())
 	for _, address := range addresses {
-		if l.conns[address] == nil {
-			conn, err := transport.DialBackhaul(l.host, l.config.TLS, address,
+		if l.conns[address].ClientConn == nil {
+			conn, traffic, err := transport.DialObservedBackhaul(l.host, l.config.TLS, address,
 				pki.Identity{Role: pki.RoleCenter, Node: pki.AnyNode})
 			if err != nil {
 				return fmt.Errorf("%q: %w", address, err)
 			}
-			l.conns[address] = conn
+			l.conns[address] = centerConn{conn, address, traffic}
 		}
 	}
 	preferredIndex := int(l.config.Node % uint32(len(members)))
@@ -114,7 +115,7 @@ func (l *centerList) setMembers(members []string) error {
 		preferredIndex = slices.Index(members, l.members[l.preferredIndex])
 	}
 	l.members, l.preferredIndex = members, preferredIndex
-	maps.DeleteFunc(l.conns, func(address string, conn *grpc.ClientConn) bool {
+	maps.DeleteFunc(l.conns, func(address string, conn centerConn) bool {
 		isUnused := !slices.Contains(addresses, address)
 		if isUnused {
 			_ = conn.Close()
@@ -181,7 +182,7 @@ func (l *centerList) listInOrder() (conns []centerConn) {
 	defer l.mutex.Unlock()
 	index := l.preferredIndex
 	for _, address := range slices.Concat(l.members[index:], l.members[:index], l.listFallbacks()) {
-		if conn := (centerConn{l.conns[address], address}); !slices.Contains(conns, conn) {
+		if conn := l.conns[address]; !slices.Contains(conns, conn) {
 			conns = append(conns, conn)
 		}
 	}

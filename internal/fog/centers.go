@@ -1,6 +1,7 @@
 package fog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,7 +14,9 @@ import (
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"fogsum.example/fogsum/internal/platform/config"
 	"fogsum.example/fogsum/internal/platform/host"
@@ -23,8 +26,16 @@ import (
 )
 
 const (
-	// An exchange fails after this many hedge delays, plus two network delays.
+	// An exchange fails after this many hedge delays, plus two network delays, in which fewer than minProgressSize
+	// bytes have arrived from the center. After maxExchangeTime it fails regardless.
 	exchangeTimeoutFactor = 15
+	minProgressSize       = 16 << 10
+	maxExchangeTime       = 5 * time.Minute
+	// A poll that follows minDownloadSize bytes waits behind a large response. TCP can stall that for several timeouts.
+	minDownloadSize, maxDownloadStallCount = 1 << 10, 3
+	// The socket's buffer hides the progress of a request, so each uploadSizePerSecond bytes of it add
+	// a second to the timeouts.
+	uploadSizePerSecond = 16_000
 	// responseRoundTripCount covers a new connection (TCP, TLS, HTTP/2 settings and
 	// the call), or a retransmission on an established one.
 	responseRoundTripCount = 4
@@ -67,15 +78,17 @@ func (p *centerPool) exchange(ctx context.Context, request *rpc.ExchangeRequest)
 	if request.Incarnation == 0 {
 		request.RegistrationNonce = rand.Uint64()
 	}
-	ctx, cancel := context.WithTimeout(ctx, exchangeTimeoutFactor*p.hedgeDelay+2*p.getNetworkDelay())
-	defer cancel()
+	conns, uploadTime := p.listInOrder(), time.Duration(proto.Size(request)/uploadSizePerSecond)*time.Second
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go cancelWithoutProgress(ctx, cancel, conns, exchangeTimeoutFactor*p.hedgeDelay+2*p.getNetworkDelay()+uploadTime)
+	isAbandoned := func() bool { return ctx.Err() != nil && !errors.Is(context.Cause(ctx), context.DeadlineExceeded) }
 	// A node that has failed by its silence may still respond.
-	conns := p.listInOrder()
 	responses, failures := make(chan *rpc.ExchangeResponse, len(conns)), make(chan error, len(conns))
 	var causes []error
 	for _, conn := range conns {
 		reportFailure := func(cause error) {
-			if !errors.Is(ctx.Err(), context.Canceled) {
+			if cause = cmp.Or(context.Cause(ctx), cause); !isAbandoned() {
 				p.recordFailure(conn.address)
 			}
 			failures <- fmt.Errorf("%s: %s", conn.address, status.Convert(cause).Message())
@@ -93,7 +106,7 @@ func (p *centerPool) exchange(ctx context.Context, request *rpc.ExchangeRequest)
 			responses <- response
 		}()
 		defer time.AfterFunc(p.hedgeDelay/3+time.Duration(p.roundTrip.Load()), func() {
-			err := p.pollUntilFailure(ctx, conn.ClientConn)
+			err := p.pollUntilFailure(ctx, conn, uploadTime)
 			failure.Do(func() { reportFailure(err) })
 		}).Stop()
 		select {
@@ -106,13 +119,35 @@ func (p *centerPool) exchange(ctx context.Context, request *rpc.ExchangeRequest)
 			causes = append(causes, cause)
 		}
 	}
-	if !errors.Is(ctx.Err(), context.Canceled) {
+	if !isAbandoned() {
 		p.failureLog.Do(func() {
 			p.isFailureLogged.Store(true)
 			p.logger.Warn("cannot reach the center", "error", errors.Join(causes...))
 		})
 	}
 	return nil
+}
+
+// cancelWithoutProgress cancels ctx after a timeout in which too little has arrived on conns.
+func cancelWithoutProgress(
+	ctx context.Context, cancel context.CancelCauseFunc, conns []centerConn, timeout time.Duration,
+) {
+	defer cancel(context.DeadlineExceeded)
+	for start, requiredSize := time.Now(), int64(0); time.Since(start) < maxExchangeTime; {
+		var size int64
+		for _, conn := range conns {
+			size += conn.traffic.GetReadSize()
+		}
+		if size < requiredSize {
+			return
+		}
+		requiredSize = size + minProgressSize
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(timeout):
+		}
+	}
 }
 
 // getNetworkDelay returns the time that the network may add to a response.
@@ -122,18 +157,12 @@ func (p *centerPool) getNetworkDelay() time.Duration {
 
 // pollUntilFailure returns once the node stops answering polls. A node that answers
 // them is only busy, and a copy of the request sent to another would add to the load.
-func (p *centerPool) pollUntilFailure(ctx context.Context, conn *grpc.ClientConn) error {
+func (p *centerPool) pollUntilFailure(ctx context.Context, conn centerConn, uploadTime time.Duration) error {
 	for {
 		timeout := 2*p.hedgeDelay/3 + p.getNetworkDelay()
 		expired := time.After(timeout)
-		select {
-		case result := <-p.polls.DoChan(conn.Target(), func() (any, error) { return nil, p.sendPoll(conn) }):
-			if result.Err != nil {
-				return result.Err
-			}
-		case <-expired:
-			return fmt.Errorf("no response within %s, connection state %s",
-				timeout.Round(time.Millisecond), conn.GetState())
+		if err := p.awaitPoll(conn, timeout+uploadTime); err != nil {
+			return err
 		}
 		select {
 		case <-expired:
@@ -141,6 +170,26 @@ func (p *centerPool) pollUntilFailure(ctx context.Context, conn *grpc.ClientConn
 			return ctx.Err()
 		}
 	}
+}
+
+// awaitPoll waits beyond timeout while other bytes arrive, because the response may be queued behind them.
+func (p *centerPool) awaitPoll(conn centerConn, timeout time.Duration) error {
+	results := p.polls.DoChan(conn.address, func() (any, error) { return nil, p.sendPoll(conn.ClientConn) })
+	for remainingCount := 1; remainingCount > 0; remainingCount-- {
+		requiredSize := conn.traffic.GetReadSize() + minDownloadSize
+		select {
+		case result := <-results:
+			if status.Code(result.Err) == codes.DeadlineExceeded && remainingCount > 1 {
+				return nil
+			}
+			return result.Err
+		case <-time.After(timeout):
+		}
+		if conn.traffic.GetReadSize() >= requiredSize {
+			remainingCount = maxDownloadStallCount + 1
+		}
+	}
+	return fmt.Errorf("no response within %s, connection state %s", timeout.Round(time.Millisecond), conn.GetState())
 }
 
 // sendPoll measures the round trip with a request that the center answers without work.

@@ -31,6 +31,7 @@ type scriptedCenter struct {
 	requestDelay, pollDelay time.Duration
 	err                     error
 	members                 []string
+	results                 []*rpc.Result
 
 	incarnation uint64
 	// nonces receives the nonce of each request that is not a poll.
@@ -47,7 +48,7 @@ func (c *scriptedCenter) Exchange(ctx context.Context, request *rpc.ExchangeRequ
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	case <-time.After(delay):
-		return &rpc.ExchangeResponse{Incarnation: c.incarnation, CenterAddresses: c.members}, c.err
+		return &rpc.ExchangeResponse{Incarnation: c.incarnation, CenterAddresses: c.members, Results: c.results}, c.err
 	}
 }
 
@@ -140,6 +141,37 @@ func TestPoolDoesNotCopyARequestWhileABusyNodeAnswersPolls(t *testing.T) {
 		if len(busy.nonces) != 1 || len(idle.nonces) != 0 {
 			t.Errorf("%d requests to the busy node and %d to the idle one, expected 1 and 0",
 				len(busy.nonces), len(idle.nonces))
+		}
+	})
+}
+
+// 300 kB take 18.75 s at 128 kbit/s, and a poll waits behind them.
+func TestPoolTransfersALargeMessageOnceOnASlowBackhaul(t *testing.T) {
+	for name, sizes := range map[string]struct{ request, response int }{
+		"request": {request: 300_000}, "response": {response: 300_000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				results := []*rpc.Result{{Route: make([]byte, sizes.response)}}
+				first, second := &scriptedCenter{results: results}, &scriptedCenter{results: results}
+				pool := startCenterPool(t, first, second)
+				pool.network.SetRate(16_000)
+				freeze := &rpc.Operation_Freeze{Freeze: &rpc.Freeze{Aggregate: make([]byte, sizes.request)}}
+				response := pool.exchange(t.Context(), &rpc.ExchangeRequest{Operations: []*rpc.Operation{{Kind: freeze}}})
+				if response == nil || len(second.nonces) != 0 {
+					t.Errorf("has a response: %t, with %d copies, expected true and 0", response != nil, len(second.nonces))
+				}
+			})
+		})
+	}
+}
+
+func TestPoolGivesUpARequestThatABusyNodeNeverAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool, start := startCenterPool(t, &scriptedCenter{requestDelay: time.Hour}), time.Now()
+		response := pool.exchange(t.Context(), &rpc.ExchangeRequest{})
+		if response != nil || time.Since(start) > 15*time.Second {
+			t.Errorf("response is %v after %s, expected nil within 15s", response, time.Since(start))
 		}
 	})
 }

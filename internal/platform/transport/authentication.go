@@ -39,6 +39,7 @@ type clientCredentials struct {
 	source   *pki.Credentials
 	expected pki.Identity
 	backoff  *rejectionBackoff
+	traffic  *Traffic
 }
 
 func (c clientCredentials) ClientHandshake(
@@ -46,7 +47,7 @@ func (c clientCredentials) ClientHandshake(
 ) (net.Conn, credentials.AuthInfo, error) {
 	start := time.Now()
 	secured, info, err := credentials.NewTLS(c.source.NewClientConfig(c.expected)).
-		ClientHandshake(ctx, c.expected.ServerName(), connection)
+		ClientHandshake(ctx, c.expected.ServerName(), observedConn{connection, c.traffic})
 	if err != nil {
 		if errors.As(err, new(*tls.CertificateVerificationError)) {
 			c.backoff.recordRejection(time.Now(), err)

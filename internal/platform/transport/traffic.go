@@ -10,12 +10,16 @@ import (
 	"google.golang.org/grpc/peer"
 )
 
-// Traffic shows that a caller is sending, before its message is complete. It is safe for concurrent use.
+// Traffic shows that the other end is sending, before its message is complete. It is safe for concurrent use.
 type Traffic struct {
 	start time.Time
 	// readAt is the time from start to the last read.
-	readAt atomic.Int64
+	readAt   atomic.Int64
+	readSize atomic.Int64
 }
+
+// GetReadSize returns the number of bytes that have arrived.
+func (t *Traffic) GetReadSize() int64 { return t.readSize.Load() }
 
 // GetIdleTime returns the time since the server last read from the connection.
 func (t *Traffic) GetIdleTime() time.Duration {
@@ -61,6 +65,7 @@ type observedConn struct {
 func (c observedConn) Read(buffer []byte) (int, error) {
 	size, err := c.Conn.Read(buffer)
 	if size > 0 {
+		c.traffic.readSize.Add(int64(size))
 		c.traffic.readAt.Store(int64(time.Since(c.traffic.start)))
 	}
 	return size, err

@@ -84,13 +84,22 @@ func NewServer(files pki.Files, options ...grpc.ServerOption) (*grpc.Server, err
 // Dial returns a connection to address that is established on first use, and
 // only with the identity expected, whose Node may be pki.AnyNode.
 func Dial(h host.Host, files pki.Files, address string, expected pki.Identity) (*grpc.ClientConn, error) {
-	return newClient(h, files, address, expected, keepaliveInterval)
+	return newClient(h, files, address, expected, keepaliveInterval, &Traffic{})
 }
 
 // DialBackhaul is Dial with rare pings, for a caller that sends heartbeats or polls while it
 // waits. The stall timeout then detects a broken connection.
 func DialBackhaul(h host.Host, files pki.Files, address string, expected pki.Identity) (*grpc.ClientConn, error) {
-	return newClient(h, files, address, expected, backhaulKeepaliveInterval)
+	return newClient(h, files, address, expected, backhaulKeepaliveInterval, &Traffic{})
+}
+
+// DialObservedBackhaul is DialBackhaul, and also returns the traffic from address.
+func DialObservedBackhaul(
+	h host.Host, files pki.Files, address string, expected pki.Identity,
+) (*grpc.ClientConn, *Traffic, error) {
+	traffic := &Traffic{start: time.Now()}
+	conn, err := newClient(h, files, address, expected, backhaulKeepaliveInterval, traffic)
+	return conn, traffic, err
 }
 
 // Listen returns a listener for NewServer. gRPC's pings replace TCP's keepalives.
@@ -99,7 +108,7 @@ func Listen(ctx context.Context, address string) (net.Listener, error) {
 }
 
 func newClient(
-	h host.Host, files pki.Files, address string, expected pki.Identity, pingInterval time.Duration,
+	h host.Host, files pki.Files, address string, expected pki.Identity, pingInterval time.Duration, traffic *Traffic,
 ) (*grpc.ClientConn, error) {
 	source, err := files.Load()
 	if err != nil {
@@ -108,7 +117,7 @@ func newClient(
 	rejections := &rejectionBackoff{source: source}
 	return grpc.NewClient("passthrough:///"+address,
 		grpc.WithContextDialer((&dialer{dialTCP: h.Dial, address: address, backoff: rejections}).dial),
-		grpc.WithTransportCredentials(clientCredentials{credentials.NewTLS(nil), source, expected, rejections}),
+		grpc.WithTransportCredentials(clientCredentials{credentials.NewTLS(nil), source, expected, rejections, traffic}),
 		grpc.WithDefaultCallOptions(
 			grpc.MaxCallRecvMsgSize(MaxMessageSize),
 			grpc.MaxCallSendMsgSize(MaxMessageSize)),

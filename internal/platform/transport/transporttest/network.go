@@ -5,11 +5,13 @@ package transporttest
 import (
 	"context"
 	"net"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/test/bufconn"
 )
@@ -17,6 +19,7 @@ import (
 const (
 	segmentSize         = 16 << 10
 	maxSegmentsInFlight = 256
+	packetSize          = 1500
 )
 
 // Network connects clients to servers by address.
@@ -24,16 +27,27 @@ type Network struct {
 	t         testing.TB
 	listeners map[string]*bufconn.Listener
 	roundTrip atomic.Int64
+	// All connections share one limit in each direction.
+	uplink, downlink *rate.Limiter
 }
 
 // NewNetwork returns a network without delay.
 func NewNetwork(t testing.TB) *Network {
 	t.Cleanup(func() { time.Sleep(time.Minute) }) // a bubble must outlive the segments in flight
-	return &Network{t: t, listeners: map[string]*bufconn.Listener{}}
+	return &Network{
+		t: t, listeners: map[string]*bufconn.Listener{},
+		uplink: rate.NewLimiter(rate.Inf, packetSize), downlink: rate.NewLimiter(rate.Inf, packetSize),
+	}
 }
 
 // SetRoundTrip delays all data that is sent from now on.
 func (n *Network) SetRoundTrip(roundTrip time.Duration) { n.roundTrip.Store(int64(roundTrip)) }
+
+// SetRate limits the bytes per second in each direction.
+func (n *Network) SetRate(limit rate.Limit) {
+	n.uplink.SetLimit(limit)
+	n.downlink.SetLimit(limit)
+}
 
 // Serve runs server at address until the test ends. It must precede every Dial.
 func (n *Network) Serve(address string, server *grpc.Server) {
@@ -54,12 +68,12 @@ func (n *Network) Dial(ctx context.Context, address string) (net.Conn, error) {
 		return nil, err
 	}
 	client, relay := net.Pipe()
-	go n.forwardSegments(server, relay)
-	go n.forwardSegments(relay, server)
+	go n.forwardSegments(server, relay, n.uplink)
+	go n.forwardSegments(relay, server, n.downlink)
 	return client, nil
 }
 
-func (n *Network) forwardSegments(destination, source net.Conn) {
+func (n *Network) forwardSegments(destination, source net.Conn, limiter *rate.Limiter) {
 	deliveries := make(chan func(), maxSegmentsInFlight)
 	defer close(deliveries)
 	go func() {
@@ -77,7 +91,12 @@ func (n *Network) forwardSegments(destination, source net.Conn) {
 		arrival := time.After(time.Duration(n.roundTrip.Load()) / 2)
 		deliveries <- func() {
 			<-arrival
-			_, _ = destination.Write(segment[:size])
+			for packet := range slices.Chunk(segment[:size], packetSize) {
+				time.Sleep(limiter.ReserveN(time.Now(), len(packet)).Delay())
+				if _, err := destination.Write(packet); err != nil {
+					return
+				}
+			}
 		}
 	}
 }

@@ -1,0 +1,24 @@
+# Totals recovered too late after the loss of every fog disk
+
+**Found by** the auditor. In `scenarios/audit/all-disks-lost.yaml`, the last total came 25.9 s after the fog's return, for a limit of 24 s. `4dfd313` had passed.
+
+**Cause.** The link is full throughout, and a timeline of a deterministic copy showed two kinds of waste.
+
+1. A report is discarded while the fog lacks its meter's share offsets. The request for those waited in a queue for up to a minute, at the default timing, but the meter was asked for its report again after 8 s.
+2. Requests for offsets followed the window alone. The link's short queue dropped about half of the uploads before any echo showed a delay, and the totals at their floor waited for the backoff of the last one.
+
+**Fix.** A meter is not asked for reports while the request for its offsets is queued, and those requests also follow the measured rate of the link.
+
+| | Deterministic copy, limit 240 s | The scenario at offsets 0, 100 and 200, limit 24 s |
+| --- | --- | --- |
+| Before | 180 to 201 s (12 seeds) | 25.9 s at offset 0 |
+| First rule | 160 to 200 s (16) | 16.9, 21.9 and 25.4 s |
+| Both | 151 to 180 s (24) | 16.6, 17.0 and 14.9 s |
+
+Each figure of the scenario is one run. Charging the rate for two small datagrams after an upload instead of four gave 153 to 183 s.
+
+**Rejected.** Storing a report before its offsets would save another round, but its refusal is what keeps [a forged epoch's report](bug-forged-epoch-report-undecodable.md) out of a total.
+
+**Cost.** None measured.
+
+**Test.** `TestFullLinkRecoversFromTheLossOfEveryDiskWithSlack` in `internal/verify/simtest` allows 180 s, and fails without the fix.
