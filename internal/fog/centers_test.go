@@ -157,9 +157,11 @@ func TestPoolTransfersALargeMessageOnceOnASlowBackhaul(t *testing.T) {
 				pool := startCenterPool(t, first, second)
 				pool.network.SetRate(16_000)
 				freeze := &rpc.Operation_Freeze{Freeze: &rpc.Freeze{Aggregate: make([]byte, sizes.request)}}
-				response := pool.exchange(t.Context(), &rpc.ExchangeRequest{Operations: []*rpc.Operation{{Kind: freeze}}})
+				request := &rpc.ExchangeRequest{Operations: []*rpc.Operation{{Kind: freeze}}}
+				response := pool.exchange(t.Context(), request)
 				if response == nil || len(second.nonces) != 0 {
-					t.Errorf("has a response: %t, with %d copies, expected true and 0", response != nil, len(second.nonces))
+					t.Errorf("has a response: %t, with %d copies, expected true and 0",
+						response != nil, len(second.nonces))
 				}
 			})
 		})

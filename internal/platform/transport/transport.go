@@ -117,7 +117,8 @@ func newClient(
 	rejections := &rejectionBackoff{source: source}
 	return grpc.NewClient("passthrough:///"+address,
 		grpc.WithContextDialer((&dialer{dialTCP: h.Dial, address: address, backoff: rejections}).dial),
-		grpc.WithTransportCredentials(clientCredentials{credentials.NewTLS(nil), source, expected, rejections, traffic}),
+		grpc.WithTransportCredentials(
+			clientCredentials{credentials.NewTLS(nil), source, expected, rejections, traffic}),
 		grpc.WithDefaultCallOptions(
 			grpc.MaxCallRecvMsgSize(MaxMessageSize),
 			grpc.MaxCallSendMsgSize(MaxMessageSize)),
