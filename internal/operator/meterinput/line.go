@@ -24,10 +24,17 @@ var amountPattern = regexp.MustCompile(`(?i)[\s=:]\d+\s*k?wh`)
 // timeFieldPattern matches a line whose first field is the name of a time.
 var timeFieldPattern = regexp.MustCompile(`(?i)^\W*((interval|start|end|read|at|date|time|stamp|utc)[\W_]*)+[,;\t]`)
 
-// isHeader reports whether line names columns, one with a unit of energy, and is no log message.
+// outageFieldPattern matches a line whose last field is the name of the outage.
+var outageFieldPattern = regexp.MustCompile(`(?i),\W*outage[\W_]+s(ec(onds)?)?\W*$`)
+
+// isHeader reports whether line names columns, and is no log message.
 func (f format) isHeader(line string) bool {
-	return wordsPattern.MatchString(line) && unitPattern.MatchString(line) && (timeFieldPattern.MatchString(line) ||
-		len(splitLine(line)) >= len(f.listLineFields()) && !amountPattern.MatchString(line))
+	namesTime, hasAllFields := timeFieldPattern.MatchString(line), len(splitLine(line)) >= len(f.listLineFields())
+	if hasAllFields && (namesTime || outageFieldPattern.MatchString(line)) {
+		return true
+	}
+	return wordsPattern.MatchString(line) && unitPattern.MatchString(line) &&
+		(namesTime || hasAllFields && !amountPattern.MatchString(line))
 }
 
 // listLineFields returns the fields of a line.

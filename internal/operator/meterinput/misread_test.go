@@ -163,3 +163,13 @@ func TestEmptyRowsOfTheSkippedHourAreMissingReadings(t *testing.T) {
 		t.Errorf("%d samples with errors %v and %v, expected 2, and an error for row 4", len(samples), rowErrors, err)
 	}
 }
+
+func TestLinesUnderAHeaderWithOtherFieldsAreNotRecorded(t *testing.T) {
+	for _, fields := range []string{"interval_start,avg_power_w", "interval_start,[kWh]", "time,1.8.0 kWh", "ts,kw"} {
+		client := &fakeRecorder{}
+		_, err := feedText(t, Process{}, client, false, formatRows(fields+",duration_s,outage_s", "2,900,0"))
+		if len(client.readings) > 0 || !strings.Contains(fmt.Sprint(err), "header is not") {
+			t.Errorf("%s: readings are %q with error %v, expected none", fields, client.formatReadings(), err)
+		}
+	}
+}
