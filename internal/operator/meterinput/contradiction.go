@@ -39,6 +39,9 @@ func (r *registerSubtractor) markContradictedSamples(samples []fileSample) int {
 			})
 			if highCount > 1 && (lowCount < 0 || highCount <= lowCount) {
 				markRun(samples[index-highCount : index])
+				if !r.isJump(samples[:index-highCount+1], channel) { // Those samples may be the true ones.
+					markRepetitions(samples[index:])
+				}
 			}
 			// A source that repeats an old sample explains the decrease, however long it does so.
 			if lowCount > 1 &&
@@ -48,6 +51,23 @@ func (r *registerSubtractor) markContradictedSamples(samples []fileSample) int {
 		}
 	}
 	return len(decreases)
+}
+
+// isJump reports whether channel rises into the last of samples by more than the rise before it makes plausible.
+func (r *registerSubtractor) isJump(samples []fileSample, channel int) bool {
+	computeRise := func(index int) int64 {
+		from, to := samples[max(index-1, 0)], samples[index]
+		return r.computeChange(roundRegister(from.channels[channel]), roundRegister(to.channels[channel])) /
+			max(1, int64(to.Interval-from.Interval))
+	}
+	return computeRise(len(samples)-1) > max(maxUnconfirmedWh, maxJumpFactor*computeRise(len(samples)-2))
+}
+
+// markRepetitions marks the run of equal samples at the start of samples, if it has more than one.
+func markRepetitions(samples []fileSample) {
+	for index := 1; index < len(samples) && slices.Equal(samples[index].channels, samples[0].channels); index++ {
+		markRun(samples[index-1 : index+1])
+	}
 }
 
 func markRun(run []fileSample) {

@@ -87,11 +87,8 @@ func (r *registerSubtractor) convertSample(s sample, next []energy.Channel) (met
 		r.latest.FaultInterval = s.Interval + 1
 		return s.Reading, errSkipped
 	}
-	// A higher register is newer whatever its time says: the source's clock was set back.
-	hasIncrease, hasDecrease := r.compareSample(&r.latest, s)
-	isReplay := len(s.channels) == len(r.latest.registers) && !hasIncrease &&
-		s.Interval <= r.latest.Interval && r.latest.Interval <= r.getCurrentInterval()
-	if isReplay && s.Interval == r.latest.Interval && hasDecrease {
+	isReplay := r.isReplay(s)
+	if _, hasDecrease := r.compareSample(&r.latest, s); isReplay && s.Interval == r.latest.Interval && hasDecrease {
 		return s.Reading, errRepeatedTime
 	}
 	b, fault := &r.latest, r.latest.FaultInterval
@@ -102,8 +99,22 @@ func (r *registerSubtractor) convertSample(s sample, next []energy.Channel) (met
 	// A source that resumes at the bad sample omits the one that exposed it.
 	if err == nil && s.Interval <= fault && fault-s.Interval < faultReadingCount {
 		return s.Reading, errSkipped
+	} else if err == nil && s.Interval <= fault && isReplay && r.mayReplayBeStuck() {
+		return s.Reading, errUnconfirmedReplay
 	}
 	return reading, err
+}
+
+// mayBeReplaced reports whether each register of b that is not suspect can be that of a new meter: it started
+// from 0, or has the few Wh of a factory test and stays idle in s.
+func (b *baseline) mayBeReplaced(s sample) bool {
+	for index, state := range b.registers {
+		isUnused := state.Wh <= maxUnconfirmedWh && state.Wh == roundRegister(s.channels[index])
+		if !state.isSuspect() && state.Wh != 0 && state.BaseWh != 0 && !isUnused {
+			return false
+		}
+	}
+	return true
 }
 
 func (r *registerSubtractor) compareSample(b *baseline, s sample) (hasIncrease, hasDecrease bool) {
@@ -135,9 +146,7 @@ func (r *registerSubtractor) advanceBaseline(b *baseline, s sample, next []energ
 	isStuck := !hasIncrease && !hasDecrease && b.FaultInterval == b.Interval &&
 		slices.ContainsFunc(b.registers, func(state register) bool { return state.PeakWh != unknownWh })
 	hasValue := slices.ContainsFunc(s.channels, func(channel energy.Channel) bool { return channel.Wh != 0 })
-	mayBeReplaced := !slices.ContainsFunc(b.registers, func(state register) bool {
-		return !state.isSuspect() && state.Wh != 0 && state.BaseWh != 0
-	})
+	mayBeReplaced := b.mayBeReplaced(s)
 	intervalCount, isAnySuspectIdle := max(1, int64(s.Interval)-int64(b.Interval)), false
 	if b.IsDisputed || isStuck || !hasValue {
 		fault = errDoubtfulStart

@@ -206,3 +206,41 @@ func TestIdleRegisterDoesNotEndTheReadings(t *testing.T) {
 		}
 	}
 }
+
+// listSteadyRows returns count rows whose registers rise by importWh and exportWh in each interval.
+func listSteadyRows(count int, importWh, exportWh int64) (rows []registerRow) {
+	for offset := range int64(count) {
+		rows = append(rows, registerRow{int(offset), [2]int64{900_000 + importWh*offset, 70_000 + exportWh*offset}})
+	}
+	return rows
+}
+
+func TestFileThatRepeatsAnOldSampleForLongGivesNoWrongReading(t *testing.T) {
+	for _, importWh := range []int64{400, 40_000} {
+		for staleCount, rowCount := range map[int]int{8: 14, maxFaultyRunLength + 9: 130} {
+			truth := listSteadyRows(rowCount, importWh, 0)
+			rows := slices.Clone(truth)
+			for index := range staleCount {
+				rows[6+index].wh = truth[2].wh
+			}
+			if count, _ := feedRegisterRows(t, truth, rows, true); count < rowCount-staleCount-5 {
+				t.Errorf("%d readings from %d rows, of which %d are stale", count, rowCount, staleCount)
+			}
+		}
+	}
+}
+
+func TestIdleTariffOfANewMeterDoesNotEndTheReadings(t *testing.T) {
+	for _, exportWh := range []int{0, 7, 19, 25} { // A factory test leaves a few Wh.
+		values := []string{"540000,610000,19", "540000,610400,19", "540400,610400,19"}
+		for index := range 4 {
+			values = append(values, fmt.Sprintf("%d,95,%d", 120+400*index, exportWh))
+		}
+		client := &fakeRecorder{}
+		_, err := feedText(t, Process{IsRegister: true}, client, true,
+			formatRows("read_at,import_t1_wh,import_t2_wh,export_wh", values...))
+		if actual := client.formatReadings(); !strings.HasSuffix(actual, "3:400 4:400 5:400") {
+			t.Errorf("export %d: readings are %q with error %v, expected the new meter's", exportWh, actual, err)
+		}
+	}
+}
