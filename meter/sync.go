@@ -39,6 +39,11 @@ type syncSession struct {
 	// failureCount counts the preceding sessions that ended without a result.
 	failureCount uint16
 
+	// requestHorizon is the contact horizon at the first request with the manifest's nonce, or 0 before that.
+	// The reply may be that old.
+	requestHorizon uint32
+	// timeRequestedAt is the monotonic time at which the download of the fog's time began.
+	timeRequestedAt time.Duration
 	// manifest is nil until it has arrived. Each part is removed once it is done.
 	manifest *rostersync.Manifest
 	// manifestHorizon is the highest interval for which the manifest is complete.
@@ -46,7 +51,7 @@ type syncSession struct {
 	candidate       *candidateRoster
 	// keyless is the header of the manifest's first epoch while its late key is being uploaded, if that has ended.
 	keyless *candidateRoster
-	// isLeaving is the manifest's HasForward, also after that download.
+	// isLeaving means that the manifest has a forward route, also after that download.
 	isLeaving bool
 	// lacksRouteKey means that a route waits for the roster that names its signing key.
 	lacksRouteKey bool
@@ -185,6 +190,7 @@ func (m *Meter) observeGeneration(now Time, n *neighborhood, interval uint32, ge
 	case !hasManifest && generation == n.generation^wire.UnconfirmedGenerationMask,
 		hasManifest && generation == s.manifest.Generation^wire.UnconfirmedGenerationMask:
 	case !hasManifest:
+		m.observeResetStep(now, n, generation)
 		m.ensureSync(n)
 	case generation == s.manifest.Generation:
 		s.manifestHorizon = min(max(s.manifestHorizon, provenHorizon), horizon)
@@ -217,6 +223,7 @@ func (m *Meter) handleClockStep(now Time) {
 	for _, n := range m.neighborhoods {
 		if s := n.sync; s != nil {
 			s.manifestHorizon -= min(s.manifestHorizon, intervalCount)
+			s.requestHorizon -= min(s.requestHorizon, intervalCount)
 		}
 		n.confirmedThrough -= min(n.confirmedThrough, intervalCount)
 		n.syncedThrough -= min(n.syncedThrough, intervalCount)
@@ -295,6 +302,12 @@ func (m *Meter) sendSyncRequests(now Time, n *neighborhood, out *Output) {
 	if s.manifest == nil && s.timer.attemptCount >= fastAttemptCount && n.hasOpenEnrollment() {
 		m.syncFormerNeighborhoods(now)
 	}
+	if s.download.Section() == rostersync.SectionManifest && s.requestHorizon < m.getOpenInterval(now) {
+		if s.requestHorizon != 0 {
+			s.download = m.newDownloadWithNonce(rostersync.SectionManifest)
+		}
+		s.requestHorizon = m.getContactHorizon(now)
+	}
 	if !s.hasProgress {
 		s.download.HandleTimeout()
 	}
@@ -329,7 +342,11 @@ func (m *Meter) handleSyncReply(now Time, n *neighborhood, replica int, body []b
 		return nil
 	}
 	if route := s.download.ParseRedirect(body); len(route) > 0 {
-		return m.handleSyncError(now, n, m.followRedirect(n, route), out)
+		// The request stays open for a redirect under another of the center's keys.
+		if err := m.followRedirect(n, route); err != nil && m.stopErr == nil {
+			out.addEvent(EventRefused, 0, fmt.Errorf("redirect: %w", err))
+		}
+		return m.stopErr
 	}
 	isNew, err := s.download.HandleReply(body)
 	if !isNew && err == nil {

@@ -210,6 +210,16 @@ func (l *leader) queueReceipt(reply waitingReply) {
 	}
 }
 
+// expediteReceipts follows a flush. The followers must confirm its batch even if that has no records, as after a
+// repeated report, and the next heartbeat of an idle leader may be far off.
+func (l *leader) expediteReceipts() {
+	if len(l.acks.receipts) > 0 && !l.isCollecting() {
+		for _, p := range l.mesh.peers {
+			p.Expedite()
+		}
+	}
+}
+
 // estimateStorageTime returns the time until the receipt for a report that a follower has relayed. The report waits
 // for a read and a flush, and crosses the backhaul for the relay and for the replication.
 func (l *leader) estimateStorageTime() time.Duration {
@@ -264,7 +274,7 @@ func (l *leader) getPollDelay(m meter, ack wire.Ack) (delay time.Duration) {
 		return 0
 	}
 	for alias := range m.iterateActiveAliases {
-		if l.needsPolls(alias) {
+		if l.needsPolls(alias) || alias.getState().IsNeededForDrain() {
 			return l.timing.KeepalivePeriod()
 		} else if !slices.Contains(alias.epoch.roster.Committee, alias.slot) {
 			continue
