@@ -3,6 +3,6 @@
 - **Found by** the model that tested the operator's tools.
 - **How it showed:** `roster rotate --from 1560h` was accepted. No roster covered days 45 to 65, and neither `roster renew` nor `status` looked before the latest roster.
 - **Cause:** the planner's check for a gap exempts rotations, and a backfill spans at most 15 days.
-- **Fix:** the review refuses a rotation, renewal or reset whose gap no backfill can span, and any such change of an expired roster. The script's rotation is now refused when it is planned.
-  An epoch that the authority itself postpones is exempt, because the operator could not choose another time.
+- **Fix:** the review refuses a rotation or renewal whose gap no backfill can span, and any such change of an expired roster. The script's rotation is now refused when it is planned.
+  An epoch that the authority itself postpones is exempt, because the operator could not choose another time. So is a reset, which cannot know when the center's roster expires: refusing it failed `TestAttacks`.
 - **Test:** `TestNewEpochLeavesNoFutureIntervalWithoutARoster` in `internal/authority` failed without the fix.

@@ -68,6 +68,18 @@ func TestNextRosterErasesWhatExpiredWithoutPower(t *testing.T) {
 	}
 }
 
+func TestRunningMeterKeepsItsReadingsLongAfterTheExpiry(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	g := n.startGroup(scheme.ElGamal, 5)
+	interval := g.getLatestRoster().ExpiryInterval + 2*deployment.RetainedIntervals
+	n.runInterval(firstInterval)
+	n.runInterval(interval)
+	g.rotateEpoch(scheme.ElGamal, interval, n.devices)
+	n.runIntervals(interval+1, interval+2)
+	g.checkTotal(interval, 5)
+}
+
 func TestMeterRecoversFromAnyClock(t *testing.T) {
 	for name, test := range map[string]struct {
 		skew         time.Duration

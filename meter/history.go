@@ -76,13 +76,13 @@ func (m *Meter) Record(now Time, reading Reading, out *Output) error {
 	if err := m.checkNotFuture(now, reading.Interval); err != nil {
 		return err
 	}
+	m.uptime.advance(now)
 	if err := m.checkValidity(reading.Interval); err != nil {
 		for _, n := range m.neighborhoods {
 			m.expediteSync(n) // the clock is right if the meter has missed whole epochs
 		}
 		return errors.Join(err, m.performDueWork(now, out))
 	}
-	m.uptime.advance(now)
 	if err := m.observeClock(now); err != nil {
 		return err
 	}
@@ -136,9 +136,14 @@ func (m *Meter) CheckReading(reading Reading) error {
 	return nil
 }
 
-// checkValidity refuses an interval that is far beyond every roster. Within one retention
-// period of an expiry, a reading waits for the next roster.
+// checkValidity refuses an interval that is one retention period beyond every roster, and beyond the time that the
+// meter's uptime shows. Any other reading waits for the next roster.
 func (m *Meter) checkValidity(interval uint32) error {
+	for e := range m.iterateEpochs {
+		if int64(interval) < m.getErasureHorizon(e)+2*m.getRetention() {
+			return nil
+		}
+	}
 	if expiry := m.findLatestExpiry(); expiry != 0 && int64(interval) >= int64(expiry)+m.getRetention() {
 		return fmt.Errorf("%w: interval is %d, but the latest roster expires at interval %d: check the clock",
 			ErrFuture, interval, expiry)

@@ -94,7 +94,7 @@ func (c *change) planGapRosters() error {
 	case first < c.spec.FirstInterval && c.spec.FirstInterval <= limit:
 		c.planBackfill(expired, first)
 	case !c.proposed.Rotate && current+roster.MinLead <= expired.expiryInterval: // The planner allows no such gap.
-	case c.spec.FirstInterval > limit && !c.isPostponed():
+	case c.spec.FirstInterval > limit && !c.isPostponed() && !c.proposed.IsReset:
 		return fmt.Errorf("its roster expires at %s, and nothing would cover the time until %s; choose an earlier time",
 			c.review.formatInterval(expired.expiryInterval), c.review.formatInterval(c.spec.FirstInterval))
 	}

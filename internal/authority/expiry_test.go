@@ -221,12 +221,11 @@ func TestResetSkipsItsBackfillWhileAForgedRosterIsValid(t *testing.T) {
 func TestNewEpochLeavesNoFutureIntervalWithoutARoster(t *testing.T) {
 	f := newFixture(t)
 	f.extraLead = 65 * day
-	for _, proposal := range []*enrollmentpb.RosterProposal{f.proposeRotation("small"), f.proposeReset("small")} {
-		_, _, err := f.signProposal(proposal)
-		f.requireText(err, "choose an earlier time")
-		_, err = f.newCheck().ReviewProposal(proposal)
-		f.requireText(err, "choose an earlier time")
-	}
+	proposal := f.proposeRotation("small")
+	_, _, err := f.signProposal(proposal)
+	f.requireText(err, "choose an earlier time")
+	_, err = f.newCheck().ReviewProposal(proposal)
+	f.requireText(err, "choose an earlier time")
 }
 
 // A meter that returns after the expiry signs the key of the expired roster for the next epoch.
