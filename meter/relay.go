@@ -54,6 +54,8 @@ type relay struct {
 	handoffCount, noticeCount int
 	// probeAt is the time from which a handoff is due even without new reports.
 	probeAt time.Duration
+	// unaskedAt is the time of the next datagram of sendUnaskedReport, or 0 before it is drawn.
+	unaskedAt time.Duration
 	// routedSentCount rotates the routed datagrams through the replicas.
 	routedSentCount int
 	// awaitsRequest means that the fog will ask again: for the rest, or because it asked during the burst.
@@ -209,6 +211,7 @@ func (r *relay) send(m *Meter, now Time, out *Output) {
 			r.sendHandoff(m, now, e, out)
 		}
 	}
+	r.sendUnaskedReport(m, now, e, out)
 	if !r.needsNotice() {
 		r.noticeAt = 0
 		return
@@ -228,6 +231,28 @@ func (r *relay) needsNotice() bool {
 	// The fog finds a child of the border router through the last interval, or through that meter's own children.
 	isExpected := !r.wasAsked && (!r.parent.IsValid() || r.held.Count() == 1) || r.awaitsRequest
 	return r.isHead() && !isExpected && r.held.Count() > max(r.announcedCount, r.ackedCount)
+}
+
+// sendUnaskedReport sends the report of a head that no request has reached. The fog may be asking at an old address,
+// which the report replaces. See journal/bug-unnoticed-address-change.md.
+func (r *relay) sendUnaskedReport(m *Meter, now Time, e *epoch, out *Output) {
+	if _, isPending := m.findPendingReport(r.interval); !isPending || r.wasAsked || r.parent.IsValid() {
+		return
+	}
+	timing := m.getTiming()
+	if r.unaskedAt == 0 {
+		roundTime := m.link.roundTime
+		if !m.link.isMeasured { // Key setup does not show how long the bundles take.
+			roundTime = max(roundTime, timing.Cutoff)
+		}
+		start, end := timing.HeadTimeout(roundTime)
+		r.unaskedAt = now.convertToMonotonic(timing.CloseTime(r.interval)) + start + m.drawJitter(end-start)
+	}
+	if m.expireOrArmTimer(now, r.unaskedAt) {
+		r.sendRouted(m, e, out)
+		r.unaskedAt = now.Monotonic + m.drawTicks(noticeTicks, r.routedSentCount-1)
+		m.scheduleWakeup(r.unaskedAt)
+	}
 }
 
 // sendHandoff is stop-and-wait with exponential backoff.
@@ -250,7 +275,7 @@ func (r *relay) sendHandoff(m *Meter, now Time, e *epoch, out *Output) {
 // sendRouted sends the meter's own report, if it has one, and the number that it holds.
 func (r *relay) sendRouted(m *Meter, e *epoch, out *Output) {
 	n, answer := e.neighborhood, wire.Answer{Interval: r.interval}
-	if r.held.Count() > 1 || r.wasAsked {
+	if r.held.Count() > 1 || r.wasAsked || !r.parent.IsValid() {
 		answer.HeldCount = uint16(r.held.Count())
 	}
 	replica := n.selectReplica(r.routedSentCount)

@@ -36,6 +36,8 @@ type pendingReport struct {
 	stage    stage
 	// needsOffsets is true if the reply to the last attempt was need_offsets.
 	needsOffsets bool
+	// hasAttemptLimit means that the retries before the deadline end after fastAttemptCount attempts.
+	hasAttemptLimit bool
 	// epoch is nil until the reading is encrypted.
 	epoch *epoch
 	// due is the time from which the meter sends it unasked.

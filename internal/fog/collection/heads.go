@@ -5,6 +5,7 @@ package collection
 
 import (
 	"slices"
+	"time"
 
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
@@ -63,6 +64,19 @@ func (meter *Meter) missHead() {
 	if h := meter.findHead(); h != nil && (!h.hasAnswered || meter.isSilent()) {
 		h.expectedCount = 0
 	}
+}
+
+// getUnaskedEnd returns the time by which each missing head has sent its report twice, if no request reaches it.
+func (t *Total) getUnaskedEnd() time.Duration {
+	m, end := t.epoch.mesh, longAgo
+	for _, meter := range m.heads {
+		if meter.Epoch == t.epoch && meter.head.interval == t.Interval && meter.collector != nil &&
+			t.isMissing(int(meter.Slot)) && !meter.head.hasAnswered {
+			_, timeout := m.Timing.HeadTimeout(meter.collector.GetRoundTime())
+			end = max(end, t.GetCloseTime()+timeout+3*m.Timing.RadioTimeout())
+		}
+	}
+	return end
 }
 
 // addRelayedRange lets a request for the last interval fetch what the meter holds, if it is a head.

@@ -43,7 +43,7 @@ func (t *Total) getQuietTime() time.Duration {
 			quiet = min(quiet, m.getRetryPeriod()/retryGapDivisor)
 		}
 	}
-	return max(t.arrivedAt+max(quiet, m.GetTimeout()), closeAt+m.Timing.Cutoff)
+	return max(t.arrivedAt+max(quiet, m.GetTimeout()), closeAt+m.Timing.Cutoff, t.getUnaskedEnd())
 }
 
 // advanceSeal seals a total that meets its floor if that is due, and otherwise returns the time of the next call.

@@ -5,19 +5,46 @@ package node
 
 import (
 	"net/netip"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
-// backUpAddresses sends the center the addresses that have changed, twice per interval. The times do not
-// count from the start of the leadership, or frequent failovers would postpone them for ever.
+// backupSchedule says when the leader compares the addresses with the center's.
+type backupSchedule struct {
+	comparedAt time.Duration
+	// dueAt is the time of the comparison that follows a move, or 0. earlyCount counts those of this half interval.
+	dueAt      time.Duration
+	earlyCount int
+}
+
+// scheduleAddressBackup follows a move. The delay doubles, so that a restart of a whole mesh causes few backups.
+func (l *leader) scheduleAddressBackup() {
+	if b := &l.backups; b.dueAt == 0 {
+		b.dueAt = l.node.now + l.timing.RadioTimeout()<<b.earlyCount
+		b.earlyCount++
+		l.node.wakeBy(b.dueAt)
+	}
+}
+
+// backUpAddresses sends the center the addresses that have changed, soon after a move and twice per interval. The
+// latter times do not count from the start of the leadership, or frequent failovers would postpone them for ever.
 func (l *leader) backUpAddresses() {
-	if period := l.timing.Interval / 2; l.collection.HasNAT || l.node.now/period == l.backedUpAt/period {
+	b, now, period := &l.backups, l.node.now, l.timing.Interval/2
+	switch {
+	case l.collection.HasNAT:
+		return
+	case now/period != b.comparedAt/period:
+		b.earlyCount = 0
+	case b.dueAt == 0:
+		return
+	case now < b.dueAt:
+		l.node.wakeBy(b.dueAt)
 		return
 	}
-	l.backedUpAt = l.node.now
+	b.comparedAt, b.dueAt = now, 0
 	for _, s := range l.epochs {
 		if !s.IsInForce(l.openInterval) {
 			continue

@@ -107,6 +107,7 @@ func (l *leader) confirmAddress(u uplink, version uint32) {
 		u.storeAddress(store.Address{AddrPort: u.from.address, Version: version})
 	}
 	if hasMoved {
+		l.scheduleAddressBackup()
 		for alias := range u.iterateAliases {
 			alias.getState().HandleMove()
 		}

@@ -48,8 +48,7 @@ type leader struct {
 	diagnoses                          []*activeDiagnosis
 	// measuredInterval is the last whose link measurement the center has been sent.
 	measuredInterval uint32
-	// backedUpAt is the time of the last comparison of the addresses with the center's.
-	backedUpAt time.Duration
+	backups          backupSchedule
 
 	acks    acks
 	setup   setup
@@ -59,9 +58,10 @@ type leader struct {
 func newLeader(m *mesh) *leader {
 	n := m.node
 	l := &leader{
-		node: n, mesh: m, timing: m.timing, fence: m.state.Fence, since: n.now, backedUpAt: n.now, gateway: n.Node,
+		node: n, mesh: m, timing: m.timing, fence: m.state.Fence, since: n.now, gateway: n.Node,
 		predecessor: m.leaderStatus, predecessorAt: m.leaderStatusAt,
 		areTotalsStale: true,
+		backups:        backupSchedule{comparedAt: n.now},
 		acks:           acks{outcomes: map[totalID]outcome{}, isHandoverPending: !m.leaderStatus.GetIdle()},
 		setup:          setup{servedAt: map[link.Meter]time.Duration{}},
 	}

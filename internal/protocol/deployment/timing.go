@@ -70,6 +70,13 @@ func (t Timing) RadioTimeout() time.Duration { return min(t.Cutoff/15, 3*t.Tick(
 // Burst is the time after the close by which a healthy meter has its reading: 30 s by default.
 func (t Timing) Burst() time.Duration { return min(t.Cutoff*2/3, 30*t.Tick()) }
 
+// HeadTimeout returns the period after a close in which the heads that no request has reached send their own reports.
+// On a link with roundTime, the fog has asked most heads by its start.
+func (t Timing) HeadTimeout(roundTime time.Duration) (start, end time.Duration) {
+	start = min(max(roundTime*4/5, t.Burst()+t.RadioTimeout()), t.Cutoff)
+	return start, min(start+max(roundTime/TimeoutsPerRound, t.RadioTimeout()), t.RetryLimit())
+}
+
 // IdlePeriod returns the part of each interval, as offsets from its start, in which no total is
 // collected: from the deadline to just before the close, or the last eighth if that is longer.
 func (t Timing) IdlePeriod() (start, end time.Duration) {

@@ -1,11 +1,8 @@
 package simtest
 
 import (
-	"fmt"
 	"testing"
 	"time"
-
-	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 const addressRunMeterCount, changedInterval = 100, firstInterval + 2
@@ -63,7 +60,6 @@ func TestMeterWithANewAddressIsNotLeftOut(t *testing.T) {
 	}
 }
 
-// Without a NAT such a meter sends once, so it misses one total if that datagram is lost.
 func TestMeterWithAnUnnoticedNewAddressIsInTheNextTotal(t *testing.T) {
 	for _, link := range allLinks {
 		runForSeeds(t, link.name, 2, func(t *testing.T, seeded Plan) {
@@ -75,19 +71,18 @@ func TestMeterWithAnUnnoticedNewAddressIsInTheNextTotal(t *testing.T) {
 	}
 }
 
-// About half of the seeds lose the only datagram of such a meter.
+// On the channel, about half of the seeds lose the first attempt of such a meter. With relays, some are heads.
 func TestMeterWithAnUnnoticedNewAddressIsNotLeftOut(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "unnoticed-address-change", `has 9\d of 100 meters`, func() error {
-		for seed := range uint64(20) {
-			s := newLinkSimulation(channelLink.newPlan(*firstSeed+seed, 4, addressRunMeterCount))
+	relayLink := multihopLink
+	relayLink.name, relayLink.mesh.Multihop.Relays = "relays", true
+	for link, seedCount := range map[namedLink]uint64{channelLink: 20, relayLink: 4} {
+		runForSeeds(t, link.name, seedCount, func(t *testing.T, seeded Plan) {
+			s := newLinkSimulation(link.newPlan(seeded.Seed, 4, addressRunMeterCount))
 			s.scheduleAddressChanges(s.getCloseTime(changedInterval)-s.Timing.Interval/2, false)
 			requireAllPublished(t, s)
 			if total := s.history.totals[totalID{0, changedInterval}]; len(total.meters) < addressRunMeterCount {
-				return fmt.Errorf("seed %d: %s has %d of %d meters",
-					s.Seed, total.totalID, len(total.meters), addressRunMeterCount)
+				t.Errorf("%s has %d of %d meters", total.totalID, len(total.meters), addressRunMeterCount)
 			}
-		}
-		return nil
-	})
+		})
+	}
 }

@@ -27,17 +27,17 @@ func TestKeySetupOnASlowMeshDelaysNoTotal(t *testing.T) {
 	})
 }
 
+// The disks are lost lossDelay after the new addresses. The center cannot have all of them within the shorter one.
 func TestRelayWhoseNewAddressIsLostWithEveryDiskIsNotLeftOut(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "relay-address-lost-with-disks", "^(freshness|inclusion) ", func() error {
-		return findFirstViolation([]uint64{0, 1, 2}, func(seed uint64) *simulation {
-			plan := multihopLink.newPlan(seed, 4, addressRunMeterCount)
+	for _, lossDelay := range []time.Duration{time.Minute, 4 * time.Second} {
+		runForSeeds(t, lossDelay.String(), 12, func(t *testing.T, seeded Plan) {
+			plan := multihopLink.newPlan(seeded.Seed, 4, addressRunMeterCount)
 			useRelays(&plan)
 			s := newLinkSimulation(plan)
 			lostAt := s.getCloseTime(changedInterval) - time.Minute
-			s.scheduleAddressChanges(lostAt-time.Minute, true)
+			s.scheduleAddressChanges(lostAt-lossDelay, true)
 			s.scheduleFault(FogEmptyDisk, lostAt, lostAt+time.Second, 0, 1, 2)
-			return s
+			requireNoViolation(t, s)
 		})
-	})
+	}
 }
