@@ -4,7 +4,6 @@ package meter
 // announces it until the fog has reached it there. See journal/address-changes.md.
 
 import (
-	"bytes"
 	"net"
 	"net/netip"
 	"slices"
@@ -117,8 +116,8 @@ func (m *Meter) needsRequests(now Time) bool {
 	if r == nil || !e.canRelay() || e.isHolder() || m.hasUnencryptedReading() || r.isHead() && r.held.Count() > 0 {
 		return true
 	}
-	index, isPending := m.findPendingReport(interval)
-	return isPending && !bytes.Contains(r.held, m.loadReport(&m.pending[index]).Payload)
+	_, isPending := m.findPendingReport(interval)
+	return isPending && !r.holdsOwnReport(m, interval)
 }
 
 // sendAnnouncement adds the report of the last interval, which the fog would otherwise have to request.

@@ -64,6 +64,12 @@ type relay struct {
 
 func (r *relay) isHead() bool { return !r.parent.IsValid() || r.handoffCount >= headAttemptCount }
 
+// wasIsolated reports whether neither a parent nor the fog has taken the reports of interval. Even an outage of
+// the fog isolates only a small part of a mesh. r may be nil.
+func (r *relay) wasIsolated(interval uint32) bool {
+	return r != nil && r.interval == interval && r.isHead() && !r.wasAsked
+}
+
 // selectInterval reports whether reports of interval are relayed now. A neighbor's clock may be a little ahead.
 func (r *relay) selectInterval(m *Meter, now Time, interval uint32) bool {
 	timing := m.getTiming()
@@ -110,6 +116,12 @@ func (r *relay) isHeld(report wire.Bundle) bool {
 		}
 	}
 	return false
+}
+
+// holdsOwnReport reports whether the meter's report of interval has no final ack, and is in held.
+func (r *relay) holdsOwnReport(m *Meter, interval uint32) bool {
+	index, isPending := m.findPendingReport(interval)
+	return isPending && m.pending[index].epoch != nil && bytes.Contains(r.held, m.loadReport(&m.pending[index]).Payload)
 }
 
 // addOwnReport reports whether the report can be relayed.
@@ -236,7 +248,7 @@ func (r *relay) needsNotice() bool {
 // sendUnaskedReport sends the report of a head that no request has reached. The fog may be asking at an old address,
 // which the report replaces. See journal/bug-unnoticed-address-change.md.
 func (r *relay) sendUnaskedReport(m *Meter, now Time, e *epoch, out *Output) {
-	if _, isPending := m.findPendingReport(r.interval); !isPending || r.wasAsked || r.parent.IsValid() {
+	if r.wasAsked || r.parent.IsValid() || !r.holdsOwnReport(m, r.interval) { // A restarted head may have been asked.
 		return
 	}
 	timing := m.getTiming()

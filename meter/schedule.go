@@ -219,7 +219,10 @@ func (m *Meter) getOverdueBackoff(now Time, interval uint32) time.Duration {
 	} else if m.getLink().HasNAT {
 		delay = age / 2
 	}
-	return max(delay, timing.MaxBackoff(), 2*m.getRetryTimeout(), 3*m.getFallbackSpread())
+	if !m.relay.wasIsolated(interval) { // Only its own retry brings the ack of a total that lacks the meter.
+		delay = max(delay, 3*m.getFallbackSpread())
+	}
+	return max(delay, timing.MaxBackoff(), 2*m.getRetryTimeout())
 }
 
 // isAwaited reports whether the totals of a meter behind a NAT wait for its retries of interval.
@@ -341,6 +344,12 @@ func (m *Meter) isQuiet(now Time) bool {
 // expireOrArmIdleTimer is expireOrArmTimer for traffic that is confined to Timing.IdlePeriod. If *due has
 // passed outside that period, it moves to a random time in the next.
 func (m *Meter) expireOrArmIdleTimer(now Time, due *time.Duration) bool {
+	return m.expireOrSpreadIdleTimer(now, due, 0)
+}
+
+// expireOrSpreadIdleTimer is expireOrArmIdleTimer with a random delay of up to spread, if that is longer than the
+// period. Only a part of the meters then send in each period.
+func (m *Meter) expireOrSpreadIdleTimer(now Time, due *time.Duration, spread time.Duration) bool {
 	if !m.expireOrArmTimer(now, *due) {
 		return false
 	}
@@ -354,7 +363,7 @@ func (m *Meter) expireOrArmIdleTimer(now Time, due *time.Duration) bool {
 	if delay <= 0 {
 		delay += timing.Interval
 	}
-	*due = now.Monotonic + delay + m.drawJitter((end-start)*3/4)
+	*due = now.Monotonic + delay + m.drawJitter(max((end-start)*3/4, spread))
 	m.scheduleWakeup(*due)
 	return false
 }

@@ -36,6 +36,8 @@ type syncSession struct {
 	suppressedUntil time.Duration
 	// isPaused means that the session waits for the next reading, because no replica has the center.
 	isPaused bool
+	// requestedThrough is the last interval of a request or an ack. A reading that is still unconfirmed needs the sync.
+	requestedThrough uint32
 	// failureCount counts the preceding sessions that ended without a result.
 	failureCount uint16
 
@@ -66,6 +68,7 @@ func (m *Meter) restartSync(n *neighborhood) {
 	session := &syncSession{download: m.newDownloadWithNonce(rostersync.SectionManifest)}
 	if n.sync != nil {
 		session.request, session.failureCount = n.sync.request, n.sync.failureCount
+		session.requestedThrough = n.sync.requestedThrough
 	}
 	n.sync = session
 }
@@ -192,6 +195,9 @@ func (m *Meter) observeGeneration(now Time, n *neighborhood, interval uint32, ge
 	case !s.download.HasReceivedChunk():
 		m.restartSync(n)
 	}
+	if n.sync != nil {
+		n.sync.requestedThrough = max(n.sync.requestedThrough, interval)
+	}
 }
 
 // getContactHorizon returns the highest interval whose roster a fog node holds
@@ -277,6 +283,11 @@ func (m *Meter) sendSyncRequests(now Time, n *neighborhood, out *Output) {
 		return
 	}
 	isUrgent := s.request != nil || m.hasUnencryptedReading() || m.countEnrolledEpochs() == 0
+	if m.canDeferSync(n) {
+		if isUrgent = false; !m.isDeferredSyncDue(now, s) {
+			return
+		}
+	}
 	isDue := s.isShortExchangeInProgress() && s.timer.due <= now.Monotonic
 	if !isDue && !m.expireOrArmSetupTimer(now, &s.timer, isUrgent) {
 		return

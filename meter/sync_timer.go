@@ -2,7 +2,12 @@ package meter
 
 // When a meter sends the requests of a key setup. See journal/setup-backoff.md.
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"fogsum.example/fogsum/internal/protocol/rostersync"
+)
 
 // setupTimer is a retryTimer that is confined to the setup window until its
 // message becomes urgent.
@@ -21,6 +26,37 @@ func (m *Meter) expireOrArmSetupTimer(now Time, timer *setupTimer, isUrgent bool
 		return m.expireOrArmTimer(now, timer.due)
 	}
 	return m.expireOrArmIdleTimer(now, &timer.due)
+}
+
+// canDeferSync reports whether the sync of n can wait for an idle period, on a link without spare capacity. It can while
+// the fog's requests confirm the epoch of each reading. See journal/bug-roster-change-collapses-mesh.md.
+func (m *Meter) canDeferSync(n *neighborhood) bool {
+	s := n.sync
+	if s.onlyConfirms || s.request != nil || m.getFallbackSpread() == 0 || m.countEnrolledEpochs() == 0 {
+		return false
+	}
+	if s.manifest != nil && (s.download.Section() == rostersync.SectionRoute ||
+		slices.ContainsFunc(s.manifest.Epochs, func(entry rostersync.ManifestEntry) bool {
+			return n.findEpochByNumber(entry.Epoch) == nil
+		})) {
+		return false
+	}
+	return !slices.ContainsFunc(m.pending, func(report pendingReport) bool {
+		if report.epoch != nil {
+			return false
+		}
+		e := m.findEpoch(report.interval)
+		return e == nil || e.neighborhood != n || report.interval <= s.requestedThrough ||
+			report.interval > n.confirmedThrough+2
+	})
+}
+
+// isDeferredSyncDue confines s to the idle periods, in which it starts at a rate that the link can carry.
+func (m *Meter) isDeferredSyncDue(now Time, s *syncSession) bool {
+	const roundsPerSync, maxDeadlines = 6, 4
+	spread := min(roundsPerSync*m.link.roundTime, maxDeadlines*m.getTiming().Deadline)
+	s.timer.isUrgent = false
+	return m.expireOrSpreadIdleTimer(now, &s.timer.due, spread)
 }
 
 // startSetupAttempt is startAttempt, except in the first key setup, when no ack has described the link yet. The backoff

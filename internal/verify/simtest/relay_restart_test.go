@@ -1,11 +1,8 @@
 package simtest
 
 import (
-	"fmt"
 	"testing"
 	"time"
-
-	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 // Half of the relays return at a new port, and their announcements would collide with the bundles.
@@ -29,21 +26,18 @@ func TestAnnouncementsOfRestartedRelaysCostNoTotalItsMeters(t *testing.T) {
 // The fog sends no ack to a meter that a total lacks, so only the meter's own retry brings its too_late.
 func TestRelayThatMissesATotalHasItsAckBeforeTheNextClose(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "relay-late-ack", `^\d+ readings have no ack`, func() error {
-		missTotal := func(s *simulation, closeTime time.Duration) {
-			s.scheduleAt(closeTime-s.Timing.Interval-time.Second, func() {
-				for _, m := range s.drawMeters(stormPercent) {
-					s.applyFault(MeterDark, &m.process, s.Timing.Interval*2/3)
-				}
-			})
-		}
-		c := radioCase{
-			plan:   newMultihopPlan(150, 400, useRelays, useRealIntervals(3)),
-			faults: []radioFault{missTotal}, liveBy: permanent,
-		}
-		if m, _ := c.measureSeed(*firstSeed); m.unansweredCount > 0 {
-			return fmt.Errorf("%d readings have no ack", m.unansweredCount)
-		}
-		return nil
-	})
+	missTotal := func(s *simulation, closeTime time.Duration) {
+		s.scheduleAt(closeTime-s.Timing.Interval-time.Second, func() {
+			for _, m := range s.drawMeters(stormPercent) {
+				s.applyFault(MeterDark, &m.process, s.Timing.Interval*2/3)
+			}
+		})
+	}
+	c := radioCase{
+		plan:   newMultihopPlan(150, 400, useRelays, useRealIntervals(3)),
+		faults: []radioFault{missTotal}, liveBy: permanent,
+	}
+	if m, _ := c.measureSeed(*firstSeed); m.unansweredCount > 0 {
+		t.Errorf("%d readings have no ack", m.unansweredCount)
+	}
 }

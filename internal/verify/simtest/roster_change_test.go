@@ -1,0 +1,37 @@
+package simtest
+
+import (
+	"testing"
+	"time"
+)
+
+// 300 meters learn of a change from the acks of one interval, and cannot all fetch it before the next close.
+func TestRosterChangeThatMetersHaveNotFetchedDelaysNoTotal(t *testing.T) {
+	for name, c := range map[string]struct{ interval, outage time.Duration }{
+		"short interval": {150 * time.Second, 0},
+		"outage":         {15 * time.Minute, 12 * time.Minute},
+	} {
+		runForSeeds(t, name, 2, func(t *testing.T, seeded Plan) {
+			plan := multihopLink.newPlan(seeded.Seed, 8, 150, 150)
+			plan.Timing.Interval, plan.LinkLimitTime = c.interval, c.interval/2
+			plan.Burst, plan.Mesh.Multihop.Interleaved = 2*time.Second, true
+			s := newLinkSimulation(plan)
+			s.scheduleAt(s.getCloseTime(firstInterval+1)+5*time.Second, func() { s.submitSwaps(firstInterval + 6) })
+			for offset := uint32(1); offset <= 2 && c.outage > 0; offset++ {
+				s.HasScriptedOutage = true
+				s.scheduleAt(s.getCloseTime(firstInterval+offset)+150*time.Second, func() {
+					for _, f := range s.fogs {
+						f.disconnectFrom(meterEndpoints, s.now+c.outage)
+					}
+				})
+			}
+			requireNoViolation(t, s)
+			for _, id := range s.listTotalIDs(firstInterval + 8) {
+				requirePublishedBy(t, s, []totalID{id}, s.getCloseTime(id.interval)+s.Timing.Deadline)
+				if count := len(s.history.totals[id].meters); count < 150 {
+					t.Errorf("%s has %d meters, expected 150", id, count)
+				}
+			}
+		})
+	}
+}
