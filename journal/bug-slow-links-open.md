@@ -33,7 +33,3 @@ and from 350 s on the meters' overdue retries collide with the requests. No chan
 `multihop-50` needs 37 s for 150 requests at 4 per second, and 20 s for the shares. It passes 92%. The omitted meters had a route, but their answer was lost, and their retry waited behind those of dark meters.
 
 After a four-hour outage, every late total of 8, 3 and 3 seeds of `multihop-backlog`, `relays-backlog` and `channel-backlog` had its live meters. The first total after it lacked up to 19 when the outage ended within 4 minutes of the close. That was not traced.
-
-## Readings without an ack
-
-In the two seeds that were traced, a relay had missed a total, so only its own poll brings the `too_late`. It delays that poll by up to 15 minutes, which is longer than the check waits. No change was tried. `TestRelayThatMissesATotalHasItsAckBeforeTheNextClose` is expected to fail.

@@ -12,4 +12,3 @@ The models that tested the fixes left these. [scripts/](scripts) has their scrip
 - After moves, an open hourly roll-up read `complete: false` with an empty `missing`.
 - `verify` refuses Parquet files of Polars with only null counts, and PyArrow's tiny pages of version 2 with lists.
 - From the code: a forward route can delay a meter's revocation of a certificate (`revokesEverywhere`), and a meter encrypts its whole backlog before it sends any.
-- Seeds 7302177 and 7302659 of `TestSeeds` lack a relay's ack.
