@@ -190,7 +190,8 @@ func (m *Meter) endMeasurement(now Time) {
 // awaitOutcome follows an ack without an outcome. It covers the earlier intervals that have none
 // either, so a neighborhood that stays below its floor causes no polls.
 func (m *Meter) awaitOutcome(now Time, e *epoch, ack wire.Ack) {
-	if index, _ := m.findPendingReport(ack.Interval); m.pending[index].hasAttemptLimit && m.isUrgent(now, ack.Interval) {
+	index, _ := m.findPendingReport(ack.Interval)
+	if m.pending[index].hasAttemptLimit && m.isUrgent(now, ack.Interval) {
 		// It only ends the quick retries. Any later one has the report, which no request may be able to fetch.
 		m.pending[index].due = m.drawRetryTime(now, ack.Interval)
 		return

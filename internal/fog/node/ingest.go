@@ -134,7 +134,7 @@ func (m meter) isInForce(interval uint32) bool {
 	return e != nil && e.served == m.epoch.served && e.roster.IsEnrolled(m.slot, interval)
 }
 
-// expectsReply reports whether m may retry its first attempt for interval without a reply. It needs a final ack for that.
+// expectsReply reports whether m may retry its first attempt for interval without a reply. That takes a final ack.
 func (m meter) expectsReply(interval uint32) bool {
 	return interval > m.group.config.epochs[0].roster.FirstInterval && m.getState().ExpectsReply()
 }
