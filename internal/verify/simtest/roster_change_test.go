@@ -3,7 +3,24 @@ package simtest
 import (
 	"testing"
 	"time"
+
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
+
+// submitSwaps replaces one meter of each neighborhood from interval on.
+func (s *simulation) submitSwaps(interval uint32) {
+	request := &rpc.ApplyRequest{}
+	for _, n := range s.operator.neighborhoods {
+		swap := roster.Amendment{Interval: interval, Remove: []string{n.roster.Members[0].ID}}
+		swap.Add = []roster.Member{s.createMeter().getMember()}
+		request.Rosters = append(request.Rosters, s.signRoster(s.amendRoster(n.roster, swap)))
+	}
+	s.submitChange(request, func(rejection error) {
+		requireNoError(rejection)
+		s.recordChange(request)
+	})
+}
 
 // 300 meters learn of a change from the acks of one interval, and cannot all fetch it before the next close.
 func TestRosterChangeThatMetersHaveNotFetchedDelaysNoTotal(t *testing.T) {
