@@ -32,7 +32,8 @@ func (m *Meter) expireOrArmSetupTimer(now Time, timer *setupTimer, isUrgent bool
 // It can while the fog's requests confirm the epoch. See journal/bug-roster-change-collapses-mesh.md.
 func (m *Meter) canDeferSync(n *neighborhood) bool {
 	s := n.sync
-	if s.onlyConfirms || s.request != nil || m.getFallbackSpread() == 0 || m.countEnrolledEpochs() == 0 {
+	if s.onlyConfirms || s.request != nil || m.getFallbackSpread() == 0 || m.needsFogTime() ||
+		m.countEnrolledEpochs() == 0 {
 		return false
 	}
 	if s.manifest != nil && (s.download.Section() == rostersync.SectionRoute ||

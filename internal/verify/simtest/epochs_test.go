@@ -331,6 +331,8 @@ func TestResetWithoutItsFirstNoticeKeepsItsTotal(t *testing.T) {
 // The reports under the forged epoch have been sent. See journal/bug-reset-loses-its-interval.md.
 func TestResetDuringACollectionKeepsItsTotal(t *testing.T) {
 	knownbug.Expect(t, "reset-loses-its-interval", "interval 1000007 is not published", func() error {
-		return playEpochScript(NewFaultFreePlan(0), func(s *simulation) { s.resetBeforeClose(0, func() {}) })
+		return playEpochScript(NewFaultFreePlan(0), func(s *simulation) {
+			s.resetBeforeClose(-s.Timing.Burst()/2, func() {})
+		})
 	})
 }
