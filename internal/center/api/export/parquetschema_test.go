@@ -161,3 +161,11 @@ func TestVerifyAcceptsTheStatisticsOfManyRowGroups(t *testing.T) {
 		}
 	}
 }
+
+// PyArrow 25 saved the file with data_page_version="2.0", data_page_size=1 and write_batch_size=1.
+func TestVerifyAcceptsEmptyPagesOfAList(t *testing.T) {
+	report, err := export.VerifyFile(t.Context(), apitest.Signer.Deployment, "testdata/empty-pages.parquet", "parquet")
+	if err != nil || report.PublishedCount != 2 {
+		t.Errorf("verified %d published totals with error %v, expected 2", report.PublishedCount, err)
+	}
+}
