@@ -21,6 +21,12 @@ So does a total whose leader loses power during the write of its copy, if the ce
 
 **Cost.** New fields in the exchange, and a new directory on each fog node. A copy takes 183 bytes with short names, which computes to 1.5 MB for 12 neighborhoods and 7 days.
 A fog node makes one more fsync for each response with copies. Each exchange reads the feed's new entries.
+In `BenchmarkBurst/elgamal/4800`, with 70 meters in a neighborhood and all three nodes on 3 cores, three alternating runs gave:
+
+| | CPU per total | Slowest total |
+| --- | --- | --- |
+| Without a cursor | 803 to 818 µs | 1.53 to 1.59 s |
+| With one | 971 to 1,131 µs | 1.70 to 2.21 s |
 
 **Test.** `TestOfflineBackupRestoresTheCenter` kills the center, erases its disk, restarts the fog nodes and compares whole rows. It fails if the fog sends no cursor.
 `TestRestoreKeepsATotalThatNobodyExported` and the others in `internal/center/ledger/copies_test.go` cover the center, and `internal/fog/outcomecopy` power failures, paging and expiry.

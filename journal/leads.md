@@ -7,9 +7,6 @@ The models that tested the fixes left these. [scripts/](scripts) has their scrip
 - Behind a NAT: one neighborhood stalled for ten intervals after two quick failovers; a leader cut from its meters in the first interval added up to 20 s; a late total waited for the next burst although every report had a receipt.
 - With wrong holders and a failover behind a NAT, `undecodable` took 5.6 to 6.6 s, against 4.1 to 4.4 s at `ba3979d`, for a deadline of 6 s.
 - Two chained merges at one interval omitted live meters from two totals, once.
-- A neighborhood that has not started blocks the drain of its last original replica.
 - The cancellation of a merge soon after its application is refused for too few keys.
-- After moves, an open hourly roll-up read `complete: false` with an empty `missing`.
-- `verify` refuses Parquet files of Polars with only null counts, and PyArrow's tiny pages of version 2 with lists.
 - From the code: a meter encrypts its whole backlog before it sends any.
 - Seeds 7302177 and 7302659 of `TestSeeds` lack a relay's ack.

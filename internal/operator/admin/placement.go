@@ -123,6 +123,12 @@ func (c *Client) checkRoutable(topology Topology, status *rpc.NeighborhoodStatus
 	if c.ForcesPlacement || topology.isRoutable(status, replicas, c.Deployment.Timing.IntervalAt(time.Now())) {
 		return nil
 	}
+	if status.PassedBefore == 0 {
+		return fmt.Errorf("neighborhood %q would keep no running replica that its meters know: they have not "+
+			"reported yet, so they may have only their first route; keep one of its first replicas until they "+
+			"report (fogsum mesh set --nodes), or pass --force and give its meters a new route file",
+			status.Neighborhood.Id)
+	}
 	return fmt.Errorf("neighborhood %q would keep no running replica that its meters know, which takes %s of "+
 		"reports; keep one of its older replicas (fogsum mesh set --nodes), or pass --force and give its meters a "+
 		"new route file", status.Neighborhood.Id, deployment.RouteDelayIntervals*c.Deployment.Timing.Interval)
