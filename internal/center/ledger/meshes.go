@@ -5,6 +5,7 @@ package ledger
 //   - Whatever changes the replicas or link settings of a route also raises its version.
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"slices"
@@ -106,6 +107,11 @@ func (u *update) putMeshes(definitions []*rpc.Mesh) error {
 func (u *update) putMesh(definition *rpc.Mesh) error {
 	if definition.Name == "" {
 		definition.Name = fmt.Sprintf("mesh-%d", definition.Number)
+	}
+	expected, stored := definition.ExpectedPrevious, cmp.Or(u.GetMesh(definition.Number).GetDefinition(), &rpc.Mesh{})
+	definition.ExpectedPrevious = nil
+	if expected != nil && !proto.Equal(stored, expected) && !proto.Equal(stored, definition) {
+		return Rejectf("another command has changed mesh %q meanwhile: run this one again", stored.Name)
 	}
 	if err := u.validateMesh(definition); err != nil {
 		return Rejectf("mesh %q: %v", definition.Name, err)

@@ -12,6 +12,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -26,6 +27,8 @@ import (
 
 const (
 	pollInterval = 200 * time.Millisecond
+	// handshakeWait is the time after which the next center node is tried too.
+	handshakeWait = time.Second
 	// partSize is the size in bytes at which a large request is split.
 	partSize = 1 << 20
 )
@@ -69,6 +72,21 @@ func (c *Client) dialNode(address string) (rpcgrpc.AdminClient, error) {
 	return rpcgrpc.NewAdminClient(c.connections[address]), nil
 }
 
+// waitForHandshake fails if connection is neither established nor refused within handshakeWait, as with a
+// paused node. The handshake continues, so a slow node serves a later attempt.
+func waitForHandshake(ctx context.Context, connection *grpc.ClientConn) error {
+	ctx, cancel := context.WithTimeout(ctx, handshakeWait)
+	defer cancel()
+	for {
+		connection.Connect()
+		if state := connection.GetState(); state != connectivity.Idle && state != connectivity.Connecting {
+			return nil
+		} else if !connection.WaitForStateChange(ctx, state) {
+			return status.Error(codes.Unavailable, "the node has not completed the handshake")
+		}
+	}
+}
+
 // waitUntil polls check until it returns an error or an empty unmetCondition. After
 // the timeout, the error states the last unmetCondition.
 func (c *Client) waitUntil(ctx context.Context, check func() (unmetCondition string, err error)) error {
@@ -96,6 +114,9 @@ func (c *Client) callCenter(ctx context.Context, call func(rpcgrpc.AdminClient) 
 		for range c.Centers {
 			address := c.Centers[c.preferredIndex]
 			node, err := c.dialNode(address)
+			if err == nil {
+				err = waitForHandshake(ctx, c.connections[address])
+			}
 			if err == nil {
 				err = call(node)
 			}

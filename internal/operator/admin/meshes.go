@@ -8,6 +8,8 @@ import (
 	"io"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
 )
@@ -36,17 +38,39 @@ func (c *Client) WriteMeshes(output io.Writer, meshes []*rpc.MeshStatus) error {
 func (c *Client) UpdateMeshes(
 	ctx context.Context, names []string, replicaCount int, modify func(*rpc.Mesh),
 ) (warnings []string, err error) {
-	topology, err := c.FetchTopology(ctx)
-	if err != nil {
-		return nil, err
-	}
+	err = c.waitUntil(ctx, func() (string, error) {
+		topology, err := c.FetchTopology(ctx)
+		if err != nil {
+			return "", err
+		}
+		changes, err := topology.planMeshChanges(names, replicaCount, modify)
+		if err != nil {
+			return "", err
+		}
+		if warnings, err = c.applyMeshChanges(ctx, topology, changes); err != nil && c.hasStaleMeshes(ctx, topology) {
+			return "other commands keep changing the meshes", nil
+		}
+		return "", err
+	})
+	return warnings, err
+}
+
+// hasStaleMeshes reports whether another command has changed a mesh since topology was read.
+func (c *Client) hasStaleMeshes(ctx context.Context, topology Topology) bool {
+	current, err := c.FetchMeshes(ctx)
+	return err == nil && !slices.EqualFunc(current.Meshes, topology.Meshes, func(a, b *rpc.MeshStatus) bool {
+		return proto.Equal(a.Mesh, b.Mesh)
+	})
+}
+
+func (t Topology) planMeshChanges(names []string, replicaCount int, modify func(*rpc.Mesh)) ([]meshChange, error) {
 	for _, name := range names {
-		if topology.findNamedMesh(name) == nil {
+		if t.findNamedMesh(name) == nil {
 			return nil, fmt.Errorf("mesh %q does not exist; a substation has one from its first neighborhood on", name)
 		}
 	}
 	var changes []meshChange
-	for _, status := range topology.Meshes {
+	for _, status := range t.Meshes {
 		if len(names) == 0 || slices.Contains(names, status.Mesh.Name) {
 			change := newMeshChange(status)
 			change.replicaCount = cmp.Or(replicaCount, change.replicaCount)
@@ -55,7 +79,7 @@ func (c *Client) UpdateMeshes(
 			changes = append(changes, change)
 		}
 	}
-	return c.applyMeshChanges(ctx, topology, changes)
+	return changes, nil
 }
 
 // applyMeshChanges completes the replicas of changes, and commits them.
@@ -67,6 +91,7 @@ func (c *Client) applyMeshChanges(
 	}
 	request := &rpc.ApplyRequest{}
 	for _, change := range changes {
+		change.Mesh.ExpectedPrevious = topology.findMesh(change.Mesh.Number).GetMesh()
 		request.Meshes = append(request.Meshes, change.Mesh)
 		for _, status := range topology.Neighborhoods {
 			if status.Neighborhood.Mesh == change.Mesh.Number {

@@ -65,6 +65,7 @@ func (t Topology) AddNeighborhood(request, placement *rpc.ApplyRequest, n *rpc.N
 		}
 		mesh.Number = max(mesh.Number, other.Number+1)
 	}
+	mesh.ExpectedPrevious = &rpc.Mesh{}
 	n.Mesh, request.Meshes = mesh.Number, append(request.Meshes, mesh)
 }
 

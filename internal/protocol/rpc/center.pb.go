@@ -561,10 +561,13 @@ type Mesh struct {
 	Replicas []uint32 `protobuf:"varint,3,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
 	Radio    *Radio   `protobuf:"bytes,4,opt,name=radio,proto3" json:"radio,omitempty"`
 	// Zero: the value of the deployment file.
-	CutoffMs      uint32 `protobuf:"varint,5,opt,name=cutoff_ms,json=cutoffMs,proto3" json:"cutoff_ms,omitempty"`
-	DeadlineMs    uint32 `protobuf:"varint,6,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CutoffMs   uint32 `protobuf:"varint,5,opt,name=cutoff_ms,json=cutoffMs,proto3" json:"cutoff_ms,omitempty"`
+	DeadlineMs uint32 `protobuf:"varint,6,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
+	// Only in a change: the stored record from which this one was derived, or an empty one for a new mesh.
+	// If present, the change is refused unless the stored record equals that or this one.
+	ExpectedPrevious *Mesh `protobuf:"bytes,7,opt,name=expected_previous,json=expectedPrevious,proto3" json:"expected_previous,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Mesh) Reset() {
@@ -637,6 +640,13 @@ func (x *Mesh) GetDeadlineMs() uint32 {
 		return x.DeadlineMs
 	}
 	return 0
+}
+
+func (x *Mesh) GetExpectedPrevious() *Mesh {
+	if x != nil {
+		return x.ExpectedPrevious
+	}
+	return nil
 }
 
 // Radio is what the operator knows of a mesh's meter link.
@@ -2234,7 +2244,7 @@ const file_center_proto_rawDesc = "" +
 	"\x04node\x18\x04 \x01(\rR\x04node\x12\x1f\n" +
 	"\vrpc_address\x18\x05 \x01(\tR\n" +
 	"rpcAddress\x12\x1c\n" +
-	"\tsignature\x18\x06 \x01(\fR\tsignature\"\xb4\x01\n" +
+	"\tsignature\x18\x06 \x01(\fR\tsignature\"\xf2\x01\n" +
 	"\x04Mesh\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
@@ -2242,7 +2252,8 @@ const file_center_proto_rawDesc = "" +
 	"\x05radio\x18\x04 \x01(\v2\x10.fogsum.v1.RadioR\x05radio\x12\x1b\n" +
 	"\tcutoff_ms\x18\x05 \x01(\rR\bcutoffMs\x12\x1f\n" +
 	"\vdeadline_ms\x18\x06 \x01(\rR\n" +
-	"deadlineMs\"\x1f\n" +
+	"deadlineMs\x12<\n" +
+	"\x11expected_previous\x18\a \x01(\v2\x0f.fogsum.v1.MeshR\x10expectedPrevious\"\x1f\n" +
 	"\x05Radio\x12\x10\n" +
 	"\x03nat\x18\x05 \x01(\bR\x03natJ\x04\b\x01\x10\x05\"s\n" +
 	"\tMeshState\x12#\n" +
@@ -2430,34 +2441,35 @@ var file_center_proto_depIdxs = []int32{
 	8,  // 10: fogsum.v1.Assignment.meshes:type_name -> fogsum.v1.MeshState
 	4,  // 11: fogsum.v1.Assignment.former_neighborhoods:type_name -> fogsum.v1.FormerNeighborhood
 	7,  // 12: fogsum.v1.Mesh.radio:type_name -> fogsum.v1.Radio
-	6,  // 13: fogsum.v1.MeshState.mesh:type_name -> fogsum.v1.Mesh
-	23, // 14: fogsum.v1.MeshState.members:type_name -> fogsum.v1.Member
-	5,  // 15: fogsum.v1.AssignedNeighborhood.certificate:type_name -> fogsum.v1.ReplicaCertificate
-	13, // 16: fogsum.v1.Operation.get_state:type_name -> fogsum.v1.GetState
-	14, // 17: fogsum.v1.Operation.get_config:type_name -> fogsum.v1.GetConfig
-	15, // 18: fogsum.v1.Operation.get_frozen:type_name -> fogsum.v1.GetFrozen
-	19, // 19: fogsum.v1.Operation.freeze:type_name -> fogsum.v1.Freeze
-	21, // 20: fogsum.v1.Operation.publish:type_name -> fogsum.v1.Publish
-	20, // 21: fogsum.v1.Operation.count:type_name -> fogsum.v1.Count
-	16, // 22: fogsum.v1.Operation.store_epoch_key:type_name -> fogsum.v1.StoreEpochKey
-	17, // 23: fogsum.v1.Operation.store_addresses:type_name -> fogsum.v1.AddressBackup
-	18, // 24: fogsum.v1.Operation.locate_meter:type_name -> fogsum.v1.LocateMeter
-	12, // 25: fogsum.v1.Operation.lead:type_name -> fogsum.v1.Lead
-	33, // 26: fogsum.v1.Operation.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
-	34, // 27: fogsum.v1.Operation.check_diagnostic:type_name -> fogsum.v1.CheckDiagnostic
-	23, // 28: fogsum.v1.Lead.members:type_name -> fogsum.v1.Member
-	0,  // 29: fogsum.v1.Result.code:type_name -> fogsum.v1.Code
-	24, // 30: fogsum.v1.Result.state:type_name -> fogsum.v1.GroupState
-	25, // 31: fogsum.v1.Result.config:type_name -> fogsum.v1.NeighborhoodConfig
-	27, // 32: fogsum.v1.Result.frozen:type_name -> fogsum.v1.Frozen
-	35, // 33: fogsum.v1.GroupState.diagnoses:type_name -> fogsum.v1.Diagnosis
-	26, // 34: fogsum.v1.NeighborhoodConfig.epochs:type_name -> fogsum.v1.EpochConfig
-	17, // 35: fogsum.v1.NeighborhoodConfig.address_backups:type_name -> fogsum.v1.AddressBackup
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	6,  // 13: fogsum.v1.Mesh.expected_previous:type_name -> fogsum.v1.Mesh
+	6,  // 14: fogsum.v1.MeshState.mesh:type_name -> fogsum.v1.Mesh
+	23, // 15: fogsum.v1.MeshState.members:type_name -> fogsum.v1.Member
+	5,  // 16: fogsum.v1.AssignedNeighborhood.certificate:type_name -> fogsum.v1.ReplicaCertificate
+	13, // 17: fogsum.v1.Operation.get_state:type_name -> fogsum.v1.GetState
+	14, // 18: fogsum.v1.Operation.get_config:type_name -> fogsum.v1.GetConfig
+	15, // 19: fogsum.v1.Operation.get_frozen:type_name -> fogsum.v1.GetFrozen
+	19, // 20: fogsum.v1.Operation.freeze:type_name -> fogsum.v1.Freeze
+	21, // 21: fogsum.v1.Operation.publish:type_name -> fogsum.v1.Publish
+	20, // 22: fogsum.v1.Operation.count:type_name -> fogsum.v1.Count
+	16, // 23: fogsum.v1.Operation.store_epoch_key:type_name -> fogsum.v1.StoreEpochKey
+	17, // 24: fogsum.v1.Operation.store_addresses:type_name -> fogsum.v1.AddressBackup
+	18, // 25: fogsum.v1.Operation.locate_meter:type_name -> fogsum.v1.LocateMeter
+	12, // 26: fogsum.v1.Operation.lead:type_name -> fogsum.v1.Lead
+	33, // 27: fogsum.v1.Operation.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
+	34, // 28: fogsum.v1.Operation.check_diagnostic:type_name -> fogsum.v1.CheckDiagnostic
+	23, // 29: fogsum.v1.Lead.members:type_name -> fogsum.v1.Member
+	0,  // 30: fogsum.v1.Result.code:type_name -> fogsum.v1.Code
+	24, // 31: fogsum.v1.Result.state:type_name -> fogsum.v1.GroupState
+	25, // 32: fogsum.v1.Result.config:type_name -> fogsum.v1.NeighborhoodConfig
+	27, // 33: fogsum.v1.Result.frozen:type_name -> fogsum.v1.Frozen
+	35, // 34: fogsum.v1.GroupState.diagnoses:type_name -> fogsum.v1.Diagnosis
+	26, // 35: fogsum.v1.NeighborhoodConfig.epochs:type_name -> fogsum.v1.EpochConfig
+	17, // 36: fogsum.v1.NeighborhoodConfig.address_backups:type_name -> fogsum.v1.AddressBackup
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_center_proto_init() }

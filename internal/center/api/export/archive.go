@@ -147,6 +147,27 @@ func (a *archive) appendTotals(name string, totals []*client.Total) error {
 	} else if size != a.SyncedSizes[name] {
 		return fmt.Errorf("%s: %w", file.Name(), errFileChanged)
 	}
+	// After a failure, the user may move the file away to free the disk. It must then have only the rows of its index.
+	previousSize := a.SyncedSizes[name]
+	if err := writeTotals(file, totals); err != nil {
+		return errors.Join(err, file.Truncate(previousSize))
+	}
+	// A failed fsync leaves the file longer, so that recoverFile replaces it.
+	if err := errors.Join(file.Sync(), a.directory.Sync()); err != nil {
+		return err
+	}
+	if a.SyncedSizes[name], err = file.Seek(0, io.SeekCurrent); err != nil {
+		return err
+	}
+	if err = a.writeIndex(name, a.indexByFile[name]); err != nil {
+		if stored, readErr := a.readIndex(name); readErr == nil && stored.Size == previousSize {
+			err = errors.Join(err, file.Truncate(previousSize))
+		}
+	}
+	return err
+}
+
+func writeTotals(file io.Writer, totals []*client.Total) error {
 	output := bufio.NewWriter(file)
 	writer := NewJSONLinesWriter[client.Total](output)
 	for _, total := range totals {
@@ -154,11 +175,5 @@ func (a *archive) appendTotals(name string, totals []*client.Total) error {
 			return err
 		}
 	}
-	if err := errors.Join(output.Flush(), file.Sync(), a.directory.Sync()); err != nil {
-		return err
-	}
-	if a.SyncedSizes[name], err = file.Seek(0, io.SeekCurrent); err != nil {
-		return err
-	}
-	return a.writeIndex(name, a.indexByFile[name])
+	return output.Flush()
 }

@@ -37,6 +37,22 @@ fogsum roster change changes.csv --from 2m --output changes.proposal 2>&1 | grep
 echo '# A command that restarts nothing is noticed.'
 fogsum node restart center-1 --timeout 4s --command true 2>&1 | grep 'center-1 has not restarted'
 
+echo '# A paused node delays no command for long.'
+kill -STOP "$(<run/center-0.pid)"
+pause_time=$EPOCHSECONDS
+fogsum token create paused --scopes totals >/dev/null
+kill -CONT "$(<run/center-0.pid)"
+((EPOCHSECONDS - pause_time < 20))
+
+echo '# Each of two concurrent changes of a mesh takes effect.'
+for _ in {1..10}; do
+  fogsum mesh set s0 --cutoff 2100ms &
+  fogsum mesh set s0 --deadline 5100ms
+  wait $!
+  fogsum mesh list | grep '2.1s *5.1s'
+  fogsum mesh set s0 --cutoff 0s --deadline 0s
+done
+
 echo '# Five nodes grow to six.'
 fogsum node add --center 127.0.74.15
 fogsum-trial start center-5
