@@ -9,4 +9,3 @@ The models that tested the fixes left these. [scripts/](scripts) has their scrip
 - Two chained merges at one interval omitted live meters from two totals, once.
 - The cancellation of a merge soon after its application is refused for too few keys.
 - From the code: a meter encrypts its whole backlog before it sends any.
-- Seeds 7302177 and 7302659 of `TestSeeds` lack a relay's ack.
