@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/center/api/apitest"
+	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 // threeDayArchive is an export, in the working directory, of one total on each of 2027-01-02 to 2027-01-04.
@@ -155,4 +156,21 @@ func TestContinuousExportRefillsAShortFile(t *testing.T) {
 			a.checkRows()
 		})
 	}
+}
+
+func TestMoveAfterAKilledExportRepeatsNoRow(t *testing.T) {
+	a := newThreeDayArchive(t)
+	cursor, index := readFile(t, "cursor.json"), readFile(t, "index-2027-01-04.json")
+	a.publishTotal(1, a.midnight)
+	followFeed(t, a.cluster, ".")
+	apitest.RequireNoError(t, errors.Join(
+		os.WriteFile("cursor.json", cursor, 0o600), os.WriteFile("index-2027-01-04.json", index, 0o600)))
+	a.moveFiles(4)
+	followFeed(t, a.cluster, ".")
+	knownbug.Expect(t, "killed-export-then-move", "exported again", func() error {
+		if content, _ := os.ReadFile("2027-01-04.jsonl"); len(content) > 0 {
+			return errors.New("a row of the moved file was exported again")
+		}
+		return nil
+	})
 }
