@@ -327,8 +327,8 @@ func (m *Meter) sendSyncRequests(now Time, n *neighborhood, out *Output) {
 		s.confirmAt = now.Monotonic + m.drawOverdueBackoff(now, m.getOpenInterval(now)-1)
 	}
 	replica := m.startSetupAttempt(now, &s.timer, n)
-	if isUrgent && n.route.Link.HasNAT && s.timer.attemptCount <= maxUrgentAttemptCount {
-		// A queued reply is lost once the NAT's binding has expired.
+	if isUrgent && n.route.Link.HasNAT && m.hasEmittedSetUp && s.timer.attemptCount <= maxUrgentAttemptCount {
+		// A queued reply is lost once the NAT's binding has expired. In a first key setup, these retries fill a mesh.
 		s.timer.due = min(s.timer.due, now.Monotonic+m.drawUrgentBackoff()+m.getTiming().RadioTimeout())
 		m.scheduleWakeup(s.timer.due)
 	}

@@ -12,8 +12,8 @@ const maxQuietTicks, lateQuietTicks = maxBackoffTicks + 4, resumedBackoffTicks +
 // maxOverloadIntervals bounds the time for which a late total waits for requests that the link has no room for.
 const maxOverloadIntervals = 16
 
-// isLate reports whether the total has missed its deadline, or was withheld at it. It then has more time.
-func (t *Total) isLate() bool { return t.isOverdue || t.floorMetAt >= t.getCountTime() }
+// isLate reports whether the total has missed its deadline, was withheld at it, or gave it up. It then has more time.
+func (t *Total) isLate() bool { return t.isOverdue || t.isPostponed || t.floorMetAt >= t.getCountTime() }
 
 // GetLastSealTime returns the last moment at which a seal meets the deadline. A late total that meets its
 // floor gets one interval from its last report, because a faulty meter can avoid counting as silent for ever.
@@ -58,6 +58,9 @@ func (t *Total) advanceSeal() (wakeAt time.Duration) {
 	}
 	if pauseEnd := t.getPauseEnd(); m.now < pauseEnd {
 		return pauseEnd
+	}
+	if !t.isLate() && m.now >= t.GetLastSealTime() && t.isOverloaded() {
+		t.isPostponed, t.lastRoundAt = true, never
 	}
 	lastAt := t.GetLastSealTime()
 	sealAt := min(t.getQuietTime(), lastAt)

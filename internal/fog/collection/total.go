@@ -46,6 +46,10 @@ type Total struct {
 	lastRoundAt time.Duration
 	// isRoundInherited means that the previous leader began them, on a link that worked.
 	isRoundInherited bool
+	// arrivalTimes holds the times of the last reports. isPostponed means that they showed an overload at the
+	// last moment for a seal.
+	arrivalTimes []time.Duration
+	isPostponed  bool
 	// countedCount is the number of reports that the center was told at countedAt, or -1.
 	countedCount int
 	countedAt    time.Duration
@@ -127,6 +131,7 @@ func (t *Total) AddReport(slot int, isFirstAttempt bool) {
 	hasReturned := meter.missCount > silentMissCount && !t.MeetsFloor()
 	t.AddStoredReport(slot)
 	t.recordReturn(slot)
+	t.addArrival()
 	if m.reportedAt, meter.missCount = m.now, 0; !t.isOverdue {
 		m.currentReportedAt = m.now
 	}
