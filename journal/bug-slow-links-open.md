@@ -16,7 +16,8 @@ A meter with an unnoticed new address is in the same state. Neither can tell tha
 | Once, two timings | 7 to 9 | 0 | 15 | 8 to 11 |
 
 The [deferral](bug-burst-collapses-mesh.md) removed the loss of most first sends, and raised the two cases to 69% and 59%. A first send is still lost if it goes to a failed leader, or in the short collapse when the deferral ends.
-A repair without a send takes 44 to 423 s, so only 7% finish within 70 s. For a single unnoticed address, a second send would still lose one meter in 400 at 5% loss. Only an ack for every report would end that, and was not built.
+A repair without a send takes 44 to 423 s, so only 7% finish within 70 s. An ack for every report [helps only on a link with spare capacity](bug-unnoticed-address-change.md).
+Holding every seal on a full link until the last moment passed 28 of 40 seeds of the first case instead of 24, and 27 of the second instead of 24. It delays every total with one dark meter, and was not kept.
 
 ## Restarts during a collection
 
@@ -28,7 +29,8 @@ On the channel, 1,000 with their acks take 33 s of the 30 s to spare. A restart 
 ## Overload and backlogs
 
 `multihop-overload` cannot be on time: 900 reports at the best 3.4 per second take 265 s. Its late totals have every live meter, and take 463 s in the median. The excess is our own traffic: the burst, which was scheduled for eight times the rate, costs the first 70 s,
-and from 350 s on the meters' overdue retries collide with the requests. No change was tried for that.
+and from 350 s on the meters' overdue retries collide with the requests. The burst, the reports and 40 s of shares alone take 375 s, which is 70% of the best goodput.
+A least window of two requests lowered the median of 6 seeds from 496 to 456 s, left the worst at 849 s, and omitted a few meters. It was not kept.
 
 `multihop-50` needs 37 s for 150 requests at 4 per second, and 20 s for the shares. It passes 92%. The omitted meters had a route, but their answer was lost, and their retry waited behind those of dark meters.
 
