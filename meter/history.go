@@ -120,11 +120,11 @@ func (m *Meter) CheckReading(reading Reading) error {
 	earlierWh, isRecorded := m.findReading(reading.Interval)
 	if tolerance := length / durationToleranceDivisor; !isRecorded &&
 		(reading.Duration < length-tolerance || reading.Duration > length+tolerance) {
-		return fmt.Errorf("%w: duration is %s, expected %s to %s",
-			ErrDuration, reading.Duration, length-tolerance, length+tolerance)
+		// A source's misplaced field can put a reading into the duration or the outage, so errors omit both.
+		return fmt.Errorf("%w: duration is not between %s and %s", ErrDuration, length-tolerance, length+tolerance)
 	}
 	if !isRecorded && (reading.Outage < 0 || reading.Outage > reading.Duration/2) {
-		return fmt.Errorf("%w: outage is %s, expected 0 to %s", ErrNoSupply, reading.Outage, reading.Duration/2)
+		return fmt.Errorf("%w: outage is not between 0 and half of the duration", ErrNoSupply)
 	}
 	if isRecorded && earlierWh != reading.Wh {
 		// Errors reach logs, so they never contain a valid reading.

@@ -200,3 +200,19 @@ func TestClockErrorEvictsNoCurrentPageOfAFullHistory(t *testing.T) {
 	n.runInterval(firstInterval + 4)
 	g.checkTotal(firstInterval+4, 5)
 }
+
+// A source with a misplaced field gives its reading as the duration or the outage.
+func TestRefusalDoesNotDependOnTheRefusedValue(t *testing.T) {
+	n := newNetwork(t)
+	n.startGroup(scheme.ElGamal, 5)
+	device := n.devices[0]
+	describeRefusals := func(value time.Duration) string {
+		return errors.Join(
+			device.recordReading(meter.Reading{Interval: firstInterval, Duration: value}),
+			device.recordReading(meter.Reading{Interval: firstInterval, Duration: 15 * time.Minute, Outage: value}),
+		).Error()
+	}
+	if first, second := describeRefusals(512*time.Second), describeRefusals(513*time.Second); first != second {
+		t.Errorf("errors are %q and %q, expected equal ones", first, second)
+	}
+}

@@ -107,7 +107,7 @@ func (r *fileReader) addRow(row table.Row) (err error) {
 	}
 	meterID := cmp.Or(row.Text("meter"), r.meterID)
 	if r.meterID = cmp.Or(r.meterID, meterID); meterID != r.meterID {
-		return row.Errorf("meter is %q, expected only the readings of meter %q", meterID, r.meterID)
+		return row.Errorf("meter differs from that of an earlier row, expected the readings of one meter")
 	}
 	switch earlier := r.samples[s.Interval]; {
 	case earlier.channels == nil:

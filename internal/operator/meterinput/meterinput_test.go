@@ -47,15 +47,15 @@ func TestReadFileNamesTheInvalidRow(t *testing.T) {
 		"8388609 Wh, expected":                "interval_start,wh\n2021-01-18T10:00:00Z,8388609\n",
 		`row 2: kwh: reading is out of range`: "interval_start,kwh\n2021-01-18T10:00:00Z,-1e30\n",
 		"row 2: interval_start is":            "interval_start,wh\n2021-01-18T10:01:00Z,1\n",
-		"row 2: duration_s is -2":             "interval_start,wh,Duration\n2021-01-18T10:00:00Z,1,-2\n",
-		"row 2: duration_s is -1":             "interval_start,wh,duration_s\n2021-01-18T10:00:00Z,1,-1\n",
+		"row 2: duration_s is not between":    "interval_start,wh,Duration\n2021-01-18T10:00:00Z,1,-2\n",
+		"row 2: duration_s is not between 0":  "interval_start,wh,duration_s\n2021-01-18T10:00:00Z,1,-1\n",
 		"has no readings":                     "interval_start,wh\n",
 		"duration is 0s":                      "interval_start,wh,duration_s\n2021-01-18T10:00:00Z,1,\n",
 		"exactly one of the columns":          "interval_start\n2021-01-18T10:00:00Z\n",
 		`unknown column "energy"`:             "interval_start,energy\n2021-01-18T10:00:00Z,1\n",
 
 		"row 3: reading conflicts": "interval_start,wh\n2021-01-18T10:00:00Z,1\n2021-01-18T11:00:00+01:00,2\n",
-		`row 3: meter is "b"`:      "meter,interval_start,wh\na,2021-01-18T10:00:00Z,1\nb,2021-01-18T10:15:00Z,2\n",
+		"row 3: meter differs":     "meter,interval_start,wh\na,2021-01-18T10:00:00Z,1\nb,2021-01-18T10:15:00Z,2\n",
 	} {
 		if _, err := readText(t, text); !strings.Contains(fmt.Sprint(err), expected) {
 			t.Errorf("error is %v, expected it to contain %q", err, expected)

@@ -173,3 +173,16 @@ func TestLinesUnderAHeaderWithOtherFieldsAreNotRecorded(t *testing.T) {
 		}
 	}
 }
+
+func TestMisplacedReadingIsInNoError(t *testing.T) {
+	for _, text := range []string{
+		formatRows("interval_start,kwh,meter,note", "0,3977,", "0,4127,"),
+		formatRows("interval_start,wh,duration_s", "900,-4127"),
+	} {
+		refusals, err := feedText(t, Process{}, &fakeRecorder{}, true, text)
+		_, message, _ := strings.Cut(fmt.Sprint(refusals, err), " row ")
+		if message == "" || strings.Contains(message, "4127") {
+			t.Errorf("%q gave refusals %v and error %v, expected a row without its value", text, refusals, err)
+		}
+	}
+}

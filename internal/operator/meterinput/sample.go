@@ -68,7 +68,7 @@ func (f format) newSample(instant time.Time) (sample, error) {
 // setSeconds sets the field duration_s or outage_s.
 func (s *sample) setSeconds(name string, seconds float64) error {
 	if isInRange := seconds >= 0 && seconds <= maxDurationSeconds; !isInRange {
-		return fmt.Errorf("%s is %v, expected 0 to %v", name, seconds, maxDurationSeconds)
+		return fmt.Errorf("%s is not between 0 and %v", name, maxDurationSeconds)
 	}
 	field := &s.Duration
 	if name == "outage_s" {
