@@ -20,6 +20,8 @@ type Source interface {
 	CanStore(interval uint32) bool
 	// GetPausedSlots returns the meters that may send nothing until their reading of interval.
 	GetPausedSlots(interval uint32) slotset.Set
+	// HasMajority reports whether the leader reaches a majority of the replicas, and has their records.
+	HasMajority() bool
 	// GetDetour returns the time that a request and its answer spend between replicas.
 	GetDetour(meter *Meter) time.Duration
 	SendRequest(meter *Meter, request wire.ReportRequest)
@@ -48,6 +50,7 @@ type Epoch struct {
 	source    Source
 	meters    []*Meter
 	isInForce bool
+	createdAt time.Duration
 	// unpausedAt holds, by slot, the time of the last manifest behind a NAT, unless one has been withheld since.
 	unpausedAt map[uint16]time.Duration
 	// collectors lists those of the meters.
@@ -61,7 +64,7 @@ type Epoch struct {
 func (m *Mesh) NewEpoch(config EpochConfig, source Source) *Epoch {
 	return &Epoch{
 		EpochConfig: config, mesh: m, source: source, resumedUntil: longAgo, drain: newDrain(),
-		unpausedAt: map[uint16]time.Duration{},
+		createdAt: m.now, unpausedAt: map[uint16]time.Duration{},
 	}
 }
 

@@ -13,9 +13,9 @@ func (meter *Meter) HandleManifestRequest(isWithheld bool) {
 	}
 }
 
-// getPauseEnd returns the time by which every missing meter has ended its pause, or a past time.
+// getPauseEnd returns the time by which every missing meter has ended its pause toward this leader, or a past time.
 func (t *Total) getPauseEnd() time.Duration {
-	end, e, m := longAgo, t.epoch, t.epoch.mesh
+	end, e, m := t.getMinorityWaitEnd(), t.epoch, t.epoch.mesh
 	for interval := m.closedInterval + 2; m.HasNAT; interval-- {
 		readingEnd := m.GetCloseTime(interval) + m.Timing.Burst() + m.Timing.Cutoff
 		if readingEnd <= m.now {

@@ -191,6 +191,8 @@ func selectDisposition(isNew bool) Disposition {
 func (l *leader) replyToReport(u uplink, interval uint32, disposition Disposition, needsReply bool) {
 	g := u.group
 	switch t := l.findTotal(u.meter, interval); {
+	case l.collection.HasNAT && interval >= g.getHorizon() && l.node.isCenterUnreachable():
+		// A replica with the center has confirmed the roster for it, and only the meter's retries can reach that one.
 	case disposition == OutOfRange:
 		if l.isTooEarly(interval) {
 			l.queuePrematureReply(waitingReply{meter: u.meter, to: u.from, interval: interval})

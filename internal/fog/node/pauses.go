@@ -34,3 +34,6 @@ func (u uplink) recordPause() {
 func (s *servedEpoch) GetPausedSlots(interval uint32) slotset.Set {
 	return s.group.Records.Table(s.epoch.getPauseKey(interval)).Slots()
 }
+
+// HasMajority implements collection.Source.
+func (s *servedEpoch) HasMajority() bool { return s.group.HasMergedMajority() }

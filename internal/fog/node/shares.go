@@ -124,6 +124,10 @@ func (l *leader) requestShares(totals []*total) {
 				responseSize := wire.GetShareResponseSize(t.epoch.sizes.Response)
 				wire.SetSequence(body, state.StartExchange(wire.Overhead+len(body), responseSize))
 				l.send(m, wire.TypeShareRequest, body)
+				// The last seal leaves three timeouts, and a copy makes each count twice.
+				if r.IsDecisiveRetry(holder) && now >= t.GetLastSealTime() && !l.collection.IsOverdue(t.interval) {
+					l.send(m, wire.TypeShareRequest, body)
+				}
 				r.AddRequest(holder, state.GetExpiry())
 				l.node.stats.ShareRequests++
 			}

@@ -54,7 +54,7 @@ func (s sources) selectContact(timeoutCount int, now, bindingTime time.Duration)
 }
 
 // selectNATPath returns false if the leader has not heard m behind a NAT. If the meter does not answer the default
-// gateway, the path is that of its keepalive.
+// gateway, or its own gateway has failed, the path is that of its keepalive.
 func (l *leader) selectNATPath(m meter) (_ path, found bool) {
 	known, found := m.epoch.served.sources[m.slot]
 	if !found {
@@ -66,6 +66,13 @@ func (l *leader) selectNATPath(m meter) (_ path, found bool) {
 		keepalive := m.epoch.keepalives[m.slot].selectContact(state.GetTimeoutCount(), now, bindingTime)
 		if keepalive.isOpen(now, bindingTime) {
 			return keepalive.path, true
+		}
+	}
+	if selected.gateway != l.node.Node && !l.node.findPeer(selected.gateway).IsReachable() {
+		for _, keepalive := range []contact{m.epoch.keepalives[m.slot].primary, m.epoch.keepalives[m.slot].alternate} {
+			if keepalive.gateway == l.node.Node && keepalive.isOpen(now, bindingTime) {
+				return keepalive.path, true
+			}
 		}
 	}
 	return selected.path, true

@@ -90,6 +90,14 @@ func (s *Session) IsEarlyRetry(index int) bool {
 	return count > 0 && count < undelayedAttemptCount
 }
 
+// IsDecisiveRetry reports whether the next request to a result of IterateDue is a retry that the attempt may be
+// waiting for alone.
+func (s *Session) IsDecisiveRetry(index int) bool {
+	const maxLackingCount = 2
+	h := s.findHolder(index)
+	return h.HasReported && h.attemptCount > 0 && len(s.ListResponses())+maxLackingCount >= s.requiredCount
+}
+
 // ExpireRequests ends the requests whose time has passed.
 func (s *Session) ExpireRequests(now time.Duration) {
 	for position := range s.holders {

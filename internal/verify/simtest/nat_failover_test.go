@@ -1,0 +1,45 @@
+package simtest
+
+import (
+	"testing"
+	"time"
+)
+
+// fog0 and fog1 fail together. Without a backhaul they still give receipts, which end the meters' retries.
+func TestLoneLeaderBehindANATLeavesOutNoLiveMeter(t *testing.T) {
+	for name, isKilled := range map[string]bool{"no backhaul": false, "killed": true} {
+		runForSeeds(t, name, 2, func(t *testing.T, seeded Plan) {
+			plan := natLink.newPlan(seeded.Seed, 16, 40)
+			plan.HasScriptedOutage = true
+			s := newLinkSimulation(plan)
+			start := s.getCloseTime(firstInterval) + s.Timing.Interval/2
+			s.scheduleFault(MeterDark, start, never/4, 0)
+			if isKilled {
+				s.scheduleFault(FogCrash, start, s.getHealTime(), 0, 1)
+			}
+			s.scheduleAt(start, func() {
+				for _, f := range s.fogs[:2] {
+					f.disconnectFrom(centerEndpoints|1<<s.fogs[2].endpoint, s.getHealTime())
+				}
+			})
+			requireNoViolation(t, s)
+			requirePublishedBy(t, s, s.listTotalIDs(firstInterval+8), s.getHealTime())
+			for _, id := range s.listTotalIDs(firstInterval + 16) {
+				t.Log("D", int((s.history.totals[id].settledAt - s.getCloseTime(id.interval)).Seconds()), len(s.history.totals[id].meters))
+		})
+	}
+}
+
+// The meters send their first attempts to fog1, which has led the previous collection.
+func TestFailureOfAFollowerAfterAFailbackDelaysNoTotalBehindANAT(t *testing.T) {
+	runForSeeds(t, "nat", 4, func(t *testing.T, plan Plan) {
+		plan.Timing, plan.MeterCounts, plan.Mesh.NATTimeout = longTiming, []int{10}, 30*time.Second
+		s := newTestSimulation(plan)
+		closeTime := s.getCloseTime(firstInterval + 1)
+		s.scheduleFault(MeterDark, closeTime, never/4, 0)
+		s.scheduleFault(FogCrash, closeTime-s.Timing.Interval-5*time.Second, closeTime-time.Minute, 0)
+		s.scheduleFault(FogCrash, closeTime+40*time.Second, s.getHealTime(), 1)
+		requireAllPublished(t, s)
+		requirePublishedBy(t, s, []totalID{{0, firstInterval + 1}}, closeTime+s.Timing.Cutoff+3*time.Second)
+	})
+}
