@@ -67,13 +67,16 @@ func (m *Meter) sendPolls(now Time, n *neighborhood, out *Output) {
 	}
 }
 
-// sendKeepalive follows an ack of interval. Until the cutoff, a holder that polls behind a NAT also keeps a
-// binding to the replica that would replace the leader, unless the link is near its capacity.
-func (m *Meter) sendKeepalive(now Time, e *epoch, interval uint32, out *Output) {
+// sendKeepalive follows an ack of interval from replica. Until the cutoff, a holder that polls behind a NAT also keeps
+// bindings to the leader and to the replica that would replace it, unless the link is near its capacity.
+func (m *Meter) sendKeepalive(now Time, e *epoch, replica int, interval uint32, out *Output) {
 	n, timing := e.neighborhood, m.getTiming()
 	if !n.poll.isActive || !e.isHolder() || !n.route.Link.HasNAT || len(n.route.Replicas) == 1 ||
 		m.getCongestedTime() > 0 || now.Wall.Sub(timing.CloseTime(interval)) >= timing.Cutoff {
 		return
+	}
+	if replica != int(n.leader) {
+		m.emitPoll(e, int(n.leader), 0, out)
 	}
 	successor := 0
 	if n.leader == 0 {

@@ -245,7 +245,7 @@ func (m *Meter) handleAck(now Time, e *epoch, replica int, ack wire.Ack, out *Ou
 	}
 	if isCurrent {
 		n.poll.handleAck(now, time.Duration(ack.PollDelay)*tick)
-		m.sendKeepalive(now, e, ack.Interval, out)
+		m.sendKeepalive(now, e, replica, ack.Interval, out)
 	}
 	if ack.Status == wire.StatusOffsetsStored {
 		return m.handleOffsetsStored(e)
