@@ -173,7 +173,8 @@ func (meter *Meter) Reply(size int, send func()) {
 		c.replies = append(c.replies, reply{sendAt, send})
 	}
 	c.window.CountTraffic(now, congestion.GetCost(size))
-	if c.replyCount++; c.replyCount >= repliesPerEcho && c.window.IsOpen(now) {
+	if c.replyCount++; (c.replyCount >= repliesPerEcho || c.window.IsTimeoutStale(c.mesh.Timing)) &&
+		c.window.IsOpen(now) {
 		c.replyCount = 0
 		meter.sendEcho(requestEcho)
 	}

@@ -20,8 +20,8 @@ type Source interface {
 	CanStore(interval uint32) bool
 	// GetPausedSlots returns the meters that may send nothing until their reading of interval.
 	GetPausedSlots(interval uint32) slotset.Set
-	// HasMajority reports whether the leader reaches a majority of the replicas, and has their records.
-	HasMajority() bool
+	// HasFencedMajority reports whether a majority of the replicas has ever answered this leader.
+	HasFencedMajority() bool
 	// GetDetour returns the time that a request and its answer spend between replicas.
 	GetDetour(meter *Meter) time.Duration
 	SendRequest(meter *Meter, request wire.ReportRequest)

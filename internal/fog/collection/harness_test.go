@@ -92,7 +92,7 @@ func (h *harness) CanStore(uint32) bool { return !h.isStoreFull }
 
 func (h *harness) GetPausedSlots(uint32) slotset.Set { return nil }
 
-func (h *harness) HasMajority() bool { return true }
+func (h *harness) HasFencedMajority() bool { return true }
 
 func (h *harness) GetDetour(*collection.Meter) time.Duration { return 0 }
 

@@ -1,7 +1,7 @@
 package collection
 
-// Behind a NAT, a meter that is silent toward a leader without a majority may be sending to the other replicas, and
-// may have their receipt. If they lack the center, it comes for a manifest once their horizon has passed.
+// Until a majority of the replicas has answered a leader, its predecessor may still give receipts, which silence the
+// meters behind a NAT. That one lacks the center, so they come for a manifest once its horizon has passed.
 
 import (
 	"time"
@@ -10,10 +10,10 @@ import (
 )
 
 // getMinorityWaitEnd returns the time by which every missing meter that is alive has called this leader, or a past
-// time if the leader has a majority.
+// time if no predecessor can give receipts.
 func (t *Total) getMinorityWaitEnd() time.Duration {
 	end, e, m := longAgo, t.epoch, t.epoch.mesh
-	if !m.HasNAT || e.source.HasMajority() {
+	if !m.HasNAT || e.source.HasFencedMajority() {
 		return end
 	}
 	contactPeriod := (roster.MinLead + 1) * m.Timing.Interval

@@ -22,6 +22,7 @@ type RoundTrip struct {
 	// least is the lowest of the sampleCount samples of this interval.
 	least       time.Duration
 	sampleCount int
+	latest      time.Duration
 }
 
 func (r *RoundTrip) addSample(sample time.Duration, timing deployment.Timing) {
@@ -31,7 +32,7 @@ func (r *RoundTrip) addSample(sample time.Duration, timing deployment.Timing) {
 	if r.sampleCount++; r.sampleCount == 1 || sample < r.least {
 		r.least = sample
 	}
-	r.Base = min(r.Base, sample)
+	r.Base, r.latest = min(r.Base, sample), sample
 	sample = min(sample, 3*r.getLimit(timing)) // the backlog of a collapsed mesh says nothing of the next request
 	r.Deviation += ((sample - r.Smoothed).Abs() - r.Deviation) / 8
 	r.Smoothed += (sample - r.Smoothed) / 8
@@ -79,6 +80,12 @@ func (r *RoundTrip) getLimit(timing deployment.Timing) time.Duration {
 // isQueueing reports whether the round trip is near or above its target.
 func (r *RoundTrip) isQueueing(timing deployment.Timing) bool {
 	return r.Smoothed > r.getTarget(timing)*3/4
+}
+
+// IsTimeoutStale reports whether the latest sample is that of a fast, idle link, and earlier ones still double
+// the timeout, as after a stall of the host.
+func (r *RoundTrip) IsTimeoutStale(timing deployment.Timing) bool {
+	return r.latest > 0 && r.latest < getSlack(timing)/4 && r.getTimeout(timing) > 2*getSlack(timing)
 }
 
 // getTimeout returns the time after which a request counts as unanswered.

@@ -35,5 +35,5 @@ func (s *servedEpoch) GetPausedSlots(interval uint32) slotset.Set {
 	return s.group.Records.Table(s.epoch.getPauseKey(interval)).Slots()
 }
 
-// HasMajority implements collection.Source.
-func (s *servedEpoch) HasMajority() bool { return s.group.HasMergedMajority() }
+// HasFencedMajority implements collection.Source.
+func (s *servedEpoch) HasFencedMajority() bool { return s.group.HasFencedMajority() }

@@ -278,6 +278,12 @@ func (g *Group) HasMergedMajority() bool {
 	return g.hasMajority(true, func(f *follower) bool { return f.isMerged && f.IsReachable() })
 }
 
+// HasFencedMajority reports whether a majority of the replicas has ever answered this leader, so that no
+// earlier one can give a receipt.
+func (g *Group) HasFencedMajority() bool {
+	return g.hasMajority(true, func(f *follower) bool { return f.isMerged })
+}
+
 // IsDurable reports whether a majority of the replicas has fsynced the records up to batch.
 func (g *Group) IsDurable(batch uint64) bool {
 	isOnOwnDisk := g.log.GetDurableBatch(g.log.node) >= batch

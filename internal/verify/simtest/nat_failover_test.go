@@ -24,8 +24,6 @@ func TestLoneLeaderBehindANATLeavesOutNoLiveMeter(t *testing.T) {
 			})
 			requireNoViolation(t, s)
 			requirePublishedBy(t, s, s.listTotalIDs(firstInterval+8), s.getHealTime())
-			for _, id := range s.listTotalIDs(firstInterval + 16) {
-				t.Log("D", int((s.history.totals[id].settledAt - s.getCloseTime(id.interval)).Seconds()), len(s.history.totals[id].meters))
 		})
 	}
 }
@@ -41,5 +39,24 @@ func TestFailureOfAFollowerAfterAFailbackDelaysNoTotalBehindANAT(t *testing.T) {
 		s.scheduleFault(FogCrash, closeTime+40*time.Second, s.getHealTime(), 1)
 		requireAllPublished(t, s)
 		requirePublishedBy(t, s, []totalID{{0, firstInterval + 1}}, closeTime+s.Timing.Cutoff+3*time.Second)
+	})
+}
+
+// The stalls of fog0 during the key setup inflate the round trips from which the first collection starts.
+func TestCutLeaderAfterStallsDelaysATotalByAtMostThreeSeconds(t *testing.T) {
+	runForSeeds(t, "nat", 8, func(t *testing.T, plan Plan) {
+		plan.Timing, plan.MeterCounts, plan.Mesh.NATTimeout = longTiming, []int{20}, 30*time.Second
+		plan.Burst = 30 * time.Second
+		s := newTestSimulation(plan)
+		closeTime := s.getCloseTime(firstInterval)
+		for start := time.Second; start < closeTime-20*time.Second; start += 2100 * time.Millisecond {
+			s.scheduleFault(FogPause, start, start+2*time.Second, 0)
+		}
+		s.scheduleFault(MeterDark, closeTime, never/4, 0)
+		s.scheduleAt(closeTime+38*time.Second, func() {
+			s.findFogLeader().disconnectFrom(meterEndpoints, closeTime+s.Timing.Deadline)
+		})
+		requireAllPublished(t, s)
+		requirePublishedBy(t, s, []totalID{{0, firstInterval}}, closeTime+s.Timing.Cutoff+3*time.Second)
 	})
 }
