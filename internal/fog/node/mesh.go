@@ -73,7 +73,11 @@ func (m *mesh) applyState(state *rpc.MeshState, groups []*group) {
 		m.elector.HandleReplacement(n.now-m.leader.since > 4*m.timing.Interval)
 	}
 	m.elector.HandleNewLeader()
-	m.resign()
+	if isSameFence {
+		m.resign(groups...)
+	} else {
+		m.resign()
+	}
 	m.timing = state.Mesh.ApplyTiming(n.Deployment.Timing)
 	m.groups, m.peers = groups, nil
 	for _, g := range groups {
@@ -93,11 +97,14 @@ func (m *mesh) applyState(state *rpc.MeshState, groups []*group) {
 	}
 }
 
-func (m *mesh) resign() {
+// resign ends this node's collection, and its replication of all groups but retained.
+func (m *mesh) resign(retained ...*group) {
 	if m.leader != nil {
 		m.leaderStatus, m.leaderStatusAt, m.leader = m.leader.getStatus(), m.node.now, nil
 		for _, g := range m.groups {
-			g.Resign()
+			if !slices.Contains(retained, g) {
+				g.Resign()
+			}
 		}
 	}
 }

@@ -86,15 +86,21 @@ func (g *Group) RaiseFence(fence uint64) {
 	}
 }
 
-// Lead makes this node the leader under fence, with peers as the other replicas.
+// Lead makes this node the leader under fence, with peers as the other replicas. If it already is, the followers that
+// remain keep their state, because a new Sync could wait behind their catch-up.
 func (g *Group) Lead(fence uint64, peers []*peer.Peer) {
-	g.RaiseFence(fence)
-	g.Resign()
-	if g.isLeader = fence == g.fence; g.isLeader {
-		for _, p := range peers {
-			g.followers = append(g.followers, follower{Peer: p})
+	if g.RaiseFence(fence); fence != g.fence {
+		g.Resign()
+		return
+	}
+	followers := make([]follower, len(peers))
+	for index, p := range peers {
+		followers[index] = follower{Peer: p}
+		if f, isFormer := g.findSource(p); f != nil && !isFormer {
+			followers[index] = *f
 		}
 	}
+	g.isLeader, g.followers = true, followers
 }
 
 // IsLedBy reports whether p has synced under the highest known fence.
