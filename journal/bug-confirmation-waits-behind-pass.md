@@ -17,4 +17,4 @@ whose passes went on after their totals were published. Those range proofs slowe
 `TestDiagnosis` kills the leader at a random response, and assumed two from each meter. 8 of 60 runs with wrong holders now ended before theirs. It keeps its draw, and kills the leader at the
 publication if that comes first.
 
-In the same runs, one total on 100 kbit/s took 120.9 s. It was sealed at 99 s with exactly 44 correct holders, and one of them missed four requests in a row. That is not fixed.
+In the same runs, one total on 100 kbit/s took 120.9 s. It was sealed at 99 s with exactly 44 correct holders, and one of them missed four requests in a row. That had [its own fix](bug-last-holder-misses-deadline.md).

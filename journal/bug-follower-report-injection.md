@@ -15,6 +15,9 @@ with the same responses: the set is unchanged, so no holder answers twice. On re
 bytes that look random to the leader. So it must freeze either, and the meter may never return. A signature would tell them apart, but adds 64 bytes to a report of 57,
 and would take nothing from the attacker: any replica can ask to lead, and then withhold a total. Invented share offsets are left to the diagnosis.
 
+**Tried for that.** The leader left out the reports that it had not received itself, wherever the floor allowed. The attacked total was then published, without the dark meter. But the same rule dropped a receipted report
+(`TestReceiptedReportOfAnUnregisteredFollowerIsMerged`), and healthy meters that reach only a follower (`TestLeaderThatMetersCannotReachDelaysATotalByAtMostThreeSeconds`). Those are ordinary faults, so it was undone.
+
 **Cost.** After a failover, a total with a faulty meter is `undecodable` up to four rounds of requests later. Past its last seal time, it waits one timeout. Other totals get no request.
 
 **Test.** `TestLeaderTakesNoAppendUnderItsOwnFence` in `internal/fog/node`, and `TestReportOfAMeterReplacesOneThatAFollowerInvented` in `internal/verify/simtest`, which fails without the fix.
