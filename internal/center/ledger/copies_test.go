@@ -117,3 +117,16 @@ func TestCopyIsNotImportedUnderAnotherRoster(t *testing.T) {
 		t.Errorf("the import gives %+v, expected only a failure", result)
 	}
 }
+
+func TestFogNodeGetsOnlyTheCopiesThatItLacks(t *testing.T) {
+	c, _ := newBackedUpCenter()
+	for _, interval := range []uint32{100, 101, 103} {
+		publishAtClose(c, interval)
+	}
+	request := rpc.NewPollRequest()
+	request.CopyInventory = &rpc.CopyInventory{LatestInterval: 103, Stored: map[uint32][]byte{0: {0b0101}}}
+	if copies := schemetest.Must(c.Exchange(1, request)).GetMissingCopies().GetCopies(); len(copies) != 1 ||
+		copies[0].Interval != 100 {
+		t.Errorf("the missing copies are %v, expected that of interval 100", copies)
+	}
+}

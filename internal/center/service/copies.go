@@ -6,6 +6,7 @@ package service
 //   - A returned copy gets the checks of an exported row, and fills only a held interval.
 
 import (
+	"cmp"
 	"context"
 	"crypto/aes"
 	"crypto/cipher"
@@ -19,9 +20,11 @@ import (
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/center/site"
 	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
+	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
 const (
@@ -32,7 +35,11 @@ const (
 	maxCopyPageBytes   = 64 << 10
 	// initialCopyIntervals is how far a node without a cursor reads back. It covers a write that a crash interrupted.
 	initialCopyIntervals = 2
+	// maxMissingCopies keeps a backfill, of one request a second, from filling a slow backhaul.
+	maxMissingCopies = 16
 )
+
+var errNoOutcome = errors.New("the ledger has no outcome")
 
 func (s *Service) newCopyCipher(serial uint32) (cipher.AEAD, error) {
 	secrets := s.config.Secrets.ListSerials()
@@ -77,13 +84,35 @@ func (s *Service) readCopyPage(
 	return page, nil
 }
 
+func (s *Service) readMissingCopies(
+	reader keyvalue.Reader, state *ledger.State, node uint32, inventory *rpc.CopyInventory,
+) (*rpc.OutcomeCopies, error) {
+	missing := &rpc.OutcomeCopies{}
+	for _, group := range state.ListAssignedGroups(node) {
+		stored := slotset.Set(inventory.Stored[group.Number])
+		for age := range min(deployment.RetainedIntervals, inventory.LatestInterval) {
+			interval := inventory.LatestInterval - age
+			if interval < group.FirstInterval || len(missing.Copies) == maxMissingCopies {
+				break
+			} else if stored.Contains(int(age)) {
+				continue
+			}
+			if sealed, err := s.sealCopy(reader, state, group, interval); err == nil {
+				missing.Copies = append(missing.Copies, sealed)
+			} else if !errors.Is(err, errNoOutcome) {
+				return nil, err
+			}
+		}
+	}
+	return missing, nil
+}
+
 func (s *Service) sealCopy(
 	reader keyvalue.Reader, state *ledger.State, group *ledger.Group, interval uint32,
 ) (*rpc.OutcomeCopy, error) {
 	record, err := ledger.ReadRecord(reader, group.Number, interval)
 	if record == nil {
-		return nil, errors.Join(err,
-			fmt.Errorf("neighborhood %q has no outcome for interval %d of the feed", group.Id, interval))
+		return nil, fmt.Errorf("neighborhood %q, interval %d: %w", group.Id, interval, cmp.Or(err, errNoOutcome))
 	}
 	current := site.BuildHistory(state.ListSiteChanges(group)).FindSite(interval)
 	plaintext, encodeErr := proto.Marshal(&ledgerpb.ImportedOutcome{
@@ -95,7 +124,10 @@ func (s *Service) sealCopy(
 	if err := errors.Join(encodeErr, err); err != nil {
 		return nil, err
 	}
-	return &rpc.OutcomeCopy{Interval: interval, KeySerial: serial, Ciphertext: aead.Seal(nil, nil, plaintext, nil)}, nil
+	return &rpc.OutcomeCopy{
+		Neighborhood: group.Number, Interval: interval, KeySerial: serial,
+		Ciphertext: aead.Seal(nil, nil, plaintext, nil),
+	}, nil
 }
 
 // CopyImportResult is the result of ImportCopies.

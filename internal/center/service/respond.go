@@ -60,6 +60,12 @@ func (s *Service) Respond(
 			return nil, err
 		}
 	}
+	if request.CopyInventory != nil {
+		var err error
+		if response.MissingCopies, err = s.readMissingCopies(reader, state, node, request.CopyInventory); err != nil {
+			return nil, err
+		}
+	}
 	writeResults, configBytes := written.Results, 0
 	var incomplete []int
 	var requestedRosters []*roster.Roster

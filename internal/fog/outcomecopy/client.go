@@ -11,6 +11,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -39,6 +40,9 @@ type Client struct {
 	mutex sync.Mutex
 	// latestPage is the page with the highest cursor.
 	latestPage *rpc.CopyPage
+	// neighborhoods are those of the latest assignment. A change of them sets needsBackfill.
+	neighborhoods []uint32
+	needsBackfill atomic.Bool
 }
 
 // NewClient returns a client that stores copies in dataDirectory, which the caller has locked.
@@ -56,6 +60,7 @@ func (c *Client) Exchange(ctx context.Context, request *rpc.ExchangeRequest) *rp
 	response := c.exchange(ctx, request)
 	if page := response.GetCopyPage(); page.GetNextCursor() != nil && len(page.Sequences) == len(page.Copies) {
 		c.addPage(page)
+		c.recordAssignment(response.Assignment)
 	}
 	return response
 }
@@ -106,6 +111,8 @@ func (c *Client) Run(ctx context.Context) error {
 func (c *Client) runTransfers(ctx context.Context) error {
 	// returnedHistory starts as the history of a center that was never restored.
 	var returnedHistory uint64
+	// inventory is nil unless a backfill is in progress.
+	var inventory *rpc.CopyInventory
 	for ctx.Err() == nil {
 		switch page := c.getLatestPage(); {
 		case page.NextCursor.History != returnedHistory && page.NextCursor.History != unknownHistory:
@@ -119,6 +126,15 @@ func (c *Client) runTransfers(ctx context.Context) error {
 		case page.HasMore:
 			if c.Exchange(ctx, rpc.NewPollRequest()).GetCopyPage() == nil {
 				waitForSignal(ctx, time.After(retryDelay))
+			}
+		case c.needsBackfill.Swap(false):
+			if err := c.store.flushQueue(); err != nil {
+				return err
+			}
+			inventory = c.readInventory()
+		case inventory != nil:
+			if waitForSignal(ctx, time.After(retryDelay)) && c.fetchMissing(ctx, inventory) {
+				inventory = nil
 			}
 		default:
 			// This follows the return, so that no copy expires during an outage of the center.

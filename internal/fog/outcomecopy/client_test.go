@@ -13,6 +13,7 @@ import (
 
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
 // fakeCenter has one outcome for each interval from 1 to head, whose sequence is the interval.
@@ -20,6 +21,7 @@ type fakeCenter struct {
 	sync.Mutex
 	history, head     uint64
 	held              *rpc.HeldRange
+	assignment        *rpc.Assignment
 	returnCount       int
 	returnedIntervals []uint32
 }
@@ -38,6 +40,15 @@ func (c *fakeCenter) serveExchange(_ context.Context, request *rpc.ExchangeReque
 		}
 		return &rpc.ExchangeResponse{HeldRange: c.held}
 	}
+	if inventory := request.CopyInventory; inventory != nil {
+		missing := &rpc.OutcomeCopies{}
+		for interval := uint32(1); interval <= inventory.LatestInterval && len(missing.Copies) < 16; interval++ {
+			if !slotset.Set(inventory.Stored[0]).Contains(int(inventory.LatestInterval - interval)) {
+				missing.Copies = append(missing.Copies, &rpc.OutcomeCopy{Interval: interval})
+			}
+		}
+		return &rpc.ExchangeResponse{MissingCopies: missing}
+	}
 	next := &rpc.CopyCursor{History: c.history, Sequence: request.CopyCursor.Sequence}
 	if request.CopyCursor.History != c.history {
 		next.Sequence = c.head
@@ -49,7 +60,7 @@ func (c *fakeCenter) serveExchange(_ context.Context, request *rpc.ExchangeReque
 		page.Copies = append(page.Copies, &rpc.OutcomeCopy{Interval: uint32(next.Sequence), Ciphertext: []byte{1}})
 	}
 	page.HasMore = next.Sequence < c.head
-	return &rpc.ExchangeResponse{CopyPage: page}
+	return &rpc.ExchangeResponse{CopyPage: page, Assignment: c.assignment}
 }
 
 // runNode runs a client with concurrent exchanges for each of heads, and returns its disk after a power failure.
@@ -134,5 +145,15 @@ func TestInterruptedWriteHidesNoOtherCopy(t *testing.T) {
 		restored := &fakeCenter{history: 1, held: &rpc.HeldRange{To: 10}}
 		runNode(t, disk, restored, 0)
 		checkReturnedRange(t, restored, 1, 5)
+	})
+}
+
+func TestRestartedNodeFetchesTheCopiesThatItMissed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		original := &fakeCenter{assignment: &rpc.Assignment{Neighborhoods: []*rpc.AssignedNeighborhood{{}}}}
+		disk := runNode(t, runNode(t, vfs.NewCrashableMem(), original, 20, 21), original, 300)
+		restored := &fakeCenter{history: 1, held: &rpc.HeldRange{To: 1000}}
+		runNode(t, disk, restored, 0)
+		checkReturnedRange(t, restored, 1, 301)
 	})
 }

@@ -109,6 +109,7 @@ type ExchangeRequest struct {
 	CopyCursor *CopyCursor `protobuf:"bytes,20,opt,name=copy_cursor,json=copyCursor,proto3" json:"copy_cursor,omitempty"`
 	// If present, the center imports the outcomes that it lacks, applies nothing else, and returns held_range.
 	ReturnedCopies *OutcomeCopies `protobuf:"bytes,21,opt,name=returned_copies,json=returnedCopies,proto3" json:"returned_copies,omitempty"`
+	CopyInventory  *CopyInventory `protobuf:"bytes,22,opt,name=copy_inventory,json=copyInventory,proto3" json:"copy_inventory,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -206,6 +207,13 @@ func (x *ExchangeRequest) GetReturnedCopies() *OutcomeCopies {
 	return nil
 }
 
+func (x *ExchangeRequest) GetCopyInventory() *CopyInventory {
+	if x != nil {
+		return x.CopyInventory
+	}
+	return nil
+}
+
 type ExchangeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The new incarnation, if the request registered the node.
@@ -222,8 +230,10 @@ type ExchangeResponse struct {
 	// The RPC address of each center node, learners included.
 	CenterAddresses []string `protobuf:"bytes,20,rep,name=center_addresses,json=centerAddresses,proto3" json:"center_addresses,omitempty"`
 	// From the same ledger state as results.
-	CopyPage      *CopyPage  `protobuf:"bytes,21,opt,name=copy_page,json=copyPage,proto3" json:"copy_page,omitempty"`
-	HeldRange     *HeldRange `protobuf:"bytes,22,opt,name=held_range,json=heldRange,proto3" json:"held_range,omitempty"`
+	CopyPage  *CopyPage  `protobuf:"bytes,21,opt,name=copy_page,json=copyPage,proto3" json:"copy_page,omitempty"`
+	HeldRange *HeldRange `protobuf:"bytes,22,opt,name=held_range,json=heldRange,proto3" json:"held_range,omitempty"`
+	// Some of the copies that the request's copy_inventory lacks, and none if it is complete.
+	MissingCopies *OutcomeCopies `protobuf:"bytes,23,opt,name=missing_copies,json=missingCopies,proto3" json:"missing_copies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -310,6 +320,13 @@ func (x *ExchangeResponse) GetCopyPage() *CopyPage {
 func (x *ExchangeResponse) GetHeldRange() *HeldRange {
 	if x != nil {
 		return x.HeldRange
+	}
+	return nil
+}
+
+func (x *ExchangeResponse) GetMissingCopies() *OutcomeCopies {
+	if x != nil {
+		return x.MissingCopies
 	}
 	return nil
 }
@@ -2199,7 +2216,7 @@ var File_center_proto protoreflect.FileDescriptor
 const file_center_proto_rawDesc = "" +
 	"\n" +
 	"\fcenter.proto\x12\tfogsum.v1\x1a\x0fdiagnosis.proto\x1a\n" +
-	"link.proto\x1a\x13outcomecopies.proto\"\xc2\x03\n" +
+	"link.proto\x1a\x13outcomecopies.proto\"\x83\x04\n" +
 	"\x0fExchangeRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12-\n" +
 	"\x12assignment_version\x18\x02 \x01(\x04R\x11assignmentVersion\x124\n" +
@@ -2212,7 +2229,8 @@ const file_center_proto_rawDesc = "" +
 	"\fmeasurements\x18\b \x03(\v2\x1a.fogsum.v1.LinkMeasurementR\fmeasurements\x126\n" +
 	"\vcopy_cursor\x18\x14 \x01(\v2\x15.fogsum.v1.CopyCursorR\n" +
 	"copyCursor\x12A\n" +
-	"\x0freturned_copies\x18\x15 \x01(\v2\x18.fogsum.v1.OutcomeCopiesR\x0ereturnedCopiesJ\x04\b\x05\x10\x06\"\xf7\x02\n" +
+	"\x0freturned_copies\x18\x15 \x01(\v2\x18.fogsum.v1.OutcomeCopiesR\x0ereturnedCopies\x12?\n" +
+	"\x0ecopy_inventory\x18\x16 \x01(\v2\x18.fogsum.v1.CopyInventoryR\rcopyInventoryJ\x04\b\x05\x10\x06\"\xb8\x03\n" +
 	"\x10ExchangeResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12+\n" +
 	"\x11stale_incarnation\x18\x02 \x01(\bR\x10staleIncarnation\x125\n" +
@@ -2224,7 +2242,8 @@ const file_center_proto_rawDesc = "" +
 	"\x10center_addresses\x18\x14 \x03(\tR\x0fcenterAddresses\x120\n" +
 	"\tcopy_page\x18\x15 \x01(\v2\x13.fogsum.v1.CopyPageR\bcopyPage\x123\n" +
 	"\n" +
-	"held_range\x18\x16 \x01(\v2\x14.fogsum.v1.HeldRangeR\theldRange\"\xc2\x02\n" +
+	"held_range\x18\x16 \x01(\v2\x14.fogsum.v1.HeldRangeR\theldRange\x12?\n" +
+	"\x0emissing_copies\x18\x17 \x01(\v2\x18.fogsum.v1.OutcomeCopiesR\rmissingCopies\"\xc2\x02\n" +
 	"\n" +
 	"Assignment\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12E\n" +
@@ -2421,55 +2440,58 @@ var file_center_proto_goTypes = []any{
 	(*LinkMeasurement)(nil),      // 28: fogsum.v1.LinkMeasurement
 	(*CopyCursor)(nil),           // 29: fogsum.v1.CopyCursor
 	(*OutcomeCopies)(nil),        // 30: fogsum.v1.OutcomeCopies
-	(*CopyPage)(nil),             // 31: fogsum.v1.CopyPage
-	(*HeldRange)(nil),            // 32: fogsum.v1.HeldRange
-	(*SetDiagnosis)(nil),         // 33: fogsum.v1.SetDiagnosis
-	(*CheckDiagnostic)(nil),      // 34: fogsum.v1.CheckDiagnostic
-	(*Diagnosis)(nil),            // 35: fogsum.v1.Diagnosis
+	(*CopyInventory)(nil),        // 31: fogsum.v1.CopyInventory
+	(*CopyPage)(nil),             // 32: fogsum.v1.CopyPage
+	(*HeldRange)(nil),            // 33: fogsum.v1.HeldRange
+	(*SetDiagnosis)(nil),         // 34: fogsum.v1.SetDiagnosis
+	(*CheckDiagnostic)(nil),      // 35: fogsum.v1.CheckDiagnostic
+	(*Diagnosis)(nil),            // 36: fogsum.v1.Diagnosis
 }
 var file_center_proto_depIdxs = []int32{
 	11, // 0: fogsum.v1.ExchangeRequest.operations:type_name -> fogsum.v1.Operation
 	28, // 1: fogsum.v1.ExchangeRequest.measurements:type_name -> fogsum.v1.LinkMeasurement
 	29, // 2: fogsum.v1.ExchangeRequest.copy_cursor:type_name -> fogsum.v1.CopyCursor
 	30, // 3: fogsum.v1.ExchangeRequest.returned_copies:type_name -> fogsum.v1.OutcomeCopies
-	3,  // 4: fogsum.v1.ExchangeResponse.assignment:type_name -> fogsum.v1.Assignment
-	22, // 5: fogsum.v1.ExchangeResponse.results:type_name -> fogsum.v1.Result
-	31, // 6: fogsum.v1.ExchangeResponse.copy_page:type_name -> fogsum.v1.CopyPage
-	32, // 7: fogsum.v1.ExchangeResponse.held_range:type_name -> fogsum.v1.HeldRange
-	9,  // 8: fogsum.v1.Assignment.neighborhoods:type_name -> fogsum.v1.AssignedNeighborhood
-	10, // 9: fogsum.v1.Assignment.peers:type_name -> fogsum.v1.FogPeer
-	8,  // 10: fogsum.v1.Assignment.meshes:type_name -> fogsum.v1.MeshState
-	4,  // 11: fogsum.v1.Assignment.former_neighborhoods:type_name -> fogsum.v1.FormerNeighborhood
-	7,  // 12: fogsum.v1.Mesh.radio:type_name -> fogsum.v1.Radio
-	6,  // 13: fogsum.v1.Mesh.expected_previous:type_name -> fogsum.v1.Mesh
-	6,  // 14: fogsum.v1.MeshState.mesh:type_name -> fogsum.v1.Mesh
-	23, // 15: fogsum.v1.MeshState.members:type_name -> fogsum.v1.Member
-	5,  // 16: fogsum.v1.AssignedNeighborhood.certificate:type_name -> fogsum.v1.ReplicaCertificate
-	13, // 17: fogsum.v1.Operation.get_state:type_name -> fogsum.v1.GetState
-	14, // 18: fogsum.v1.Operation.get_config:type_name -> fogsum.v1.GetConfig
-	15, // 19: fogsum.v1.Operation.get_frozen:type_name -> fogsum.v1.GetFrozen
-	19, // 20: fogsum.v1.Operation.freeze:type_name -> fogsum.v1.Freeze
-	21, // 21: fogsum.v1.Operation.publish:type_name -> fogsum.v1.Publish
-	20, // 22: fogsum.v1.Operation.count:type_name -> fogsum.v1.Count
-	16, // 23: fogsum.v1.Operation.store_epoch_key:type_name -> fogsum.v1.StoreEpochKey
-	17, // 24: fogsum.v1.Operation.store_addresses:type_name -> fogsum.v1.AddressBackup
-	18, // 25: fogsum.v1.Operation.locate_meter:type_name -> fogsum.v1.LocateMeter
-	12, // 26: fogsum.v1.Operation.lead:type_name -> fogsum.v1.Lead
-	33, // 27: fogsum.v1.Operation.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
-	34, // 28: fogsum.v1.Operation.check_diagnostic:type_name -> fogsum.v1.CheckDiagnostic
-	23, // 29: fogsum.v1.Lead.members:type_name -> fogsum.v1.Member
-	0,  // 30: fogsum.v1.Result.code:type_name -> fogsum.v1.Code
-	24, // 31: fogsum.v1.Result.state:type_name -> fogsum.v1.GroupState
-	25, // 32: fogsum.v1.Result.config:type_name -> fogsum.v1.NeighborhoodConfig
-	27, // 33: fogsum.v1.Result.frozen:type_name -> fogsum.v1.Frozen
-	35, // 34: fogsum.v1.GroupState.diagnoses:type_name -> fogsum.v1.Diagnosis
-	26, // 35: fogsum.v1.NeighborhoodConfig.epochs:type_name -> fogsum.v1.EpochConfig
-	17, // 36: fogsum.v1.NeighborhoodConfig.address_backups:type_name -> fogsum.v1.AddressBackup
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	31, // 4: fogsum.v1.ExchangeRequest.copy_inventory:type_name -> fogsum.v1.CopyInventory
+	3,  // 5: fogsum.v1.ExchangeResponse.assignment:type_name -> fogsum.v1.Assignment
+	22, // 6: fogsum.v1.ExchangeResponse.results:type_name -> fogsum.v1.Result
+	32, // 7: fogsum.v1.ExchangeResponse.copy_page:type_name -> fogsum.v1.CopyPage
+	33, // 8: fogsum.v1.ExchangeResponse.held_range:type_name -> fogsum.v1.HeldRange
+	30, // 9: fogsum.v1.ExchangeResponse.missing_copies:type_name -> fogsum.v1.OutcomeCopies
+	9,  // 10: fogsum.v1.Assignment.neighborhoods:type_name -> fogsum.v1.AssignedNeighborhood
+	10, // 11: fogsum.v1.Assignment.peers:type_name -> fogsum.v1.FogPeer
+	8,  // 12: fogsum.v1.Assignment.meshes:type_name -> fogsum.v1.MeshState
+	4,  // 13: fogsum.v1.Assignment.former_neighborhoods:type_name -> fogsum.v1.FormerNeighborhood
+	7,  // 14: fogsum.v1.Mesh.radio:type_name -> fogsum.v1.Radio
+	6,  // 15: fogsum.v1.Mesh.expected_previous:type_name -> fogsum.v1.Mesh
+	6,  // 16: fogsum.v1.MeshState.mesh:type_name -> fogsum.v1.Mesh
+	23, // 17: fogsum.v1.MeshState.members:type_name -> fogsum.v1.Member
+	5,  // 18: fogsum.v1.AssignedNeighborhood.certificate:type_name -> fogsum.v1.ReplicaCertificate
+	13, // 19: fogsum.v1.Operation.get_state:type_name -> fogsum.v1.GetState
+	14, // 20: fogsum.v1.Operation.get_config:type_name -> fogsum.v1.GetConfig
+	15, // 21: fogsum.v1.Operation.get_frozen:type_name -> fogsum.v1.GetFrozen
+	19, // 22: fogsum.v1.Operation.freeze:type_name -> fogsum.v1.Freeze
+	21, // 23: fogsum.v1.Operation.publish:type_name -> fogsum.v1.Publish
+	20, // 24: fogsum.v1.Operation.count:type_name -> fogsum.v1.Count
+	16, // 25: fogsum.v1.Operation.store_epoch_key:type_name -> fogsum.v1.StoreEpochKey
+	17, // 26: fogsum.v1.Operation.store_addresses:type_name -> fogsum.v1.AddressBackup
+	18, // 27: fogsum.v1.Operation.locate_meter:type_name -> fogsum.v1.LocateMeter
+	12, // 28: fogsum.v1.Operation.lead:type_name -> fogsum.v1.Lead
+	34, // 29: fogsum.v1.Operation.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
+	35, // 30: fogsum.v1.Operation.check_diagnostic:type_name -> fogsum.v1.CheckDiagnostic
+	23, // 31: fogsum.v1.Lead.members:type_name -> fogsum.v1.Member
+	0,  // 32: fogsum.v1.Result.code:type_name -> fogsum.v1.Code
+	24, // 33: fogsum.v1.Result.state:type_name -> fogsum.v1.GroupState
+	25, // 34: fogsum.v1.Result.config:type_name -> fogsum.v1.NeighborhoodConfig
+	27, // 35: fogsum.v1.Result.frozen:type_name -> fogsum.v1.Frozen
+	36, // 36: fogsum.v1.GroupState.diagnoses:type_name -> fogsum.v1.Diagnosis
+	26, // 37: fogsum.v1.NeighborhoodConfig.epochs:type_name -> fogsum.v1.EpochConfig
+	17, // 38: fogsum.v1.NeighborhoodConfig.address_backups:type_name -> fogsum.v1.AddressBackup
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_center_proto_init() }

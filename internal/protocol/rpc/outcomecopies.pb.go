@@ -30,6 +30,7 @@ type OutcomeCopy struct {
 	KeySerial uint32 `protobuf:"varint,2,opt,name=key_serial,json=keySerial,proto3" json:"key_serial,omitempty"`
 	// The ledger's ImportedOutcome under AES-GCM.
 	Ciphertext    []byte `protobuf:"bytes,3,opt,name=ciphertext,proto3" json:"ciphertext,omitempty"`
+	Neighborhood  uint32 `protobuf:"varint,4,opt,name=neighborhood,proto3" json:"neighborhood,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -85,6 +86,67 @@ func (x *OutcomeCopy) GetCiphertext() []byte {
 	return nil
 }
 
+func (x *OutcomeCopy) GetNeighborhood() uint32 {
+	if x != nil {
+		return x.Neighborhood
+	}
+	return 0
+}
+
+// CopyInventory lists the copies that a fog node has of the 672 intervals up to latest_interval.
+type CopyInventory struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	LatestInterval uint32                 `protobuf:"varint,1,opt,name=latest_interval,json=latestInterval,proto3" json:"latest_interval,omitempty"`
+	// For each neighborhood, a bitmap in which bit k stands for latest_interval - k.
+	Stored        map[uint32][]byte `protobuf:"bytes,2,rep,name=stored,proto3" json:"stored,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyInventory) Reset() {
+	*x = CopyInventory{}
+	mi := &file_outcomecopies_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyInventory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyInventory) ProtoMessage() {}
+
+func (x *CopyInventory) ProtoReflect() protoreflect.Message {
+	mi := &file_outcomecopies_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyInventory.ProtoReflect.Descriptor instead.
+func (*CopyInventory) Descriptor() ([]byte, []int) {
+	return file_outcomecopies_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *CopyInventory) GetLatestInterval() uint32 {
+	if x != nil {
+		return x.LatestInterval
+	}
+	return 0
+}
+
+func (x *CopyInventory) GetStored() map[uint32][]byte {
+	if x != nil {
+		return x.Stored
+	}
+	return nil
+}
+
 type OutcomeCopies struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Copies        []*OutcomeCopy         `protobuf:"bytes,1,rep,name=copies,proto3" json:"copies,omitempty"`
@@ -94,7 +156,7 @@ type OutcomeCopies struct {
 
 func (x *OutcomeCopies) Reset() {
 	*x = OutcomeCopies{}
-	mi := &file_outcomecopies_proto_msgTypes[1]
+	mi := &file_outcomecopies_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -106,7 +168,7 @@ func (x *OutcomeCopies) String() string {
 func (*OutcomeCopies) ProtoMessage() {}
 
 func (x *OutcomeCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_outcomecopies_proto_msgTypes[1]
+	mi := &file_outcomecopies_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -119,7 +181,7 @@ func (x *OutcomeCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeCopies.ProtoReflect.Descriptor instead.
 func (*OutcomeCopies) Descriptor() ([]byte, []int) {
-	return file_outcomecopies_proto_rawDescGZIP(), []int{1}
+	return file_outcomecopies_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *OutcomeCopies) GetCopies() []*OutcomeCopy {
@@ -141,7 +203,7 @@ type CopyCursor struct {
 
 func (x *CopyCursor) Reset() {
 	*x = CopyCursor{}
-	mi := &file_outcomecopies_proto_msgTypes[2]
+	mi := &file_outcomecopies_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -153,7 +215,7 @@ func (x *CopyCursor) String() string {
 func (*CopyCursor) ProtoMessage() {}
 
 func (x *CopyCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_outcomecopies_proto_msgTypes[2]
+	mi := &file_outcomecopies_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -166,7 +228,7 @@ func (x *CopyCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyCursor.ProtoReflect.Descriptor instead.
 func (*CopyCursor) Descriptor() ([]byte, []int) {
-	return file_outcomecopies_proto_rawDescGZIP(), []int{2}
+	return file_outcomecopies_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CopyCursor) GetHistory() uint64 {
@@ -200,7 +262,7 @@ type CopyPage struct {
 
 func (x *CopyPage) Reset() {
 	*x = CopyPage{}
-	mi := &file_outcomecopies_proto_msgTypes[3]
+	mi := &file_outcomecopies_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -212,7 +274,7 @@ func (x *CopyPage) String() string {
 func (*CopyPage) ProtoMessage() {}
 
 func (x *CopyPage) ProtoReflect() protoreflect.Message {
-	mi := &file_outcomecopies_proto_msgTypes[3]
+	mi := &file_outcomecopies_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -225,7 +287,7 @@ func (x *CopyPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyPage.ProtoReflect.Descriptor instead.
 func (*CopyPage) Descriptor() ([]byte, []int) {
-	return file_outcomecopies_proto_rawDescGZIP(), []int{3}
+	return file_outcomecopies_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CopyPage) GetCopies() []*OutcomeCopy {
@@ -274,7 +336,7 @@ type HeldRange struct {
 
 func (x *HeldRange) Reset() {
 	*x = HeldRange{}
-	mi := &file_outcomecopies_proto_msgTypes[4]
+	mi := &file_outcomecopies_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -286,7 +348,7 @@ func (x *HeldRange) String() string {
 func (*HeldRange) ProtoMessage() {}
 
 func (x *HeldRange) ProtoReflect() protoreflect.Message {
-	mi := &file_outcomecopies_proto_msgTypes[4]
+	mi := &file_outcomecopies_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -299,7 +361,7 @@ func (x *HeldRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldRange.ProtoReflect.Descriptor instead.
 func (*HeldRange) Descriptor() ([]byte, []int) {
-	return file_outcomecopies_proto_rawDescGZIP(), []int{4}
+	return file_outcomecopies_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *HeldRange) GetFrom() uint32 {
@@ -320,14 +382,21 @@ var File_outcomecopies_proto protoreflect.FileDescriptor
 
 const file_outcomecopies_proto_rawDesc = "" +
 	"\n" +
-	"\x13outcomecopies.proto\x12\tfogsum.v1\"h\n" +
+	"\x13outcomecopies.proto\x12\tfogsum.v1\"\x8c\x01\n" +
 	"\vOutcomeCopy\x12\x1a\n" +
 	"\binterval\x18\x01 \x01(\rR\binterval\x12\x1d\n" +
 	"\n" +
 	"key_serial\x18\x02 \x01(\rR\tkeySerial\x12\x1e\n" +
 	"\n" +
 	"ciphertext\x18\x03 \x01(\fR\n" +
-	"ciphertext\"?\n" +
+	"ciphertext\x12\"\n" +
+	"\fneighborhood\x18\x04 \x01(\rR\fneighborhood\"\xb1\x01\n" +
+	"\rCopyInventory\x12'\n" +
+	"\x0flatest_interval\x18\x01 \x01(\rR\x0elatestInterval\x12<\n" +
+	"\x06stored\x18\x02 \x03(\v2$.fogsum.v1.CopyInventory.StoredEntryR\x06stored\x1a9\n" +
+	"\vStoredEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"?\n" +
 	"\rOutcomeCopies\x12.\n" +
 	"\x06copies\x18\x01 \x03(\v2\x16.fogsum.v1.OutcomeCopyR\x06copies\"B\n" +
 	"\n" +
@@ -357,23 +426,26 @@ func file_outcomecopies_proto_rawDescGZIP() []byte {
 	return file_outcomecopies_proto_rawDescData
 }
 
-var file_outcomecopies_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_outcomecopies_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_outcomecopies_proto_goTypes = []any{
 	(*OutcomeCopy)(nil),   // 0: fogsum.v1.OutcomeCopy
-	(*OutcomeCopies)(nil), // 1: fogsum.v1.OutcomeCopies
-	(*CopyCursor)(nil),    // 2: fogsum.v1.CopyCursor
-	(*CopyPage)(nil),      // 3: fogsum.v1.CopyPage
-	(*HeldRange)(nil),     // 4: fogsum.v1.HeldRange
+	(*CopyInventory)(nil), // 1: fogsum.v1.CopyInventory
+	(*OutcomeCopies)(nil), // 2: fogsum.v1.OutcomeCopies
+	(*CopyCursor)(nil),    // 3: fogsum.v1.CopyCursor
+	(*CopyPage)(nil),      // 4: fogsum.v1.CopyPage
+	(*HeldRange)(nil),     // 5: fogsum.v1.HeldRange
+	nil,                   // 6: fogsum.v1.CopyInventory.StoredEntry
 }
 var file_outcomecopies_proto_depIdxs = []int32{
-	0, // 0: fogsum.v1.OutcomeCopies.copies:type_name -> fogsum.v1.OutcomeCopy
-	0, // 1: fogsum.v1.CopyPage.copies:type_name -> fogsum.v1.OutcomeCopy
-	2, // 2: fogsum.v1.CopyPage.next_cursor:type_name -> fogsum.v1.CopyCursor
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	6, // 0: fogsum.v1.CopyInventory.stored:type_name -> fogsum.v1.CopyInventory.StoredEntry
+	0, // 1: fogsum.v1.OutcomeCopies.copies:type_name -> fogsum.v1.OutcomeCopy
+	0, // 2: fogsum.v1.CopyPage.copies:type_name -> fogsum.v1.OutcomeCopy
+	3, // 3: fogsum.v1.CopyPage.next_cursor:type_name -> fogsum.v1.CopyCursor
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_outcomecopies_proto_init() }
@@ -387,7 +459,7 @@ func file_outcomecopies_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outcomecopies_proto_rawDesc), len(file_outcomecopies_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
