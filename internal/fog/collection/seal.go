@@ -13,7 +13,9 @@ const maxQuietTicks, lateQuietTicks = maxBackoffTicks + 4, resumedBackoffTicks +
 const maxOverloadIntervals = 16
 
 // isLate reports whether the total has missed its deadline, was withheld at it, or gave it up. It then has more time.
-func (t *Total) isLate() bool { return t.isOverdue || t.isPostponed || t.floorMetAt >= t.getCountTime() }
+func (t *Total) isLate() bool {
+	return t.isOverdue || t.isPostponed || t.floorMetAt >= t.getCountTime()
+}
 
 // GetLastSealTime returns the last moment at which a seal meets the deadline. A late total that meets its
 // floor gets one interval from its last report, because a faulty meter can avoid counting as silent for ever.
