@@ -4,6 +4,5 @@ The models that tested the fixes left these. [scripts/](scripts) has their scrip
 `adapted.patch` changes five earlier scripts whose set-up a fix has made impossible.
 
 - Late totals lacked meters that had returned together with included ones, at a cutoff of 1 s on busy cores. At 4 s they did not.
-- Behind a NAT: one neighborhood stalled for ten intervals after two quick failovers; a leader cut from its meters in the first interval added up to 20 s; a late total waited for the next burst although every report had a receipt.
 - With wrong holders and a failover behind a NAT, `undecodable` took 5.6 to 6.6 s, against 4.1 to 4.4 s at `ba3979d`, for a deadline of 6 s.
 - From the code: a meter encrypts its whole backlog before it sends any.
