@@ -6,5 +6,8 @@
 - **Fix.** Before the latest fault, a repeated sample gives a reading only once each register has risen, or has its latest good value. Storing the fault's
   first interval would have forgotten an earlier fault. Our test of every restart and resend then found a second way: an old sample with one invalid register
   counted as newer, and with the other's decrease looked like a replaced meter. It now counts as repeated.
-- **Cost.** A late backfill before a fault loses its readings while a register is idle that has changed since. A resend can give `refused` events for readings that are already stored.
-- **Test.** `TestResendFromAnyLineRecordsNoRefusedReading` in `internal/operator/meterinput`, which fails without either rule.
+- **Second round.** The model that tested the fix broke that rule three times: with a second resend to one process, a run that was 16 kWh too high, and a step from a stale value
+  to the true one, which passed for the confirming rise. No rule on the repeated samples alone is safe. The checkpoint now has the span between the last two faults,
+  and up to the latest fault a repeated sample counts only within it. Skipping all of them lost a true backfill.
+- **Cost.** A late backfill from before the last two faults is lost. A resend can give one `refused` event for readings that are already stored. The checkpoint has 8 more bytes.
+- **Test.** `TestRestartsAndResendsGiveNoWrongReading` (3,000 seeds of faults, files, lines, restarts and resends) and `TestLateSamplesOfAFaultCostOneEvent` in `internal/operator/meterinput`. Both fail with the first fix.

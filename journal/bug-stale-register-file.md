@@ -5,5 +5,7 @@
 - **Cause.** No later row returned to the peak, so only the true rows before the decrease were marked, as a spike. Marked rows are hidden from the
   subtraction, which then saw an idle home.
 - **Fix.** Unless the marked rows begin with an implausible jump, either side can be the bad one, so the repeated rows are refused too.
-- **Cost.** A vacant home whose file has a plausible spike of several rows loses its zeros until a register changes, as it does on standard input.
-- **Test.** `TestFileThatRepeatsAnOldSampleForLongGivesNoWrongReading` in `internal/operator/meterinput`, which fails without the fix.
+- **Second round.** The model that tested the fix got wrong readings when only one register was stale, and when the run continued in the next file. The cause was the hiding itself.
+  Rows that may be true now reach the subtraction, which sees the decrease and stores its suspicion, and only their readings are refused. Hidden rows count as a fault in the checkpoint.
+- **Cost.** A vacant home whose file has a plausible spike of several rows loses its zeros until a register changes, as it does on standard input. A decrease in the very last row is taken for one bad sample.
+- **Test.** `TestFileThatRepeatsAnOldSampleForLongGivesNoWrongReading` and `TestRestartsAndResendsGiveNoWrongReading` in `internal/operator/meterinput`, which fail without the first and the second fix.

@@ -2,13 +2,14 @@ package energy
 
 import (
 	"math"
+	"regexp"
 	"strings"
 
 	"fogsum.example/fogsum/internal/platform/table"
 )
 
-// maxThousands bounds the digits before the thousands separator of a likely reading in Wh.
-const maxThousands = 100
+// thousandsGroupPattern matches what follows the last thousands separator of a number.
+var thousandsGroupPattern = regexp.MustCompile(`^\d{3}(\.|$)`)
 
 // commaEvidence collects the signs that a column's values have an unquoted comma, and so extend into the ignored
 // column after it.
@@ -27,7 +28,8 @@ func (e *commaEvidence) addCells(text string, wh float64, unit string, next tabl
 		e.isSeparate = true
 	case next.Text == "":
 		e.isMalformed = e.isMalformed || next.IsOmitted
-	case !next.CanContinue || unit == "wh" && (len(next.Text) < 3 || math.Abs(wh) >= maxThousands):
+	case !next.CanContinue || unit == "wh" &&
+		(!thousandsGroupPattern.MatchString(next.Text) || math.Abs(wh) >= maxTypicalKWh):
 		e.isSeparate = true
 	case unit == "wh" || strings.Trim(next.Text, "0") != "":
 		e.hasAmbiguousRow = true

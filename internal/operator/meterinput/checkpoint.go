@@ -12,8 +12,8 @@ import (
 	"fogsum.example/fogsum/meter"
 )
 
-// A checkpoint is checkpointVersion, a baselineStatus and the registers, in big-endian order.
-// Version 1 has no BaseWh.
+// A checkpoint is checkpointVersion, a baselineStatus, a faultFreeSpan and the registers, in big-endian order.
+// Version 1 has no faultFreeSpan and no BaseWh.
 const (
 	checkpointVersion = 2
 	// checkpointKey is of a kind that package meter does not use.
@@ -23,8 +23,9 @@ const (
 )
 
 func (r *registerSubtractor) encodeCheckpoint() []byte {
-	// Both values have a fixed size, so neither call can fail.
+	// All values have a fixed size, so no call can fail.
 	data, _ := binary.Append([]byte{checkpointVersion}, binary.BigEndian, r.latest.baselineStatus)
+	data, _ = binary.Append(data, binary.BigEndian, r.latest.faultFree)
 	data, _ = binary.Append(data, binary.BigEndian, r.latest.registers)
 	return data
 }
@@ -39,7 +40,10 @@ func decodeCheckpoint(data []byte) (b baseline, err error) {
 			checkpointVersion)
 	}
 	reader := bytes.NewReader(data[1:])
-	for err = binary.Read(reader, binary.BigEndian, &b.baselineStatus); err == nil && reader.Len() > 0; {
+	if err = binary.Read(reader, binary.BigEndian, &b.baselineStatus); err == nil && data[0] > 1 {
+		err = binary.Read(reader, binary.BigEndian, &b.faultFree)
+	}
+	for err == nil && reader.Len() > 0 {
 		fields := []int64{3: unknownWh}
 		if data[0] == 1 {
 			err = binary.Read(reader, binary.BigEndian, fields[:3])

@@ -38,15 +38,15 @@ func (r *registerSubtractor) markContradictedSamples(samples []fileSample) int {
 				return getWh(s) != 0 && r.computeChange(peakWh, getWh(s)) >= 0
 			})
 			if highCount > 1 && (lowCount < 0 || highCount <= lowCount) {
-				markRun(samples[index-highCount : index])
-				if !r.isJump(samples[:index-highCount+1], channel) { // Those samples may be the true ones.
-					markRepetitions(samples[index:])
+				// Without a jump these may be the true samples, so the subtraction must see the decrease.
+				if isJump := r.isJump(samples[:index-highCount+1], channel); isJump || len(after) > 1 {
+					markRun(samples[index-highCount:index], isJump)
 				}
 			}
 			// A source that repeats an old sample explains the decrease, however long it does so.
 			if lowCount > 1 &&
 				(highCount < 0 || lowCount <= highCount || slices.Equal(after[0].channels, after[1].channels)) {
-				markRun(samples[index : index+lowCount])
+				markRun(samples[index:index+lowCount], true)
 			}
 		}
 	}
@@ -63,15 +63,11 @@ func (r *registerSubtractor) isJump(samples []fileSample, channel int) bool {
 	return computeRise(len(samples)-1) > max(maxUnconfirmedWh, maxJumpFactor*computeRise(len(samples)-2))
 }
 
-// markRepetitions marks the run of equal samples at the start of samples, if it has more than one.
-func markRepetitions(samples []fileSample) {
-	for index := 1; index < len(samples) && slices.Equal(samples[index].channels, samples[0].channels); index++ {
-		markRun(samples[index-1 : index+1])
-	}
-}
-
-func markRun(run []fileSample) {
+// markRun refuses the readings of run. If isHidden, its samples are no baseline for later ones either.
+func markRun(run []fileSample, isHidden bool) {
 	for index := range run {
-		run[index].err = errContradicted
+		if run[index].isContradicted = true; isHidden {
+			run[index].err = errContradicted
+		}
 	}
 }

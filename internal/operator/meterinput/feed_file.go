@@ -43,7 +43,7 @@ func (f *feeder) feedFile(ctx context.Context, path string) error {
 	for index, s := range samples {
 		var next []energy.Channel
 		detector.addSample(s.sample)
-		if index+1 < len(samples) && !samples[index+1].isDisputed && samples[index+1].err == nil {
+		if index+1 < len(samples) && !samples[index+1].isDisputed && !samples[index+1].isContradicted {
 			next = samples[index+1].channels
 		}
 		steps[index] = f.planStep(path, s, next)
@@ -105,7 +105,12 @@ func (f *feeder) planStep(path string, s fileSample, next []energy.Channel) file
 	step := fileStep{position: fmt.Sprintf("%s row %d", path, s.rowNumber)}
 	if s.err != nil {
 		step.err = s.err
-	} else if step.reading, step.err = f.convertSample(s.sample, next); step.err == nil {
+		if r, isRegister := f.converter.(*registerSubtractor); isRegister && s.Interval >= r.latest.FaultInterval {
+			r.latest.addFault(s.Interval, s.Interval+1)
+		}
+	} else if step.reading, step.err = f.convertSample(s.sample, next); step.err == nil && s.isContradicted {
+		step.err = errContradicted
+	} else if step.err == nil {
 		step.err = addRemedy(f.client.CheckReading(step.reading))
 	}
 	if s.Interval >= f.savedInterval { // Reading a file again costs no write.

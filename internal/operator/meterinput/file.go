@@ -32,6 +32,8 @@ type fileSample struct {
 	rowNumber int
 	// err is why the other rows make this one unusable.
 	err error
+	// isContradicted means that a later register is lower, or an earlier one higher.
+	isContradicted bool
 }
 
 // fileReader collects the rows of one CSV file.

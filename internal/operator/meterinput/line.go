@@ -27,10 +27,13 @@ var timeFieldPattern = regexp.MustCompile(`(?i)^\W*((interval|start|end|read|at|
 // outageFieldPattern matches a line whose last field is the name of the outage.
 var outageFieldPattern = regexp.MustCompile(`(?i),\W*outage[\W_]+s(ec(onds)?)?\W*$`)
 
+// namesPattern matches a line that starts with a letter, and whose fields are each one word that is no number.
+var namesPattern = regexp.MustCompile(`^"?\pL[^\s,]*(,[^\s,]*\pL[^\s,]*)+$`)
+
 // isHeader reports whether line names columns, and is no log message.
 func (f format) isHeader(line string) bool {
 	namesTime, hasAllFields := timeFieldPattern.MatchString(line), len(splitLine(line)) >= len(f.listLineFields())
-	if hasAllFields && (namesTime || outageFieldPattern.MatchString(line)) {
+	if hasAllFields && (namesTime || outageFieldPattern.MatchString(line) || namesPattern.MatchString(line)) {
 		return true
 	}
 	return wordsPattern.MatchString(line) && unitPattern.MatchString(line) &&

@@ -102,6 +102,8 @@ func TestOrdinaryFileIsNotTakenForAMisleadingOne(t *testing.T) {
 		"0:0 1:0 2:0":    formatRows("interval_start,kwh,voltage", "0,230", "0,", "0,231"),
 		"0:412 1:1000":   formatRows("interval_start,kwh,cost", "0.412", "1,25"),
 		"0:1000 1:2000":  formatRows("interval_start,kwh,cost", "1,412", "2,824"),
+		"0:6 1:7":        formatRows("interval_start,wh,customer", "6,00481516", "7,00481516"),
+		"0:62 1:61":      formatRows("interval_start,wh,voltage", "62,230.4", "61"),
 		"0:405":          formatRows("interval_start,wh,note", "405,17"),
 		"0:412":          formatRows("interval_start,Import - T1 (kWh),Export-T1 (kWh)", "0.612,0.200,"),
 		"0:-210 1:99 2:100 3:99 4:-50 5:-50": formatRows("interval_start,import_wh,export_wh", "100,310", "100,0.6",
@@ -165,11 +167,14 @@ func TestEmptyRowsOfTheSkippedHourAreMissingReadings(t *testing.T) {
 }
 
 func TestLinesUnderAHeaderWithOtherFieldsAreNotRecorded(t *testing.T) {
-	for _, fields := range []string{"interval_start,avg_power_w", "interval_start,[kWh]", "time,1.8.0 kWh", "ts,kw"} {
+	for _, header := range []string{
+		"interval_start,avg_power_w,duration_s,outage_s", "interval_start,[kWh],duration_s,outage_s",
+		"time,1.8.0 kWh,duration_s,outage_s", "ts,mean kW,duration_s,outage_s", "ts,power_w,duration,downtime",
+	} {
 		client := &fakeRecorder{}
-		_, err := feedText(t, Process{}, client, false, formatRows(fields+",duration_s,outage_s", "2,900,0"))
+		_, err := feedText(t, Process{}, client, false, formatRows(header, "2,900,0"))
 		if len(client.readings) > 0 || !strings.Contains(fmt.Sprint(err), "header is not") {
-			t.Errorf("%s: readings are %q with error %v, expected none", fields, client.formatReadings(), err)
+			t.Errorf("%s: readings are %q with error %v, expected none", header, client.formatReadings(), err)
 		}
 	}
 }

@@ -65,6 +65,7 @@ type baselineStatus struct {
 // baseline is the latest sample. The zero value precedes the first.
 type baseline struct {
 	baselineStatus
+	faultFree faultFreeSpan
 	registers []register
 }
 
@@ -75,6 +76,8 @@ type registerSubtractor struct {
 	getCurrentInterval       func() uint32
 	// latest follows new samples, and replay those that a source sends again or late.
 	latest, replay baseline
+	// skippedInterval is the latest argument of skipReplay.
+	skippedInterval uint32
 }
 
 func (r *registerSubtractor) convertSample(s sample, next []energy.Channel) (meter.Reading, error) {
@@ -84,7 +87,7 @@ func (r *registerSubtractor) convertSample(s sample, next []energy.Channel) (met
 		return s.Reading, errors.New("a register is negative, or not below --register-rollover-kwh")
 	}
 	if s.isDisputed {
-		r.latest.FaultInterval = s.Interval + 1
+		r.latest.addFault(s.Interval, s.Interval+1)
 		return s.Reading, errSkipped
 	}
 	isReplay := r.isReplay(s)
@@ -99,8 +102,8 @@ func (r *registerSubtractor) convertSample(s sample, next []energy.Channel) (met
 	// A source that resumes at the bad sample omits the one that exposed it.
 	if err == nil && s.Interval <= fault && fault-s.Interval < faultReadingCount {
 		return s.Reading, errSkipped
-	} else if err == nil && s.Interval <= fault && isReplay && r.mayReplayBeStuck() {
-		return s.Reading, errUnconfirmedReplay
+	} else if err == nil && s.Interval <= fault && isReplay && !r.latest.faultFree.contains(s.Interval) {
+		return s.Reading, r.skipReplay(s.Interval)
 	}
 	return reading, err
 }
@@ -158,12 +161,14 @@ func (r *registerSubtractor) advanceBaseline(b *baseline, s sample, next []energ
 			nextWh = roundRegister(next[index])
 		}
 		state := &b.registers[index]
-		mayBeFailedRead := state.Wh == 0 && state.IncreaseWh == unknownWh
+		mayBeFailedRead := state.IncreaseWh == unknownWh && state.PeakWh == unknownWh // Only one sample has its value.
 		if err := r.advanceRegister(state, roundRegister(channel), nextWh, intervalCount); err != nil {
 			fault = err
 		}
 		// An export or a tariff that a home has never used cannot end the suspicion of a reset by a rise.
-		if index > 0 && state.BaseWh == unknownWh && state.isSuspect() && (state.Wh < state.PeakWh || mayBeFailedRead) {
+		mayBeUnused := state.Wh < state.PeakWh && (mayBeFailedRead || state.PeakWh <= maxUnconfirmedWh) ||
+			mayBeFailedRead && state.PeakWh == 0
+		if index > 0 && state.BaseWh == unknownWh && state.isSuspect() && mayBeUnused {
 			state.IncreaseWh = 0
 		}
 		isAnySuspectIdle = isAnySuspectIdle || state.isSuspect()
@@ -182,9 +187,10 @@ func (r *registerSubtractor) advanceBaseline(b *baseline, s sample, next []energ
 			state.IncreaseWh = unknownWh
 		}
 	}
-	if b.Interval, b.IsDisputed = s.Interval, false; fault != nil {
-		b.FaultInterval = s.Interval
+	if fault != nil {
+		b.addFault(min(b.Interval+1, s.Interval), s.Interval)
 	}
+	b.Interval, b.IsDisputed = s.Interval, false
 	if !isConsecutive {
 		return s.Reading, errRegisterGap
 	} else if fault == nil {

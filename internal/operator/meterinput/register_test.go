@@ -149,6 +149,8 @@ func TestSuspicionOfAnIdleExportRegister(t *testing.T) {
 			{0, [2]int64{5000, 7000}}, {1, [2]int64{5512, 7100}}, {2, [2]int64{400, 0}}, {3, [2]int64{812, 0}},
 			{5, [2]int64{1636, 0}}, {6, [2]int64{2048, 0}},
 		},
+		// A large register that has been idle since the first sample, and then reads 0
+		"0:400": {{0, [2]int64{5000, 2e6}}, {1, [2]int64{5400, 2e6}}, {2, [2]int64{5800}}, {3, [2]int64{6500}}},
 		// A failed first read
 		"1:412": {{0, [2]int64{5000, 0}}, {1, [2]int64{5412, 700_000}}, {2, [2]int64{5824, 700_000}}},
 		// A run of invalid values in a register that has never risen

@@ -1,30 +1,42 @@
 package meterinput
 
-// A source may send samples again, or late. They have a baseline of their own, which has not seen earlier faults.
+// A source may send samples again, or late. They have a baseline of their own, which may begin within a run of bad
+// samples, without those that exposed it. So they give no reading where a fault may have been.
 
 import "fmt"
 
-var errUnconfirmedReplay = fmt.Errorf("%w: this late or repeated sample may be part of a fault", errNoDifference)
+var errReplayedFault = fmt.Errorf("%w: late or repeated samples from here on may be part of a fault", errNoDifference)
+
+// faultFreeSpan is the intervals between the last two runs of faults, without both bounds.
+type faultFreeSpan struct{ After, Before uint32 }
+
+func (s faultFreeSpan) contains(interval uint32) bool {
+	return s.After < interval && interval < s.Before
+}
+
+// addFault records that bad samples may spoil the readings from firstInterval to lastInterval.
+func (b *baseline) addFault(firstInterval, lastInterval uint32) {
+	if firstInterval > b.FaultInterval+1 {
+		b.faultFree = faultFreeSpan{b.FaultInterval, firstInterval}
+	}
+	b.faultFree.Before, b.FaultInterval = min(b.faultFree.Before, firstInterval), lastInterval
+}
 
 // isReplay reports whether s is no newer than the latest sample.
 func (r *registerSubtractor) isReplay(s sample) bool {
-	// A higher register is newer whatever its time says: the source's clock was set back. Beside a lower one and
-	// before a known fault, it is a bad sample that is sent again.
-	hasIncrease, hasDecrease := r.compareSample(&r.latest, s)
-	isNewer := hasIncrease && (!hasDecrease || s.Interval >= min(r.latest.FaultInterval, r.latest.Interval))
+	// A higher register is newer whatever its time says: the source's clock was set back. Before a known fault, it
+	// may be a bad sample that is sent again.
+	hasIncrease, _ := r.compareSample(&r.latest, s)
+	isNewer := hasIncrease && s.Interval >= min(r.latest.FaultInterval, r.latest.Interval)
 	return len(s.channels) == len(r.latest.registers) && !isNewer &&
 		s.Interval <= r.latest.Interval && r.latest.Interval <= r.getCurrentInterval()
 }
 
-// mayReplayBeStuck reports whether a register has not risen in the replay, and no good later sample has its value.
-// The replay may then have begun within a run of bad samples.
-func (r *registerSubtractor) mayReplayBeStuck() bool {
-	for index, state := range r.replay.registers {
-		latest := r.latest.registers[index]
-		isLatestBad := latest.PeakWh != unknownWh && r.latest.FaultInterval == r.latest.Interval
-		if state.BaseWh == unknownWh && (state.Wh != latest.Wh || isLatestBad) {
-			return true
-		}
+// skipReplay returns a refusal for the first of successive intervals, and errSkipped for the others.
+func (r *registerSubtractor) skipReplay(interval uint32) error {
+	isSuccessive := interval == r.skippedInterval+1
+	if r.skippedInterval = interval; isSuccessive {
+		return errSkipped
 	}
-	return false
+	return errReplayedFault
 }

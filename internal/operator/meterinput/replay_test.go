@@ -1,6 +1,8 @@
 package meterinput
 
 import (
+	"errors"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -8,51 +10,67 @@ import (
 	"fogsum.example/fogsum/meter"
 )
 
-func TestResendFromAnyLineRecordsNoRefusedReading(t *testing.T) {
-	const rowCount, firstBadIndex, badCount = 20, 5, 8
-	for _, exportWh := range []int64{0, 100} {
-		truth := listSteadyRows(rowCount, 400+exportWh, exportWh)
-		for name, damageRow := range map[string]func(*registerRow){
-			"old sample":      func(row *registerRow) { row.wh = truth[1].wh },
-			"previous sample": func(row *registerRow) { row.wh = truth[firstBadIndex-2].wh },
-			"low import":      func(row *registerRow) { row.wh[0] = 77 },
-			"invalid import":  func(row *registerRow) { row.wh[0] = 1<<32 - 1 },
-		} {
-			rows := slices.Clone(truth)
-			for index := range badCount {
-				damageRow(&rows[firstBadIndex+index])
-			}
-			for restartIndex := 1; restartIndex < rowCount; restartIndex++ {
-				for resendIndex := range restartIndex {
-					actual := feedAcrossRestart(t, rows[:restartIndex], rows[resendIndex:])
-					if count := strings.Count(actual, ":"); strings.Count(actual+" ", ":400 ") != count || count < 9 {
-						t.Errorf("%s, export %d, lines %d to %d twice: readings are %q, expected at least 9 of 400",
-							name, exportWh, resendIndex, restartIndex-1, actual)
-					}
-				}
+// A source sends a run of bad samples, restarts twice with the meter or without, and each time resumes at any
+// earlier sample.
+func TestRestartsAndResendsGiveNoWrongReading(t *testing.T) {
+	const rowCount, firstBadIndex, netWh = 30, 6, 400
+	for seed := range uint64(3000) {
+		random, isFile := rand.New(rand.NewPCG(seed, 32)), seed%2 == 0
+		exportWh := 100 * random.Int64N(2)
+		truth := listSteadyRows(rowCount, netWh+exportWh, exportWh)
+		rows, badCount, staleWh := slices.Clone(truth), 1+random.IntN(10), truth[random.IntN(firstBadIndex-2)].wh
+		badWh := []int64{staleWh[0], 0, 77, truth[firstBadIndex].wh[0] + 1<<14, 1<<32 - 1}[random.IntN(5)]
+		isWholeRow := badWh == staleWh[0] && random.IntN(2) == 0
+		for index := range badCount {
+			if rows[firstBadIndex+index].wh[0] = badWh; isWholeRow {
+				rows[firstBadIndex+index].wh = staleWh
 			}
 		}
+		firstEnd := firstBadIndex + random.IntN(14)
+		secondEnd := firstEnd + random.IntN(rowCount-firstEnd)
+		runs := [][]registerRow{rows[:firstEnd], rows[random.IntN(firstEnd):secondEnd], rows[random.IntN(secondEnd+1):]}
+		if !isFile && random.IntN(2) == 0 {
+			runs = [][]registerRow{slices.Concat(runs...)}
+		}
+		actual, _ := feedAcrossRestarts(t, isFile, runs...)
+		if count := strings.Count(actual, ":"); strings.Count(actual+" ", ":400 ") != count ||
+			count < rowCount-firstBadIndex-badCount-faultReadingCount {
+			t.Fatalf("seed %d: readings are %q, expected 400 for most intervals, from %v", seed, actual, runs)
+		}
+	}
+}
+
+func TestLateSamplesOfAFaultCostOneEvent(t *testing.T) {
+	rows := listSteadyRows(12, 400, 0)
+	for index := range 4 {
+		rows[4+index].wh = rows[0].wh
+	}
+	actual, refusals := feedAcrossRestarts(t, false, rows[:5], slices.Concat(rows[10:], rows[5:10]))
+	count := len(slices.DeleteFunc(refusals, func(err error) bool { return !errors.Is(err, errReplayedFault) }))
+	if expected := "0:400 1:400 2:400 10:400"; actual != expected || count != 1 {
+		t.Errorf("readings are %q with %d events for the late samples, expected %q and 1", actual, count, expected)
 	}
 }
 
 func TestLateLinesBeforeAFaultAreRecorded(t *testing.T) {
 	rows := listSteadyRows(12, 400, 0)
 	rows[8].wh[0] = 77
-	actual := feedAcrossRestart(t, slices.Concat(rows[:1], rows[4:]), rows[:5])
+	actual, _ := feedAcrossRestarts(t, false, slices.Concat(rows[:1], rows[4:]), rows[:5])
 	if !strings.HasSuffix(actual, "0:400 1:400 2:400 3:400") {
 		t.Errorf("readings are %q, expected those of the gap too", actual)
 	}
 }
 
-// feedAcrossRestart feeds each run as lines to a new process with the same storage, and returns all readings.
-func feedAcrossRestart(t *testing.T, runs ...[]registerRow) string {
+// feedAcrossRestarts feeds each run to a new process with the same storage, and returns all readings and refusals.
+func feedAcrossRestarts(t *testing.T, isFile bool, runs ...[]registerRow) (readings string, refusals []error) {
 	t.Helper()
 	client, process := &fakeRecorder{}, Process{IsRegister: true}
 	process.Config.Storage = meter.NewMemoryStorage()
 	for _, run := range runs {
-		if _, err := feedText(t, process, client, false, formatRegisterRows(run)); err != nil {
+		runRefusals, err := feedText(t, process, client, isFile, formatRegisterRows(run))
+		if refusals = append(refusals, runRefusals...); err != nil {
 			t.Fatal(err)
 		}
 	}
-	return client.formatReadings()
+	return client.formatReadings(), refusals
 }
