@@ -15,7 +15,9 @@ With all three, 25,000 of 25,000 totals were published in 3 of 3 runs on 3 cores
 With the scan limit for the backlog alone, and not for the current totals, the drain took 68 s instead of 45, in one run each.
 
 **What remains.** The simulator, the center and the fog share those 3 cores, and the simulated meters fall up to 3 s behind. During the drain, 10 to 15% of the eligible totals miss their deadline of 8 s, so the scenario still reports violations.
-Whether that is the lack of CPU alone has not been shown.
+It is not the lack of CPU alone. The limit of 32 backlog recoveries is for each neighborhood, so such a mesh runs thousands at once, and their operations share a queue with the current ones.
+A further limit of 128 for the mesh cut the violations from 1,291 to 269, and the slowest total from 31.6 to 13.2 s, in one run each. It is not in the code: it did not end the bug, and nothing shows yet that it starves no neighborhood.
+Letting the current totals' operations pass that queue has not been tried.
 
 **Cost.** A week's backlog of four neighborhoods is advanced up to 73 ms later. Lists of up to 256 totals are treated as before.
 
