@@ -16,7 +16,7 @@ A meter with an unnoticed new address is in the same state. Neither can tell tha
 | Once, two timings | 7 to 9 | 0 | 15 | 8 to 11 |
 
 The [deferral](bug-burst-collapses-mesh.md) removed the loss of most first sends, and raised the two cases to 69% and 59%. A first send is still lost if it goes to a failed leader, or in the short collapse when the deferral ends.
-A repair without a send takes 44 to 423 s, so only 7% finish within 70 s. An ack for every report [helps only on a link with spare capacity](bug-unnoticed-address-change.md).
+A repair without a send takes 44 to 423 s, so only 7% finish within 70 s. An ack for every report [was built and undone](bug-unnoticed-address-change.md).
 Holding every seal on a full link until the last moment passed 28 of 40 seeds of the first case instead of 24, and 27 of the second instead of 24. It delays every total with one dark meter, and was not kept.
 
 ## Restarts during a collection

@@ -6,13 +6,14 @@
 
 **Cause.** No request reaches such a meter, and it took silence for success. Without relays it sent once, and was left out if that datagram was lost. A head sent nothing until it was asked.
 
-**Fix.**
+**Fix, with relays.** A head that has not been asked sends its own report, at a time that grows with the round time. The seal waits for that while a head of the previous interval is missing.
 
-- On a link with spare capacity, the fog answers each new report with `pending`. A meter without that reply sends twice more. The reply needs no fsync and promises nothing.
-- A rate that this interval has not shown to be the limit needs a headroom of 2 for that, not 3. The 1.5 s of one recovery had made a channel of 27 reports per second seem to have under 10.
-- A head that has not been asked sends its own report, at a time that grows with the round time. The seal waits for that while a head of the previous interval is missing.
+**Without relays the bug is open.** This fix was built and undone: where the schedule showed spare capacity, the fog answered each new report with `pending`, and a meter without that reply sent twice more.
+With a headroom of 2 instead of 3 for a rate that is only a lower bound, 20 of 20 seeds on the channel were complete, and the whole deterministic simulation passed.
+But in three runs of `scenarios/links/channel-rotation.yaml`, totals of the second interval lacked up to 47 of 500 meters or were late. Without those changes they lacked up to 2.
+A link that has never been congested counts as having spare capacity, so the replies and retries probably filled it. That is worse than the bug. The three changes were not tried singly, nor was a bound on the collector's meters.
 
-**What failed.** Replies on full links. Totals passing, of 40 seeds from 510000:
+Replies on links that are known to be full did harm too. Totals passing, of 40 seeds from 510000:
 
 | Replies and three attempts | `multihop-150` | `multihop-50` | `multihop-dark-after-report` | `multihop-hidden-addresses` |
 | --- | --- | --- | --- | --- |
@@ -20,7 +21,7 @@
 | If a round fits the burst | 36 | 20 | 16 | 17 |
 | Always | 30 | 26 | 16 | 0 |
 
-So [the bug stays open on a full link without relays](bug-slow-links-open.md). A fixed time for the heads failed too. `relays-50` has about 70 that hold only their own report, cannot hear each other, and are asked last:
+A fixed time for the heads failed too. `relays-50` has about 70 that hold only their own report, cannot hear each other, and are asked last:
 
 | First send of an unasked head | `relays-50` | `relays-hidden-addresses` |
 | --- | --- | --- |
@@ -31,7 +32,7 @@ So [the bug stays open on a full link without relays](bug-slow-links-open.md). A
 | 75 to 85 s, which is after the seal on a small mesh | 32 of 32 | 62 of 64 |
 | **From 0.8 round times, here about 64 to 77 s** | 46 of 48 | 32 of 32 |
 
-**Cost.** One more ack for each report on a link with spare capacity, and up to two more datagrams of each meter in the interval in which such a link loses its capacity. `relays-50` passes 96% instead of 100%.
+**Cost.** `relays-50` passes 96% instead of 100%.
 A head that has just gone dark delays the seal of a large mesh, within the deadline. No datagram has changed.
 
-**Test.** `TestMeterWithAnUnnoticedNewAddressIsNotLeftOut` in `internal/verify/simtest`. Both of its links were seen to fail without their fix.
+**Tests,** in `internal/verify/simtest`. `TestRelayWithAnUnnoticedNewAddressIsNotLeftOut` was seen to fail without the fix. `TestMeterWithAnUnnoticedNewAddressIsNotLeftOut` is expected to fail.

@@ -36,8 +36,6 @@ type pendingReport struct {
 	stage    stage
 	// needsOffsets is true if the reply to the last attempt was need_offsets.
 	needsOffsets bool
-	// hasAttemptLimit means that the retries before the deadline end after fastAttemptCount attempts.
-	hasAttemptLimit bool
 	// epoch is nil until the reading is encrypted.
 	epoch *epoch
 	// label is nil unless the reading is unencrypted, and numbered by the wall clock.

@@ -2,7 +2,6 @@ package meter
 
 // What a meter sends unasked. A report goes once, at the meter's time in the spread, and the fog
 // asks if it is lost. A meter that the fog may be unable to reach retries until it has a reply.
-// On a link with spare capacity the fog replies to every report, and a meter retries twice without that reply.
 // Any report without an ack is retried after its deadline, one at a time, newest first.
 
 import (
@@ -59,12 +58,6 @@ func (m *Meter) isUrgent(now Time, interval uint32) bool {
 // needsReply reports whether the fog may be unable to ask for a lost report.
 func (m *Meter) needsReply() bool { return m.getLink().HasNAT || !m.link.isAnswered }
 
-// expectsReply reports whether the fog replies to a first attempt. Only the lack of that reply shows a loss to a meter
-// that no request reaches, as after an unnoticed change of its address.
-func (m *Meter) expectsReply() bool {
-	return m.link.isMeasured && m.link.hasSpareCapacity(m.getTiming().Burst())
-}
-
 // suspectsNewAddress reports whether a first attempt hints at a change that the firmware would not have reported.
 // The fog usually asks before a send delay above the burst has passed.
 func (m *Meter) suspectsNewAddress() bool {
@@ -109,9 +102,6 @@ func (m *Meter) sendReports(now Time, out *Output) {
 	if m.isUrgent(now, retried.interval) {
 		m.limitBackoff(now, timer, retried.interval)
 		retryDelay = m.getRetryDelay(now, *timer)
-		if retried.hasAttemptLimit && timer.attemptCount >= fastAttemptCount { // The link may have lost its capacity.
-			retried.due = m.drawRetryTime(now, retried.interval)
-		}
 	} else {
 		retryDelay = m.scheduleOverdueRetry(now, timer, retried.interval)
 	}
@@ -133,8 +123,8 @@ func (m *Meter) sendFirstAttempt(now Time, report *pendingReport, out *Output) {
 		}
 	}
 	e, replica := report.epoch, int(report.epoch.neighborhood.leader)
-	if report.stage = stageSent; m.needsReply() || m.expectsReply() {
-		m.link.retries, report.hasAttemptLimit = retryTimer{}, !m.needsReply()
+	if report.stage = stageSent; m.needsReply() {
+		m.link.retries = retryTimer{}
 		m.startAttempt(now, &m.link.retries, e.neighborhood)
 		m.expediteFirstRetry(now)
 		m.limitBackoff(now, &m.link.retries, report.interval)
@@ -190,12 +180,6 @@ func (m *Meter) endMeasurement(now Time) {
 // awaitOutcome follows an ack without an outcome. It covers the earlier intervals that have none
 // either, so a neighborhood that stays below its floor causes no polls.
 func (m *Meter) awaitOutcome(now Time, e *epoch, ack wire.Ack) {
-	index, _ := m.findPendingReport(ack.Interval)
-	if m.pending[index].hasAttemptLimit && m.isUrgent(now, ack.Interval) {
-		// It only ends the quick retries. Any later one has the report, which no request may be able to fetch.
-		m.pending[index].due = m.drawRetryTime(now, ack.Interval)
-		return
-	}
 	timing := m.getTiming()
 	nextContactAt := now.Monotonic + timing.Interval*3/2 + m.drawJitter(timing.Interval/4)
 	for index := range m.pending {

@@ -39,8 +39,6 @@ type Meter struct {
 	// isHeard means that a datagram has arrived since the last timeout. It may be a replay.
 	isHeard bool
 	isAsked bool
-	// hasSpread means that the last result of GetSchedule was a time within the spread.
-	hasSpread bool
 	// exchangeSequence is that of the last share or diagnosis request.
 	exchangeSequence uint32
 	// heapIndex is the meter's position in heap, which is nil unless a request is due at dueAt.

@@ -36,8 +36,6 @@ func (c *Collector) getSpread() time.Duration {
 		return headroom * roundTime
 	case c.mesh.HasNAT:
 		return max(burst, min(roundTime, c.mesh.Timing.RetryLimit()*3/4))
-	case !c.window.Rate.IsCongested && (headroom-1)*roundTime <= burst: // The rate is only a lower bound.
-		return burst
 	}
 	return 0
 }
@@ -48,8 +46,7 @@ func (meter *Meter) GetSchedule() (roundTime, sendDelay time.Duration) {
 	if c == nil {
 		return 0, 0
 	}
-	spread := c.getSpread()
-	if meter.hasSpread = spread > 0; meter.hasSpread { // A delay within the burst shows spare capacity.
+	if spread := c.getSpread(); spread > 0 { // A delay within the burst says that the link has spare capacity.
 		sendDelay = spread * time.Duration(meter.rank) / time.Duration(max(c.MeterCount, int(meter.rank)+1))
 		sendDelay = max(sendDelay, c.mesh.Timing.Tick())
 	} else if deferral := meter.computeDeferral(c.GetRate()); deferral > 0 {
@@ -57,10 +54,6 @@ func (meter *Meter) GetSchedule() (roundTime, sendDelay time.Duration) {
 	}
 	return max(c.GetRoundTime(), deployment.TimeoutsPerRound*c.window.GetTimeout()), sendDelay
 }
-
-// ExpectsReply reports whether the meter's schedule may show spare capacity, so that it retries a first attempt that
-// gets no reply. An earlier leader may have assigned it.
-func (meter *Meter) ExpectsReply() bool { return meter.hasSpread || meter.collector.getSpread() > 0 }
 
 // getSpreadEnd returns the time after the close by which every meter has sent once.
 func (m *Mesh) getSpreadEnd() time.Duration {

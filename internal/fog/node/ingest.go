@@ -35,10 +35,6 @@ func (l *leader) dispatchUplink(u uplink) (_ Disposition, isFresh bool) {
 		if report, err := wire.ParseReport(u.body); err == nil && len(report.Payload) == sizes.Report {
 			disposition := l.acceptReport(u.meter, u.from, report, true)
 			needsReply := l.collection.HasNAT || l.collection.IsOverdue(report.Interval)
-			if !needsReply && disposition == Accepted && u.expectsReply(report.Interval) {
-				l.confirmAddress(u, 0) // The reply would otherwise ask for an announcement.
-				l.reply(u.meter, u.from, report.Interval, wire.StatusPending)
-			}
 			l.replyToReport(u, report.Interval, disposition, needsReply)
 			return disposition, disposition == Accepted
 		}
@@ -130,11 +126,6 @@ func (l *leader) findTotal(m meter, interval uint32) *total {
 func (m meter) isInForce(interval uint32) bool {
 	e := m.group.config.findEpochInForce(interval)
 	return e != nil && e.served == m.epoch.served && e.roster.IsEnrolled(m.slot, interval)
-}
-
-// expectsReply reports whether m may retry its first attempt for interval without a reply. That takes a final ack.
-func (m meter) expectsReply(interval uint32) bool {
-	return interval > m.group.config.epochs[0].roster.FirstInterval && m.getState().ExpectsReply()
 }
 
 // acceptReport combines and stores an authentic report. A repeated one changes nothing.

@@ -26,8 +26,6 @@ func TestBadDatagramsAreDroppedAndCounted(t *testing.T) {
 	accepted, forged := h.buildReport(0, interval), h.buildReport(1, interval)
 	forged[wire.HeaderSize+5] ^= 1
 	h.HandleDatagram(meterAddress, accepted)
-	h.runSteps()
-	h.requireAcks(wire.StatusPending)
 	build := func(datagramType wire.Type, body interface{ Append([]byte) []byte }) []byte {
 		return h.buildDatagram(datagramType, 1, body.Append(nil))
 	}

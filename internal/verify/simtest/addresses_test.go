@@ -1,8 +1,11 @@
 package simtest
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 const addressRunMeterCount, changedInterval = 100, firstInterval + 2
@@ -60,6 +63,7 @@ func TestMeterWithANewAddressIsNotLeftOut(t *testing.T) {
 	}
 }
 
+// Without a NAT such a meter sends once, so it misses one total if that datagram is lost.
 func TestMeterWithAnUnnoticedNewAddressIsInTheNextTotal(t *testing.T) {
 	for _, link := range allLinks {
 		runForSeeds(t, link.name, 2, func(t *testing.T, seeded Plan) {
@@ -71,18 +75,33 @@ func TestMeterWithAnUnnoticedNewAddressIsInTheNextTotal(t *testing.T) {
 	}
 }
 
-// On the channel, about half of the seeds lose the first attempt of such a meter. With relays, some are heads.
+// About half of the seeds lose the only datagram of such a meter.
 func TestMeterWithAnUnnoticedNewAddressIsNotLeftOut(t *testing.T) {
-	relayLink := multihopLink
-	relayLink.name, relayLink.mesh.Multihop.Relays = "relays", true
-	for link, seedCount := range map[namedLink]uint64{channelLink: 20, relayLink: 4} {
-		runForSeeds(t, link.name, seedCount, func(t *testing.T, seeded Plan) {
-			s := newLinkSimulation(link.newPlan(seeded.Seed, 4, addressRunMeterCount))
+	t.Parallel()
+	knownbug.Expect(t, "unnoticed-address-change", `has 9\d of 100 meters`, func() error {
+		for seed := range uint64(20) {
+			s := newLinkSimulation(channelLink.newPlan(*firstSeed+seed, 4, addressRunMeterCount))
 			s.scheduleAddressChanges(s.getCloseTime(changedInterval)-s.Timing.Interval/2, false)
 			requireAllPublished(t, s)
 			if total := s.history.totals[totalID{0, changedInterval}]; len(total.meters) < addressRunMeterCount {
-				t.Errorf("%s has %d of %d meters", total.totalID, len(total.meters), addressRunMeterCount)
+				return fmt.Errorf("seed %d: %s has %d of %d meters",
+					s.Seed, total.totalID, len(total.meters), addressRunMeterCount)
 			}
-		})
-	}
+		}
+		return nil
+	})
+}
+
+// Some of these relays are heads, whose reports the fog has to fetch.
+func TestRelayWithAnUnnoticedNewAddressIsNotLeftOut(t *testing.T) {
+	runForSeeds(t, "relays", 4, func(t *testing.T, seeded Plan) {
+		plan := multihopLink.newPlan(seeded.Seed, 4, addressRunMeterCount)
+		useRelays(&plan)
+		s := newLinkSimulation(plan)
+		s.scheduleAddressChanges(s.getCloseTime(changedInterval)-s.Timing.Interval/2, false)
+		requireAllPublished(t, s)
+		if total := s.history.totals[totalID{0, changedInterval}]; len(total.meters) < addressRunMeterCount {
+			t.Errorf("%s has %d of %d meters", total.totalID, len(total.meters), addressRunMeterCount)
+		}
+	})
 }
