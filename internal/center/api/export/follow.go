@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"fogsum.example/fogsum/client"
+	"fogsum.example/fogsum/internal/platform/failover"
 	"fogsum.example/fogsum/internal/platform/filelock"
 )
 
@@ -35,6 +36,9 @@ func FollowFeed(ctx context.Context, c *client.Client, directory string, logger 
 			err = nil
 		} else if errors.Is(err, errFileChanged) {
 			err = nil
+		} else if a.hasConnected && failover.IsRetryable(err) && ctx.Err() == nil {
+			logger.Warn("cannot reach the center", "error", err)
+			err = nil
 		}
 	}
 	if ctx.Err() != nil {
@@ -52,7 +56,7 @@ func (a *archive) copyFeed(ctx context.Context, c *client.Client, logger *slog.L
 		return fmt.Errorf("%s holds the totals of deployment %s, but the center belongs to %s",
 			a.directory.Name(), a.DeploymentID, info.DeploymentID)
 	}
-	a.DeploymentID = info.DeploymentID
+	a.DeploymentID, a.hasConnected = info.DeploymentID, true
 	clear(a.indexByFile) // An earlier call may have reserved rows that it did not append.
 	if err := a.recoverDays(); err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -131,5 +132,28 @@ func TestContinuousExportRefusesTheArchiveOfAnotherDeployment(t *testing.T) {
 	err = export.FollowFeed(ctx, cluster.Client, filepath.Dir(path), discardLogger)
 	if err == nil || !strings.Contains(err.Error(), "holds the totals of deployment 02") {
 		t.Errorf("error is %v, expected one that names deployment 02", err)
+	}
+}
+
+func TestContinuousExportWaitsThroughAnOutageAfterARewind(t *testing.T) {
+	t.Parallel()
+	const outage = 6 * time.Second // A request is retried for 5 s.
+	cluster := apitest.StartCluster(t, 1, apitest.NewState(1, 1, 2_000_000))
+	store, directory := cluster.Stores[0], t.TempDir()
+	store.Update(func(state *apitest.State) { state.Publish(0, 2_000_000, 1) })
+	followFeed(t, cluster, directory)
+	store.Update(func(state *apitest.State) { state.History++ })
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	observeMessage := func(_ []string, attribute slog.Attr) slog.Attr {
+		if message := attribute.Value.String(); strings.HasPrefix(message, "the cursor has expired") {
+			store.Update(func(state *apitest.State) { state.HasNoQuorum = true })
+			time.AfterFunc(outage, cancel)
+		}
+		return attribute
+	}
+	logger := slog.New(slog.NewTextHandler(io.Discard, &slog.HandlerOptions{ReplaceAttr: observeMessage}))
+	if err := export.FollowFeed(ctx, cluster.Client, directory, logger); !errors.Is(ctx.Err(), context.Canceled) {
+		t.Errorf("the export ended with error %v and its context with %v, expected it to wait", err, ctx.Err())
 	}
 }
