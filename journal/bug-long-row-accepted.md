@@ -11,7 +11,8 @@ Other ignored columns cannot have that rule: `412,230` under `wh,voltage` is an 
 So `1,412` under `kwh,cost` still gave 1 kWh. One row cannot settle that, but its file usually can. A writer that leaves out the cost also writes
 a short row for a value without a comma, or a cell such as `087`, which only a fraction is. The file is refused if it has such a row, and none
 that shows the two columns to be separate. We did not refuse every file of whole kWh: `0,230` under `kwh,voltage` is a vacant home.
-A file with neither sign is well-formed CSV that says 1 kWh at a cost of 412, and is read so.
+That missed the first case, a single `1,412` among rows of `1.412,0.35`. Such a row is refused if its cost has three digits and another has a point.
+A file with no such sign is well-formed CSV that says 1 kWh at a cost of 412, and is read so.
 The model that tested this fix saw true files of under 100 Wh refused, before a customer number or a voltage. In Wh, the rule now needs a value below 10 and a group of exactly three digits.
 
 **Cost.** Rows of whole numbers with a trailing comma that the header lacks are ambiguous, and refused.

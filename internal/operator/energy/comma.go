@@ -3,6 +3,7 @@ package energy
 import (
 	"math"
 	"regexp"
+	"slices"
 	"strings"
 
 	"fogsum.example/fogsum/internal/platform/table"
@@ -38,3 +39,23 @@ func (e *commaEvidence) addCells(text string, wh float64, unit string, next tabl
 }
 
 func (e *commaEvidence) isSplit() bool { return e.hasAmbiguousRow && e.isMalformed && !e.isSeparate }
+
+// FindCostFractions lets ParseRow refuse a row whose cost is three digits, if another of rows has a cost with a point.
+func (l *Layout) FindCostFractions(rows []table.Row) {
+	for index := range l.columns {
+		c := &l.columns[index]
+		c.hasCostFraction = slices.ContainsFunc(rows, func(row table.Row) bool {
+			next := row.FindIgnoredCell(c.header)
+			return strings.HasPrefix(next.Header, "cost") && strings.Contains(next.Text, ".")
+		})
+	}
+}
+
+// mayExtendInto reports whether next may be the rest of the value of c.
+func (c *column) mayExtendInto(next table.IgnoredCell, wh float64) bool {
+	if next.IsNote {
+		return next.CanContinue && (c.unit == "kwh" || len(next.Text) >= 3) // Fewer digits are a fraction of a Wh.
+	}
+	return next.CanContinue && c.hasCostFraction && len(next.Text) == 3 &&
+		(c.unit == "kwh" || math.Abs(wh) < maxTypicalKWh)
+}

@@ -70,6 +70,7 @@ type column struct {
 	isImport, isExport   bool
 	evidence             unitEvidence
 	commas               commaEvidence
+	hasCostFraction      bool
 }
 
 // NewLayout returns the layout of the file that has row. Its values are cumulative
@@ -141,8 +142,8 @@ func (l *Layout) ParseRow(row table.Row) ([]Channel, error) {
 			return nil, row.Errorf("%s is empty; write its value or 0, or delete the column", c.header)
 		case err != nil:
 			return nil, row.Errorf("%s is not a number, or its thousands separator could be a decimal mark", c.header)
-		case next.IsNote && next.CanContinue && (c.unit == "kwh" || len(next.Text) >= 3): // Or a fraction of a Wh.
-			return nil, row.Errorf("%s and its note can be one number; quote a number that has a comma", c.header)
+		case c.mayExtendInto(next, wh):
+			return nil, row.Errorf("%s and the next cell can be one number; quote a number that has a comma", c.header)
 		case math.Abs(wh) >= 1<<(Bits-1):
 			return nil, row.Errorf("%s: reading is out of range", c.header)
 		case wh < 0 && (l.isRegister || c.isImport || c.isExport):

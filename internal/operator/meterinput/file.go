@@ -68,6 +68,13 @@ func (f format) readFile(path string) (samples []fileSample, rowErrors []error, 
 		return nil, nil, err
 	}
 	r.repeatedTimes = f.resolveRepeatedTimes(rows)
+	if len(rows) > 0 {
+		if r.layout, err = energy.NewLayout(rows[0], r.isRegister); err != nil {
+			return nil, nil, fmt.Errorf("%s: %w", path, err)
+		}
+		r.layout.FindCostFractions(rows)
+		r.statesLength = rows[0].Has("duration_s") || rows[0].Has("interval_end")
+	}
 	for _, row := range rows {
 		if err := r.addRow(row); err != nil {
 			return nil, nil, err
@@ -91,13 +98,7 @@ func (f format) readFile(path string) (samples []fileSample, rowErrors []error, 
 	return samples, r.rowErrors, nil
 }
 
-func (r *fileReader) addRow(row table.Row) (err error) {
-	if r.layout == nil {
-		if r.layout, err = energy.NewLayout(row, r.isRegister); err != nil {
-			return fmt.Errorf("%s: %w", r.path, err)
-		}
-		r.statesLength = row.Has("duration_s") || row.Has("interval_end")
-	}
+func (r *fileReader) addRow(row table.Row) error {
 	s, err := r.parseRow(row)
 	if _, isLocalTime := errors.AsType[*table.DaylightSavingError](err); isLocalTime && !r.layout.HasValue(row) {
 		return nil

@@ -41,6 +41,7 @@ func TestMisleadingFileGivesOnlyTrueReadings(t *testing.T) {
 		"comma before a note":   formatRows("interval_start,kwh,note", "0.412", "0,412"),
 		"comma":                 formatRows("interval_start,wh,note", "412,", "1,412,"),
 		"thousands, no cost":    formatRows("interval_start,wh,cost", "412", "1,412"),
+		"one row, no cost":      formatRows("interval_start,kwh,cost", "1,412", "0.412,0.10"),
 		"decimals, no cost":     formatRows("interval_start,kwh,cost", "0,412", "1,412", "0,087"),
 		"whole kWh, no voltage": formatRows("interval_start,kwh,voltage", "0,412", "1", "0,412"),
 		"second header":         formatRows("interval_start,wh", "412") + formatRows("\ninterval_start,kwh", "", "2"),

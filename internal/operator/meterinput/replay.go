@@ -24,10 +24,11 @@ func (b *baseline) addFault(firstInterval, lastInterval uint32) {
 
 // isReplay reports whether s is no newer than the latest sample.
 func (r *registerSubtractor) isReplay(s sample) bool {
-	// A higher register is newer whatever its time says: the source's clock was set back. Before a known fault, it
-	// may be a bad sample that is sent again.
+	// A higher register is newer whatever its time says: the source's clock was set back. Before a known fault or
+	// within a replay, it may be a bad sample.
 	hasIncrease, _ := r.compareSample(&r.latest, s)
-	isNewer := hasIncrease && s.Interval >= min(r.latest.FaultInterval, r.latest.Interval)
+	mayBeBad := s.Interval < r.latest.FaultInterval || s.Interval == r.replay.Interval+1
+	isNewer := hasIncrease && (!mayBeBad || s.Interval == r.latest.Interval)
 	return len(s.channels) == len(r.latest.registers) && !isNewer &&
 		s.Interval <= r.latest.Interval && r.latest.Interval <= r.getCurrentInterval()
 }

@@ -61,6 +61,15 @@ func TestLateLinesBeforeAFaultAreRecorded(t *testing.T) {
 	}
 }
 
+func TestHighRunWithinABackfillGivesNoWrongReading(t *testing.T) {
+	truth := listSteadyRows(20, 400, 0)
+	rows := slices.Clone(truth)
+	for index := range 4 {
+		rows[6+index].wh[0] = truth[6].wh[0] + 1<<14
+	}
+	feedRegisterRows(t, truth, slices.Concat(rows[:3], rows[15:], rows[2:16]), false)
+}
+
 // feedAcrossRestarts feeds each run to a new process with the same storage, and returns all readings and refusals.
 func feedAcrossRestarts(t *testing.T, isFile bool, runs ...[]registerRow) (readings string, refusals []error) {
 	t.Helper()

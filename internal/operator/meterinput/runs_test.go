@@ -94,7 +94,10 @@ func TestIndistinguishableInputs(t *testing.T) {
 		"a car charges, or the newest sample spikes": {true, []string{"9000,0", "9400,0", "14900,0"}, "0:400 1:5500"},
 		"a meter is replaced, or misread twice":      {true, []string{"900120,0", "14210,0", "14900,0"}, "1:690"},
 		"a home is vacant, or its logger is frozen":  {true, []string{"9000,0", "9400,0", "9400,0"}, "0:400 1:0"},
-		"a factory, or a register's first line":      {false, []string{"120000"}, "0:120000"},
+		"an idle export has spiked, or an active one is stuck": {
+			true, []string{"9000,70", "9400,90", "9800,70", "10200,70"}, "0:380 2:400",
+		},
+		"a factory, or a register's first line": {false, []string{"120000"}, "0:120000"},
 	} {
 		for index := range test.values {
 			test.values[index] += ",900,0"

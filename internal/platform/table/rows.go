@@ -65,8 +65,9 @@ func (s *source) readRows(text io.Reader, handleLongRow func(error), visit func(
 
 // IgnoredCell is a cell of a column that the format ignores.
 type IgnoredCell struct {
-	Text   string
-	IsNote bool
+	// Header is the result of NormalizeName.
+	Header, Text string
+	IsNote       bool
 	// IsOmitted means that the row ends before the cell's separator.
 	IsOmitted bool
 	// CanContinue means that the previous cell and this one can be one number with a comma.
@@ -81,9 +82,8 @@ func (r Row) FindIgnoredCell(column string) IgnoredCell {
 		slices.Contains(slices.Collect(maps.Values(header.indexes)), index+1) {
 		return IgnoredCell{}
 	}
-	cell := IgnoredCell{
-		IsNote: notePattern.MatchString(NormalizeName(header.fields[index+1])), IsOmitted: r.fieldCount <= index+1,
-	}
+	name := NormalizeName(header.fields[index+1])
+	cell := IgnoredCell{Header: name, IsNote: notePattern.MatchString(name), IsOmitted: r.fieldCount <= index+1}
 	if index+1 < len(r.fields) {
 		cell.Text = r.fields[index+1]
 		cell.CanContinue = splitNumberPattern.MatchString(r.fields[index] + "\n" + cell.Text)
