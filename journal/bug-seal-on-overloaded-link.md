@@ -5,6 +5,7 @@
 **Cause.** A total that met its floor was sealed at the last moment for the deadline, whatever the link was doing. In `channel-reboot`, 13 reports per second were still arriving.
 
 **Fix.** If the 8 ticks before that moment have brought 2% of a total's reports, and at least 8, on a link that has been congested, the total becomes late. It is then sealed when its missing meters are silent.
+The rule holds only behind a NAT, or if several meters have moved since the close. Without that condition, with which the figures below were not measured again, it made three healthy neighborhoods late in `TestDiagnosis/keys-100kbps`.
 Dark meters alone bring no reports, so a storm does not cause that: `channel`, `congested-cell`, `multihop-150`, `multihop-300` and `relays-50` passed every total of 2 to 40 seeds.
 
 | Case, seeds from 510000 | Live meters included | Totals that lack over 0.5% | Late totals | Slowest |

@@ -16,9 +16,11 @@ func (t *Total) addArrival() {
 
 func (t *Total) getOverloadCount() int { return max(t.enrolledCount/overloadDivisor, minOverloadCount) }
 
-// isOverloaded reports whether a congested link is still delivering the total's reports.
+// isOverloaded reports whether a congested link is still delivering the total's reports, from meters that no
+// request may reach: behind a NAT, or after several have moved.
 func (t *Total) isOverloaded() bool {
 	m := t.epoch.mesh
 	return len(t.arrivalTimes) == t.getOverloadCount() && m.now-t.arrivalTimes[0] <= overloadTicks*m.Timing.Tick() &&
+		(m.HasNAT || m.retries.earlierMovedAt >= t.GetCloseTime()) &&
 		slices.ContainsFunc(t.epoch.collectors, func(c *Collector) bool { return c.window.Rate.IsLimit() })
 }
