@@ -142,13 +142,14 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [authority-clock-erases-epoch](bug-authority-clock-erases-epoch.md) | One signing with the authority's clock ahead made all meters erase the epoch in force |
 | [authority-holder-limit-bypass](bug-authority-holder-limit-bypass.md) | The authority signed the removal of 12 of 64 holders without an exception |
 | [backfill-enrolls-twice](bug-backfill-enrolls-twice.md) | A backfill enrolled a meter in two neighborhoods |
+| [backfill-spends-moved-key](bug-backfill-spends-moved-key.md) | With earlier firmware, a meter that leaves an expired neighborhood misses its destination's epoch |
 | [backlog-cpu-collapse](bug-backlog-cpu-collapse.md) | The drain of a backlog took quadratic time |
 | [backlog-window-never-grows](bug-backlog-window-never-grows.md) | A backlog drained at whatever window it began with |
 | [burst-collapses-mesh](bug-burst-collapses-mesh.md) | The unasked reports collapsed a multi-hop mesh in every interval |
 | [cached-missing-forward-route](bug-cached-missing-forward-route.md) | A fog node cached that a leaving meter had no destination |
 | [cancelled-split-applies-one-side](bug-cancelled-split-applies-one-side.md) | The file of a cancelled split was half applied after its cancellation |
-| [cancelled-split-stays-queued](bug-cancelled-split-stays-queued.md) | The proposal of a cancelled split stays in the planner's queue |
-| [capped-backlog-behind-nat](bug-capped-backlog-behind-nat.md) | A backlog beyond the fog's memory is late behind a NAT, and lacked live meters |
+| [cancelled-split-stays-queued](bug-cancelled-split-stays-queued.md) | The proposal of a cancelled split stayed in the planner's queue |
+| [capped-backlog-behind-nat](bug-capped-backlog-behind-nat.md) | A backlog beyond the fog's memory was late behind a NAT, and lacked live meters |
 | [certificate-rotate-interrupted](bug-certificate-rotate-interrupted.md) | An interrupted `certificate rotate` locked the operator out |
 | [checkers-miss-omitted-meters](bug-checkers-miss-omitted-meters.md) | The checkers accepted totals that kept omitting healthy meters |
 | [client-keeps-replaced-ca](bug-client-keeps-replaced-ca.md) | A running API client kept the CA that it had started with |
@@ -160,9 +161,11 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [collector-cut-from-leader](bug-collector-cut-from-leader.md) | A collector that lost its route to the leader was never served through another replica |
 | [collector-cut-from-two-of-five](bug-collector-cut-from-two-of-five.md) | With five replicas, a collector that reached three was left out |
 | [collector-on-time-in-outage](bug-collector-on-time-in-outage.md) | A mesh whose fog nodes were down read "on time" |
+| [concurrent-mesh-changes](bug-concurrent-mesh-changes.md) | Of two concurrent `mesh set` commands, one confirmed change could be lost |
 | [confirmation-waits-behind-pass](bug-confirmation-waits-behind-pass.md) | A total with wrong holders waited for the tests of all meters |
 | [cut-leader-delays-total](bug-cut-leader-delays-total.md) | A leader that lost its meter link added over 3 s |
 | [cut-off-node-serves-revoked-token](bug-cut-off-node-serves-revoked-token.md) | A cut-off node served its feed to a revoked token (K20) |
+| [dark-meter-refuses-backfill](bug-dark-meter-refuses-backfill.md) | A meter that first saw a backfill epoch after its end refused it |
 | [dark-meters-block-small-window](bug-dark-meters-block-small-window.md) | Requests to dark meters left a multi-hop mesh idle |
 | [dark-meters-fill-window](bug-dark-meters-fill-window.md) | Requests to dark meters delayed the seal after a failover |
 | [dark-through-two-epochs](bug-dark-through-two-epochs.md) | A meter that was dark through two epochs or a reset never synced |
@@ -175,15 +178,19 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [drill-holds-provisional-totals](bug-drill-holds-provisional-totals.md) | A restore lost every provisional total |
 | [dropped-epoch-crashes-leader](bug-dropped-epoch-crashes-leader.md) | An epoch that was dropped at a close could crash the leader |
 | [dst-week-refused](bug-dst-week-refused.md) | A file in local time was refused in the week in which summer time ends |
+| [duplicate-row-in-repeated-hour](bug-duplicate-row-in-repeated-hour.md) | A duplicated last row of the repeated hour counted in both passes |
 | [early-answer-counts-as-silence](bug-early-answer-counts-as-silence.md) | An answer before the end of the burst made a live meter count as silent sooner |
 | [early-register-line](bug-early-register-line.md) | A register line with the time of the next close shifted every reading |
 | [empty-majority-resumes](bug-empty-majority-resumes.md) | A center whose disks were mostly empty resumed from a survivor that lagged |
 | [epoch-key-used-by-two-neighborhoods](bug-epoch-key-used-by-two-neighborhoods.md) | Two neighborhoods held a meter's one unused epoch key |
 | [expired-roster-cannot-be-extended](bug-expired-roster-cannot-be-extended.md) | The totals between an expiry and the next epoch were lost |
+| [expired-roster-without-backfill](bug-expired-roster-without-backfill.md) | A reset, a closure or a large removal lost the totals since an expiry |
 | [explain-after-closure](bug-explain-after-closure.md) | `explain` called an interval after a closure pending |
+| [export-exits-after-rewind](bug-export-exits-after-rewind.md) | The export exited if the center stopped while it repaired a file |
 | [export-rewrites-moved-days](bug-export-rewrites-moved-days.md) | The export wrote the day files that were moved away again |
 | [export-short-day-file-gap](bug-export-short-day-file-gap.md) | The export left a gap in a day file that was shorter than its synced size |
-| [exporting-node-memory](bug-exporting-node-memory.md) | The memory of an exporting center node rose (K19, partly open) |
+| [exporting-node-memory](bug-exporting-node-memory.md) | The memory of an exporting center node rose (K19) |
+| [extension-spends-next-key](bug-extension-spends-next-key.md) | The extension of an expired roster spent a key of the next epoch |
 | [failover-keeps-suspects](bug-failover-keeps-suspects.md) | After a failover, a published total left every meter a suspect |
 | [fast-clock-reading-published](bug-fast-clock-reading-published.md) | A reading from a fast clock was published later, in place of the right one |
 | [feed-stale-feeder-after-snapshot](bug-feed-stale-feeder-after-snapshot.md) | The feed served final rows with an old feeder while a snapshot was loaded |
@@ -198,12 +205,16 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [follower-report-injection](bug-follower-report-injection.md) | A follower could make later totals undecodable with invented reports |
 | [forged-epoch-after-short-absence](bug-forged-epoch-after-short-absence.md) | A meter that returned soon after a reset reported under the forged epoch |
 | [forged-epoch-report-undecodable](bug-forged-epoch-report-undecodable.md) | A meter that missed a reset made totals of the genuine epoch undecodable |
+| [forward-route-delays-revocation](bug-forward-route-delays-revocation.md) | A forward route delayed a meter's revocation of a certificate |
 | [frozen-set-breaks-old-followers](bug-frozen-set-breaks-old-followers.md) | During the fog's upgrade, one frozen total stopped a mesh's receipts |
+| [full-disk-then-move](bug-full-disk-then-move.md) | The export repeated rows if its full disk was freed by moving the day file away |
 | [full-stdout-pipe](bug-full-stdout-pipe.md) | A meter whose output was not read stopped, and ignored SIGTERM |
 | [future-counts-read-withheld](bug-future-counts-read-withheld.md) | After center clocks were ahead, healthy totals read `withheld` from their close on |
 | [gmt-suffix-in-london](bug-gmt-suffix-in-london.md) | Times that end in `GMT` were refused on a device in London |
+| [header-without-wh](bug-header-without-wh.md) | Lines under a header in W, kW or `[kWh]` were read as Wh |
 | [held-totals-coverage-100](bug-held-totals-coverage-100.md) | A held total had `enrolled_count` 0 |
 | [hourly-rows-recorded](bug-hourly-rows-recorded.md) | Hourly rows were recorded as single intervals |
+| [idle-leader-delays-receipt](bug-idle-leader-delays-receipt.md) | An idle leader gave the receipt for a repeated report up to 30 s late |
 | [idle-register-suspicion](bug-idle-register-suspicion.md) | An idle export register stopped all readings, or let wrong ones pass |
 | [import-changes-rollup-outside-hold](bug-import-changes-rollup-outside-hold.md) | An import changed a final roll-up outside the hold |
 | [import-drops-missing-meters](bug-import-drops-missing-meters.md) | An imported withheld row lost its missing meters |
@@ -211,8 +222,9 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [jitter-collapses-window](bug-jitter-collapses-window.md) | Wide jitter with loss kept the window at one request |
 | [k3-dark-meter-stays-missing](bug-k3-dark-meter-stays-missing.md) | A meter that was dark during a move or a change of replicas stayed missing |
 | [kept-replica-relays-to-old-leader](bug-kept-replica-relays-to-old-leader.md) | After a move, a replica without the center relayed reports to the old leader |
+| [last-holder-misses-deadline](bug-last-holder-misses-deadline.md) | Four losses of the last needed holder made a total miss its deadline |
 | [late-failure-probation](bug-late-failure-probation.md) | A corrupt report in a late total put the healthy meters on probation |
-| [late-import-keeps-backup-feeder](bug-late-import-keeps-backup-feeder.md) | A total that is published again before its import gets the backup's feeder (open) |
+| [late-import-keeps-backup-feeder](bug-late-import-keeps-backup-feeder.md) | A total that is published again before its import gets the backup's feeder (partly open) |
 | [late-key-for-dropped-epoch](bug-late-key-for-dropped-epoch.md) | A returning meter retried the late key of a dropped epoch |
 | [late-key-notices-dropped](bug-late-key-notices-dropped.md) | The link's queue dropped most notices of late keys |
 | [late-key-waits-for-manifest](bug-late-key-waits-for-manifest.md) | A total waited for a manifest to every holder that lacked a late key |
@@ -229,10 +241,14 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [log-zeroed-tail](bug-log-zeroed-tail.md) | A fog log whose end was zeroed reported no damage |
 | [long-query-aborted](bug-long-query-aborted.md) | A query that computed for 90 s was aborted over HTTP/2 |
 | [long-row-accepted](bug-long-row-accepted.md) | A number with an unquoted comma was cut at the comma |
+| [lost-disks-recover-late](bug-lost-disks-recover-late.md) | Totals recovered too late after the loss of every fog disk |
 | [malformed-report-finalizes](bug-malformed-report-finalizes.md) | A malformed report made an earlier, correct total undecodable |
+| [merge-after-renewal](bug-merge-after-renewal.md) | The manual denied that a merge waits for keys after a renewal |
+| [merge-cancellation-lacks-keys](bug-merge-cancellation-lacks-keys.md) | A merge could not be cancelled soon after it was applied |
 | [meter-cut-from-leader](bug-meter-cut-from-leader.md) | A meter that reached both followers but not the leader was left out of nearly every total |
 | [metrics-meter-ids](bug-metrics-meter-ids.md) | The metrics port named quarantined meters |
 | [minority-clock-expires-totals](bug-minority-clock-expires-totals.md) | Wrong center clocks and one meter that shared them expired future totals |
+| [mislabelled-reading](bug-mislabelled-reading.md) | A meter reported the readings of a wrong clock after that clock was corrected |
 | [missed-file-postpones-weeks](bug-missed-file-postpones-weeks.md) | After a missed file, a scheduled retirement postponed the next change by weeks |
 | [missed-file-prevents-backfill](bug-missed-file-prevents-backfill.md) | One missed file prevented the backfill of an expired roster |
 | [missed-merge-blocks-renewal](bug-missed-merge-blocks-renewal.md) | After a missed merge, the authority refused the whole fleet's renewal |
@@ -244,7 +260,9 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [moved-meter-drops-readings](bug-moved-meter-drops-readings.md) | A moved meter deleted its readings as not enrolled |
 | [nat-diagnosis-omits-healthy](bug-nat-diagnosis-omits-healthy.md) | Behind a NAT, one failed decryption kept healthy meters out of later totals |
 | [nat-failover-forgets-failed-total](bug-nat-failover-forgets-failed-total.md) | A new leader cleared the meter that had spoiled a total, without probation |
+| [nat-follower-failure-after-failback](bug-nat-follower-failure-after-failback.md) | Behind a NAT, a follower's failure after a failback delayed a total by 12 s |
 | [nat-intermittent-meter](bug-nat-intermittent-meter.md) | Behind a NAT, a meter with an intermittent fault was never found |
+| [nat-lone-leader-omits-receipted](bug-nat-lone-leader-omits-receipted.md) | Behind a NAT, a lone leader left out live meters that had receipts |
 | [nat-polls-after-outage](bug-nat-polls-after-outage.md) | Holders' polls kept a slow mesh behind a NAT collapsed |
 | [nat-replay-redirect](bug-nat-replay-redirect.md) | Behind a NAT, a replay redirected a meter's requests |
 | [nat-retries-avoid-leader](bug-nat-retries-avoid-leader.md) | Behind a NAT, retries never returned to a live leader |
@@ -262,8 +280,11 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [outage-end-noticed-late](bug-outage-end-noticed-late.md) | The drain of a backlog began up to 7.5 s after the link's return |
 | [outage-end-omits-paused-meters](bug-outage-end-omits-paused-meters.md) | Behind a NAT, the totals of a center outage lacked live meters |
 | [p1-pipe-never-reopened](bug-p1-pipe-never-reopened.md) | A `--p1` meter kept reading a deleted pipe |
+| [p1-replacement](bug-p1-replacement.md) | A new meter with an idle tariff gave no readings |
 | [p1-starting-interval-reported](bug-p1-starting-interval-reported.md) | A `--p1` meter reported the interval in which it started |
 | [parquet-int96](bug-parquet-int96.md) | `fogsum verify` refused a true export with Spark's timestamps |
+| [paused-center-delays-commands](bug-paused-center-delays-commands.md) | A paused center node delayed each operator command by 30 s |
+| [paused-meter-stale-manifest](bug-paused-meter-stale-manifest.md) | A paused meter took a stale manifest as current, and lost its readings since a rotation |
 | [planner-passes-refused-proposal](bug-planner-passes-refused-proposal.md) | The authority can refuse a proposal that the planner has passed (K18, open) |
 | [planner-refuses-missed-merge-remedy](bug-planner-refuses-missed-merge-remedy.md) | After a missed merge, the planner refused the prescribed rotation |
 | [price-column-read-as-energy](bug-price-column-read-as-energy.md) | `Export (€/kWh)` was read as energy |
@@ -271,7 +292,9 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [probation-lost-at-rotation](bug-probation-lost-at-rotation.md) | Probation did not cross an epoch boundary when a total was late |
 | [queue-across-center-key-rotation](bug-queue-across-center-key-rotation.md) | Outstanding roster changes did not survive a rotation of the center's keys |
 | [queued-retirement-lost](bug-queued-retirement-lost.md) | The retirement of a meter with a queued move had no effect |
+| [random-roster-sequences](bug-random-roster-sequences.md) | Six ways to lose a meter, to enroll it twice, or to block a renewal |
 | [readded-fog-node-never-registers](bug-readded-fog-node-never-registers.md) | A running fog node that was added again after a restore never registered |
+| [reading-in-duration-error](bug-reading-in-duration-error.md) | A reading in the wrong field appeared in an event |
 | [reading-in-refused-event](bug-reading-in-refused-event.md) | A `refused` event printed a reading |
 | [reading-survives-erasure](bug-reading-survives-erasure.md) | The last reading of a register source outlived its erasure |
 | [receipt-under-stale-state](bug-receipt-under-stale-state.md) | A new leader could give a receipt for a total that was already frozen |
@@ -280,28 +303,32 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [refused-split-blocks-source](bug-refused-split-blocks-source.md) | A signed move into a new neighborhood could not be given up, and blocked its source |
 | [register-as-readings](bug-register-as-readings.md) | A register below 250 kWh was published as readings (K11) |
 | [register-backfill-silently-skipped](bug-register-backfill-silently-skipped.md) | Samples that filled a large gap were skipped without an event |
-| [relay-address-lost-with-disks](bug-relay-address-lost-with-disks.md) | A relay is left out if every replica loses its new address |
+| [relay-address-lost-with-disks](bug-relay-address-lost-with-disks.md) | A relay was left out if every replica lost its new address |
 | [relay-announcements-collapse-collection](bug-relay-announcements-collapse-collection.md) | The announcements of restarted relays collapsed a collection |
+| [relay-late-ack](bug-relay-late-ack.md) | A relay that missed a total got its `too_late` over 15 minutes later |
 | [relay-restart](bug-relay-restart.md) | A restarted relay did not hand over its report |
 | [remedy-blames-congested-meters](bug-remedy-blames-congested-meters.md) | On a congested link, the remedy was to retire healthy meters |
+| [renewal-after-long-expiry](bug-renewal-after-long-expiry.md) | A renewal over 7 days after the expiry lost the newest totals, or all |
 | [renewal-blocks-route-update](bug-renewal-blocks-route-update.md) | Meters fetched no route for a day after a renewal |
 | [repaired-meter-requarantined](bug-repaired-meter-requarantined.md) | A wrong report in a provisional total kept a repaired meter out |
 | [repeated-restore-keeps-cursors](bug-repeated-restore-keeps-cursors.md) | A repeated restore kept feed cursors valid |
 | [replaced-centers-strand-fog](bug-replaced-centers-strand-fog.md) | Replacing every center node cut the running fog nodes off |
 | [replaced-node-blocks-signed-file](bug-replaced-node-blocks-signed-file.md) | Replacing a substation's fog node made a signed file unusable |
+| [resend-accepts-refused-registers](bug-resend-accepts-refused-registers.md) | A resend after a restart recorded the register readings that had been refused |
 | [reset-cancels-applied-split](bug-reset-cancels-applied-split.md) | A reset that cancelled a scheduled split later stopped both neighborhoods |
 | [reset-carries-one-side-of-a-move](bug-reset-carries-one-side-of-a-move.md) | A reset left a moved meter in two neighborhoods, or in none |
 | [reset-keeps-closure](bug-reset-keeps-closure.md) | A reset cancelled only the receiving side of a merge |
 | [reset-loses-its-interval](bug-reset-loses-its-interval.md) | A reset lost the total of the interval in which it was applied |
+| [restarted-fog-skips-copies](bug-restarted-fog-skips-copies.md) | A restarted fog node never fetched the outcome copies that it had missed |
 | [restore-applies-abandoned-roster](bug-restore-applies-abandoned-roster.md) | A restore put an abandoned roster in force |
 | [restore-as-root](bug-restore-as-root.md) | A restore as root left a node that could not start |
 | [restore-keeps-generation](bug-restore-keeps-generation.md) | After 1 restore in 256, no meter synced |
-| [restore-loses-unexported-totals](bug-restore-loses-unexported-totals.md) | A restore loses the totals that were published after the last export (open) |
+| [restore-loses-unexported-totals](bug-restore-loses-unexported-totals.md) | A restore lost the totals that were published after the last export |
 | [restore-orders-reset-by-version](bug-restore-orders-reset-by-version.md) | A restore refused the files from before and after a reset |
 | [restore-refuses-newer-replica](bug-restore-refuses-newer-replica.md) | A restore refused a newer fog node, and one row ended the import |
 | [restore-refuses-superseded-roster](bug-restore-refuses-superseded-roster.md) | A restore refused a file with a superseded roster |
 | [restore-revives-old-cluster](bug-restore-revives-old-cluster.md) | The empty nodes of a restore gave the old cluster a quorum |
-| [restore-revives-split](bug-restore-revives-split.md) | A restore can recreate a discarded split (open) |
+| [restore-revives-split](bug-restore-revives-split.md) | A restore recreated a discarded split |
 | [restore-seals-second-set](bug-restore-seals-second-set.md) | A total that was being recovered when the center was lost was never published |
 | [restore-stop-time](bug-restore-stop-time.md) | Too early a `--stopped-at` gave a total a second outcome |
 | [restore-wrong-mesh-number](bug-restore-wrong-mesh-number.md) | A restore put a new neighborhood into another substation's mesh |
@@ -311,22 +338,28 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [returned-follower-delays-total](bug-returned-follower-delays-total.md) | Behind a NAT, a follower's own outage delayed a total by an interval |
 | [revoke-keys-blocked-by-closure](bug-revoke-keys-blocked-by-closure.md) | `center revoke-keys` demanded the rotation of a closed neighborhood |
 | [rollup-final-before-import](bug-rollup-final-before-import.md) | A feeder's roll-up was final before the import had moved a neighborhood to it |
-| [roster-change-collapses-mesh](bug-roster-change-collapses-mesh.md) | A roster change that meters have not fetched by the close collapses a multi-hop mesh |
+| [roster-change-collapses-mesh](bug-roster-change-collapses-mesh.md) | A roster change that meters had not fetched by the close collapsed a multi-hop mesh |
 | [roster-stops-every-center-node](bug-roster-stops-every-center-node.md) | One `roster apply` stopped every center node for good |
+| [rotation-after-expiry](bug-rotation-after-expiry.md) | A rotation long after the roster's expiry left a gap that nothing reported |
 | [rotation-stalls-congested-link](bug-rotation-stalls-congested-link.md) | A rotation stalled a congested link |
 | [round-trip-drops-readings](bug-round-trip-drops-readings.md) | A meter that was moved away and back while dark deleted the readings in between |
 | [rows-above-wider-header-skipped](bug-rows-above-wider-header-skipped.md) | Valid rows above a wider header were skipped as a title |
+| [scheduled-closure-blocks-revocation](bug-scheduled-closure-blocks-revocation.md) | A scheduled closure blocked `center revoke-keys` |
 | [scheduled-move-stale-route](bug-scheduled-move-stale-route.md) | Meters with a scheduled move kept an outdated route of their destination |
 | [scheduled-move-uses-wrong-link](bug-scheduled-move-uses-wrong-link.md) | A meter with a scheduled move used its destination's link settings |
 | [seal-during-link-outage](bug-seal-during-link-outage.md) | A total was sealed during an outage of the meter link, without live meters |
+| [seal-on-overloaded-link](bug-seal-on-overloaded-link.md) | A total was sealed while an overloaded link was still delivering its reports |
 | [second-header-ignored](bug-second-header-ignored.md) | Rows below a second header were read by the first |
 | [second-late-key-after-restore](bug-second-late-key-after-restore.md) | A restore could give a slot a second late key, which holders ignored |
 | [secret-cache-stale-center-key](bug-secret-cache-stale-center-key.md) | The secret cache returned secrets of the previous center key |
 | [selective-holders-cause-probation](bug-selective-holders-cause-probation.md) | Selectively wrong holders put healthy meters on probation |
 | [setup-backoff-on-idle-link](bug-setup-backoff-on-idle-link.md) | A first key setup took 14 minutes on an idle link |
 | [share-retries-delay-sync](bug-share-retries-delay-sync.md) | Repeated share requests delayed the holders that were fetching late keys |
+| [simulated-meters-lose-confirmation](bug-simulated-meters-lose-confirmation.md) | Simulated meters had no confirmed roster at their first close |
+| [slow-backhaul-config-livelock](bug-slow-backhaul-config-livelock.md) | On a slow backhaul, one roster change stopped all totals of a mesh |
 | [slow-clock-sample-blocks-announcements](bug-slow-clock-sample-blocks-announcements.md) | An outdated sample of the meters' time stopped a mesh for good |
 | [slow-export-stale-feeder](bug-slow-export-stale-feeder.md) | A slow export wrote a final row with an old feeder |
+| [slow-follower-blocks-totals](bug-slow-follower-blocks-totals.md) | A follower that caught up over a slow backhaul blocked every total after a change of the mesh |
 | [slow-links-open](bug-slow-links-open.md) | Totals that still miss on slow links |
 | [slow-merge-omits-reports](bug-slow-merge-omits-reports.md) | A new leader on a slow backhaul sealed without its follower's reports |
 | [slow-meter-clocks](bug-slow-meter-clocks.md) | Sixteen meters with a slow clock stopped the totals of their mesh |
@@ -334,12 +367,15 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [split-blocks-rotation](bug-split-blocks-rotation.md) | An outstanding split blocked every rotation of its source |
 | [stale-count-above-floor](bug-stale-count-above-floor.md) | A total kept its old count after it had met its floor |
 | [stale-freeze-omits-receipts](bug-stale-freeze-omits-receipts.md) | A report got a receipt after its total had been proposed without it |
+| [stale-register-file](bug-stale-register-file.md) | A register file that ended in a repeated old sample gave readings of 0 Wh |
 | [stale-replica-confirms-old-epoch](bug-stale-replica-confirms-old-epoch.md) | A fog node without the center confirmed a replaced epoch |
+| [stall-inflates-nat-timeout](bug-stall-inflates-nat-timeout.md) | After a stall, a leader that was cut from its meters delayed a total by over 3 s |
 | [stall-lowers-rate](bug-stall-lowers-rate.md) | One slow answer lowered a link's rate to its present demand |
 | [stall-prolongs-wait-for-lost-replica](bug-stall-prolongs-wait-for-lost-replica.md) | A stall of the center made a leader wait 25 s for a lost replica |
 | [stall-shortens-round-trip](bug-stall-shortens-round-trip.md) | A short stall of the leader made a whole mesh late |
 | [stalled-client-blocks-all-queries](bug-stalled-client-blocks-all-queries.md) | Two stalled clients blocked every query of a node for 60 s |
 | [stalled-download-never-restarts](bug-stalled-download-never-restarts.md) | A meter that went dark in a download never found its move |
+| [stopped-fog-misses-new-centers](bug-stopped-fog-misses-new-centers.md) | A fog node that missed the replacement of every center node stayed cut off |
 | [stuck-register-gives-wrong-reading](bug-stuck-register-gives-wrong-reading.md) | A register that stayed at a bad value gave readings without its energy |
 | [stuck-totals-block-older](bug-stuck-totals-block-older.md) | 32 frozen totals that lacked holders blocked every older one |
 | [suspects-delay-second-total](bug-suspects-delay-second-total.md) | A total that waited for its suspects was pending at its deadline |
@@ -353,6 +389,9 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [two-holders-pass-range-test](bug-two-holders-pass-range-test.md) | Two colluding holders passed a reading out of range |
 | [two-learners-cannot-be-drained](bug-two-learners-cannot-be-drained.md) | Two added center nodes that never started blocked each other's `node drain` |
 | [unchanged-register-confirms-jump](bug-unchanged-register-confirms-jump.md) | A bad register sample that occurred twice confirmed itself |
+| [unnoticed-address-change](bug-unnoticed-address-change.md) | A meter with an unnoticed new address was left out of a final total |
+| [unregistered-replica-not-merged](bug-unregistered-replica-not-merged.md) | A replica that restarted without the center was not merged |
+| [unseen-register-drops](bug-unseen-register-drops.md) | A large export register that fell to 0 was trusted if the meter had not seen it rise |
 | [unsynchronized-node-expires-token](bug-unsynchronized-node-expires-token.md) | A cut-off node with a fast clock called a valid token expired |
 | [untested-suspects-omitted](bug-untested-suspects-omitted.md) | Healthy suspects were left out when their tests outlasted the seal |
 | [untested-suspects-spoil-second-total](bug-untested-suspects-spoil-second-total.md) | Ten faulty meters cost two totals on a slow link |
@@ -365,6 +404,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [verify-accepts-altered-parquet](bug-verify-accepts-altered-parquet.md) | `fogsum verify` accepted a Parquet file in which other readers saw altered totals |
 | [verify-ignores-parquet-indexes](bug-verify-ignores-parquet-indexes.md) | `fogsum verify` accepted forged page indexes and Bloom filters |
 | [verify-refuses-converted-exports](bug-verify-refuses-converted-exports.md) | `fogsum verify` refused true exports that DuckDB had rewritten |
+| [verify-refuses-empty-parquet-pages](bug-verify-refuses-empty-parquet-pages.md) | `fogsum verify` refused true Parquet files with empty pages |
 | [verify-repeat-across-files](bug-verify-repeat-across-files.md) | `verify` accepts two files with the same rows |
 | [verify-row-inside-note](bug-verify-row-inside-note.md) | `fogsum verify` accepted a forged row inside a CSV note |
 | [verify-skips-rows-above-header](bug-verify-skips-rows-above-header.md) | `fogsum verify` accepted a CSV file whose altered rows lay above the header |
