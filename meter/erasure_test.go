@@ -10,6 +10,7 @@ import (
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/verify/knownbug"
 	"fogsum.example/fogsum/meter"
 )
 
@@ -78,6 +79,19 @@ func TestRunningMeterKeepsItsReadingsLongAfterTheExpiry(t *testing.T) {
 	g.rotateEpoch(scheme.ElGamal, interval, n.devices)
 	n.runIntervals(interval+1, interval+2)
 	g.checkTotal(interval, 5)
+}
+
+// See journal/bug-unpowered-meter-refuses-readings.md.
+func TestUnpoweredMeterKeepsItsReadingsLongAfterTheExpiry(t *testing.T) {
+	n := newNetwork(t)
+	n.startGroup(scheme.ElGamal, 5)
+	d := n.devices[0]
+	n.queue, n.elapsed = nil, 60*day
+	d.startMeter()
+	n.runFor(2 * n.timing.Interval)
+	knownbug.Expect(t, "unpowered-meter-refuses-readings", "check the clock", func() error {
+		return d.recordReading(d.makeReading(n.timing.IntervalAt(n.getWallTime()) - 1))
+	})
 }
 
 func TestMeterRecoversFromAnyClock(t *testing.T) {

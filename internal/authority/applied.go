@@ -24,7 +24,16 @@ func (c *change) findAppliedRoster() rosterEnd {
 			return end
 		}
 	}
+	if c.cancelsClosure() {
+		return c.findRosterEnd(uint32(c.findLastOpenRoster().Version))
+	}
 	return c.findRosterEnd(c.getStepBaseVersion())
+}
+
+// cancelsClosure reports whether c supersedes a closure that the center holds, or can still accept.
+func (c *change) cancelsClosure() bool {
+	return c.previous != nil && c.previous.IsClosing() && !c.isClosing() && !c.isAbandoning && !c.proposed.IsReset &&
+		c.firstInterval <= c.previous.FirstInterval
 }
 
 // getStepBaseVersion returns the version on which the rosters of c build.

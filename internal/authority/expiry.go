@@ -9,11 +9,9 @@ import (
 	"fmt"
 	"slices"
 
-	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/identity"
 	"fogsum.example/fogsum/internal/protocol/roster"
-	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
 // maxBackfillLength leaves 30 days of the keys' lifetime to the epoch that follows.
@@ -46,7 +44,9 @@ func (c *change) planExtension() {
 		return
 	}
 	expiry := c.previous.ExpiryInterval
-	c.omitsExtension = expiry <= c.review.currentInterval && c.review.addRetention(expiry) <= c.spec.FirstInterval
+	// checkClosure and checkHolders let meters leave from the erasure on, which an extension would postpone.
+	c.omitsExtension = len(c.isLeaving) > 0 && c.review.findErasureInterval(expiry) <= c.spec.FirstInterval ||
+		expiry <= c.review.currentInterval && c.review.addRetention(expiry) <= c.spec.FirstInterval
 	uploaded, origin := c.indexUploadedKeys(), c.getKeyOrigin(c.previous)
 	isRecent := c.spec.FirstInterval <= c.review.addDuration(origin, maxBackfillLength)
 	for _, member := range c.previous.Members {
@@ -94,7 +94,7 @@ func (c *change) planGapRosters() error {
 	case first < c.spec.FirstInterval && c.spec.FirstInterval <= limit:
 		c.planBackfill(expired, first)
 	case !c.proposed.Rotate && current+roster.MinLead <= expired.expiryInterval: // The planner allows no such gap.
-	case c.spec.FirstInterval > limit && !c.isPostponed() && !c.proposed.IsReset:
+	case c.spec.FirstInterval > limit && !c.isPostponed() && !c.resetsUnknownVersion():
 		return fmt.Errorf("its roster expires at %s, and nothing would cover the time until %s; choose an earlier time",
 			c.review.formatInterval(expired.expiryInterval), c.review.formatInterval(c.spec.FirstInterval))
 	}
@@ -105,8 +105,6 @@ func (c *change) planGapRosters() error {
 func (c *change) planBackfill(expired rosterEnd, firstInterval uint32) {
 	spec, last := c.spec, c.schedule.FindRoster(max(expired.expiryInterval-1, c.schedule[0].FirstInterval))
 	spec.FirstInterval, spec.Members = firstInterval, expired.members
-	// The new epoch supersedes it, but a dark meter that still has its readings would refuse an expired roster.
-	spec.ExpiryInterval = min(c.spec.ExpiryInterval, c.review.addRetention(c.spec.FirstInterval))
 	spec.Scheme, spec.Limits, spec.Newcomers = last.Scheme, last.Limits, c.findBackfillNewcomers(spec.Members)
 	leaving := c.selectBackfillKeys(spec.Members)
 	if !hasEnoughKeys(spec.Members) {
@@ -123,59 +121,8 @@ func (c *change) planBackfill(expired rosterEnd, firstInterval uint32) {
 		c.needsBackfillException = true
 		return
 	}
+	// The new epoch supersedes it, but a dark meter that still has its readings would refuse an expired roster.
+	spec.ExpiryInterval = min(c.spec.ExpiryInterval, c.review.addRetention(c.spec.FirstInterval))
 	c.backfill = &spec
 	c.limitKeyLifetime(spec.FirstInterval)
-}
-
-// selectBackfillKeys gives members their keys of the new epoch. Only if those are too few does it add the keys of the
-// meters that leave, whose slots it then returns.
-func (c *change) selectBackfillKeys(members []roster.Member) (leaving slotset.Set) {
-	staying := indexByID(c.spec.Members)
-	for slot, member := range members {
-		if members[slot].EpochKey = (keys.Public{}); staying[member.ID].Key == member.Key {
-			members[slot].EpochKey = staying[member.ID].EpochKey
-		}
-	}
-	if hasEnoughKeys(members) {
-		return nil
-	}
-	uploaded := c.indexUploadedKeys()
-	for slot, member := range members {
-		if staying[member.ID].Key == member.Key || c.hasUnlinkedDestination(member) {
-			continue
-		}
-		if key, isUsed := c.findEpochKey(member, uploaded[member.ID]); !isUsed {
-			members[slot].EpochKey = key
-			leaving.Add(slot)
-		}
-	}
-	clearRepeatedKeys(members)
-	return leaving
-}
-
-// hasUnlinkedDestination reports whether member has joined a neighborhood whose roster adoptBackfillKeys cannot adapt.
-func (c *change) hasUnlinkedDestination(member roster.Member) bool {
-	current := c.getIdentity(member).Current
-	return !c.isLocal(current) &&
-		!slices.ContainsFunc(c.linked, func(other *change) bool { return other.isLocal(current) })
-}
-
-// adoptBackfillKeys handles the joining meters whose keys are in the backfill of their source. A new epoch shares
-// those keys, and their lifetime. An amendment cannot shorten its epoch, so there the meters sign late keys.
-func (c *change) adoptBackfillKeys() {
-	for _, source := range c.linked {
-		if source.backfill == nil {
-			continue
-		}
-		listed := indexByID(source.backfill.Members)
-		for slot, member := range c.spec.Members {
-			switch {
-			case !member.HasEpochKey() || listed[member.ID].EpochKey != member.EpochKey:
-			case c.epochReason == "":
-				c.spec.Members[slot].EpochKey = keys.Public{}
-			default:
-				c.limitKeyLifetime(source.backfill.FirstInterval)
-			}
-		}
-	}
 }

@@ -73,8 +73,13 @@ func TestBackfillKeepsTheMembersFromBeforeAChange(t *testing.T) {
 	f.requireBackfill(source)
 	f.requireBackfill(destination)
 	f.requireOneNeighborhood("third-1", "large")
-	if f.findSchedule("third").FindRoster(source.ExpiryInterval).Members[1].HasEpochKey() {
-		t.Error("both neighborhoods list an epoch key of the moved meter")
+	if !f.findSchedule("third").FindRoster(source.ExpiryInterval).Members[1].HasEpochKey() {
+		t.Error("the backfill lists no key of the moved meter, which may spend its unused key there as a late key")
+	}
+	if slices.ContainsFunc(f.findRoster("large").Members, func(member roster.Member) bool {
+		return member.ID == "third-1" && member.HasEpochKey()
+	}) {
+		t.Error("the destination lists an epoch key of the moved meter")
 	}
 }
 
@@ -112,11 +117,7 @@ func TestBackfillFollowsMissedAmendmentsAndReplacements(t *testing.T) {
 			}
 			f.now, f.standingExceptions = start.AddDate(0, 0, int(c.validDayCount)+3), []string{"draws:large"}
 			f.applyRenewal()
-			for interval := options.ExpiryInterval; interval <= f.options.EffectiveInterval; interval++ {
-				if !f.findSchedule("large").FindRoster(interval).Covers(interval) {
-					t.Fatalf("no roster covers interval %d", interval)
-				}
-			}
+			f.requireCoverage("large", options.ExpiryInterval)
 		})
 	}
 }
@@ -162,7 +163,7 @@ func TestEveryChangeBackfillsAnExpiredRoster(t *testing.T) {
 	}{
 		"reset":              {(*fixture).proposeReset, []string{"third"}},
 		"closure":            {(*fixture).proposeMerge, []string{"", "third"}},
-		"merge":              {(*fixture).proposeMerge, []string{"large", "third"}},
+		"missed merge":       {(*fixture).proposeAfterMissedMerge, []string{"large", "third"}},
 		"removal of a tenth": {(*fixture).proposeChanges, repeatRow(6, "retire,third-%d")},
 		"larger removal":     {(*fixture).proposeChanges, repeatRow(10, "retire,third-%d")},
 		"moves that amend":   {(*fixture).proposeChanges, repeatRow(7, "move,third-%d,large")},
@@ -248,5 +249,123 @@ func TestExtensionSpendsNoKeyThatTheNextEpochOutlasts(t *testing.T) {
 				t.Errorf("the key of %+v is in use until interval %d", gapRoster.Header, expiry)
 			}
 		})
+	}
+}
+
+// proposeAfterMissedMerge signs a merge, lets its time pass, and proposes the rotation that carries it.
+func (f *fixture) proposeAfterMissedMerge(names ...string) *enrollmentpb.RosterProposal {
+	now := f.now
+	f.now, f.extraLead = now.Add(-3*day), 0
+	f.requireSignature(f.proposeMerge(names...))
+	f.now = now
+	return f.proposeRotation(names...)
+}
+
+func TestMergeOrSplitOfAnExpiredNeighborhoodFollowsItsRotation(t *testing.T) {
+	f := newMoveFixture(t)
+	expired := f.findRoster("third")
+	f.now = f.now.Add(47 * day)
+	for _, proposal := range []*enrollmentpb.RosterProposal{
+		f.proposeChanges(repeatRow(6, "move,third-%d,split,,f,s0")...), f.proposeMerge("large", "third"),
+	} {
+		_, err := f.newCheck().ReviewProposal(proposal)
+		f.requireText(err, `rotate "third" first`)
+		_, _, err = f.signProposal(proposal)
+		f.requireText(err, `rotate "third" first`)
+	}
+	f.applyProposal(f.proposeRotation("third"))
+	f.requireBackfill(expired)
+	f.applyProposal(f.proposeMerge("large", "third"))
+	f.requireOneNeighborhood("third-1", "large")
+}
+
+func TestExtensionPostponesNoErasureOnWhichARemovalRelies(t *testing.T) {
+	for name, retiredCount := range map[string]int{"closure": 200, "holders": 90} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.now = f.now.Add(40 * day)
+			options := f.advanceOptions()
+			options.ExpiryInterval = options.EffectiveInterval + 10*96
+			f.applyProposal(f.getProposal(enrollment.PlanRotation(f.fleet, []string{"large"}, options)))
+			proposal := f.proposeMerge("", "large")
+			if retiredCount < 200 {
+				proposal = f.proposeChanges(repeatRow(retiredCount, "retire,large-%d")...)
+			}
+			proposal.EffectiveInterval = options.ExpiryInterval + 8*96
+			f.applyProposal(proposal)
+			if r := f.findSchedule("large").FindRoster(options.EffectiveInterval); r.ExpiryInterval !=
+				options.ExpiryInterval {
+				t.Errorf("epoch %d expires at %d, expected %d", r.Epoch, r.ExpiryInterval, options.ExpiryInterval)
+			}
+		})
+	}
+}
+
+func TestResetLeavesNoFutureIntervalWithoutARoster(t *testing.T) {
+	f := newFixture(t)
+	f.extraLead = 65 * day
+	_, _, err := f.signProposal(f.proposeReset("small"))
+	f.requireText(err, "choose an earlier time")
+}
+
+func TestCancellationOfAClosureBackfillsTheExpiredRoster(t *testing.T) {
+	f := newFixture(t)
+	expired := f.findRoster("large")
+	f.now, f.extraLead = f.now.Add(46*day), 7*day
+	f.applyProposal(f.proposeMerge("", "large"))
+	f.extraLead = 0
+	cancellation := f.proposeCancellation("large")
+	for index, member := range expired.Members {
+		key := f.signEpochKey(f.meterKeys[member.Key], expired.Neighborhood, expired.Epoch+1)
+		cancellation.Rosters[0].EpochKeys[index] = key.Append(nil)
+	}
+	f.applyProposal(cancellation, "peers:large")
+	f.requireBackfill(expired)
+}
+
+func TestResetBackfillsTheSourceOfAMissedMerge(t *testing.T) {
+	for _, mergeDay := range []int{44, 47} {
+		t.Run(fmt.Sprint("day=", mergeDay), func(t *testing.T) {
+			f := newMoveFixture(t)
+			expired, start := f.findRoster("small"), f.now
+			f.now, f.extraLead = start.Add(40*day), 0
+			f.applyProposal(f.proposeRotation("large"))
+			f.now = start.AddDate(0, 0, mergeDay)
+			f.requireSignature(f.proposeMerge("large", "small"), "closure:small")
+			f.now = start.Add(48 * day)
+			signed, _ := f.requireSignature(f.proposeReset(), "closure:small")
+			f.applySigned(signed)
+			if r := f.findSchedule("small").FindRoster(expired.ExpiryInterval); r.MemberCount != expired.MemberCount ||
+				!r.Covers(f.options.EffectiveInterval-1) {
+				t.Errorf("epoch %d is no backfill", r.Epoch)
+			}
+			f.requireOneNeighborhood("small-1", "large")
+		})
+	}
+}
+
+func TestRepeatedResetKeepsItsBackfill(t *testing.T) {
+	for name, retiredCount := range map[string]int{"amendment": 1, "epoch": 30} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			expired := f.findRoster("large")
+			f.now, f.extraLead = f.now.Add(46*day), day
+			reset := f.proposeReset("large")
+			f.requireSignature(reset)
+			f.requireSignature(f.proposeChanges(repeatRow(retiredCount, "retire,large-%d")...), "holders:large")
+			signed, _ := f.requireSignature(reset)
+			f.applySigned(signed)
+			f.requireCoverage("large", expired.ExpiryInterval)
+		})
+	}
+}
+
+// requireCoverage checks that a roster covers each interval from first to that of the last proposal.
+func (f *fixture) requireCoverage(neighborhoodID string, first uint32) {
+	f.Helper()
+	for interval := first; interval <= f.options.EffectiveInterval; interval++ {
+		if !f.findSchedule(neighborhoodID).FindRoster(interval).Covers(interval) {
+			f.Fatalf("no roster covers interval %d", interval)
+		}
 	}
 }

@@ -1,6 +1,8 @@
 package authority_test
 
 import (
+	"errors"
+	"slices"
 	"testing"
 
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
@@ -37,4 +39,55 @@ func (f *fixture) signReviewedProposal(proposal *enrollmentpb.RosterProposal) er
 	}
 	_, _, err := f.signProposal(proposal)
 	return err
+}
+
+// See journal/bug-restore-applies-superseded-merge.md.
+func TestRestoreSkipsAScheduledMergeThatAResetSuperseded(t *testing.T) {
+	t.Parallel()
+	s := newSequence(t, 0)
+	backup := s.supersedeMerge(0)
+	knownbug.Expect(t, "restore-applies-superseded-merge", "its intervals can have no gap", func() error {
+		_, err := s.restoreBackup(backup)
+		return err
+	})
+}
+
+// See journal/bug-merge-after-renewal.md.
+func TestMergeFollowsARenewalBeforeItsMetersUploadAKey(t *testing.T) {
+	f := newMoveFixture(t)
+	f.applyProposal(f.proposeRotation("third"))
+	f.darkIDs = repeatRow(60, "third-%d")
+	merge := f.proposeMerge("large", "third")
+	knownbug.Expect(t, "merge-after-renewal", "under 90% of the meters have an epoch key", func() error {
+		_, err := f.newCheck().ReviewProposal(merge)
+		return err
+	})
+}
+
+// See journal/bug-late-closure-lacks-backfill.md.
+func TestClosureWithoutAnExceptionBackfillsTheExpiredRoster(t *testing.T) {
+	f := newFixture(t)
+	f.now = f.now.Add(53 * day)
+	f.applyProposal(f.proposeMerge("", "small"))
+	knownbug.Expect(t, "late-closure-lacks-backfill", "no roster covers", func() error {
+		if interval := f.options.PlannedInterval; !f.findSchedule("small").FindRoster(interval).Covers(interval) {
+			return errors.New("no roster covers the time before the closure")
+		}
+		return nil
+	})
+}
+
+// The fourth release's firmware refuses a key of another neighborhood: see journal/bug-merge-backfill-old-firmware.md.
+func TestMissedMergeOfAnExpiredNeighborhoodSharesNoKey(t *testing.T) {
+	f := newMoveFixture(t)
+	f.now = f.now.Add(47 * day)
+	signed, _ := f.requireSignature(f.proposeAfterMissedMerge("large", "third"))
+	f.applySigned(signed)
+	key := f.findSchedule("third").FindRoster(f.options.PlannedInterval).Members[0].EpochKey
+	knownbug.Expect(t, "merge-backfill-old-firmware", "both neighborhoods", func() error {
+		if slices.Contains(f.findRoster("large").ListEpochKeys(), key) {
+			return errors.New("both neighborhoods list one epoch key")
+		}
+		return nil
+	})
 }

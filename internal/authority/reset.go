@@ -26,6 +26,9 @@ func (c *change) rebaseReset() {
 	}
 }
 
+// resetsUnknownVersion reports whether the center holds a forged version, whose expiry the archive cannot know.
+func (c *change) resetsUnknownVersion() bool { return c.claimedVersion >= uint32(c.spec.Version) }
+
 // skipsUnappliedChange reports whether a reset follows a join or removal that the center lacks, and may never get.
 // The members before the reset are then unknown, so no later change may precede it.
 func (c *change) skipsUnappliedChange() bool {
@@ -73,17 +76,27 @@ func (c *change) addPlaceholderKeys() error {
 	return nil
 }
 
-// appendReset adds to result the last signed roster, which needs no earlier one, and its backfill epoch.
+// selectResetRosters returns the last roster of schedule, which needs no earlier one, and its backfill epoch. If the
+// reset is repeated after later changes, it returns every roster from the reset's backfill on.
+func (r *Review) selectResetRosters(schedule roster.Schedule) roster.Schedule {
+	latest := schedule.GetLatest()
+	for index, next := range schedule[1:] {
+		followsPlan := r.IsRepeated && schedule[index].IssuedInterval >= r.proposal.PlannedInterval &&
+			!schedule[index].IsRevokedBy(latest)
+		if schedule[index].IsBackfillOf(next) && (next == latest || followsPlan) {
+			return schedule[index:]
+		}
+	}
+	return roster.Schedule{latest}
+}
+
+// appendReset adds the rosters of selectResetRosters to result.
 func (r *Review) appendReset(result *enrollmentpb.SignedRosters, proposed *enrollmentpb.ProposedRoster) error {
 	if r.isResetRedundant(proposed) {
 		return nil
 	}
-	schedule := r.authority.signed[proposed.Neighborhood]
-	latest := schedule.GetLatest()
-	for _, signed := range schedule {
-		if signed != latest && !signed.IsBackfillOf(latest) {
-			continue
-		}
+	rosters := r.selectResetRosters(r.authority.signed[proposed.Neighborhood])
+	for _, signed := range rosters {
 		encoded, err := signed.MarshalBinary()
 		if err != nil {
 			return err
@@ -92,12 +105,13 @@ func (r *Review) appendReset(result *enrollmentpb.SignedRosters, proposed *enrol
 		entry.BaseVersion, entry.ResumeVersion = r.findAbandonedRange(proposed)
 		result.Rosters = append(result.Rosters, entry)
 	}
-	result.EffectiveInterval = min(cmp.Or(result.EffectiveInterval, latest.FirstInterval), latest.FirstInterval)
+	first := rosters[min(1, len(rosters)-1)].FirstInterval // A backfill epoch needs no notice.
+	result.EffectiveInterval = min(cmp.Or(result.EffectiveInterval, first), first)
 	return nil
 }
 
 // findAbandonedRange returns the versions between which a restore skips rosters: those that the reset has replaced,
-// or an earlier signature that the center lacks.
+// or an earlier signature that the center lacks, or else the joins and removals that were too late for the center.
 func (r *Review) findAbandonedRange(proposed *enrollmentpb.ProposedRoster) (baseVersion, resumeVersion uint32) {
 	claimedVersion, steps := proposed.BaseVersion, r.authority.Histories[proposed.Neighborhood].GetSteps()
 	if c := r.changeByNumber[proposed.Neighborhood]; c != nil {
@@ -108,8 +122,31 @@ func (r *Review) findAbandonedRange(proposed *enrollmentpb.ProposedRoster) (base
 			baseVersion, resumeVersion = step.BaseVersion, r.authority.getResumeVersion(proposed.Neighborhood, step)
 		}
 	}
+	if resumeVersion == 0 {
+		baseVersion, resumeVersion = r.findMissedRange(steps, claimedVersion)
+	}
 	if claimedVersion < resumeVersion {
 		baseVersion = max(baseVersion, claimedVersion)
+	}
+	return baseVersion, resumeVersion
+}
+
+// findMissedRange returns the versions around the first consecutive steps that change members, and that a center with
+// claimedVersion could no longer accept when the reset was planned.
+func (r *Review) findMissedRange(
+	steps []*enrollmentpb.SigningStep, claimedVersion uint32,
+) (baseVersion, resumeVersion uint32) {
+	for _, step := range steps {
+		if step.Version <= claimedVersion || len(step.Added)+len(step.Removed) == 0 ||
+			step.FirstInterval >= r.proposal.PlannedInterval+getLead(claimedVersion) {
+			continue
+		}
+		switch resumeVersion {
+		case 0:
+			baseVersion, resumeVersion = step.BaseVersion, step.Version+1
+		case step.BaseVersion + 1:
+			resumeVersion = step.Version + 1
+		}
 	}
 	return baseVersion, resumeVersion
 }

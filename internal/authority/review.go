@@ -204,7 +204,9 @@ func (r *Review) buildRosters() error {
 		if c.violatesRule(RuleRegistry) {
 			return nil
 		}
-		c.adoptBackfillKeys()
+		if err := c.adoptBackfillKeys(); err != nil {
+			return err
+		}
 		if c.rosters, err = c.buildRosters(); err != nil {
 			return err
 		}

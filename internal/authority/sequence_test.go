@@ -219,8 +219,7 @@ func (s *sequence) requireRotation() {
 	}
 }
 
-// requireRestore checks that the applied files bring backup to the center's rosters.
-func (s *sequence) requireRestore(backup *keyvaluetest.MemoryStore) {
+func (s *sequence) restoreBackup(backup *keyvaluetest.MemoryStore) (*centertest.Center, error) {
 	var paths []string
 	for _, signed := range s.appliedFiles {
 		paths = append(paths, filepath.Join(s.TempDir(), "signed"))
@@ -230,6 +229,12 @@ func (s *sequence) requireRestore(backup *keyvaluetest.MemoryStore) {
 	request, err := schemetest.Must(enrollment.ReadSignedFiles(paths)).BuildRequest(restored.Ledger().GetState())
 	s.requireSuccess(err)
 	_, err = restored.Ledger().Restore(backup, request, s.now, s.now)
+	return restored, err
+}
+
+// requireRestore checks that the applied files bring backup to the center's rosters.
+func (s *sequence) requireRestore(backup *keyvaluetest.MemoryStore) {
+	restored, err := s.restoreBackup(backup)
 	s.requireSuccess(err)
 	restored.Ledger().Committed(0)
 	interval := s.fleet.Deployment.Timing.IntervalAt(s.now)
@@ -272,4 +277,23 @@ func TestRestoreSkipsAMissedSplitAfterAMissedReset(t *testing.T) {
 	s.requireSuccess(s.applyFile(reset))
 	s.appliedFiles = append(s.appliedFiles, split)
 	s.requireRestore(backup)
+}
+
+// supersedeMerge signs a merge for tomorrow. After delay it applies a reset that starts later, and then the merge's
+// file, which adds nothing. It returns a backup from before both.
+func (s *sequence) supersedeMerge(delay time.Duration) *keyvaluetest.MemoryStore {
+	backup := s.center.Store.Clone()
+	s.extraLead = day
+	merge := schemetest.Must(s.signWithExceptions(s.proposeMerge("n0", "n1")))
+	s.now = s.now.Add(delay)
+	s.requireSuccess(s.applyFile(schemetest.Must(s.signWithExceptions(s.proposeReset()))))
+	s.requireSuccess(s.applyFile(merge))
+	s.appliedFiles = append(s.appliedFiles, merge)
+	return backup
+}
+
+func TestRestoreSkipsAMissedMergeThatAResetSuperseded(t *testing.T) {
+	t.Parallel()
+	s := newSequence(t, 0)
+	s.requireRestore(s.supersedeMerge(2 * day))
 }

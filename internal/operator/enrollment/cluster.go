@@ -72,7 +72,7 @@ type signedRoster struct {
 // isNeedlessBackfill reports whether a center whose latest roster expires at expiryInterval has no gap for r. A
 // reset is signed without knowledge of that roster.
 func (r signedRoster) isNeedlessBackfill(expiryInterval uint32) bool {
-	return r.isBackfill && r.parsed.FirstInterval < expiryInterval
+	return r.IsReset && r.isBackfill && r.parsed.FirstInterval < expiryInterval
 }
 
 // checkNeeded reports whether a center whose latest roster has currentVersion lacks r. It fails if r cannot follow.

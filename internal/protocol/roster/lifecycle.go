@@ -19,7 +19,7 @@ func (h *Header) IsClosing() bool { return h.MemberCount == 0 }
 // IsBackfillOf reports whether r was signed as the backfill epoch before next, which gives them one seed.
 func (r *Roster) IsBackfillOf(next *Roster) bool {
 	return r.Neighborhood == next.Neighborhood && r.Epoch+1 == next.Epoch && r.Seed == next.Seed &&
-		r.Version+1 == next.Version && r.CountChanges() == 0
+		r.Version < next.Version && r.CountChanges() == 0
 }
 
 // ListRemainingMembers returns the members that no amendment has removed.

@@ -128,11 +128,17 @@ func (s Schedule) CheckNext(next *Roster, earliestChange uint32) error {
 }
 
 // IsBackfill reports whether next is an epoch between the expiry of s and following, which may be nil. No meter has
-// encrypted its intervals, so it needs no notice if following, which does, is stored with it.
+// encrypted its intervals, so it needs no notice if following, which does, is stored with it. A closure that
+// following supersedes is ignored.
 func (s Schedule) IsBackfill(next, following *Roster) bool {
 	latest := s.GetLatest()
-	return latest != nil && following != nil && following.Neighborhood == next.Neighborhood &&
-		latest.Epoch < next.Epoch && next.Epoch < following.Epoch &&
+	if latest == nil || following == nil || latest.Epoch >= next.Epoch {
+		return false
+	}
+	if latest.IsClosing() && following.FirstInterval <= latest.FirstInterval {
+		return s[:len(s)-1].IsBackfill(next, following)
+	}
+	return following.Neighborhood == next.Neighborhood && next.Epoch < following.Epoch &&
 		latest.ExpiryInterval <= next.FirstInterval && following.FirstInterval <= next.ExpiryInterval
 }
 
