@@ -1,0 +1,28 @@
+#!/usr/bin/env python3
+"""A meter of the previous release that moves out of an expired neighborhood never arrives.
+
+A missed file makes the authority add a backfill epoch, as it does after 45 days. The control has current meters.
+"""
+
+from harness import operations, rosters, totals
+from harness.script import BINARY, IS_CONTROL, PREVIOUS_BINARY, run_test
+
+
+def test_move(cluster):
+    cluster.binary = BINARY if IS_CONTROL else PREVIOUS_BINARY
+    cluster.start_deployment({"elm": 11, "oak": 5}, center_count=1)
+    if not IS_CONTROL:
+        operations.upgrade_servers(cluster, BINARY)
+    cluster.clock.sleep_intervals(2)
+    expiry = rosters.apply_short_epoch(cluster, "elm", lead_count=6, interval_count=4)
+    cluster.clock.sleep_until(expiry - 4)
+    rosters.sign_change(cluster, "roster rotate elm", expiry)
+    cluster.clock.sleep_until(expiry + 3)
+    rosters.withdraw_proposals(cluster)
+    rosters.apply_change(cluster, rosters.format_move(cluster, ["elm-1"], "oak"), lead_count=8)
+    cluster.clock.sleep_intervals(18)
+    lost_count = totals.count_unpublished(totals.list_totals(cluster, 0, cluster.clock.get_open_index() - 2))
+    return lost_count, f"{lost_count} totals are not published; refused: {cluster.list_reasons('elm-1', 'refused')}"
+
+
+run_test(test_move, cutoff_s=1, deadline_s=1.8)

@@ -1,0 +1,45 @@
+"""Runs `fogsum export` for one neighborhood into the directory export, and checks its day files."""
+
+import collections
+import json
+import shutil
+import time
+from pathlib import Path
+
+from .processes import SetupError
+from .timing import wait_until
+from .totals import list_totals
+
+
+def count_rows(*directories):
+    """Returns the number of complete rows for each interval."""
+    texts = [path.read_text() for directory in directories for path in Path(directory).glob("*.jsonl")]
+    return collections.Counter(json.loads(line)["interval"] for text in texts for line in text.split("\n")[:-1])
+
+
+def start_export(cluster, **popen_options):
+    return cluster.start_process("export", "export export", **popen_options)
+
+
+def wait_for_export(cluster, index):
+    if not wait_until(lambda: cluster.clock.first_interval + index in count_rows("export"), 70):
+        raise SetupError(f"the export lacks interval {index} after 70 s")
+
+
+def move_day_files():
+    Path("moved").mkdir()
+    for path in Path("export").glob("*.jsonl"):
+        shutil.move(path, "moved")
+
+
+def check_export(cluster):
+    """Returns (has_bug, summary). The present and the moved files must have each final outcome once."""
+    end = cluster.clock.get_open_index() + 1
+    wait_for_export(cluster, end)
+    intervals = [row["interval"] for row in list_totals(cluster, 0, end) if row["final"]]
+    time.sleep(3)
+    counts = count_rows("export", "moved")
+    absent_count = sum(counts[interval] == 0 for interval in intervals)
+    repeated_count = sum(counts[interval] > 1 for interval in intervals)
+    summary = f"of {len(intervals)} final outcomes, the files lack {absent_count} and repeat {repeated_count}"
+    return absent_count or repeated_count, summary
