@@ -36,9 +36,16 @@ type syncSession struct {
 	suppressedUntil time.Duration
 	// isPaused means that the session waits for the next reading, because no replica has the center.
 	isPaused bool
+	// requestedThrough is the last interval of a request or an ack. A reading that is still unconfirmed needs the sync.
+	requestedThrough uint32
 	// failureCount counts the preceding sessions that ended without a result.
 	failureCount uint16
 
+	// requestHorizon is the contact horizon at the first request with the manifest's nonce, or 0 before that.
+	// The reply may be that old.
+	requestHorizon uint32
+	// timeRequestedAt is the monotonic time at which the download of the fog's time began.
+	timeRequestedAt time.Duration
 	// manifest is nil until it has arrived. Each part is removed once it is done.
 	manifest *rostersync.Manifest
 	// manifestHorizon is the highest interval for which the manifest is complete.
@@ -46,7 +53,7 @@ type syncSession struct {
 	candidate       *candidateRoster
 	// keyless is the header of the manifest's first epoch while its late key is being uploaded, if that has ended.
 	keyless *candidateRoster
-	// isLeaving is the manifest's HasForward, also after that download.
+	// isLeaving means that the manifest has a forward route, also after that download.
 	isLeaving bool
 	// lacksRouteKey means that a route waits for the roster that names its signing key.
 	lacksRouteKey bool
@@ -66,6 +73,7 @@ func (m *Meter) restartSync(n *neighborhood) {
 	session := &syncSession{download: m.newDownloadWithNonce(rostersync.SectionManifest)}
 	if n.sync != nil {
 		session.request, session.failureCount = n.sync.request, n.sync.failureCount
+		session.requestedThrough = n.sync.requestedThrough
 	}
 	n.sync = session
 }
@@ -185,12 +193,16 @@ func (m *Meter) observeGeneration(now Time, n *neighborhood, interval uint32, ge
 	case !hasManifest && generation == n.generation^wire.UnconfirmedGenerationMask,
 		hasManifest && generation == s.manifest.Generation^wire.UnconfirmedGenerationMask:
 	case !hasManifest:
+		m.observeResetStep(now, n, generation)
 		m.ensureSync(n)
 	case generation == s.manifest.Generation:
 		s.manifestHorizon = min(max(s.manifestHorizon, provenHorizon), horizon)
 		n.confirmFromManifest()
 	case !s.download.HasReceivedChunk():
 		m.restartSync(n)
+	}
+	if n.sync != nil {
+		n.sync.requestedThrough = max(n.sync.requestedThrough, interval)
 	}
 }
 
@@ -217,6 +229,7 @@ func (m *Meter) handleClockStep(now Time) {
 	for _, n := range m.neighborhoods {
 		if s := n.sync; s != nil {
 			s.manifestHorizon -= min(s.manifestHorizon, intervalCount)
+			s.requestHorizon -= min(s.requestHorizon, intervalCount)
 		}
 		n.confirmedThrough -= min(n.confirmedThrough, intervalCount)
 		n.syncedThrough -= min(n.syncedThrough, intervalCount)
@@ -277,6 +290,11 @@ func (m *Meter) sendSyncRequests(now Time, n *neighborhood, out *Output) {
 		return
 	}
 	isUrgent := s.request != nil || m.hasUnencryptedReading() || m.countEnrolledEpochs() == 0
+	if m.canDeferSync(n) {
+		if isUrgent = false; !m.isDeferredSyncDue(now, s) {
+			return
+		}
+	}
 	isDue := s.isShortExchangeInProgress() && s.timer.due <= now.Monotonic
 	if !isDue && !m.expireOrArmSetupTimer(now, &s.timer, isUrgent) {
 		return
@@ -294,6 +312,12 @@ func (m *Meter) sendSyncRequests(now Time, n *neighborhood, out *Output) {
 	}
 	if s.manifest == nil && s.timer.attemptCount >= fastAttemptCount && n.hasOpenEnrollment() {
 		m.syncFormerNeighborhoods(now)
+	}
+	if s.download.Section() == rostersync.SectionManifest && s.requestHorizon < m.getOpenInterval(now) {
+		if s.requestHorizon != 0 {
+			s.download = m.newDownloadWithNonce(rostersync.SectionManifest)
+		}
+		s.requestHorizon = m.getContactHorizon(now)
 	}
 	if !s.hasProgress {
 		s.download.HandleTimeout()
@@ -329,7 +353,11 @@ func (m *Meter) handleSyncReply(now Time, n *neighborhood, replica int, body []b
 		return nil
 	}
 	if route := s.download.ParseRedirect(body); len(route) > 0 {
-		return m.handleSyncError(now, n, m.followRedirect(n, route), out)
+		// The request stays open for a redirect under another of the center's keys.
+		if err := m.followRedirect(n, route); err != nil && m.stopErr == nil {
+			out.addEvent(EventRefused, 0, fmt.Errorf("redirect: %w", err))
+		}
+		return m.stopErr
 	}
 	isNew, err := s.download.HandleReply(body)
 	if !isNew && err == nil {
