@@ -1,9 +1,15 @@
 #!/usr/bin/env python3
-"""Standard input starts with a header that names another unit. In the control, each column has a word and Wh."""
+"""Standard input starts with a header that names another unit.
+
+units: no column has both a word and Wh, as each has in the control.
+names: the first and last columns have unusual names. In the control the first is time.
+"""
 
 from harness import inputs
-from harness.inputs import Case
-from harness.script import IS_CONTROL, run_test
+from harness.inputs import TRUE_WH, Case
+from harness.script import IS_CONTROL, get_variant, run_test
+
+VARIANT = get_variant("units", "names")
 
 
 def make_case(columns, control_columns, format_values, is_register=False):
@@ -17,7 +23,7 @@ def make_case(columns, control_columns, format_values, is_register=False):
     )
 
 
-def test_headers(cluster):
+def test_units(cluster):
     cases = {
         "watts": make_case("avg_power_w", "wh_per_h", lambda index: 8000),
         "kw": make_case("kw", "kwh", lambda index: 8),
@@ -27,4 +33,14 @@ def test_headers(cluster):
     return inputs.check_cases(cluster, cases, 4)
 
 
-run_test(test_headers, **inputs.TIMING)
+def test_names(cluster):
+    columns = {"ts": "power_w,duration,outage", "period_start": "avg_w,duration_s,downtime_s"}
+    rows = [(index, f"{4 * TRUE_WH},3,0") for index in range(inputs.BACKLOG_COUNT)]
+    runs = {
+        first.split("_")[0]: [Case(f"{'time' if IS_CONTROL else first},{others}", rows, line_delay=1)]
+        for first, others in columns.items()
+    }
+    return inputs.check_backlogs(cluster, runs)
+
+
+run_test(test_units if VARIANT == "units" else test_names, **inputs.TIMING)

@@ -5,7 +5,6 @@ In the control the pause begins 0.5 s later, after the meter has read the manife
 """
 
 import signal
-import socket
 import time
 
 from harness import meters, network, rosters, totals
@@ -14,22 +13,16 @@ from harness.script import IS_CONTROL, run_test
 from harness.timing import wait_until
 
 METER, EPOCH_START, PAUSE_END = "elm-1", 10, 18
-SYNC_REQUEST_BYTE, UDP_PAYLOAD_OFFSET = 0x39, 28
 
 
 def restart_until_sync_request(cluster):
     """Restarts METER with its link up, and returns once its sync request has reached a fog node."""
     cluster.kill_processes(METER)
     network.set_dark_meters(cluster, [])
-    with socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_UDP) as capture:
+    expected = cluster.get_meter_address(METER), network.SYNC_REQUEST
+    with network.open_capture() as capture:
         meters.start_meter(cluster, METER)
-        capture.settimeout(6)
-
-        def receive_sync_request():
-            packet, (source, _) = capture.recvfrom(4096)
-            return source == cluster.get_meter_address(METER) and packet[UDP_PAYLOAD_OFFSET] == SYNC_REQUEST_BYTE
-
-        if not wait_until(receive_sync_request, 6, 0):
+        if not wait_until(lambda: network.read_datagram(capture) == expected, 6, 0):
             raise SetupError(f"{METER} has sent no sync request")
 
 

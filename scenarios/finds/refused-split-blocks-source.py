@@ -20,7 +20,10 @@ def test_split(cluster):
     if IS_CONTROL:
         cluster.clock.sleep_intervals(7)
     else:
+        # With the split's own queue, the rename is refused.
+        cluster.environment["FOGSUM_QUEUE"] = "other-queue"
         cluster.run_command("neighborhood rename oak ash")
+        del cluster.environment["FOGSUM_QUEUE"]
     if cluster.run_command(f"roster apply {split}", check=False).returncode == 0:
         return False, "the file is applied"
     cluster.clock.sleep_intervals(8)

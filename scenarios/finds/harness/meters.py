@@ -37,13 +37,13 @@ def start_file_meters(cluster, meters, **popen_options):
         start_meter(cluster, meter, f"--readings {cluster.write_csv('interval_start,wh', rows)}", **popen_options)
 
 
-def start_line_meters(cluster, meters):
-    """Starts meters that get each reading as a line, at a random time between its close and its cutoff."""
+def start_line_meters(cluster, meters, cutoff_fractions=(0.02, 0.1, 0.3, 0.55)):
+    """Starts meters that get each reading as a line, a random one of cutoff_fractions after its close."""
     clock, generator = cluster.clock, random.Random(0)
 
     def write_readings():
         for index in itertools.count():
-            for fraction, meter in sorted((generator.choice([0.02, 0.1, 0.3, 0.55]), meter) for meter in meters):
+            for fraction, meter in sorted((generator.choice(cutoff_fractions), meter) for meter in meters):
                 clock.sleep_until(index + 1, fraction * cluster.cutoff_s)
                 line = f"{clock.format_start(index)},{compute_reading(meter, index)},{clock.interval_s},0\n"
                 write_input(cluster, meter, line)

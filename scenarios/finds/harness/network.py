@@ -1,10 +1,13 @@
 """Injects network faults with nft and tc, on the loopback interface of the script's own namespace."""
 
+import socket
 import subprocess
 
 from .processes import get_node_address, get_node_number
 
 METER_ADDRESSES = "127.1.0.0/16"
+# The first byte of a datagram has its protocol version and its type.
+SYNC_REQUEST, SYNC_REPLY = 0x39, 0x3A
 
 
 def run_nft(*lines):
@@ -51,6 +54,22 @@ def enable_nat(timeout_s):
 
 def enable_loss(percent):
     run_nft(f"add rule ip faults radio meta l4proto udp numgen random mod 100 < {percent} drop")
+
+
+def open_capture():
+    """Returns a socket that receives a copy of each delivered datagram."""
+    capture = socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_UDP)
+    capture.settimeout(0.1)
+    return capture
+
+
+def read_datagram(capture):
+    """Returns the source address and the first byte of the next datagram, or (None, None) after a timeout."""
+    try:
+        packet, (source, _) = capture.recvfrom(4096)
+    except TimeoutError:
+        return None, None
+    return source, packet[28]  # It follows the IP and UDP headers.
 
 
 def partition_nodes(nodes, other_nodes):
