@@ -1,25 +1,34 @@
 package authority_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
+	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/operator/enrollment"
 	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/identity"
 	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
 
 func TestNewEpochExtendsAnExpiredRosterWithinTheLifetimeOfItsKeys(t *testing.T) {
 	f := newFixture(t)
-	for _, absentDayCount := range []uint32{12, 50} {
+	for _, c := range []struct{ validDayCount, absentDayCount, maxDayCount uint32 }{
+		{10, 12, 45}, {40, 46, 45},
+		{10, 50, 10}, // The meters have erased the keys.
+	} {
 		options := f.advanceOptions()
-		options.ExpiryInterval = options.EffectiveInterval + 10*96
+		options.ExpiryInterval = options.EffectiveInterval + c.validDayCount*96
 		f.applyProposal(f.getProposal(enrollment.PlanRotation(f.fleet, []string{"small"}, options)))
-		f.now = f.now.AddDate(0, 0, int(absentDayCount))
+		f.now = f.now.AddDate(0, 0, int(c.absentDayCount))
 		f.applyRenewal()
-		expected := min(f.findRoster("small").FirstInterval, options.EffectiveInterval+45*96)
-		if expiry := f.findSchedule("small").FindRoster(options.EffectiveInterval).ExpiryInterval; expiry != expected {
-			t.Errorf("after %d days the roster expires at %d, expected %d", absentDayCount, expiry, expected)
+		expected := min(f.findRoster("small").FirstInterval, options.EffectiveInterval+c.maxDayCount*96)
+		if r := f.findSchedule("small").FindRoster(options.EffectiveInterval); r.ExpiryInterval != expected {
+			t.Errorf("%+v: the roster expires at %d, expected %d", c, r.ExpiryInterval, expected)
+		} else if c.absentDayCount > c.maxDayCount {
+			f.requireBackfill(r)
 		}
 	}
 }
@@ -32,9 +41,10 @@ func (f *fixture) requireBackfill(expired *roster.Roster) {
 	first := max(expired.ExpiryInterval, f.options.PlannedInterval-deployment.RetainedIntervals)
 	backfill, latest := schedule.FindRoster(first), schedule.GetLatest()
 	switch {
-	case backfill.ExpiryInterval < latest.FirstInterval:
-		f.Errorf("no roster covers the intervals from %d to %d", first, latest.FirstInterval)
-	case !slices.EqualFunc(backfill.Members, expired.Members, func(a, b roster.Member) bool { return a.Key == b.Key }):
+	case backfill.ExpiryInterval < latest.FirstInterval+deployment.RetainedIntervals:
+		f.Errorf("a dark meter would find no valid roster for the intervals from %d to %d", first, latest.FirstInterval)
+	case backfill.MemberCount != expired.MemberCount ||
+		roster.SubtractMembers(expired.Members, backfill.Members) != nil:
 		f.Errorf("epoch %d has other members than the expired one", backfill.Epoch)
 	case backfill.Seed != latest.Seed:
 		f.Errorf("epoch %d has a committee draw of its own", backfill.Epoch)
@@ -124,4 +134,119 @@ func TestBackfillListsNoMeterOfAMissedMove(t *testing.T) {
 		t.Fatal("the expired roster has no backfill")
 	}
 	f.requireOneNeighborhood("third-1", "large")
+}
+
+func TestBackfillKeepsTheMeterOfAMissedMoveInItsSource(t *testing.T) {
+	for _, missedDays := range [][]int{nil, {30}, {30, 46}} {
+		t.Run(fmt.Sprint("missed rotations=", missedDays), func(t *testing.T) {
+			f := newMoveFixture(t)
+			source, destination, start := f.findRoster("third"), f.findRoster("large"), f.now
+			f.requireSignature(f.proposeChanges("move,third-1,large"))
+			for _, dayCount := range missedDays {
+				f.now = start.AddDate(0, 0, dayCount)
+				f.requireSignature(f.proposeRotation())
+			}
+			f.now = start.Add(48 * day)
+			f.applyProposal(f.proposeRotation())
+			f.requireBackfill(source)
+			f.requireBackfill(destination)
+			f.requireOneNeighborhood("third-1", "large")
+		})
+	}
+}
+
+func TestEveryChangeBackfillsAnExpiredRoster(t *testing.T) {
+	for name, c := range map[string]struct {
+		propose   func(*fixture, ...string) *enrollmentpb.RosterProposal
+		arguments []string
+	}{
+		"reset":              {(*fixture).proposeReset, []string{"third"}},
+		"closure":            {(*fixture).proposeMerge, []string{"", "third"}},
+		"merge":              {(*fixture).proposeMerge, []string{"large", "third"}},
+		"removal of a tenth": {(*fixture).proposeChanges, repeatRow(6, "retire,third-%d")},
+		"larger removal":     {(*fixture).proposeChanges, repeatRow(10, "retire,third-%d")},
+		"moves that amend":   {(*fixture).proposeChanges, repeatRow(7, "move,third-%d,large")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newMoveFixture(t)
+			expired := f.findRoster("third")
+			f.now = f.now.Add(44 * day)
+			f.applyProposal(f.proposeRotation("large"))
+			f.now = f.now.Add(3 * day)
+			signed, _ := f.requireSignature(c.propose(f, c.arguments...), "holders:third")
+			f.applySigned(signed)
+			f.requireBackfill(expired)
+			backfill, destination := f.findSchedule("third").FindRoster(expired.ExpiryInterval), f.findRoster("large")
+			if mover := backfill.Members[0]; mover.HasEpochKey() &&
+				slices.Contains(destination.ListEpochKeys(), mover.EpochKey) &&
+				destination.ExpiryInterval != backfill.FirstInterval+45*96 {
+				t.Errorf("the destination uses a key of the backfill until interval %d", destination.ExpiryInterval)
+			}
+		})
+	}
+}
+
+// Seven days after the expiry, the operator may collect any meters without an exception.
+func TestBackfillExposesNoCommitteeWithoutAnException(t *testing.T) {
+	f := newMoveFixture(t)
+	small, third := f.findRoster("small"), f.findRoster("third")
+	f.now, f.standingExceptions = f.now.Add(53*day), nil
+	f.applyChanges(repeatRow(90, "retire,large-%d")...)
+	backfill := f.findSchedule("large").FindRoster(f.options.PlannedInterval)
+	retiredSlots := slices.DeleteFunc(slices.Clone(backfill.Committee), func(slot int) bool { return slot >= 90 })
+	if backfill.Epoch != 2 || len(retiredSlots) > 6 {
+		t.Errorf("epoch %d has %d retired holders, expected epoch 2 with at most 6", backfill.Epoch, len(retiredSlots))
+	}
+	f.requireText(f.applyProposal(f.proposeMerge("", "small")), "backfill needs the exception")
+	if f.findSchedule("small").FindRoster(f.options.PlannedInterval).Epoch != small.Epoch {
+		t.Error("the closure without an exception has a backfill")
+	}
+	f.requireText(f.applyProposal(f.proposeMerge("", "third"), "closure:third"), "Exceptions: closure 1")
+	f.requireBackfill(third)
+}
+
+func TestResetSkipsItsBackfillWhileAForgedRosterIsValid(t *testing.T) {
+	f := newFixture(t)
+	forged := f.findRoster("small")
+	forged.ExpiryInterval += 10 * 96
+	f.fleet.Topology.Neighborhoods[forged.Neighborhood].ExpiryInterval = forged.ExpiryInterval
+	f.now = f.now.Add(47 * day)
+	signed, _ := f.requireSignature(f.proposeReset("small"))
+	f.applySigned(signed)
+	if count := len(f.findSchedule("small")); count != 2 || f.findRoster("small") == forged {
+		t.Errorf("the center has %d epochs, expected the forged one and the reset", count)
+	}
+}
+
+func TestNewEpochLeavesNoFutureIntervalWithoutARoster(t *testing.T) {
+	f := newFixture(t)
+	f.extraLead = 65 * day
+	proposal := f.proposeRotation("small")
+	_, _, err := f.signProposal(proposal)
+	f.requireText(err, "choose an earlier time")
+	_, err = f.newCheck().ReviewProposal(proposal)
+	f.requireText(err, "choose an earlier time")
+}
+
+// A meter that returns after the expiry signs the key of the expired roster for the next epoch.
+func TestExtensionSpendsNoKeyThatTheNextEpochOutlasts(t *testing.T) {
+	for _, validDayCount := range []uint32{2, 40} {
+		t.Run(fmt.Sprint("valid days=", validDayCount), func(t *testing.T) {
+			f := newFixture(t)
+			options := f.advanceOptions()
+			options.ExpiryInterval = options.EffectiveInterval + validDayCount*96
+			f.applyProposal(f.getProposal(enrollment.PlanRotation(f.fleet, []string{"small"}, options)))
+			expired := f.findRoster("small")
+			f.now = f.now.AddDate(0, 0, int(validDayCount)+1)
+			rotation, member := f.proposeRotation("small"), expired.Members[0]
+			rotation.Rosters[0].EpochKeys[0] = identity.SignEpochKey(f.meterKeys[member.Key], f.fleet.Deployment,
+				expired.Neighborhood, expired.Epoch+1, member.EpochKey, keys.SignatureRandomness{}).Append(nil)
+			f.applyProposal(rotation)
+			gapRoster := f.findSchedule("small").FindRoster(options.ExpiryInterval)
+			if expiry := f.findRoster("small").ExpiryInterval; !gapRoster.Covers(options.ExpiryInterval) ||
+				expiry != gapRoster.FirstInterval+45*96 {
+				t.Errorf("the key of %+v is in use until interval %d", gapRoster.Header, expiry)
+			}
+		})
+	}
 }

@@ -35,10 +35,6 @@ func (l *leader) dispatchUplink(u uplink) (_ Disposition, isFresh bool) {
 		if report, err := wire.ParseReport(u.body); err == nil && len(report.Payload) == sizes.Report {
 			disposition := l.acceptReport(u.meter, u.from, report, true)
 			needsReply := l.collection.HasNAT || l.collection.IsOverdue(report.Interval)
-			if !needsReply && disposition == Accepted && u.expectsReply(report.Interval) {
-				l.confirmAddress(u, 0) // The reply would otherwise ask for an announcement.
-				l.reply(u.meter, u.from, report.Interval, wire.StatusPending)
-			}
 			l.replyToReport(u, report.Interval, disposition, needsReply)
 			return disposition, disposition == Accepted
 		}
@@ -132,11 +128,6 @@ func (m meter) isInForce(interval uint32) bool {
 	return e != nil && e.served == m.epoch.served && e.roster.IsEnrolled(m.slot, interval)
 }
 
-// expectsReply reports whether m may retry its first attempt for interval without a reply. That takes a final ack.
-func (m meter) expectsReply(interval uint32) bool {
-	return interval > m.group.config.epochs[0].roster.FirstInterval && m.getState().ExpectsReply()
-}
-
 // acceptReport combines and stores an authentic report. A repeated one changes nothing.
 func (l *leader) acceptReport(m meter, from path, report wire.Report, isFirstAttempt bool) Disposition {
 	s, offsets, t := m.epoch.served, l.getOffsets(m), l.findTotal(m, report.Interval)
@@ -200,6 +191,8 @@ func selectDisposition(isNew bool) Disposition {
 func (l *leader) replyToReport(u uplink, interval uint32, disposition Disposition, needsReply bool) {
 	g := u.group
 	switch t := l.findTotal(u.meter, interval); {
+	case l.collection.HasNAT && interval >= g.getHorizon() && l.node.isCenterUnreachable():
+		// A replica with the center has confirmed the roster for it, and only the meter's retries can reach that one.
 	case disposition == OutOfRange:
 		if l.isTooEarly(interval) {
 			l.queuePrematureReply(waitingReply{meter: u.meter, to: u.from, interval: interval})

@@ -34,3 +34,6 @@ func (u uplink) recordPause() {
 func (s *servedEpoch) GetPausedSlots(interval uint32) slotset.Set {
 	return s.group.Records.Table(s.epoch.getPauseKey(interval)).Slots()
 }
+
+// HasFencedMajority implements collection.Source.
+func (s *servedEpoch) HasFencedMajority() bool { return s.group.HasFencedMajority() }

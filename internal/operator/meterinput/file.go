@@ -32,6 +32,8 @@ type fileSample struct {
 	rowNumber int
 	// err is why the other rows make this one unusable.
 	err error
+	// isContradicted means that a later register is lower, or an earlier one higher.
+	isContradicted bool
 }
 
 // fileReader collects the rows of one CSV file.
@@ -107,7 +109,7 @@ func (r *fileReader) addRow(row table.Row) (err error) {
 	}
 	meterID := cmp.Or(row.Text("meter"), r.meterID)
 	if r.meterID = cmp.Or(r.meterID, meterID); meterID != r.meterID {
-		return row.Errorf("meter is %q, expected only the readings of meter %q", meterID, r.meterID)
+		return row.Errorf("meter differs from that of an earlier row, expected the readings of one meter")
 	}
 	switch earlier := r.samples[s.Interval]; {
 	case earlier.channels == nil:
