@@ -6,6 +6,7 @@
 
 **Fix.** It also waits while a request to a meter that is not silent is due or in flight, for up to 16 more intervals.
 
-**Cost.** That delay.
+**Cost.** That delay, which breaks the promise of a seal within one interval. We prefer it to a final total without live meters.
+It is the known issue `full-link-delays-late-seal`: `TestLateTotalOnAFullLinkIsSealedOneIntervalAfterItsLastReport` is expected to fail, and passes without the wait.
 
 **Test.** The case of an overloaded link in `internal/fog/collection/testdata/seal.txt`.

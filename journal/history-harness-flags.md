@@ -11,5 +11,10 @@ After the fixes, the checker of the history harness failed seeds 91001 to 91003,
 
 Our first guess was the sealed state, which reads `recovering`. The checker already allows that one.
 
-The adapted checker, in [scripts/adapted.patch](scripts/adapted.patch), allows each of the three only once the radio's log shows the floor to be met. It passes the three records,
+The adapted checker, in [adapted.patch](adapted.patch), allows each of the three only once the radio's log shows the floor to be met. It passes the three records,
 and detects all 27 alterations of the harness's self-test. The log lacks the ages of an answer's reports, so the checker takes them for the newest.
+
+A second reader found the adaptation wider than these reasons, and narrowed it. It had also excused `no_leader` and `no_majority` at the deadline, `collecting` with exactly enough live holders,
+and an unlisted total between its deadline and its first `withheld`. The three records still pass. The self-test detects 27, 27 and 26 of its alterations of them; the miss is `M14:no_final_event`, whose check is unchanged.
+
+In the first run's record of seed 91001, both forms flag two totals, which nobody has traced. One read `withheld` and `collecting` in turn twice, and the overdue list lacked one that was `recovering`.

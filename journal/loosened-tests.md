@@ -42,7 +42,27 @@ A model that had not written a change judged it. None of the tests of meter inpu
 | `TestDamageToTheLogNeverUndoesACommit` | A torn copy of the log is accepted | Weaker at first, because it only counted the keys. It now compares their values. |
 | `TestReopenedStorageIsDurableAfterAFailedSync` | Twice as many operations fail in turn | As strict. |
 | `TestDismissedHoldSignsNothingAndCanStillBeFilled` | A second restore holds from a later interval | As strict. |
-| `TestDiagnosis` | A second total must read `withheld` by the deadline; with wrong holders, the leader may crash after the publication | Stricter on time, but **slightly weaker** on the crash, because a publication now ends the diagnosis. |
+| `TestDiagnosis` | A second total must read `withheld` by the deadline; with wrong holders, the leader may crash after the publication | Stricter on time, but weaker on the crash, because a publication now ends the diagnosis. **Restored:** such a seed runs again with an earlier crash. That was 3 of 8 seeds at 100 kbit/s, which pass, and none of 28 on an unlimited link. |
 | `TestMissedRotationIsProposedAtOnce`, `arrivals_test.go`, `takeover_test.go` | A backfill takes an epoch; new timers | As strict or stricter. |
-| `TestHoldersPollsDelayNoTotalAfterAnOutage` | A scripted outage replaces seven seeds | No second reader. Seed 7404694 still failed midway through the fix. |
+| `TestHoldersPollsDelayNoTotalAfterAnOutage` | A scripted outage replaces seven seeds | Weaker: seed 7404694 still fails, with a key setup that outlasts its faults. **Restored** as `TestSeedsOfASlowMeshBehindANAT`, with that seed as an expected failure. Seed 7402083 failed at `75cfce0`, and passed before and after; that was not traced. |
 | Mutation patterns, format versions, harnesses | They follow the code | As strict. |
+| `p1.sh`, `TestEightDaysBelowTheFloor`, `probation_test.go`, `TestRadio` | A closed pipe, the cap behind a NAT, no excuse for a fog failure, more cases | Stricter. |
+| `faults_test.go`, `dense-backlog.yaml`, simtest's `provision.go` | Comments; an optional validity; an excuse for stale rosters is gone | As strict. |
+| `TestEveryTotalOfARadioCasePasses` | Deleted | As strict: `TestKnownFailingRadioCases` has its three cases. |
+| `TestReceiptedReportSurvivesTheReplacementOfItsReplicas` | A partition ends after 20 s, not 2 s | As strict. Every case also passes with 2 s. |
+| The history harness's checker | Three more excuses | Weaker than its reasons. **Narrowed:** see [its entry](history-harness-flags.md). |
+| docs/promises.md | A late total may wait 16 more intervals for a full link | Weaker. **Restored**, with the expected failure `TestLateTotalOnAFullLinkIsSealedOneIntervalAfterItsLastReport`. |
+| docs/promises.md | After a restore, exactness assumes that holders answer for one set; no receipts in a long outage of the center; a provisional total may read `pending` | Stay. The first is a new assumption, but only forbids meters that lie or are rolled back. No receipt was promised, and the third was already stated under freshness. |
+
+## Since `b4cae8f`
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| Expected failures of relays, resets, round trips, roster changes, the memory cap, outages and the queue | They are ordinary tests | Stricter: the same or more triggers and seeds. |
+| `TestPoolFindsACenterThatWasReplacedWhileItWasDown`, `TestRestoreKeepsATotalThatNobodyExported` | Replaced: a peer knows the new address, and a fog node has a copy | Stay. No system could pass the old forms, in which nothing reachable had the data. The new ones also run on real processes. |
+| `center.sh`, `operations.sh` | They also delete the outcome copies | As strict: the import alone must still fill the hold. |
+| `TestEveryChangeBackfillsAnExpiredRoster`, `TestResetIncludesANeighborhoodWithAScheduledClosure` | A rotation of the destination, or a new certificate, comes first | As strict. Their earlier forms no longer show the bugs either. |
+| `TestNewEpochExtendsAnExpiredRosterWithinTheLifetimeOfItsKeys` | After 50 days, it requires a backfill instead of an extension | As strict: that extension ended five days short, and the backfill must leave no gap. |
+| `blockRostersByFutureReading` | The fog confirms the future time | As strict: the meter would otherwise drop the reading that the attack needs. |
+| Meter input, vectors, routes | Errors quote no value; shared helpers | As strict. |
+| docs/promises.md | An overloaded link may make a total late | Weaker where the link has the rate. **Restored.** The known issues have those cases, and `TestKnownFailingRadioCases` the restarts. |

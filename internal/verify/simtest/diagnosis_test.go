@@ -76,6 +76,8 @@ type diagnosisRun struct {
 	pads, responses                      slotset.Set
 	isRepaired                           bool
 	responseCountAtCrash, diagnosisCount int
+	// responseCountAtEnd is the length of the first diagnosis, once a run has shown it to end before the crash.
+	responseCountAtEnd int
 }
 
 func TestDiagnosis(t *testing.T) {
@@ -83,7 +85,19 @@ func TestDiagnosis(t *testing.T) {
 		getTemplate := sync.OnceValue(c.buildTemplate)
 		runDiagnosisSeeds(t, c.name, c.plan, faultyIntervalCount+repairedIntervalCount+1,
 			func(t *testing.T, s *simulation) {
-				(&diagnosisRun{simulation: s, diagnosisCase: c, t: t}).runIntervals(getTemplate())
+				plan, first := s.Plan, &diagnosisRun{simulation: s, diagnosisCase: c, t: t}
+				if first.runIntervals(getTemplate()); first.responseCountAtEnd == 0 {
+					return
+				}
+				t.Log("the crash followed the diagnosis, so the seed runs again with an earlier one")
+				second := &diagnosisRun{
+					simulation: newTestSimulation(plan), diagnosisCase: c, t: t,
+					responseCountAtEnd: first.responseCountAtEnd,
+				}
+				result := second.catchViolation(func() { second.runIntervals(getTemplate()) })
+				if result.Violation != nil {
+					t.Error(result.Violation)
+				}
 			})
 	}
 }
@@ -137,6 +151,9 @@ func (r *diagnosisRun) drawFaults() {
 	r.pads, r.responses = drawSlots(&holders, r.padCount), drawSlots(&holders, r.responseCount)
 	// A diagnosis has two responses from each live meter, and then at least two from each correct holder.
 	r.responseCountAtCrash = 1 + r.random.IntN(2*r.MeterCounts[0]*9/10+2*44+20*r.keyCount)
+	if r.responseCountAtEnd > 0 {
+		r.responseCountAtCrash = 1 + r.responseCountAtCrash%r.responseCountAtEnd
+	}
 }
 
 // toggleStoredFaults damages the meters' storage, or repairs it.
@@ -173,8 +190,8 @@ func (r *diagnosisRun) interceptBody(header wire.Header, body []byte) {
 // responseCountAtCrash.
 func (r *diagnosisRun) ensureCrashByPublication() {
 	if r.maxLostCount == 0 && r.diagnosisCount > 0 && r.diagnosisCount < r.responseCountAtCrash &&
-		r.history.isSettled(totalID{0, firstInterval}) {
-		r.responseCountAtCrash = r.diagnosisCount
+		r.responseCountAtEnd == 0 && r.history.isSettled(totalID{0, firstInterval}) {
+		r.responseCountAtCrash, r.responseCountAtEnd = r.diagnosisCount, r.diagnosisCount
 		killProcess(r.findFogLeader())
 	}
 }
