@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/protocol/deployment"
-	"fogsum.example/fogsum/internal/protocol/slotset"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
@@ -18,8 +17,8 @@ type Source interface {
 	GetAddress(slot int) netip.AddrPort
 	// CanStore reports whether there is memory for the backlog reports of interval.
 	CanStore(interval uint32) bool
-	// GetPausedSlots returns the meters that may send nothing until their reading of interval.
-	GetPausedSlots(interval uint32) slotset.Set
+	// MayBePaused reports whether the meter in slot may send nothing until its reading of interval.
+	MayBePaused(slot int, interval uint32) bool
 	// HasFencedMajority reports whether a majority of the replicas has ever answered this leader.
 	HasFencedMajority() bool
 	// GetDetour returns the time that a request and its answer spend between replicas.

@@ -90,7 +90,7 @@ func (h *harness) GetAddress(slot int) netip.AddrPort {
 
 func (h *harness) CanStore(uint32) bool { return !h.isStoreFull }
 
-func (h *harness) GetPausedSlots(uint32) slotset.Set { return nil }
+func (h *harness) MayBePaused(int, uint32) bool { return false }
 
 func (h *harness) HasFencedMajority() bool { return true }
 

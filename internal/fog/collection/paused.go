@@ -21,11 +21,11 @@ func (t *Total) getPauseEnd() time.Duration {
 		if readingEnd <= m.now {
 			break
 		}
-		for slot := range e.source.GetPausedSlots(interval).All() {
-			if !t.isMissing(slot) || t.hasNoReading(e.meters[slot]) {
+		for meter := range t.iterateMissing {
+			if t.hasNoReading(meter) || !e.source.MayBePaused(int(meter.Slot), interval) {
 				continue
 			}
-			unpausedAt, found := e.unpausedAt[uint16(slot)]
+			unpausedAt, found := e.unpausedAt[meter.Slot]
 			if !found || unpausedAt < m.GetCloseTime(interval-1) {
 				return max(end, readingEnd)
 			}

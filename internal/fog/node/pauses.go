@@ -4,9 +4,10 @@ package node
 // withholds one stores a record, so every later leader merges one, also after restarts and further failovers.
 
 import (
+	"slices"
+
 	"fogsum.example/fogsum/internal/fog/store"
 	"fogsum.example/fogsum/internal/protocol/rostersync"
-	"fogsum.example/fogsum/internal/protocol/slotset"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
@@ -30,9 +31,15 @@ func (u uplink) recordPause() {
 	}
 }
 
-// GetPausedSlots implements collection.Source.
-func (s *servedEpoch) GetPausedSlots(interval uint32) slotset.Set {
-	return s.group.Records.Table(s.epoch.getPauseKey(interval)).Slots()
+// MayBePaused implements collection.Source. Once any meter of the neighborhood has paused, so may those for which no
+// node could store a record, because it learned of their epoch or their enrollment only after the outage.
+func (s *servedEpoch) MayBePaused(slot int, interval uint32) bool {
+	hasPauses := func(e *epoch) bool { return s.group.Records.Table(e.getPauseKey(interval)) != nil }
+	if !slices.ContainsFunc(s.group.config.epochs, hasPauses) {
+		return false
+	}
+	pauses := s.group.Records.Table(s.epoch.getPauseKey(interval))
+	return pauses == nil || pauses.Slots().Contains(slot) || !s.GetAddress(slot).IsValid()
 }
 
 // HasFencedMajority implements collection.Source.

@@ -60,3 +60,21 @@ func TestReturnedFollowerMeetsTheDeadlineAfterATotalBelowItsFloor(t *testing.T) 
 		s.requirePublishedFrom(last)
 	})
 }
+
+// Meters 38 and 39 pause while the fog knows only the old epoch.
+func TestEpochThatBeginsInACenterOutageLeavesOutNoPausedMeter(t *testing.T) {
+	t.Parallel()
+	plan := newNATPlan(40)
+	plan.Burst = time.Second
+	runEpochScript(t, plan, func(s *simulation) {
+		closeAt := s.getCloseTime(s.getOpenInterval() + 7)
+		end := closeAt + 40*time.Second
+		for _, f := range s.fogs {
+			f.disconnectFrom(centerEndpoints, end)
+		}
+		s.commitRequest(s.buildChange(RotateEpoch))
+		s.scheduleFault(MeterDark, closeAt-time.Second, end+2*time.Second, listIndexes(38)...)
+		s.advanceIntervals(11)
+		s.requireCompleteTotals(firstInterval)
+	})
+}
