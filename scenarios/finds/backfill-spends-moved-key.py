@@ -13,16 +13,10 @@ def test_move(cluster):
     cluster.start_deployment({"elm": 11, "oak": 5}, center_count=1)
     if not IS_CONTROL:
         operations.upgrade_servers(cluster, BINARY)
-    cluster.clock.sleep_intervals(2)
-    expiry = rosters.apply_short_epoch(cluster, "elm", lead_count=6, interval_count=4)
-    cluster.clock.sleep_until(expiry - 4)
-    rosters.sign_change(cluster, "roster rotate elm", expiry)
-    cluster.clock.sleep_until(expiry + 3)
-    rosters.withdraw_proposals(cluster)
+    rosters.expire_roster(cluster, "elm", has_missed_file=True)
     rosters.apply_change(cluster, rosters.format_move(cluster, ["elm-1"], "oak"), lead_count=8)
     cluster.clock.sleep_intervals(18)
-    lost_count = totals.count_unpublished(totals.list_totals(cluster, 0, cluster.clock.get_open_index() - 2))
-    return lost_count, f"{lost_count} totals are not published; refused: {cluster.list_reasons('elm-1', 'refused')}"
+    return totals.check_all_published(cluster)
 
 
 run_test(test_move, cutoff_s=1, deadline_s=1.8)

@@ -20,8 +20,7 @@ def test_backfill(cluster):
     cluster.clock.sleep_intervals(2 if IS_CONTROL else 12)
     network.set_dark_meters(cluster, [])
     cluster.clock.sleep_intervals(14)
-    lost_count = totals.count_unpublished(totals.list_totals(cluster, 0, cluster.clock.get_open_index() - 2))
-    return lost_count, f"{lost_count} totals are not published; dropped: {cluster.list_reasons('elm-1', 'dropped')}"
+    return totals.check_all_published(cluster)
 
 
 run_test(test_backfill, cutoff_s=1, deadline_s=1.8)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Behind a NAT, the totals of an epoch that began while the fog lacked the center omit the meters that paused.
 
-The control has no rotation.
+The control has no rotation. The bug shows only in some runs.
 """
 
 from harness import meters, network, rosters, totals

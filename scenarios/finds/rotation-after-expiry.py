@@ -16,7 +16,7 @@ def test_rotation(cluster):
     day_count, before = cluster.clock.count_intervals(days=1), get_roster(cluster)
     command = "roster rotate elm --scheme paillier"
     if not IS_CONTROL:
-        rosters.apply_change(cluster, command, lead_count=65 * day_count)
+        rosters.try_change(cluster, command, lead_count=65 * day_count)  # A refusal leaves no gap.
     cluster.clock.sleep_intervals(8)
     if proposal := rosters.plan_change(cluster, "roster renew", lead_count=2 * day_count):
         cluster.run_command(f"roster apply {rosters.sign_proposal(cluster, proposal)}")

@@ -12,7 +12,7 @@ RETURN_INDEX = 25
 
 
 def test_catch_up(cluster):
-    cluster.start_servers({"elm": 45, "ash": 12}, substations=["s0", "s0"], scheme="paillier", lead_s=20)
+    cluster.start_servers({"elm": 45, "ash": 12}, substations=["s0", "s0"], init_flags="--scheme paillier", lead_s=20)
     meters.start_line_meters(cluster, cluster.meters)
     follower = cluster.list_replicas("elm")[2]
     cluster.clock.sleep_until(1.9)

@@ -61,7 +61,7 @@ class Cluster(ProcessRunner):
         substations=None,
         feeders=None,
         has_nat=False,
-        scheme="elgamal",
+        init_flags="",
         expiry_index=None,
         lead_s=None,
     ):
@@ -87,7 +87,7 @@ class Cluster(ProcessRunner):
         )
         self.clock.schedule_first_interval(lead_s or 12 + len(self.meters) / 25)
         self.run_command(
-            f"init deployment {grid_flags} --root authority/root.yaml --scheme {scheme} "
+            f"init deployment {grid_flags} --root authority/root.yaml {init_flags} "
             f"--centers {','.join(map(get_node_address, self.centers))} --from {self.clock.format_start(0)} "
             f"--interval {self.clock.interval_s}s --cutoff {self.cutoff_s}s --deadline {self.deadline_s}s"
         )
@@ -96,7 +96,7 @@ class Cluster(ProcessRunner):
             self.run_command(f"center bootstrap --config deployment/{center}/config.yaml")
         self.start_nodes(*self.centers, *self.fogs)
         if expiry_index:
-            rosters.set_expiry(self, "deployment/initial.proposal", expiry_index)
+            rosters.set_proposal_interval(self, "deployment/initial.proposal", rosters.EXPIRY_FIELD, expiry_index)
         self.run_command(f"roster apply {rosters.sign_proposal(self, 'deployment/initial.proposal')}")
         self.run_command("neighborhood routes routes")
         self.create_token()

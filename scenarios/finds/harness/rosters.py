@@ -8,6 +8,8 @@ from pathlib import Path
 from .processes import CommandError
 
 RULES = ("retired", "overlap", "size", "peers", "move", "holders", "closure", "draws")
+# Field numbers of RosterProposal.
+EFFECTIVE_FIELD, EXPIRY_FIELD = 2, 3
 
 
 def format_change(cluster, *rows):
@@ -25,14 +27,14 @@ def format_split(cluster):
     return format_move(cluster, cluster.members["elm"][:6], "pine,f1,s0")
 
 
-def set_expiry(cluster, proposal, index):
-    """Shortens an unsigned proposal, because the minimum of --valid-days is too long for a test.
+def set_proposal_interval(cluster, proposal, field_number, index):
+    """Edits an unsigned proposal, as for a validity below the minimum of --valid-days.
 
-    It appends field 3 of RosterProposal as a varint of five bytes, which overrides the earlier value.
+    It appends the field as a varint of five bytes, which overrides the earlier value.
     """
     interval = cluster.clock.first_interval + index
     first_line, body = Path(proposal).read_bytes().split(b"\n", 1)
-    field = bytes([3 << 3, *(interval >> shift & 127 | 128 for shift in (0, 7, 14, 21)), interval >> 28])
+    field = bytes([field_number << 3, *(interval >> shift & 127 | 128 for shift in (0, 7, 14, 21)), interval >> 28])
     message = body[: -hashlib.sha256().digest_size] + field
     Path(proposal).write_bytes(first_line + b"\n" + message + hashlib.sha256(message).digest())
 
@@ -58,7 +60,7 @@ def plan_change(cluster, command, index=None, lead_count=5):
 def sign_change(cluster, command, index=None, lead_count=5, expiry_index=None, rules=RULES):
     proposal = plan_change(cluster, command, index, lead_count)
     if expiry_index:
-        set_expiry(cluster, proposal, expiry_index)
+        set_proposal_interval(cluster, proposal, EXPIRY_FIELD, expiry_index)
     return sign_proposal(cluster, proposal, rules)
 
 
@@ -82,6 +84,17 @@ def apply_short_epoch(cluster, neighborhood, lead_count, interval_count):
     first = cluster.clock.get_open_index() + lead_count
     apply_change(cluster, f"roster rotate {neighborhood}", first, expiry_index=first + interval_count)
     return first + interval_count
+
+
+def expire_roster(cluster, neighborhood, has_missed_file):
+    """Returns three intervals after the expiry. A missed file causes a backfill epoch, as an age of 45 days does."""
+    cluster.clock.sleep_intervals(2)
+    expiry = apply_short_epoch(cluster, neighborhood, lead_count=6, interval_count=4)
+    cluster.clock.sleep_until(expiry - 4)
+    if has_missed_file:
+        sign_change(cluster, f"roster rotate {neighborhood}", expiry)
+    cluster.clock.sleep_until(expiry + 3)
+    withdraw_proposals(cluster)
 
 
 def withdraw_proposals(cluster):

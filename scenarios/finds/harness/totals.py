@@ -42,6 +42,12 @@ def count_unpublished(rows):
     return sum(not is_published(row) for row in rows)
 
 
+def check_all_published(cluster):
+    """Returns (has_bug, summary) for every total but the latest two."""
+    count = count_unpublished(list_totals(cluster, 0, cluster.clock.get_open_index() - 2))
+    return count, f"{count} totals are not published"
+
+
 def count_enrolled(cluster, index):
     return sum(row["enrolled_count"] for row in list_totals(cluster, index, index + 1))
 

@@ -1,0 +1,25 @@
+#!/usr/bin/env python3
+"""With meters of the previous release, the merge of an expired neighborhood stops the totals of its destination.
+
+The control has current meters. The variant split moves 5 of 11 meters into a new neighborhood.
+"""
+
+from harness import operations, rosters, totals
+from harness.script import BINARY, IS_CONTROL, PREVIOUS_BINARY, get_variant, run_test
+
+VARIANT = get_variant("merge", "split")
+
+
+def test_merge(cluster):
+    cluster.binary = BINARY if IS_CONTROL else PREVIOUS_BINARY
+    cluster.start_deployment({"elm": 11, "oak": 10}, center_count=1)
+    if not IS_CONTROL:
+        operations.upgrade_servers(cluster, BINARY)
+    rosters.expire_roster(cluster, "elm", has_missed_file=True)
+    split = rosters.format_move(cluster, cluster.members["elm"][:5], "ash,f1,s2")
+    rosters.apply_change(cluster, split if VARIANT == "split" else "neighborhood merge elm --into oak", lead_count=6)
+    cluster.clock.sleep_intervals(18)
+    return totals.check_all_published(cluster)
+
+
+run_test(test_merge, cutoff_s=1, deadline_s=1.8)
