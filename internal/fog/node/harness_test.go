@@ -94,6 +94,8 @@ type harness struct {
 	acks    []wire.Status
 	freezes []*rpc.Freeze
 	counts  []*rpc.Count
+	// takeoverRequestCount is the number of requests to lead from followers.
+	takeoverRequestCount int
 }
 
 type delivery struct {
@@ -265,6 +267,8 @@ func (h *harness) answerExchange(n *node.Node, exchange node.Exchange) {
 		case *rpc.Operation_Lead:
 			if n == h.Node {
 				h.mesh.Members = kind.Lead.Members
+			} else {
+				h.takeoverRequestCount++
 			}
 		case *rpc.Operation_Freeze:
 			if h.freezes = append(h.freezes, kind.Freeze); !h.isFreezeAnswered {

@@ -195,7 +195,7 @@ func (m *mesh) classifyLeader() leadership.Leader {
 		return leadership.LeaderNone
 	}
 	switch p := n.findPeer(recorded.Node); {
-	case p == nil || p.Heartbeat.GetIncarnation() > recorded.Incarnation:
+	case p == nil || p.GetRegisteredIncarnation() > recorded.Incarnation:
 		return leadership.LeaderNone
 	case !p.IsReachable():
 		// If only this node's link is broken, the leader would take the mesh back for the same reason.

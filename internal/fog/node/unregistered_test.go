@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/fog/node"
+	"fogsum.example/fogsum/internal/fog/peer"
 	"fogsum.example/fogsum/internal/fog/store"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
@@ -40,5 +41,18 @@ func TestUnregisteredNodeAnswersOnlyACertifiedLeader(t *testing.T) {
 		if isAnswered := len(n.Step().Envelopes) > 0; isAnswered != c.isAnswered {
 			t.Errorf("%s: isAnswered is %t, expected %t", name, isAnswered, c.isAnswered)
 		}
+	}
+}
+
+// Node 1 has last heard from the leader before that registered. Node 2 reaches both.
+func TestExpiredProvisionalIncarnationCausesNoTakeover(t *testing.T) {
+	h := newHarness(t, meterCount, nil)
+	h.alterEnvelope = func(sender uint32, envelope node.Envelope) {
+		if sender == 0 && envelope.Node == 1 { // Node 1 accepts only one envelope with this sequence number.
+			envelope.Message.Incarnation, envelope.Message.Sequence = peer.MakeProvisionalIncarnation(time.Unix(1, 0)), 1
+		}
+	}
+	if h.advanceTime(5 * time.Minute); h.takeoverRequestCount > 0 {
+		t.Errorf("the followers made %d requests to lead, expected none", h.takeoverRequestCount)
 	}
 }

@@ -65,6 +65,9 @@ func (p *Peer) IsConnected() bool { return p != nil && p.isConnected }
 // IsReachable reports whether the peer is connected and registered. An unregistered one only answers a Sync.
 func (p *Peer) IsReachable() bool { return p.IsConnected() && p.Heartbeat == p.registered }
 
+// GetRegisteredIncarnation returns the peer's latest incarnation from the center, or 0.
+func (p *Peer) GetRegisteredIncarnation() uint64 { return p.registered.GetIncarnation() }
+
 // Reaches reports whether the peer is reachable and reaches node.
 func (p *Peer) Reaches(node uint32) bool {
 	return p.IsReachable() && slices.Contains(p.Heartbeat.Reachable, node)
