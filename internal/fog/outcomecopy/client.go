@@ -56,6 +56,24 @@ func NewClient(fileSystem vfs.FS, dataDirectory string, exchange ExchangeFunc, l
 
 // Exchange is an ExchangeFunc that also fetches the new copies.
 func (c *Client) Exchange(ctx context.Context, request *rpc.ExchangeRequest) *rpc.ExchangeResponse {
+	if !c.getLatestPage().HasMore {
+		return c.exchangeWithCursor(ctx, request)
+	}
+	// Only Run fetches a backlog, because concurrent exchanges would each carry the same page.
+	response := c.exchange(ctx, request)
+	c.recordAssignment(response.GetAssignment())
+	return response
+}
+
+func (c *Client) fetchBacklog(ctx context.Context) {
+	for ctx.Err() == nil && c.getLatestPage().HasMore {
+		if c.exchangeWithCursor(ctx, rpc.NewPollRequest()).GetCopyPage() == nil {
+			waitForSignal(ctx, time.After(retryDelay))
+		}
+	}
+}
+
+func (c *Client) exchangeWithCursor(ctx context.Context, request *rpc.ExchangeRequest) *rpc.ExchangeResponse {
 	request.CopyCursor = c.getLatestPage().NextCursor
 	response := c.exchange(ctx, request)
 	if page := response.GetCopyPage(); page.GetNextCursor() != nil && len(page.Sequences) == len(page.Copies) {
@@ -121,12 +139,11 @@ func (c *Client) runTransfers(ctx context.Context) error {
 			}
 			for batch := range slices.Chunk(c.store.readCopies(c.returnCopies(ctx, nil)), maxReturnedCount) {
 				c.returnCopies(ctx, batch)
+				c.fetchBacklog(ctx)
 			}
 			returnedHistory = page.NextCursor.History
 		case page.HasMore:
-			if c.Exchange(ctx, rpc.NewPollRequest()).GetCopyPage() == nil {
-				waitForSignal(ctx, time.After(retryDelay))
-			}
+			c.fetchBacklog(ctx)
 		case c.needsBackfill.Swap(false):
 			if err := c.store.flushQueue(); err != nil {
 				return err

@@ -16,6 +16,8 @@ import (
 	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
+const pageLength = 100
+
 // fakeCenter has one outcome for each interval from 1 to head, whose sequence is the interval.
 type fakeCenter struct {
 	sync.Mutex
@@ -28,7 +30,6 @@ type fakeCenter struct {
 
 // serveExchange fails every second return of copies.
 func (c *fakeCenter) serveExchange(_ context.Context, request *rpc.ExchangeRequest) *rpc.ExchangeResponse {
-	const pageLength = 100
 	c.Lock()
 	defer c.Unlock()
 	if request.ReturnedCopies != nil {
@@ -48,6 +49,9 @@ func (c *fakeCenter) serveExchange(_ context.Context, request *rpc.ExchangeReque
 			}
 		}
 		return &rpc.ExchangeResponse{MissingCopies: missing}
+	}
+	if request.CopyCursor == nil {
+		return &rpc.ExchangeResponse{Assignment: c.assignment}
 	}
 	next := &rpc.CopyCursor{History: c.history, Sequence: request.CopyCursor.Sequence}
 	if request.CopyCursor.History != c.history {
@@ -155,5 +159,44 @@ func TestRestartedNodeFetchesTheCopiesThatItMissed(t *testing.T) {
 		restored := &fakeCenter{history: 1, held: &rpc.HeldRange{To: 1000}}
 		runNode(t, disk, restored, 0)
 		checkReturnedRange(t, restored, 1, 301)
+	})
+}
+
+// The node returns from an outage 30 pages behind, and sends a request every second. The backhaul is one queue.
+func TestBacklogOfCopiesCrossesASlowBackhaulOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pageCount, pageTime, senderCount = 30, 4 * time.Second, 6
+		center, backhaul := &fakeCenter{}, make(chan struct{}, 1)
+		sentCount := 0
+		client, err := NewClient(vfs.NewMem(), "/",
+			func(ctx context.Context, request *rpc.ExchangeRequest) *rpc.ExchangeResponse {
+				response := center.serveExchange(ctx, request)
+				backhaul <- struct{}{}
+				if len(response.GetCopyPage().GetCopies()) > 0 {
+					sentCount++
+					time.Sleep(pageTime)
+				}
+				<-backhaul
+				return response
+			}, slog.New(slog.DiscardHandler))
+		if err != nil {
+			t.Fatal(err)
+		}
+		client.Exchange(t.Context(), rpc.NewPollRequest())
+		center.head = pageCount * pageLength
+		go func() { _ = client.Run(t.Context()) }()
+		var senders sync.WaitGroup
+		start := time.Now()
+		for range senderCount {
+			senders.Go(func() {
+				for ; client.getLatestPage().NextCursor.Sequence < center.head; time.Sleep(time.Second) {
+					client.Exchange(t.Context(), rpc.NewPollRequest())
+				}
+			})
+		}
+		senders.Wait()
+		if limit := pageCount + senderCount; sentCount > limit {
+			t.Errorf("the center sent %d pages in %s, expected at most %d pages", sentCount, time.Since(start), limit)
+		}
 	})
 }
