@@ -90,10 +90,7 @@ func (g *group) serveRoster(u uplink, send func(wire.Header, []byte)) Dispositio
 		g.uploadEpochKey(u, send)
 		return Accepted
 	}
-	// A meter that leaves must not get an answer before the center has said where it goes.
-	expiry, isLocated := config.locatedUntil[key]
-	isOutdated := g.node.now >= expiry && rostersync.IsManifestRequest(u.body) && !g.node.isCenterUnreachable()
-	if (!isLocated || isOutdated) && g.mayBeEnrolledElsewhere(key) {
+	if g.needsLookup(key, u.body) {
 		u.body = slices.Clone(u.body)
 		g.request(operationKey{kind: operationLocateMeter, subject: uint32(slot)}, func() *rpc.Operation {
 			return &rpc.Operation{Kind: &rpc.Operation_LocateMeter{LocateMeter: &rpc.LocateMeter{MeterKey: key[:]}}}
@@ -111,6 +108,17 @@ func (g *group) serveRoster(u uplink, send func(wire.Header, []byte)) Dispositio
 	u.header.Type = wire.TypeSyncReply
 	send(u.header, reply)
 	return Accepted
+}
+
+// needsLookup reports whether the reply to body must wait until the center has said where else the meter is enrolled.
+func (g *group) needsLookup(key keys.Public, body []byte) bool {
+	expiry, isLocated := g.config.locatedUntil[key]
+	isManifest := rostersync.IsManifestRequest(body)
+	if g.node.isCenterUnreachable() {
+		// A manifest that lacks a forward route would make the meter drop readings. No other reply can.
+		return !isLocated && isManifest && g.canConfirmRoster() && g.mayBeEnrolledElsewhere(key)
+	}
+	return (!isLocated || isManifest && g.node.now >= expiry) && g.mayBeEnrolledElsewhere(key)
 }
 
 // respondToSync withholds a manifest that may be outdated, so that the meter asks the next replica.

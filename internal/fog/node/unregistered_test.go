@@ -49,7 +49,8 @@ func TestExpiredProvisionalIncarnationCausesNoTakeover(t *testing.T) {
 	h := newHarness(t, meterCount, nil)
 	h.alterEnvelope = func(sender uint32, envelope node.Envelope) {
 		if sender == 0 && envelope.Node == 1 { // Node 1 accepts only one envelope with this sequence number.
-			envelope.Message.Incarnation, envelope.Message.Sequence = peer.MakeProvisionalIncarnation(time.Unix(1, 0)), 1
+			envelope.Message.Incarnation = peer.MakeProvisionalIncarnation(time.Unix(1, 0))
+			envelope.Message.Sequence = 1
 		}
 	}
 	if h.advanceTime(5 * time.Minute); h.takeoverRequestCount > 0 {

@@ -211,3 +211,39 @@ func TestChangesAfterARoundTripLoseNoTotal(t *testing.T) {
 		})
 	}
 }
+
+// Once the center has dropped the first epoch, a manifest needs a lookup of its meter, which a restart forgets.
+func TestMetersPauseInACenterOutageAfterADroppedEpoch(t *testing.T) {
+	runForSeeds(t, "outage", 2, func(t *testing.T, plan Plan) {
+		plan.MeterCounts = []int{20}
+		runEpochScript(t, plan, func(s *simulation) {
+			for range 2 {
+				s.commitRequest(s.buildChange(RotateEpoch))
+				s.advanceIntervals(6)
+			}
+			for _, f := range s.fogs {
+				f.crashFor(s.Timing.Cutoff / 10)
+			}
+			s.advanceIntervals(1)
+			for _, f := range s.fogs {
+				f.disconnectFrom(centerEndpoints, s.getDeadlineAfter(7))
+			}
+			requestCount := 0
+			s.network.interceptDatagram = func(_ *meterNode, datagram *meter.Datagram) {
+				if header, _, _ := wire.Split(datagram.Data); header.Type == wire.TypeSyncRequest {
+					requestCount++
+				}
+			}
+			// At the horizon a meter asks each replica, and then one for each reading.
+			for index, countPerMeter := range []int{1, 1, 1, len(s.fogs), 1, 1} {
+				requestCount = 0
+				s.advanceIntervals(1)
+				if limit := countPerMeter * len(s.meters); requestCount > limit {
+					t.Errorf("interval %d has %d sync requests, expected at most %d", index, requestCount, limit)
+				}
+			}
+			s.advanceIntervals(4)
+			s.requireCompleteTotals(firstInterval)
+		})
+	})
+}
