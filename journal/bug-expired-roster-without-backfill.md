@@ -13,7 +13,7 @@
 - **Rejected:** refusing a merge until a renewal is applied, because the renewal after a missed merge carries that merge. Taking the center's members from the proposal, which would let the operator choose a home's peers.
 - **Result on real processes:** 34 meters, an expiry after 12 intervals of 2 s, and then a merge (twice), a closure with a removal of 6 of 22, a split, a reset, a move into an amendment, or a missed move.
   Every total of the 7 runs was published and exact. One total lacked one meter, whose late key came after its seal.
-- **Cost:** earlier firmware refuses the shared key in the destination, and misses that epoch. The destination's epoch is up to 15 days shorter. Proposals and the archive have more fields.
+- **Cost:** earlier firmware refuses the shared key in the destination, and misses that epoch, so a new merge is [now refused](bug-merge-backfill-old-firmware.md). The destination's epoch is up to 15 days shorter. Proposals and the archive have more fields.
   Over 7 days after the expiry, a closure without the exception has no backfill, and the review says so. That is the only closure after which the operator may collect meters that still have their keys.
 - **Tests:** `TestEveryChangeBackfillsAnExpiredRoster`, `TestBackfillKeepsTheMeterOfAMissedMoveInItsSource` and `TestBackfillExposesNoCommitteeWithoutAnException` in `internal/authority`, and
   `TestDestinationSharesAKeyOfTheSourceWithinItsLifetime` in `meter`. Each failed without the fix.
