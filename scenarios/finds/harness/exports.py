@@ -3,6 +3,7 @@
 import collections
 import json
 import shutil
+import subprocess
 import time
 from pathlib import Path
 
@@ -24,6 +25,22 @@ def start_export(cluster, **popen_options):
 def wait_for_export(cluster, index):
     if not wait_until(lambda: cluster.clock.first_interval + index in count_rows("export"), 70):
         raise SetupError(f"the export lacks interval {index} after 70 s")
+
+
+def start_with_large_batch(cluster, disk_size):
+    """Starts a cluster, and returns an export to a tmpfs whose next batch has many rows, as in a large fleet."""
+    Path("export").mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={disk_size},mode=700", "tmpfs", "export"], check=True)
+    cluster.start_deployment({"elm": 6}, center_count=1)
+    start_export(cluster)
+    wait_for_export(cluster, 1)
+    cluster.stop_processes("export")
+    cluster.clock.sleep_until(23)
+    return start_export(cluster)
+
+
+def enlarge_disk():
+    subprocess.run(["mount", "-o", "remount,size=10m", "export"], check=True)
 
 
 def move_day_files():
