@@ -66,3 +66,5 @@ A model that had not written a change judged it. None of the tests of meter inpu
 | `blockRostersByFutureReading` | The fog confirms the future time | As strict: the meter would otherwise drop the reading that the attack needs. |
 | Meter input, vectors, routes | Errors quote no value; shared helpers | As strict. |
 | docs/promises.md | An overloaded link may make a total late | Weaker where the link has the rate. **Restored.** The known issues have those cases, and `TestKnownFailingRadioCases` the restarts. |
+| `TestEveryChangeBackfillsAnExpiredRoster/merge` | A missed merge replaces it | As strict on lost totals. The merge is now refused, and `TestMergeOrSplitOfAnExpiredNeighborhoodFollowsItsRotation` requires it to succeed after a backfill. |
+| `TestBackfillKeepsTheMembersFromBeforeAChange` | The backfill has the moved meter's key, not the destination | As strict: still only one lists it. |

@@ -17,7 +17,11 @@ def test_merge(cluster):
         operations.upgrade_servers(cluster, BINARY)
     rosters.expire_roster(cluster, "elm", has_missed_file=True)
     split = rosters.format_move(cluster, cluster.members["elm"][:5], "ash,f1,s2")
-    rosters.apply_change(cluster, split if VARIANT == "split" else "neighborhood merge elm --into oak", lead_count=6)
+    command = split if VARIANT == "split" else "neighborhood merge elm --into oak"
+    if error := rosters.try_change(cluster, command, lead_count=6):
+        if 'rotate "elm" first' not in str(error):
+            raise error
+        rosters.apply_change(cluster, "roster rotate elm", lead_count=6)
     cluster.clock.sleep_intervals(18)
     return totals.check_all_published(cluster)
 
