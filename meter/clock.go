@@ -17,6 +17,9 @@ import (
 // clockSavesPerInterval bounds the part of a step back that a restart hides.
 const clockSavesPerInterval = 4
 
+// The wall clock and the monotonic timer may differ by maxClockJitter and 5% of the elapsed time without a step.
+const maxClockJitter, timerDriftDivisor = 2 * time.Second, 20
+
 var errMislabelled = errors.New("the reading was taken under a clock that was wrong by over half an interval")
 
 // clockState follows the steps of the wall clock. It is stored only while a reading has a clockLabel.
@@ -54,12 +57,12 @@ func (m *Meter) getClockTolerance() time.Duration {
 // observeClock adds a step since the last call to m.clock, and stores that if it is due.
 func (m *Meter) observeClock(now Time) error {
 	c := &m.clock
-	step := now.Wall.Round(0).Sub(c.last.Wall)
+	step, maxDrift := now.Wall.Round(0).Sub(c.last.Wall), m.deployment.Timing.Cutoff
 	if c.isStarted {
-		step -= now.Monotonic - c.last.Monotonic
+		elapsed := now.Monotonic - c.last.Monotonic
+		step, maxDrift = step-elapsed, min(maxDrift, maxClockJitter+elapsed/timerDriftDivisor)
 	}
-	// A smaller difference may be the drift of the monotonic timer.
-	if !c.last.Wall.IsZero() && step.Abs() > m.deployment.Timing.Cutoff {
+	if !c.last.Wall.IsZero() && step.Abs() > maxDrift {
 		c.stepSum, c.saveDueAt = c.stepSum+step, 0
 	}
 	c.last, c.isStarted = now, true

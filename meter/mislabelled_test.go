@@ -125,3 +125,24 @@ func TestClockThatIsCorrectedWithoutPowerMislabelsNoReading(t *testing.T) {
 		return nil
 	})
 }
+
+// The wall clock gains an interval on the monotonic timer, and is then right.
+func TestSmallClockStepsAddUpAndDriftDoesNot(t *testing.T) {
+	for step, isDrift := range map[time.Duration]bool{30 * time.Second: false, 3 * time.Second: true} {
+		n := newNetwork(t)
+		g, d := n.startGroup(scheme.ElGamal, 1), n.devices[0]
+		d.isDark, d.skew = true, -n.timing.Interval
+		n.runUntil(firstInterval+10, 0)
+		interval := n.timing.IntervalAt(n.getWallTime().Add(d.skew)) - 1
+		d.checkError(d.recordReading(d.makeReading(interval)))
+		for ; d.skew < 0; d.skew += step {
+			n.runFor(time.Minute)
+			d.checkError(d.callMeter(d.Tick))
+		}
+		d.isDark = false
+		n.runFor(2 * time.Hour)
+		if isReported := g.reports[messageID{d, interval}] != nil; isReported != isDrift {
+			t.Errorf("%s per minute: isReported is %t, expected %t", step, isReported, isDrift)
+		}
+	}
+}
