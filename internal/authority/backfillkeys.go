@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/protocol/identity"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 )
@@ -33,7 +34,7 @@ func (c *change) selectBackfillKeys(members []roster.Member) (leaving slotset.Se
 			continue
 		}
 		key, isUsed := c.findEpochKey(member, uploaded[member.ID])
-		if isUsed || key == (keys.Public{}) {
+		if isUsed && !c.isKeyUnusedAtCenter(uploaded[member.ID]) || key == (keys.Public{}) {
 			key = c.reuseUnappliedKey(member)
 		}
 		if members[slot].EpochKey = key; members[slot].HasEpochKey() {
@@ -42,6 +43,14 @@ func (c *change) selectBackfillKeys(members []roster.Member) (leaving slotset.Se
 	}
 	clearRepeatedKeys(members)
 	return leaving
+}
+
+// isKeyUnusedAtCenter reports whether only a reset counts the uploaded key as used, because it builds on rosters that
+// the center lacks. A rotation would accept that key.
+func (c *change) isKeyUnusedAtCenter(uploaded []byte) bool {
+	signed, err := identity.ParseEpochKey(uploaded)
+	return err == nil && c.proposed.IsReset && signed.Neighborhood == c.spec.Neighborhood &&
+		uint32(signed.Epoch) > c.review.advanceHistory(signed.Neighborhood, c.claimedVersion).UsedEpoch
 }
 
 // reuseUnappliedKey returns, for a reset, the key of member in either side of a move that the center lacks, and keeps

@@ -344,6 +344,16 @@ func TestResetBackfillsTheSourceOfAMissedMerge(t *testing.T) {
 	}
 }
 
+func TestResetBackfillsBeforeAnUnappliedRemoval(t *testing.T) {
+	f := newFixture(t)
+	expired := f.findRoster("large")
+	f.now, f.extraLead = f.now.Add(46*day), day
+	f.requireSignature(f.proposeChanges(repeatRow(30, "retire,large-%d")...), "holders:large")
+	signed, _ := f.requireSignature(f.proposeReset("large"))
+	f.applySigned(signed)
+	f.requireBackfill(expired)
+}
+
 func TestRepeatedResetKeepsItsBackfill(t *testing.T) {
 	for name, retiredCount := range map[string]int{"amendment": 1, "epoch": 30} {
 		t.Run(name, func(t *testing.T) {

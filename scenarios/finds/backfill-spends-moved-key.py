@@ -10,13 +10,15 @@ from harness.script import BINARY, IS_CONTROL, PREVIOUS_BINARY, run_test
 
 def test_move(cluster):
     cluster.binary = BINARY if IS_CONTROL else PREVIOUS_BINARY
-    cluster.start_deployment({"elm": 11, "oak": 5}, center_count=1)
+    cluster.start_deployment({"elm": 11, "oak": 12}, center_count=1)
     if not IS_CONTROL:
         operations.upgrade_servers(cluster, BINARY)
     rosters.expire_roster(cluster, "elm", has_missed_file=True)
     rosters.apply_change(cluster, rosters.format_move(cluster, ["elm-1"], "oak"), lead_count=8)
     cluster.clock.sleep_intervals(18)
-    return totals.check_all_published(cluster)
+    rows = totals.list_totals(cluster, 0, cluster.clock.get_open_index() - 2)
+    count = sum(row["status"] != "published" or bool(row.get("missing_meters")) for row in rows)
+    return count, f"{count} totals are not published or lack a meter"
 
 
 run_test(test_move, cutoff_s=1, deadline_s=1.8)

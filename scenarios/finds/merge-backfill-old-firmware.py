@@ -1,13 +1,15 @@
 #!/usr/bin/env python3
 """With meters of the previous release, the merge of an expired neighborhood stops the totals of its destination.
 
-The control has current meters. The variant split moves 5 of 11 meters into a new neighborhood.
+The control has current meters. The variant split moves 5 of 11 meters into a new neighborhood. If the change is
+refused, it follows a rotation. In the variant missed, which is the known issue, a rotation carries a missed merge.
 """
 
 from harness import operations, rosters, totals
 from harness.script import BINARY, IS_CONTROL, PREVIOUS_BINARY, get_variant, run_test
 
-VARIANT = get_variant("merge", "split")
+VARIANT = get_variant("merge", "split", "missed")
+MERGE = "neighborhood merge elm --into oak"
 
 
 def test_merge(cluster):
@@ -15,9 +17,17 @@ def test_merge(cluster):
     cluster.start_deployment({"elm": 11, "oak": 10}, center_count=1)
     if not IS_CONTROL:
         operations.upgrade_servers(cluster, BINARY)
-    rosters.expire_roster(cluster, "elm", has_missed_file=True)
+    rosters.expire_roster(cluster, "elm", has_missed_file=VARIANT != "missed")
+    if VARIANT == "missed":
+        rosters.sign_change(cluster, MERGE)
+        cluster.clock.sleep_intervals(6)
+        rosters.withdraw_proposals(cluster)
     split = rosters.format_move(cluster, cluster.members["elm"][:5], "ash,f1,s2")
-    rosters.apply_change(cluster, split if VARIANT == "split" else "neighborhood merge elm --into oak", lead_count=6)
+    command = {"merge": MERGE, "split": split, "missed": "roster rotate --all"}[VARIANT]
+    if rosters.try_change(cluster, command, lead_count=6):
+        rosters.apply_change(cluster, "roster rotate elm")
+        cluster.clock.sleep_intervals(9)
+        rosters.apply_change(cluster, command, lead_count=6)
     cluster.clock.sleep_intervals(18)
     return totals.check_all_published(cluster)
 
