@@ -4,6 +4,7 @@ package authority
 // keys of both, so neither kind may hold many seats of a committee that is in use.
 
 import (
+	"fmt"
 	"slices"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
@@ -15,6 +16,9 @@ import (
 // erasureDelay is how long after a roster's expiry a meter keeps its secrets.
 const erasureDelay = 7 * day
 
+// foreignEpoch marks a committee of another neighborhood. No roster has that epoch.
+const foreignEpoch = 0
+
 // recordCommittees adds the committee of each of rosters to history, or extends its expiry.
 func recordCommittees(history *enrollmentpb.NeighborhoodHistory, rosters roster.Schedule) {
 	for _, r := range rosters {
@@ -22,15 +26,49 @@ func recordCommittees(history *enrollmentpb.NeighborhoodHistory, rosters roster.
 			return committee.Epoch == uint32(r.Epoch)
 		})
 		if index >= 0 {
-			history.Committees[index].ExpiryInterval = r.ExpiryInterval
+			history.Committees[index].ExpiryInterval = max(history.Committees[index].ExpiryInterval, r.ExpiryInterval)
 		} else if !r.IsClosing() {
-			committee := &enrollmentpb.Committee{Epoch: uint32(r.Epoch), ExpiryInterval: r.ExpiryInterval}
-			for _, slot := range r.Committee {
-				committee.HolderKeys = append(committee.HolderKeys, r.Members[slot].Key[:]...)
-			}
-			history.Committees = append(history.Committees, committee)
+			history.Committees = append(history.Committees, newCommittee(r))
 		}
 	}
+}
+
+func newCommittee(r *roster.Roster) *enrollmentpb.Committee {
+	committee := &enrollmentpb.Committee{Epoch: uint32(r.Epoch), ExpiryInterval: r.ExpiryInterval}
+	for _, slot := range r.Committee {
+		committee.HolderKeys = append(committee.HolderKeys, r.Members[slot].Key[:]...)
+	}
+	return committee
+}
+
+// recordBackfillCommittees adds the committee of the backfill for the lifetime of its keys, which the next epoch
+// keeps in use. It also adds that of a source, with foreignEpoch, if enough of its keys are here to expose it.
+func (c *change) recordBackfillCommittees() {
+	for _, source := range slices.Concat([]*change{c}, c.linked) {
+		if source.backfill == nil {
+			continue
+		}
+		backfill := source.rosters.FindRoster(source.backfill.FirstInterval)
+		committee, listedKeys := newCommittee(backfill), c.next.ListEpochKeys()
+		committee.ExpiryInterval = c.review.addDuration(backfill.FirstInterval, roster.MaxEpochLength)
+		if source != c {
+			sharedSlots := slices.DeleteFunc(slices.Clone(backfill.Committee), func(slot int) bool {
+				return !slices.Contains(listedKeys, backfill.Members[slot].EpochKey)
+			})
+			if len(sharedSlots) < roster.ComputeExposureLimit(backfill.CommitteeSize) {
+				continue
+			}
+			committee.Epoch = foreignEpoch
+		}
+		c.history.Committees = append(c.history.Committees, committee)
+	}
+}
+
+func describeEpoch(committee *enrollmentpb.Committee) string {
+	if committee.Epoch == foreignEpoch {
+		return "another neighborhood's backfill"
+	}
+	return fmt.Sprint("epoch ", committee.Epoch)
 }
 
 // findErasureInterval returns the interval from which no meter has the secrets of a roster that expires at expiry.
@@ -77,8 +115,8 @@ func (c *change) checkHolders(staying []roster.Member) {
 		})
 		if limit := roster.ComputeExposureLimit(size); len(removed) >= limit && c.firstInterval < erasure &&
 			slices.ContainsFunc(removed, func(key keys.Public) bool { return c.isLeaving[key] }) {
-			c.report(RuleHolders, "%d of the %d share holders of epoch %d would have left, expected under %d until %s",
-				len(removed), size, committee.Epoch, limit, c.review.formatInterval(erasure))
+			c.report(RuleHolders, "%d of the %d share holders of %s would have left, expected under %d until %s",
+				len(removed), size, describeEpoch(committee), limit, c.review.formatInterval(erasure))
 			return
 		}
 	}

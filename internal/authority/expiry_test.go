@@ -379,3 +379,34 @@ func (f *fixture) requireCoverage(neighborhoodID string, first uint32) {
 		}
 	}
 }
+
+// The holders of a backfill keep its keys for as long as the epoch that shares them, here or in their destination.
+func TestBackfillHoldersCountForTheLifetimeOfTheirKeys(t *testing.T) {
+	for neighborhoodID, expected := range map[string]string{
+		"third": "share holders of another neighborhood's backfill would have left",
+		"large": "share holders of epoch 2 would have left",
+	} {
+		t.Run(neighborhoodID, func(t *testing.T) {
+			f := newMoveFixture(t)
+			f.now = f.now.Add(47 * day)
+			propose := (*fixture).proposeRotation
+			if neighborhoodID == "third" {
+				propose = (*fixture).proposeAfterMissedMerge
+			}
+			signed, _ := f.requireSignature(propose(f, "large", "third"))
+			f.applySigned(signed)
+			backfill, r := f.findSchedule(neighborhoodID).FindRoster(f.options.PlannedInterval), f.findRoster("large")
+			var rows []string
+			for _, slot := range backfill.Committee {
+				id := backfill.Members[slot].ID
+				if neighborhoodID == "large" ||
+					!slices.ContainsFunc(r.Committee, func(slot int) bool { return r.Members[slot].ID == id }) {
+					rows = append(rows, "retire,"+id)
+				}
+			}
+			f.now = f.now.Add(20 * day)
+			_, diff, _ := f.signProposal(f.proposeChanges(rows[:7]...))
+			f.requireText(diff, expected)
+		})
+	}
+}

@@ -43,6 +43,7 @@ func (c *change) updateHistory() {
 	a, history, version := c.review.authority, c.history, uint32(c.next.Version)
 	history.LiveUntilInterval = max(history.LiveUntilInterval, c.next.ExpiryInterval)
 	c.recordStep()
+	c.recordBackfillCommittees()
 	recordCommittees(history, c.rosters)
 	if c.epochReason != "" && !c.isClosing() || c.backfill != nil {
 		history.KeyOriginInterval = c.keyOrigin
