@@ -24,7 +24,9 @@ def test_merge(cluster):
         rosters.withdraw_proposals(cluster)
     split = rosters.format_move(cluster, cluster.members["elm"][:5], "ash,f1,s2")
     command = {"merge": MERGE, "split": split, "missed": "roster rotate --all"}[VARIANT]
-    if rosters.try_change(cluster, command, lead_count=6):
+    if error := rosters.try_change(cluster, command, lead_count=6):
+        if 'rotate "elm" first' not in str(error):
+            raise error
         rosters.apply_change(cluster, "roster rotate elm")
         cluster.clock.sleep_intervals(9)
         rosters.apply_change(cluster, command, lead_count=6)
