@@ -18,10 +18,7 @@ def test_merge(cluster):
     rosters.expire_roster(cluster, "elm", has_missed_file=True)
     split = rosters.format_move(cluster, cluster.members["elm"][:5], "ash,f1,s2")
     command = split if VARIANT == "split" else "neighborhood merge elm --into oak"
-    if error := rosters.try_change(cluster, command, lead_count=6):
-        if 'rotate "elm" first' not in str(error):
-            raise error
-        rosters.apply_change(cluster, "roster rotate elm", lead_count=6)
+    rosters.apply_change_or_rotate(cluster, command, "elm", lead_count=6)
     cluster.clock.sleep_intervals(18)
     return totals.check_all_published(cluster)
 

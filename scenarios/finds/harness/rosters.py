@@ -79,6 +79,14 @@ def try_change(cluster, command, **sign_options):
     return None
 
 
+def apply_change_or_rotate(cluster, command, source, **sign_options):
+    """Applies command, or the rotation of source if the refusal of command asks for that."""
+    if error := try_change(cluster, command, **sign_options):
+        if f'rotate "{source}" first' not in str(error):
+            raise error
+        apply_change(cluster, f"roster rotate {source}", **sign_options)
+
+
 def apply_short_epoch(cluster, neighborhood, lead_count, interval_count):
     """Rotates neighborhood to an epoch of interval_count intervals, and returns the index of its expiry."""
     first = cluster.clock.get_open_index() + lead_count
