@@ -36,9 +36,6 @@ func FollowFeed(ctx context.Context, c *client.Client, directory string, logger 
 			err = nil
 		} else if errors.Is(err, errFileChanged) {
 			err = nil
-		} else if a.hasConnected && failover.IsRetryable(err) && ctx.Err() == nil {
-			logger.Warn("cannot reach the center", "error", err)
-			err = nil
 		}
 	}
 	if ctx.Err() != nil {
@@ -49,6 +46,9 @@ func FollowFeed(ctx context.Context, c *client.Client, directory string, logger 
 
 func (a *archive) copyFeed(ctx context.Context, c *client.Client, logger *slog.Logger) error {
 	info, err := c.GetInfo(ctx)
+	for ; err != nil && a.hasConnected && failover.IsRetryable(err) && ctx.Err() == nil; info, err = c.GetInfo(ctx) {
+		logger.Warn("cannot reach the center", "error", err)
+	}
 	if err != nil {
 		return err
 	}

@@ -145,15 +145,35 @@ func TestContinuousExportWaitsThroughAnOutageAfterARewind(t *testing.T) {
 	store.Update(func(state *apitest.State) { state.History++ })
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	observeMessage := func(_ []string, attribute slog.Attr) slog.Attr {
-		if message := attribute.Value.String(); strings.HasPrefix(message, "the cursor has expired") {
-			store.Update(func(state *apitest.State) { state.HasNoQuorum = true })
-			time.AfterFunc(outage, cancel)
-		}
-		return attribute
-	}
-	logger := slog.New(slog.NewTextHandler(io.Discard, &slog.HandlerOptions{ReplaceAttr: observeMessage}))
+	logger := newObservingLogger("the cursor has expired", func() {
+		store.Update(func(state *apitest.State) { state.HasNoQuorum = true })
+		time.AfterFunc(outage, cancel)
+	})
 	if err := export.FollowFeed(ctx, cluster.Client, directory, logger); !errors.Is(ctx.Err(), context.Canceled) {
 		t.Errorf("the export ended with error %v and its context with %v, expected it to wait", err, ctx.Err())
 	}
+}
+
+func TestContinuousExportEndsOnALocalError(t *testing.T) {
+	state := apitest.NewState(1, 1, 2_000_000)
+	state.Publish(0, 2_000_000, 1)
+	cluster, directory := apitest.StartCluster(t, 1, state), t.TempDir()
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	logger := newObservingLogger("following the feed", func() { _ = os.RemoveAll(directory) })
+	if err := export.FollowFeed(ctx, cluster.Client, directory, logger); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("error is %v, expected that of the removed directory", err)
+	}
+}
+
+// newObservingLogger returns a logger that calls observe for each message that starts with prefix.
+func newObservingLogger(prefix string, observe func()) *slog.Logger {
+	return slog.New(slog.NewTextHandler(io.Discard, &slog.HandlerOptions{
+		ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
+			if strings.HasPrefix(attribute.Value.String(), prefix) {
+				observe()
+			}
+			return attribute
+		},
+	}))
 }
