@@ -1,6 +1,7 @@
 package energy
 
 import (
+	"errors"
 	"math"
 	"regexp"
 	"slices"
@@ -8,6 +9,12 @@ import (
 
 	"fogsum.example/fogsum/internal/platform/table"
 )
+
+// maxLikelyKWh is 400 kW for 15 minutes.
+const maxLikelyKWh = 100
+
+// ErrAmbiguousComma refuses one row, and is no sign that the other rows are misread.
+var ErrAmbiguousComma = errors.New("it and the next cell can be one number; quote a number that has a comma")
 
 // thousandsGroupPattern matches what follows the last thousands separator of a number.
 var thousandsGroupPattern = regexp.MustCompile(`^\d{3}(\.|$)`)
@@ -30,8 +37,9 @@ func (e *commaEvidence) addCells(text string, wh float64, unit string, next tabl
 	case next.Text == "":
 		e.isMalformed = e.isMalformed || next.IsOmitted
 	case !next.CanContinue || unit == "wh" &&
-		(!thousandsGroupPattern.MatchString(next.Text) || math.Abs(wh) >= maxTypicalKWh):
+		(!thousandsGroupPattern.MatchString(next.Text) || math.Abs(wh) >= maxLikelyKWh):
 		e.isSeparate = true
+	case unit == "wh" && math.Abs(wh) >= maxTypicalKWh: // It is evidence of neither.
 	case unit == "wh" || strings.Trim(next.Text, "0") != "":
 		e.hasAmbiguousRow = true
 		e.isMalformed = e.isMalformed || next.Text[0] == '0'
@@ -40,13 +48,16 @@ func (e *commaEvidence) addCells(text string, wh float64, unit string, next tabl
 
 func (e *commaEvidence) isSplit() bool { return e.hasAmbiguousRow && e.isMalformed && !e.isSeparate }
 
-// FindCostFractions lets ParseRow refuse a row whose cost is three digits, if another of rows has a cost with a point.
+// FindCostFractions lets ParseRow refuse a row whose cost is three digits, if another of rows has a cost with a
+// point, and a value that is exact to the Wh.
 func (l *Layout) FindCostFractions(rows []table.Row) {
 	for index := range l.columns {
 		c := &l.columns[index]
 		c.hasCostFraction = slices.ContainsFunc(rows, func(row table.Row) bool {
 			next := row.FindIgnoredCell(c.header)
-			return strings.HasPrefix(next.Header, "cost") && strings.Contains(next.Text, ".")
+			_, decimals, _ := strings.Cut(row.Text(c.header), ".")
+			return strings.HasPrefix(next.Header, "cost") && strings.Contains(next.Text, ".") &&
+				(c.unit == "wh" || len(decimals) == 3)
 		})
 	}
 }

@@ -47,6 +47,9 @@ func decodeCheckpoint(data []byte) (b baseline, err error) {
 		fields := []int64{3: unknownWh}
 		if data[0] == 1 {
 			err = binary.Read(reader, binary.BigEndian, fields[:3])
+			if fields[2] != unknownWh && b.FaultInterval != b.Interval {
+				fields[1] = 0 // Version 1 forgets at a gap that a suspicion has ended.
+			}
 		} else {
 			err = binary.Read(reader, binary.BigEndian, fields)
 		}

@@ -66,11 +66,12 @@ func listRefusals(path string, steps []fileStep, rowErrors []error, decreaseCoun
 	rowCount := len(steps) + len(rowErrors)
 	var validCount, evictedCount, resetCount int
 	rowErrors = slices.DeleteFunc(rowErrors, func(err error) bool {
-		isRepeatedTime := listRepeatedInstants(err) != nil // It is no sign of a wrong layout.
-		if isRepeatedTime {
+		// Neither is a sign of a wrong layout.
+		isAmbiguous := listRepeatedInstants(err) != nil || errors.Is(err, energy.ErrAmbiguousComma)
+		if isAmbiguous {
 			refusals = append(refusals, err)
 		}
-		return isRepeatedTime
+		return isAmbiguous
 	})
 	for _, step := range steps {
 		switch {

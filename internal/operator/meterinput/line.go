@@ -28,12 +28,14 @@ var timeFieldPattern = regexp.MustCompile(`(?i)^\W*((interval|start|end|read|at|
 var outageFieldPattern = regexp.MustCompile(`(?i),\W*outage[\W_]+s(ec(onds)?)?\W*$`)
 
 // namesPattern matches a line that starts with a letter, and whose fields are each one word that is no number.
-var namesPattern = regexp.MustCompile(`^"?\pL[^\s,]*(,[^\s,]*\pL[^\s,]*)+$`)
+var namesPattern = regexp.MustCompile(`^"?\pL[^\s,=:]*(,[^\s,=:]*\pL[^\s,=:]*)+$`)
 
 // isHeader reports whether line names columns, and is no log message.
 func (f format) isHeader(line string) bool {
+	distinctCount := len(slices.Compact(slices.Sorted(slices.Values(splitLine(line)))))
 	namesTime, hasAllFields := timeFieldPattern.MatchString(line), len(splitLine(line)) >= len(f.listLineFields())
-	if hasAllFields && (namesTime || outageFieldPattern.MatchString(line) || namesPattern.MatchString(line)) {
+	hasOnlyNames := namesPattern.MatchString(line) && distinctCount >= len(f.listLineFields())
+	if hasAllFields && (namesTime || outageFieldPattern.MatchString(line) || hasOnlyNames) {
 		return true
 	}
 	return wordsPattern.MatchString(line) && unitPattern.MatchString(line) &&

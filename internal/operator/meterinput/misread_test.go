@@ -42,6 +42,7 @@ func TestMisleadingFileGivesOnlyTrueReadings(t *testing.T) {
 		"comma":                 formatRows("interval_start,wh,note", "412,", "1,412,"),
 		"thousands, no cost":    formatRows("interval_start,wh,cost", "412", "1,412"),
 		"one row, no cost":      formatRows("interval_start,kwh,cost", "1,412", "0.412,0.10"),
+		"large row, no cost":    formatRows("interval_start,wh,cost", "412", "10,412", "1,412"),
 		"decimals, no cost":     formatRows("interval_start,kwh,cost", "0,412", "1,412", "0,087"),
 		"whole kWh, no voltage": formatRows("interval_start,kwh,voltage", "0,412", "1", "0,412"),
 		"second header":         formatRows("interval_start,wh", "412") + formatRows("\ninterval_start,kwh", "", "2"),
@@ -74,6 +75,7 @@ func TestOneBadLineCostsOneEventWithoutItsValue(t *testing.T) {
 	for _, line := range []string{
 		"timeout while reading, retrying", `1"0,5`, "2021-01-18T10:15:00Z;4127 Wh",
 		"slow start, retrying, got;4127 Wh", "timeout while reading kWh, retrying",
+		"null,null,null,null", "level=warn,error=timeout,port=1,retry=2",
 	} {
 		for _, isFile := range []bool{false, true} {
 			client := &fakeRecorder{}
@@ -105,6 +107,8 @@ func TestOrdinaryFileIsNotTakenForAMisleadingOne(t *testing.T) {
 		"0:1000 1:2000":  formatRows("interval_start,kwh,cost", "1,412", "2,824"),
 		"0:6 1:7":        formatRows("interval_start,wh,customer", "6,00481516", "7,00481516"),
 		"0:62 1:61":      formatRows("interval_start,wh,voltage", "62,230.4", "61"),
+		"0:2000 1:1900":  formatRows("interval_start,kwh,cost", "2,150", "1.9,142.5"),
+		"2:1912":         formatRows("interval_start,kwh,cost", "2,150", "2,150", "1.912,143.4"),
 		"0:405":          formatRows("interval_start,wh,note", "405,17"),
 		"0:412":          formatRows("interval_start,Import - T1 (kWh),Export-T1 (kWh)", "0.612,0.200,"),
 		"0:-210 1:99 2:100 3:99 4:-50 5:-50": formatRows("interval_start,import_wh,export_wh", "100,310", "100,0.6",

@@ -108,6 +108,12 @@ func (r *registerSubtractor) convertSample(s sample, next []energy.Channel) (met
 	return reading, err
 }
 
+// hasOutlastedSpike reports whether state has been suspect for so long after a small decrease that it was a spike.
+func (b *baseline) hasOutlastedSpike(state register) bool {
+	return state.isSuspect() && state.Wh < state.PeakWh && state.PeakWh-state.Wh <= maxUnconfirmedWh &&
+		b.FaultInterval == b.Interval && b.Interval > b.faultFree.Before+maxFaultyRunLength
+}
+
 // mayBeReplaced reports whether each register of b that is not suspect can be that of a new meter: it started
 // from 0, or has the few Wh of a factory test and stays idle in s.
 func (b *baseline) mayBeReplaced(s sample) bool {
@@ -168,7 +174,8 @@ func (r *registerSubtractor) advanceBaseline(b *baseline, s sample, next []energ
 		// An export or a tariff that a home has never used cannot end the suspicion of a reset by a rise.
 		mayBeUnused := state.Wh < state.PeakWh && (mayBeFailedRead || state.PeakWh <= maxUnconfirmedWh) ||
 			mayBeFailedRead && state.PeakWh == 0
-		if index > 0 && state.BaseWh == unknownWh && state.isSuspect() && mayBeUnused {
+		if index > 0 && state.BaseWh == unknownWh && state.isSuspect() && mayBeUnused ||
+			index > 0 && b.hasOutlastedSpike(*state) {
 			state.IncreaseWh = 0
 		}
 		isAnySuspectIdle = isAnySuspectIdle || state.isSuspect()

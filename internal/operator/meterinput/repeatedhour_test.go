@@ -29,6 +29,7 @@ func TestRepeatedHourIsResolvedByTheOrderOfTheRows(t *testing.T) {
 		"ascending": {rows, 0}, "descending": {descending, 0},
 		"sorted as text":     {slices.Sorted(slices.Values(rows)), 8},
 		"last row twice":     {slices.Concat(rows[:6], rows[5:6]), 3},
+		"one row twice":      {slices.Concat(rows[:6], rows[5:]), 3},
 		"first hour missing": {slices.Concat(rows[:4], rows[8:]), 4},
 	} {
 		path := writeText(t, "interval_start,interval_end,wh\n"+strings.Join(test.rows, ""))
