@@ -2,8 +2,11 @@ package meterinput
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"testing"
+
+	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 func TestRisingSpikeOfAnIdleExportDoesNotEndTheReadings(t *testing.T) {
@@ -20,6 +23,19 @@ func TestRisingSpikeOfAnIdleExportDoesNotEndTheReadings(t *testing.T) {
 			t.Errorf("export %d: %d readings, expected %d", exportWh, count, minCount)
 		}
 	}
+}
+
+// The file is also that of an export that has risen, and is then stuck at an old value.
+func TestRisingSpikeOfAUsedExportCostsOnlyItsOwnReadings(t *testing.T) {
+	rows := listSteadyRows(12, 400, 0)
+	rows[4].wh[1] += 300
+	rows[5].wh[1] += 500
+	knownbug.Expect(t, "ambiguous-rows-refused", "^3 readings", func() error {
+		if count, _ := feedRegisterRows(t, listSteadyRows(12, 400, 0), rows, true); count < 8 {
+			return fmt.Errorf("%d readings, expected 8", count)
+		}
+		return nil
+	})
 }
 
 // Version 1 kept the peak of an idle register after its suspicion had ended.
