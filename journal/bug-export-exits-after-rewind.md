@@ -5,4 +5,3 @@
 - **Fix.** Once the export has connected, it repeats that request through an outage.
 - **Cost.** None.
 - **Test.** `TestContinuousExportWaitsThroughAnOutageAfterARewind` in `internal/center/api/export`, which fails without the fix.
-- **Second round.** Our first fix repeated the pass after any error that was no refusal, so a full disk gave 100 retries a second, as the next model found. Only that request is repeated now (`TestContinuousExportEndsOnALocalError`).

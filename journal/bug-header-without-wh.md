@@ -6,4 +6,3 @@
 - **Fix.** A line with enough fields is also a header if its first names a time, or its last the outage. The model that tested the fix passed `ts,power_w,duration,outage`, so it is one too if each field is one word.
 - **Cost.** A log message of that shape, such as `read, a, b, c` or `a,b,c,d`, ends the meter.
 - **Test.** `TestLinesUnderAHeaderWithOtherFieldsAreNotRecorded` in `internal/operator/meterinput`, which fails without the fix.
-- **Third round.** The next model ended a meter with `null,null,null,null`. Names must now differ, and have no `=` or `:` (`TestOneBadLineCostsOneEventWithoutItsValue`).

@@ -19,6 +19,3 @@ The model that tested this fix saw true files of under 100 Wh refused, before a 
 
 **Test.** `TestMisleadingFileGivesOnlyTrueReadings` in `internal/operator/meterinput`. Its three cases of an omitted cost or voltage fail without the rule for files.
 `TestOrdinaryFileIsNotTakenForAMisleadingOne` has the files that must pass.
-
-The next model found two more. One row of `10,412` counted as proof of separate columns, and now proves nothing. And two true rows of `2,150`, at 75 a kWh, cost the whole file.
-The rule for costs now needs another value with three decimals, and its rows do not count as invalid.

@@ -9,6 +9,3 @@
   Rows that may be true now reach the subtraction, which sees the decrease and stores its suspicion, and only their readings are refused. Hidden rows count as a fault in the checkpoint.
 - **Cost.** A vacant home whose file has a plausible spike of several rows loses its zeros until a register changes, as it does on standard input. A decrease in the very last row is taken for one bad sample.
 - **Test.** `TestFileThatRepeatsAnOldSampleForLongGivesNoWrongReading` and `TestRestartsAndResendsGiveNoWrongReading` in `internal/operator/meterinput`, which fail without the first and the second fix.
-- **Third round.** The next model showed the price of that: after a rising spike in an idle export, no reading was ever accepted again. In a file, an unused register that returns to its value
-  now counts as a spike. Any other export or later tariff that fell by at most 15 kWh is accepted after a day, as a frozen one would have been at once. Before that it equals a stale register, so
-  its readings stay refused (`TestRisingSpikeOfAnIdleExportDoesNotEndTheReadings`).
