@@ -6,4 +6,5 @@
 - **Attempt:** without that check, a meter took nine readings under clocks that were 1 to 9 years ahead. Nine days later it refused a reading under the right clock, because its 8 evicted ranges had merged over the present.
   With the check it accepts that reading. No clock value may lock a meter out, so the check stays.
 - **Rejected:** confirming the clock with a fog node's time. That is unsigned, so the same lockout would be possible. A fix needs a signed time, and only a roster has one.
+- **Earlier firmware** ignores the uptime, and so refuses those readings without any power cut: `scenarios/finds/run.py renewal-after-long-expiry:old-meters`.
 - **Test:** `TestUnpoweredMeterKeepsItsReadingsLongAfterTheExpiry` in `meter` is expected to fail.
