@@ -9,3 +9,20 @@
 **Cost.** Up to two more datagrams for a report or poll that has gone unanswered twice. A link with a longer timeout than 3 s gets no copies: with them, `congested-cell-new-limit` included 94.7% of its meters and had a total at 213 s. It now includes 95.6%, and 96.2% before any of the NAT fixes (4 seeds). Neither do syncs and overdue reports, which reach the preferred replica at each eighth attempt.
 
 **Test.** `TestRetriesReachALeaderWithoutFollowers` in `internal/verify/simtest` included 94.1 to 96.6% of the reports without the fix (8 seeds), and includes 99.4 to 100% (16 seeds).
+
+## Still open: followers that lack a new epoch
+
+The model that reran the scripts found that the variant `stale` often exceeds its limit of 5 omissions, so the figure above is too low for it. That is no later regression: five runs each, ten at once on four cores, omitted 3, 4, 5, 14 and 17 readings at `75cfce0`, and 2, 3, 5, 6 and 8 at `d2607c7`.
+
+In simulated time, with 40 meters and 12% loss, 22 of 24 seeds omit a meter, 21 of them from the first total of the epoch. With the followers connected to the center, none does. The retries of a sync still go to the followers, whose empty reply restarts it after a backoff.
+
+| Attempt | Seeds whose first total lacks a meter | Seeds with any omission |
+| --- | --- | --- |
+| None | 21 | 22 |
+| The first four attempts for a section go to the preferred replica | 7 | 17 |
+| Also those for the manifest | 7 | 15 |
+| Also those for the offsets | 7 | 15 |
+
+None was kept. Each leaves most seeds failing, and would cost a sync three more timeouts at a dead leader, which was not measured on a congested cell. Not tried: ignoring a follower's empty reply while the stated leader may answer, and counting empty manifests per replica.
+
+`TestRotationWithStaleFollowersBehindANATOmitsNoMeter` is expected to fail.
