@@ -29,6 +29,7 @@ Of the 8,000 seeds from 7300000, 22 failed before and 8 afterwards, of which 19 
 
 **Still open** (`key-setup-fills-slow-mesh`). In most of the remaining seeds that were traced, a key setup had not ended when the faults did. Each reading restarts the backoff of a sync, behind a NAT its first 24 requests are at most 21 s apart, and those requests alone fill the mesh.
 Seeds 7309286 and 7317295 fail without a NAT; the second was traced, and is a change of scheme on the same mesh.
+Seeds 8202240 and 8202430 failed at `57cd58f`: the three missing meters that were traced were still fetching their roster. Both pass at `c76e44e`, which is no evidence of a fix.
 
 A first key setup now keeps its backoff behind a NAT too. Of the first 100 seeds from 8100000 with such a link and at least 40 meters, 36 failed before and 13 afterwards. With the short delay for six requests 20 failed, and 14 with urgent sync replies as well.
 400 meters on a channel of 50 kbit/s take 14 minutes instead of 20, and a lossy link as long as before. `TestKeySetupBehindANATTakesAtMostTwiceItsAirtime` has that channel, with a limit of 18 minutes.

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 func TestReportsPassADeadLeaderAndLoss(t *testing.T) {
@@ -122,6 +124,46 @@ func TestTotalIsPublishedWithinADeadlineOfTheLossOfEveryDisk(t *testing.T) {
 		requireAllPublished(t, s)
 		if delay := s.history.totals[totalID{0, firstInterval}].settledAt - outageEnd; delay > s.Timing.Deadline {
 			t.Errorf("published %s after the outage, expected at most %s", delay, s.Timing.Deadline)
+		}
+	})
+}
+
+// On a slow backhaul, a follower that returns may reach the center long before its peers.
+func TestReturningFollowerDoesNotTakeOverForAWithheldTotal(t *testing.T) {
+	for name, test := range map[string]struct{ meterCounts, darkMeterSlots []int }{
+		"below the floor":           {[]int{10}, []int{0, 1, 2}},
+		"one neighborhood all dark": {[]int{6, 10}, []int{0, 1, 2, 3, 4, 5}},
+	} {
+		runForSeeds(t, name, 3, func(t *testing.T, plan Plan) {
+			plan.Timing, plan.MeterCounts, plan.MeshCount = longTiming, test.meterCounts, 1
+			plan.IntervalCount, plan.HasScriptedOutage = 5, true
+			s := newTestSimulation(plan)
+			closeTime := s.getCloseTime(firstInterval)
+			s.scheduleFault(MeterDark, closeTime, s.getHealTime(), test.darkMeterSlots...)
+			s.scheduleFault(FogCrash, closeTime, s.getCloseTime(firstInterval+2), 2)
+			s.scheduleAt(closeTime, func() { s.fogs[2].disconnectFrom(fogEndpoints, s.getHealTime()) })
+			requireAllPublished(t, s)
+			knownbug.Expect(t, "slow-follower-blocks-totals", "^the mesh had [0-9]+ leaders", func() error {
+				if count := s.counts["leaderships"]; count != 1 {
+					return fmt.Errorf("the mesh had %d leaders, expected 1", count)
+				}
+				return nil
+			})
+		})
+	}
+}
+
+func TestLoneFollowerReplacesALeaderThatReachesOnlyTheCenter(t *testing.T) {
+	runForSeeds(t, "other follower down", 3, func(t *testing.T, plan Plan) {
+		plan.Timing, plan.MeterCounts, plan.IntervalCount, plan.HasScriptedOutage = longTiming, []int{10}, 5, true
+		s := newTestSimulation(plan)
+		closeTime := s.getCloseTime(firstInterval)
+		s.scheduleFault(FogCrash, closeTime, s.getHealTime(), 1)
+		s.scheduleAt(closeTime, func() { s.fogs[0].disconnectFrom(fogEndpoints|meterEndpoints, s.getHealTime()) })
+		requireAllPublished(t, s)
+		limit := s.Timing.Deadline + s.Timing.Cutoff
+		if delay := s.history.totals[totalID{0, firstInterval}].settledAt - closeTime; delay > limit {
+			t.Errorf("published %s after the close, expected at most %s", delay, limit)
 		}
 	})
 }
