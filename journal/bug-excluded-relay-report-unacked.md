@@ -4,6 +4,8 @@
 
 **Cause.** The reading was recorded after the leader's last request, and a leader announces an outcome only to the meters whose report it has. That left the relay's own retry. It comes minutes after the deadline, to spare a slow mesh, and the acks of later totals postpone it. The relay had named the report as `previous` in its next answer, which the leader ignored.
 
-**Still open.** The seed passes if `handleAnswer` acks the `previous` report of a fresh answer when the outcome excludes the meter. That change is left out: the whole simulation ran it only together with another change, and that run failed.
+**Fix.** `handleAnswer` acks the `previous` report of a fresh answer if the outcome excludes the meter.
 
-**Test.** `TestExcludedReportThatAnAnswerNamesIsAcked` in `internal/verify/simtest` runs the seed, and is expected to fail.
+**Cost.** One ack for each such answer.
+
+**Test.** `TestExcludedReportThatAnAnswerNamesIsAcked` in `internal/verify/simtest` runs the seed, and fails without the fix.

@@ -91,6 +91,10 @@ func (l *leader) handleAnswer(u uplink, answer *wire.Answer) (disposition Dispos
 	if isFresh = u.getState().HandleAnswer(answer) || isFresh; isFresh && disposition == Replayed {
 		disposition = Accepted
 	}
+	// No announcement covers a report that the leader has never had, and a relay's own retry may be intervals away.
+	if status, _ := l.findMeterStatus(u.meter, answer.Previous); isFresh && status == wire.StatusExcluded {
+		l.replyWithStatus(u.meter, u.from, answer.Previous)
+	}
 	return disposition, isFresh
 }
 
