@@ -4,7 +4,6 @@ package meter
 
 import (
 	"fmt"
-	"slices"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/protocol/roster"
@@ -196,13 +195,6 @@ func (m *Meter) handleRoutes(n *neighborhood, section []byte) error {
 	return nil
 }
 
-// hasReadingWithoutEpoch reports whether no known roster enrolls the meter for a reading that waits.
-func (m *Meter) hasReadingWithoutEpoch() bool {
-	return slices.ContainsFunc(m.pending, func(report pendingReport) bool {
-		return report.epoch == nil && m.findEpoch(report.interval) == nil
-	})
-}
-
 // hasLostKey reports whether the center lacks a late key that the meter uses, as after a restore.
 func (n *neighborhood) hasLostKey(entry rostersync.ManifestEntry) bool {
 	return entry.LacksKey && n.findEpochByNumber(entry.Epoch).hasSlot()
@@ -231,8 +223,7 @@ func (m *Meter) startNextDownload(now Time, n *neighborhood, out *Output) error 
 	}
 	n.confirmFromManifest()
 	hasAllRosters := len(s.manifest.Epochs) == 0
-	needsForwards := n.hasEndingEnrollment() && (hasAllRosters || !s.lacksRouteKey) ||
-		hasAllRosters && m.hasReadingWithoutEpoch()
+	needsForwards := hasAllRosters || n.hasEndingEnrollment() && !s.lacksRouteKey
 	switch {
 	case s.request != nil && !n.lacksRoster(s.request) && s.lateKeyDownloadCount < 2:
 		s.lateKeyDownloadCount++
