@@ -8,4 +8,4 @@
 
 **Cost.** One more download in each sync of a meter that has such routes, and a sync with their neighborhoods. It was not measured.
 
-**Test.** `scenarios/finds/round-trip-drops-late-readings.py` loses no total in its variant 1. Its finder saw it lose 6 without the fix.
+**Test.** `TestBacklogOfAFormerNeighborhoodIsReportedAfterAnEarlierSync` in `meter` fails without the fix. `scenarios/finds/round-trip-drops-late-readings.py` loses no total in its variant 1. Its finder saw it lose 6 without the fix.

@@ -195,3 +195,24 @@ func TestMeterReturnsPastAnAmendmentUnderARevokedCertificate(t *testing.T) {
 	n.runIntervals(firstInterval+4, firstInterval+7)
 	source.checkTotal(firstInterval+7, 20)
 }
+
+// No roster that the meter has stored shows its time in former, so only the forward route does.
+func TestBacklogOfAFormerNeighborhoodIsReportedAfterAnEarlierSync(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	home, former := n.startGroup(scheme.ElGamal, 20), n.startGroup(scheme.ElGamal, 40)
+	others, mover := slices.Clone(n.devices), n.addDevices(1)[0]
+	home.amendRoster(roster.Amendment{Interval: firstInterval + 4, Add: listMembers(mover)})
+	mover.nextKey = keys.Public{}
+	former.amendRoster(roster.Amendment{Interval: firstInterval + 3, Add: listMembers(mover)})
+	former.amendRoster(roster.Amendment{Interval: firstInterval + 4, Remove: []string{mover.id}})
+	n.devices = others
+	n.runIntervals(firstInterval, firstInterval+4)
+	home.server.SetForward(mover.key, former.route)
+	mover.route, n.devices = home.route, append(others, mover)
+	mover.startMeter()
+	n.runIntervals(firstInterval+5, firstInterval+6)
+	mover.checkError(mover.recordReading(mover.makeReading(firstInterval + 3)))
+	n.runIntervals(firstInterval+7, firstInterval+8)
+	former.checkTotal(firstInterval+3, 41)
+}
