@@ -142,11 +142,15 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [authority-clock-erases-epoch](bug-authority-clock-erases-epoch.md) | One signing with the authority's clock ahead made all meters erase the epoch in force |
 | [authority-holder-limit-bypass](bug-authority-holder-limit-bypass.md) | The authority signed the removal of 12 of 64 holders without an exception |
 | [backfill-enrolls-twice](bug-backfill-enrolls-twice.md) | A backfill enrolled a meter in two neighborhoods |
-| [backfill-spends-moved-key](bug-backfill-spends-moved-key.md) | With earlier firmware, a meter that leaves an expired neighborhood misses its destination's epoch |
+| [backfill-holders-outlast-rule](bug-backfill-holders-outlast-rule.md) | A backfill's holders kept their keys after the rule `holders` had released them |
+| [backfill-spends-moved-key](bug-backfill-spends-moved-key.md) | A meter with earlier firmware never arrived from an expired neighborhood |
+| [backlog-behind-late-reports](bug-backlog-behind-late-reports.md) | Withheld totals wait until a meter has sent every newer report |
 | [backlog-cpu-collapse](bug-backlog-cpu-collapse.md) | The drain of a backlog took quadratic time |
 | [backlog-window-never-grows](bug-backlog-window-never-grows.md) | A backlog drained at whatever window it began with |
+| [bad-line-ends-meter](bug-bad-line-ends-meter.md) | A line such as `null,null,null,null` ended the meter |
 | [burst-collapses-mesh](bug-burst-collapses-mesh.md) | The unasked reports collapsed a multi-hop mesh in every interval |
 | [cached-missing-forward-route](bug-cached-missing-forward-route.md) | A fog node cached that a leaving meter had no destination |
+| [cancelled-closure-lacks-backfill](bug-cancelled-closure-lacks-backfill.md) | The cancellation of an expired neighborhood's closure had no backfill |
 | [cancelled-split-applies-one-side](bug-cancelled-split-applies-one-side.md) | The file of a cancelled split was half applied after its cancellation |
 | [cancelled-split-stays-queued](bug-cancelled-split-stays-queued.md) | The proposal of a cancelled split stayed in the planner's queue |
 | [capped-backlog-behind-nat](bug-capped-backlog-behind-nat.md) | A backlog beyond the fog's memory was late behind a NAT, and lacked live meters |
@@ -163,6 +167,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [collector-on-time-in-outage](bug-collector-on-time-in-outage.md) | A mesh whose fog nodes were down read "on time" |
 | [concurrent-mesh-changes](bug-concurrent-mesh-changes.md) | Of two concurrent `mesh set` commands, one confirmed change could be lost |
 | [confirmation-waits-behind-pass](bug-confirmation-waits-behind-pass.md) | A total with wrong holders waited for the tests of all meters |
+| [copy-backlog-repeats-pages](bug-copy-backlog-repeats-pages.md) | A backlog of outcome copies crossed the backhaul once for each exchange |
 | [cut-leader-delays-total](bug-cut-leader-delays-total.md) | A leader that lost its meter link added over 3 s |
 | [cut-off-node-serves-revoked-token](bug-cut-off-node-serves-revoked-token.md) | A cut-off node served its feed to a revoked token (K20) |
 | [dark-meter-refuses-backfill](bug-dark-meter-refuses-backfill.md) | A meter that first saw a backfill epoch after its end refused it |
@@ -171,6 +176,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [dark-through-two-epochs](bug-dark-through-two-epochs.md) | A meter that was dark through two epochs or a reset never synced |
 | [dashboard-proxy-drops-filter](bug-dashboard-proxy-drops-filter.md) | The dashboard's proxy dropped a malformed filter |
 | [dead-collector-keeps-acks](bug-dead-collector-keeps-acks.md) | A collector that failed with queued acks blocked them, and the primary's return |
+| [distant-reset-leaves-gap](bug-distant-reset-leaves-gap.md) | A reset long after the roster's expiry left a gap |
 | [drain-after-restore-fails](bug-drain-after-restore-fails.md) | A drain that a restore had undone could not be repeated |
 | [drain-counts-dead-node](bug-drain-counts-dead-node.md) | `node drain` counted a voter without power as connected, and destroyed the quorum |
 | [drain-keeps-only-dead-replica](bug-drain-keeps-only-dead-replica.md) | `node drain` left a mesh with only a dead replica that its meters knew |
@@ -183,13 +189,16 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [early-register-line](bug-early-register-line.md) | A register line with the time of the next close shifted every reading |
 | [empty-majority-resumes](bug-empty-majority-resumes.md) | A center whose disks were mostly empty resumed from a survivor that lagged |
 | [epoch-key-used-by-two-neighborhoods](bug-epoch-key-used-by-two-neighborhoods.md) | Two neighborhoods held a meter's one unused epoch key |
+| [excluded-relay-report-unacked](bug-excluded-relay-report-unacked.md) | A relay's reading that missed its seal had no final answer for minutes |
 | [expired-roster-cannot-be-extended](bug-expired-roster-cannot-be-extended.md) | The totals between an expiry and the next epoch were lost |
 | [expired-roster-without-backfill](bug-expired-roster-without-backfill.md) | A reset, a closure or a large removal lost the totals since an expiry |
 | [explain-after-closure](bug-explain-after-closure.md) | `explain` called an interval after a closure pending |
 | [export-exits-after-rewind](bug-export-exits-after-rewind.md) | The export exited if the center stopped while it repaired a file |
 | [export-rewrites-moved-days](bug-export-rewrites-moved-days.md) | The export wrote the day files that were moved away again |
 | [export-short-day-file-gap](bug-export-short-day-file-gap.md) | The export left a gap in a day file that was shorter than its synced size |
+| [export-spins-on-disk-error](bug-export-spins-on-disk-error.md) | With a full disk the export retried without delay |
 | [exporting-node-memory](bug-exporting-node-memory.md) | The memory of an exporting center node rose (K19) |
+| [extension-bypasses-closure-rule](bug-extension-bypasses-closure-rule.md) | An extension bypassed the rules `closure` and `holders` |
 | [extension-spends-next-key](bug-extension-spends-next-key.md) | The extension of an expired roster spent a key of the next epoch |
 | [failover-keeps-suspects](bug-failover-keeps-suspects.md) | After a failover, a published total left every meter a suspect |
 | [fast-clock-reading-published](bug-fast-clock-reading-published.md) | A reading from a fast clock was published later, in place of the right one |
@@ -216,13 +225,16 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [hourly-rows-recorded](bug-hourly-rows-recorded.md) | Hourly rows were recorded as single intervals |
 | [idle-leader-delays-receipt](bug-idle-leader-delays-receipt.md) | An idle leader gave the receipt for a repeated report up to 30 s late |
 | [idle-register-suspicion](bug-idle-register-suspicion.md) | An idle export register stopped all readings, or let wrong ones pass |
+| [idle-spike-refuses-forever](bug-idle-spike-refuses-forever.md) | After a rising spike in an idle export, no reading was accepted again |
 | [import-changes-rollup-outside-hold](bug-import-changes-rollup-outside-hold.md) | An import changed a final roll-up outside the hold |
 | [import-drops-missing-meters](bug-import-drops-missing-meters.md) | An imported withheld row lost its missing meters |
 | [irregular-row-defeats-file-checks](bug-irregular-row-defeats-file-checks.md) | One irregular row defeated each of three checks of a readings file |
 | [jitter-collapses-window](bug-jitter-collapses-window.md) | Wide jitter with loss kept the window at one request |
 | [k3-dark-meter-stays-missing](bug-k3-dark-meter-stays-missing.md) | A meter that was dark during a move or a change of replicas stayed missing |
 | [kept-replica-relays-to-old-leader](bug-kept-replica-relays-to-old-leader.md) | After a move, a replica without the center relayed reports to the old leader |
+| [large-row-disables-comma-check](bug-large-row-disables-comma-check.md) | One row of `10,412` made every `1,412` count as 1 Wh |
 | [last-holder-misses-deadline](bug-last-holder-misses-deadline.md) | Four losses of the last needed holder made a total miss its deadline |
+| [late-closure-lacks-backfill](bug-late-closure-lacks-backfill.md) | A closure over 7 days after an expiry is backfilled only with an exception (open) |
 | [late-failure-probation](bug-late-failure-probation.md) | A corrupt report in a late total put the healthy meters on probation |
 | [late-import-keeps-backup-feeder](bug-late-import-keeps-backup-feeder.md) | A total that is published again before its import gets the backup's feeder (partly open) |
 | [late-key-for-dropped-epoch](bug-late-key-for-dropped-epoch.md) | A returning meter retried the late key of a dropped epoch |
@@ -243,7 +255,8 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [long-row-accepted](bug-long-row-accepted.md) | A number with an unquoted comma was cut at the comma |
 | [lost-disks-recover-late](bug-lost-disks-recover-late.md) | Totals recovered too late after the loss of every fog disk |
 | [malformed-report-finalizes](bug-malformed-report-finalizes.md) | A malformed report made an earlier, correct total undecodable |
-| [merge-after-renewal](bug-merge-after-renewal.md) | The manual denied that a merge waits for keys after a renewal |
+| [merge-after-renewal](bug-merge-after-renewal.md) | A merge waits for keys after a renewal (open) |
+| [merge-backfill-old-firmware](bug-merge-backfill-old-firmware.md) | A merge of an expired neighborhood stopped the totals of its destination |
 | [merge-cancellation-lacks-keys](bug-merge-cancellation-lacks-keys.md) | A merge could not be cancelled soon after it was applied |
 | [meter-cut-from-leader](bug-meter-cut-from-leader.md) | A meter that reached both followers but not the leader was left out of nearly every total |
 | [metrics-meter-ids](bug-metrics-meter-ids.md) | The metrics port named quarantined meters |
@@ -279,10 +292,12 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [open-interval-line](bug-open-interval-line.md) | A line for the interval that had just opened was accepted |
 | [outage-end-noticed-late](bug-outage-end-noticed-late.md) | The drain of a backlog began up to 7.5 s after the link's return |
 | [outage-end-omits-paused-meters](bug-outage-end-omits-paused-meters.md) | Behind a NAT, the totals of a center outage lacked live meters |
+| [outage-unanswered-manifests](bug-outage-unanswered-manifests.md) | In an outage of the center, no manifest request got a reply |
 | [p1-pipe-never-reopened](bug-p1-pipe-never-reopened.md) | A `--p1` meter kept reading a deleted pipe |
 | [p1-replacement](bug-p1-replacement.md) | A new meter with an idle tariff gave no readings |
 | [p1-starting-interval-reported](bug-p1-starting-interval-reported.md) | A `--p1` meter reported the interval in which it started |
 | [parquet-int96](bug-parquet-int96.md) | `fogsum verify` refused a true export with Spark's timestamps |
+| [pause-lost-at-new-epoch](bug-pause-lost-at-new-epoch.md) | The totals of an epoch that began during a center outage omitted paused meters |
 | [paused-center-delays-commands](bug-paused-center-delays-commands.md) | A paused center node delayed each operator command by 30 s |
 | [paused-meter-stale-manifest](bug-paused-meter-stale-manifest.md) | A paused meter took a stale manifest as current, and lost its readings since a rotation |
 | [planner-passes-refused-proposal](bug-planner-passes-refused-proposal.md) | The authority can refuse a proposal that the planner has passed (K18, open) |
@@ -290,6 +305,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [price-column-read-as-energy](bug-price-column-read-as-energy.md) | `Export (€/kWh)` was read as energy |
 | [probation-backlog](bug-probation-backlog.md) | A quarantined meter's untested reports spoiled provisional totals |
 | [probation-lost-at-rotation](bug-probation-lost-at-rotation.md) | Probation did not cross an epoch boundary when a total was late |
+| [provisional-incarnation-takeover](bug-provisional-incarnation-takeover.md) | A follower replaced a working leader because of an old provisional incarnation |
 | [queue-across-center-key-rotation](bug-queue-across-center-key-rotation.md) | Outstanding roster changes did not survive a rotation of the center's keys |
 | [queued-retirement-lost](bug-queued-retirement-lost.md) | The retirement of a meter with a queued move had no effect |
 | [random-roster-sequences](bug-random-roster-sequences.md) | Six ways to lose a meter, to enroll it twice, or to block a renewal |
@@ -318,9 +334,11 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [reset-cancels-applied-split](bug-reset-cancels-applied-split.md) | A reset that cancelled a scheduled split later stopped both neighborhoods |
 | [reset-carries-one-side-of-a-move](bug-reset-carries-one-side-of-a-move.md) | A reset left a moved meter in two neighborhoods, or in none |
 | [reset-keeps-closure](bug-reset-keeps-closure.md) | A reset cancelled only the receiving side of a merge |
+| [reset-lacks-backfill](bug-reset-lacks-backfill.md) | Three kinds of reset had no backfill |
 | [reset-loses-its-interval](bug-reset-loses-its-interval.md) | A reset lost the total of the interval in which it was applied |
 | [restarted-fog-skips-copies](bug-restarted-fog-skips-copies.md) | A restarted fog node never fetched the outcome copies that it had missed |
 | [restore-applies-abandoned-roster](bug-restore-applies-abandoned-roster.md) | A restore put an abandoned roster in force |
+| [restore-applies-superseded-merge](bug-restore-applies-superseded-merge.md) | A restore applied a merge that a reset had superseded |
 | [restore-as-root](bug-restore-as-root.md) | A restore as root left a node that could not start |
 | [restore-keeps-generation](bug-restore-keeps-generation.md) | After 1 restore in 256, no meter synced |
 | [restore-loses-unexported-totals](bug-restore-loses-unexported-totals.md) | A restore lost the totals that were published after the last export |
@@ -342,6 +360,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [roster-stops-every-center-node](bug-roster-stops-every-center-node.md) | One `roster apply` stopped every center node for good |
 | [rotation-after-expiry](bug-rotation-after-expiry.md) | A rotation long after the roster's expiry left a gap that nothing reported |
 | [rotation-stalls-congested-link](bug-rotation-stalls-congested-link.md) | A rotation stalled a congested link |
+| [round-trip-drops-late-readings](bug-round-trip-drops-late-readings.md) | After a round trip, a meter dropped a backlog that it got after its first sync |
 | [round-trip-drops-readings](bug-round-trip-drops-readings.md) | A meter that was moved away and back while dark deleted the readings in between |
 | [rows-above-wider-header-skipped](bug-rows-above-wider-header-skipped.md) | Valid rows above a wider header were skipped as a title |
 | [scheduled-closure-blocks-revocation](bug-scheduled-closure-blocks-revocation.md) | A scheduled closure blocked `center revoke-keys` |
@@ -363,6 +382,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [slow-links-open](bug-slow-links-open.md) | Totals that still miss on slow links |
 | [slow-merge-omits-reports](bug-slow-merge-omits-reports.md) | A new leader on a slow backhaul sealed without its follower's reports |
 | [slow-meter-clocks](bug-slow-meter-clocks.md) | Sixteen meters with a slow clock stopped the totals of their mesh |
+| [small-clock-steps](bug-small-clock-steps.md) | A clock that was corrected in small steps left its readings mislabelled |
 | [spent-first-epoch-key](bug-spent-first-epoch-key.md) | The authority listed a meter's first epoch key after the meter had used it |
 | [split-blocks-rotation](bug-split-blocks-rotation.md) | An outstanding split blocked every rotation of its source |
 | [stale-count-above-floor](bug-stale-count-above-floor.md) | A total kept its old count after it had met its floor |
@@ -390,12 +410,14 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [two-learners-cannot-be-drained](bug-two-learners-cannot-be-drained.md) | Two added center nodes that never started blocked each other's `node drain` |
 | [unchanged-register-confirms-jump](bug-unchanged-register-confirms-jump.md) | A bad register sample that occurred twice confirmed itself |
 | [unnoticed-address-change](bug-unnoticed-address-change.md) | A meter with an unnoticed new address was left out of a final total |
+| [unpowered-meter-refuses-readings](bug-unpowered-meter-refuses-readings.md) | A meter that was off for a week refuses its readings long after an expiry (open) |
 | [unregistered-replica-not-merged](bug-unregistered-replica-not-merged.md) | A replica that restarted without the center was not merged |
 | [unseen-register-drops](bug-unseen-register-drops.md) | A large export register that fell to 0 was trusted if the meter had not seen it rise |
 | [unsynchronized-node-expires-token](bug-unsynchronized-node-expires-token.md) | A cut-off node with a fast clock called a valid token expired |
 | [untested-suspects-omitted](bug-untested-suspects-omitted.md) | Healthy suspects were left out when their tests outlasted the seal |
 | [untested-suspects-spoil-second-total](bug-untested-suspects-spoil-second-total.md) | Ten faulty meters cost two totals on a slow link |
 | [unused-late-key-never-erased](bug-unused-late-key-never-erased.md) | The late key of an epoch that was never installed was never erased |
+| [upgrade-after-gap-refuses-forever](bug-upgrade-after-gap-refuses-forever.md) | A checkpoint of version 1 could end a healthy meter's readings |
 | [upgrade-drops-doubts](bug-upgrade-drops-doubts.md) | The upgrade from format 1 could publish a total without an acked reading |
 | [upgrade-v1-dead-primary](bug-upgrade-v1-dead-primary.md) | The upgrade from format 1 cut off a neighborhood whose primary was dead |
 | [upgrade-v1-neighborhood-never-rotates](bug-upgrade-v1-neighborhood-never-rotates.md) | After the upgrade from format 1, a neighborhood with dark meters never got its new epoch |
@@ -410,4 +432,5 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [verify-skips-rows-above-header](bug-verify-skips-rows-above-header.md) | `fogsum verify` accepted a CSV file whose altered rows lay above the header |
 | [verify-trusts-parquet-statistics](bug-verify-trusts-parquet-statistics.md) | `fogsum verify` accepted a Parquet file whose statistics were altered |
 | [volatile-total-ignores-merge](bug-volatile-total-ignores-merge.md) | A total beyond the memory cap ignored the reports of other replicas |
+| [whole-cost-refuses-file](bug-whole-cost-refuses-file.md) | Two true rows of `2,150` cost a whole file |
 | [wrong-responses-never-requested-again](bug-wrong-responses-never-requested-again.md) | A total stayed pending after its wrong holders were correct again |

@@ -13,7 +13,8 @@ METER, ROTATION_COUNT = "elm-1", int(get_variant("0", "1", "2"))
 def write_readings(cluster, indexes):
     clock = cluster.clock
     lines = (
-        f"{clock.format_start(index)},{meters.compute_reading(METER, index)},{clock.interval_s},0\n" for index in indexes
+        f"{clock.format_start(index)},{meters.compute_reading(METER, index)},{clock.interval_s},0\n"
+        for index in indexes
     )
     meters.write_input(cluster, METER, "".join(lines))
 

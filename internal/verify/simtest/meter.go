@@ -35,6 +35,8 @@ type meterNode struct {
 	impairedUntil time.Duration
 	lastLossAt    time.Duration
 	hasMoved      bool
+	// isSourceStalled means that the running meter gets no readings.
+	isSourceStalled bool
 }
 
 // reading is what became of one reading.
@@ -125,7 +127,7 @@ func (m *meterNode) scheduleReading(interval uint32) {
 		delay = s.Timing.Cutoff*19/20 + drawLogDuration(s.random, s.Timing.Cutoff/64, s.Timing.Cutoff*3/4)
 	}
 	s.scheduleAt(s.getCloseTime(interval)-m.clockSkew+delay, func() {
-		if s.random.IntN(1000) >= s.DropoutPermille && m.isRunning {
+		if s.random.IntN(1000) >= s.DropoutPermille && m.isRunning && !m.isSourceStalled {
 			m.recordReading(interval)
 		}
 		m.scheduleReading(interval + 1)
