@@ -409,6 +409,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [two-holders-pass-range-test](bug-two-holders-pass-range-test.md) | Two colluding holders passed a reading out of range |
 | [two-learners-cannot-be-drained](bug-two-learners-cannot-be-drained.md) | Two added center nodes that never started blocked each other's `node drain` |
 | [unchanged-register-confirms-jump](bug-unchanged-register-confirms-jump.md) | A bad register sample that occurred twice confirmed itself |
+| [unfetched-readings-after-faults](bug-unfetched-readings-after-faults.md) | A total stays unsealed after random faults, although meters have its readings |
 | [unnoticed-address-change](bug-unnoticed-address-change.md) | A meter with an unnoticed new address was left out of a final total |
 | [unpowered-meter-refuses-readings](bug-unpowered-meter-refuses-readings.md) | A meter that was off for a week refuses its readings long after an expiry (open) |
 | [unregistered-replica-not-merged](bug-unregistered-replica-not-merged.md) | A replica that restarted without the center was not merged |

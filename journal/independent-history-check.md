@@ -243,6 +243,7 @@ The same command ran twice more, with one or two scenarios on each of several id
 | `4dfd313`, which asks it again | 35 of 35 | None. On a loaded machine, three of four runs of `all-disks-lost` with different seeds were still 1.4 to 4.6 s too late. |
 | `823d447`, offsets 0, 100 and 200 at once | 26, 27 and 25 of 35 | The machine was overloaded. Of the 12 failing cases, only `all-disks-lost` failed again with less load, by 1.7 s. |
 | `4c10af8` | 35 of 35 | None |
+| `91dbb27`, offsets 100 and 200, on 16 cores | 33 and 34 of 35 | At 100, `all-disks-lost` published one total 1.5 s too late. Our limit of 450 s ended the last run of each, `withholding` with Paillier. |
 
 `power-cuts` passes since a meter on a link with spare capacity retries soon after the deadline, `all-disks-lost` since [the center keeps the addresses](loss-of-every-disk.md), and `churn` since
 [the window tells jitter from a queue](jitter.md). `failover-cutoff` passes since a leader polls the center every 0.5 s while its meter link is silent. One of its neighborhoods can still wait five minutes for its acks.
