@@ -77,6 +77,11 @@ func (s *Service) Respond(
 			result, writeResults = writeResults[0], writeResults[1:]
 		}
 		response.Results[index] = result
+		if result.State != nil {
+			if counted := state.GetGroup(operation.Neighborhood).Provisional; len(counted) > 0 {
+				result.LastCountedInterval = counted[len(counted)-1]
+			}
+		}
 		if result.Code == rpc.Code_CODE_OK && hasPayload(operation) || isRedirect(state, operation, result) {
 			incomplete = append(incomplete, index)
 			if operation.GetGetConfig() != nil {

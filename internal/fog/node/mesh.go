@@ -244,17 +244,6 @@ func (m *mesh) isJoined() bool {
 	return m.leaderStatus.GetFence() == m.state.Fence && slices.ContainsFunc(m.leaderStatus.GetMembers(), m.node.isSelf)
 }
 
-// pollOverdueTotals keeps the groups' states fresh, and reports whether one was read after a
-// deadline and lacks that outcome.
-func (m *mesh) pollOverdueTotals() (found bool) {
-	for _, g := range m.groups {
-		g.refreshState(m.timing.Cutoff / 4)
-		overdue := m.timing.IntervalAt(m.node.clock.origin.Add(g.stateReadAt-m.timing.Deadline)) - 1
-		found = found || g.config != nil && !g.state.IsSettled(overdue)
-	}
-	return found
-}
-
 // requestLead asks the center to name this node as the leader, and synced as its members.
 func (m *mesh) requestLead(synced []*rpc.Member) {
 	m.operations.request(operationKey{kind: operationLead}, func() *rpc.Operation {

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 func TestReportsPassADeadLeaderAndLoss(t *testing.T) {
@@ -133,6 +131,7 @@ func TestReturningFollowerDoesNotTakeOverForAWithheldTotal(t *testing.T) {
 	for name, test := range map[string]struct{ meterCounts, darkMeterSlots []int }{
 		"below the floor":           {[]int{10}, []int{0, 1, 2}},
 		"one neighborhood all dark": {[]int{6, 10}, []int{0, 1, 2, 3, 4, 5}},
+		"every meter dark":          {[]int{6}, []int{0, 1, 2, 3, 4, 5}},
 	} {
 		runForSeeds(t, name, 3, func(t *testing.T, plan Plan) {
 			plan.Timing, plan.MeterCounts, plan.MeshCount = longTiming, test.meterCounts, 1
@@ -143,14 +142,41 @@ func TestReturningFollowerDoesNotTakeOverForAWithheldTotal(t *testing.T) {
 			s.scheduleFault(FogCrash, closeTime, s.getCloseTime(firstInterval+2), 2)
 			s.scheduleAt(closeTime, func() { s.fogs[2].disconnectFrom(fogEndpoints, s.getHealTime()) })
 			requireAllPublished(t, s)
-			knownbug.Expect(t, "slow-follower-blocks-totals", "^the mesh had [0-9]+ leaders", func() error {
-				if count := s.counts["leaderships"]; count != 1 {
-					return fmt.Errorf("the mesh had %d leaders, expected 1", count)
-				}
-				return nil
-			})
+			requireOneLeader(t, s)
 		})
 	}
+}
+
+func TestFollowerThatLosesItsPeersDoesNotTakeOverForAWithheldTotal(t *testing.T) {
+	runForSeeds(t, "below the floor", 3, func(t *testing.T, plan Plan) {
+		plan.Timing, plan.MeterCounts, plan.IntervalCount, plan.HasScriptedOutage = longTiming, []int{10}, 5, true
+		s := newTestSimulation(plan)
+		closeTime := s.getCloseTime(firstInterval)
+		s.scheduleFault(MeterDark, closeTime, s.getHealTime(), 0, 1, 2)
+		cutAt := s.getCloseTime(firstInterval+1) + 5*time.Second
+		s.scheduleAt(cutAt, func() { s.fogs[2].disconnectFrom(fogEndpoints, s.getHealTime()) })
+		requireAllPublished(t, s)
+		requireOneLeader(t, s)
+	})
+}
+
+func requireOneLeader(t *testing.T, s *simulation) {
+	t.Helper()
+	if count := s.counts["leaderships"]; count != 1 {
+		t.Errorf("the mesh had %d leaders, expected 1", count)
+	}
+}
+
+func TestLastReplicaTakesOverForAWithheldTotal(t *testing.T) {
+	runForSeeds(t, "two crashes after the count", 3, func(t *testing.T, plan Plan) {
+		plan.Timing, plan.MeterCounts, plan.IntervalCount, plan.HasScriptedOutage = longTiming, []int{10}, 5, true
+		s := newTestSimulation(plan)
+		closeTime := s.getCloseTime(firstInterval)
+		s.scheduleFault(MeterDark, closeTime, closeTime+s.Timing.Deadline, 0, 1, 2)
+		s.scheduleFault(FogCrash, closeTime+s.Timing.Deadline, s.getHealTime(), 0, 1)
+		requireAllPublished(t, s)
+		requirePublishedBy(t, s, []totalID{{0, firstInterval}}, closeTime+s.Timing.Deadline+s.Timing.Cutoff)
+	})
 }
 
 func TestLoneFollowerReplacesALeaderThatReachesOnlyTheCenter(t *testing.T) {
