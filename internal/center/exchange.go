@@ -36,7 +36,7 @@ func (s *exchangeServer) Exchange(ctx context.Context, request *rpc.ExchangeRequ
 	if err != nil {
 		return nil, err
 	}
-	s.clock.RecordFogRequest(fogNode, request.NowUnixMs)
+	s.clock.RecordFogRequest(fogNode, request)
 	s.service.RecordMeasurements(fogNode, request.Measurements, s.now())
 	start := time.Now()
 	response, err := s.serveExchange(ctx, fogNode, request)

@@ -54,6 +54,8 @@ type Clock struct {
 	fogReadings, directFogReadings map[uint32]reading
 	// fogMedian is nil if no fog node had a recent reading at the last SetPeers.
 	fogMedian *reading
+	// assignmentVersions is indexed by fog node, and forwarded with directFogReadings.
+	assignmentVersions map[uint32]uint64
 }
 
 // New returns the Clock of a node with the given wall and monotonic clocks.
@@ -61,6 +63,7 @@ func New(readWall func() time.Time, readMonotonic func() time.Duration) *Clock {
 	return &Clock{
 		readWall: readWall, readMonotonic: readMonotonic, centerReadings: make(map[uint32]reading),
 		fogReadings: make(map[uint32]reading), directFogReadings: make(map[uint32]reading),
+		assignmentVersions: make(map[uint32]uint64),
 	}
 }
 
@@ -107,13 +110,23 @@ func (c *Clock) Now() time.Time {
 	return time.UnixMilli(findMedian(votes))
 }
 
-// RecordFogRequest records the arrival of a fog node's request, and the time that it
-// states, which may be 0 for none.
-func (c *Clock) RecordFogRequest(node uint32, unixMs int64) {
+// RecordFogRequest records the arrival of a fog node's request, the time that it
+// states, which may be 0 for none, and the version of its assignment.
+func (c *Clock) RecordFogRequest(node uint32, request *rpc.ExchangeRequest) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	latest := reading{unixMs, c.readMonotonic()}
+	latest := reading{request.NowUnixMs, c.readMonotonic()}
 	c.directFogReadings[node], c.fogReadings[node] = latest, latest
+	if request.AssignmentVersion != rpc.NewPollRequest().AssignmentVersion {
+		c.assignmentVersions[node] = max(c.assignmentVersions[node], request.AssignmentVersion)
+	}
+}
+
+// GetAssignmentVersion returns the highest that a fog node has stated to any center node, or 0.
+func (c *Clock) GetAssignmentVersion(node uint32) uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.assignmentVersions[node]
 }
 
 // GetContactAge returns the time since any center node got a request of a fog node.
@@ -132,6 +145,7 @@ func (c *Clock) ReadClocks() *rpc.ReadClocksResponse {
 	for node, latest := range c.directFogReadings {
 		response.FogNodes = append(response.FogNodes, &rpc.FogClockReading{
 			Node: node, UnixMs: latest.unixMs, AgeMs: (now - latest.takenAt).Milliseconds(),
+			AssignmentVersion: c.assignmentVersions[node],
 		})
 	}
 	return response
@@ -149,6 +163,7 @@ func (c *Clock) RecordPeerResponse(node uint32, response *rpc.ReadClocksResponse
 	takenAt := c.readMonotonic() - roundTrip/2
 	c.centerReadings[node] = reading{response.UnixMs, takenAt}
 	for _, fog := range response.FogNodes {
+		c.assignmentVersions[fog.Node] = max(c.assignmentVersions[fog.Node], fog.AssignmentVersion)
 		forwarded := reading{fog.UnixMs, takenAt - time.Duration(fog.AgeMs)*time.Millisecond}
 		if known, found := c.fogReadings[fog.Node]; !found || known.takenAt < forwarded.takenAt {
 			c.fogReadings[fog.Node] = forwarded

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 const day = 24 * time.Hour
@@ -50,7 +52,7 @@ func (c *cluster) exchangeReadings(runningCount int) {
 // recordFogRequests sends center node 0 a request from a fog node with each of offsets.
 func (c *cluster) recordFogRequests(offsets ...time.Duration) {
 	for node, offset := range offsets {
-		c.clocks[0].RecordFogRequest(uint32(node), c.getTrueTime().Add(offset).UnixMilli())
+		c.clocks[0].RecordFogRequest(uint32(node), &rpc.ExchangeRequest{NowUnixMs: c.getTrueTime().Add(offset).UnixMilli()})
 	}
 }
 
@@ -108,7 +110,7 @@ func TestEveryNodeKnowsTheOffsetsAndTheLastContact(t *testing.T) {
 	c := newCluster(3)
 	c.offsets[1] = -time.Minute
 	c.recordFogRequests(0, day)
-	c.clocks[0].RecordFogRequest(2, math.MinInt64)
+	c.clocks[0].RecordFogRequest(2, &rpc.ExchangeRequest{NowUnixMs: math.MinInt64})
 	c.elapsed += 5 * time.Second
 	c.exchangeReadings(3)
 	offsets := c.clocks[2].MeasureOffsets()

@@ -50,6 +50,18 @@ func (s *Service) listLiveMembers(state *ledger.State, mesh uint32) []uint32 {
 	return slices.DeleteFunc(members, s.isSilent)
 }
 
+// hasInformedMajority reports whether caller and the replicas that hold their assignment of state are a majority of mesh.
+func (s *Service) hasInformedMajority(state *ledger.State, mesh, caller uint32) bool {
+	replicas, count := state.GetMesh(mesh).GetDefinition().GetReplicas(), 0
+	for _, node := range replicas {
+		if node == caller || s.config.Clock != nil &&
+			s.config.Clock.GetAssignmentVersion(node) >= state.GetFogNode(node).GetAssignmentVersion() {
+			count++
+		}
+	}
+	return 2*count > len(replicas)
+}
+
 func (b *statusBuilder) checkFogContact() {
 	for node := range b.state.FogNodes() {
 		if !b.isSilent(node) {

@@ -8,6 +8,7 @@ import (
 	"fogsum.example/fogsum/internal/center/service"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/protocol/outcome"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 func TestStatusNoticesFogNodesThatStopCallingAnotherCenterNode(t *testing.T) {
@@ -29,7 +30,7 @@ func TestStatusNoticesFogNodesThatStopCallingAnotherCenterNode(t *testing.T) {
 	} {
 		elapsed = time.Duration(step.elapsedSeconds) * time.Second
 		for _, node := range step.callers {
-			called.RecordFogRequest(node, 0)
+			called.RecordFogRequest(node, &rpc.ExchangeRequest{})
 		}
 		local.RecordPeerResponse(1, called.ReadClocks(), 0)
 		reason, _, _ := s.DescribePending(c.Store, 0, 100, c.Now.Add(time.Hour))
@@ -42,6 +43,32 @@ func TestStatusNoticesFogNodesThatStopCallingAnotherCenterNode(t *testing.T) {
 		if actual != expected || s.ListFogNodes()[1].Silent != (step.expectedDownCount > 0) {
 			t.Errorf("after %s: counts are %v, expected %v; fog-1 is %v",
 				elapsed, actual, expected, s.ListFogNodes()[1])
+		}
+	}
+}
+
+func TestReplicaIsInformedOnlyOnceItStatesItsCurrentAssignment(t *testing.T) {
+	c := newServingCenter(20)
+	readWall, readMonotonic := func() time.Time { return c.Now }, func() time.Duration { return 0 }
+	called, local := clock.New(readWall, readMonotonic), clock.New(readWall, readMonotonic)
+	s := service.New(service.Config{Deployment: c.Deployment, Secrets: c.Secrets, Clock: local})
+	schemetest.Must(s, s.Ledger().Reload(c.Store))
+	getVersion := func(node uint32) uint64 { return s.Ledger().GetState().GetFogNode(node).AssignmentVersion }
+	for _, step := range []struct {
+		callerVersion, peerVersion uint64
+		expected                   bool
+	}{
+		{getVersion(0), getVersion(1) - 1, false},
+		{getVersion(0), rpc.NewPollRequest().AssignmentVersion, false},
+		{getVersion(0), getVersion(1), true},
+		{getVersion(0) + 1, getVersion(1), false}, // This center node lags.
+	} {
+		called.RecordFogRequest(1, &rpc.ExchangeRequest{AssignmentVersion: step.peerVersion})
+		local.RecordPeerResponse(1, called.ReadClocks(), 0)
+		request := c.NewRequest(0, 0, &rpc.GetState{})
+		request.AssignmentVersion = step.callerVersion
+		if schemetest.Must(s.Respond(c.Store, 0, request, nil)).Results[0].HasInformedMajority != step.expected {
+			t.Errorf("%+v: has_informed_majority is %t", step, !step.expected)
 		}
 	}
 }

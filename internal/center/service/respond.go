@@ -78,9 +78,12 @@ func (s *Service) Respond(
 		}
 		response.Results[index] = result
 		if result.State != nil {
-			if counted := state.GetGroup(operation.Neighborhood).Provisional; len(counted) > 0 {
-				result.LastCountedInterval = counted[len(counted)-1]
+			group := state.GetGroup(operation.Neighborhood)
+			if len(group.Provisional) > 0 {
+				result.LastCountedInterval = group.Provisional[len(group.Provisional)-1]
 			}
+			result.HasInformedMajority = request.AssignmentVersion == record.AssignmentVersion &&
+				s.hasInformedMajority(state, group.Mesh, node)
 		}
 		if result.Code == rpc.Code_CODE_OK && hasPayload(operation) || isRedirect(state, operation, result) {
 			incomplete = append(incomplete, index)

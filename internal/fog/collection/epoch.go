@@ -19,8 +19,9 @@ type Source interface {
 	CanStore(interval uint32) bool
 	// MayBePaused reports whether the meter in slot may send nothing until its reading of interval.
 	MayBePaused(slot int, interval uint32) bool
-	// HasFencedMajority reports whether a majority of the replicas has ever answered this leader.
-	HasFencedMajority() bool
+	// MayLackReceiptedReports reports whether an earlier leader may have stored reports of interval on replicas that
+	// this one has never reached.
+	MayLackReceiptedReports(interval uint32) bool
 	// GetDetour returns the time that a request and its answer spend between replicas.
 	GetDetour(meter *Meter) time.Duration
 	SendRequest(meter *Meter, request wire.ReportRequest)

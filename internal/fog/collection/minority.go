@@ -13,7 +13,7 @@ import (
 // time if no predecessor can give receipts.
 func (t *Total) getMinorityWaitEnd() time.Duration {
 	end, e, m := longAgo, t.epoch, t.epoch.mesh
-	if !m.HasNAT || e.source.HasFencedMajority() {
+	if !m.HasNAT || !e.source.MayLackReceiptedReports(t.Interval) {
 		return end
 	}
 	contactPeriod := (roster.MinLead + 1) * m.Timing.Interval

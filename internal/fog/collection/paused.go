@@ -21,6 +21,9 @@ func (t *Total) getPauseEnd() time.Duration {
 		if readingEnd <= m.now {
 			break
 		}
+		if interval == t.Interval && !t.isLate() { // The pause ends with this total's reading, so it costs no time.
+			readingEnd = min(readingEnd, t.GetLastSealTime())
+		}
 		for meter := range t.iterateMissing {
 			if t.hasNoReading(meter) || !e.source.MayBePaused(int(meter.Slot), interval) {
 				continue

@@ -71,6 +71,7 @@ func (g *group) pollSettledReports() {
 
 // request is operations.request for this neighborhood. It applies the result's state first.
 func (g *group) request(key operationKey, build func() *rpc.Operation, handle func(*rpc.Result)) {
+	fence := g.mesh.state.Fence
 	g.operations.request(key, func() *rpc.Operation {
 		operation := build()
 		operation.Neighborhood = g.neighborhood
@@ -78,6 +79,9 @@ func (g *group) request(key operationKey, build func() *rpc.Operation, handle fu
 	}, func(result *rpc.Result) {
 		if g.node.groups[g.neighborhood] == g && result.State != nil {
 			g.lastCountedInterval = result.LastCountedInterval
+			if result.HasInformedMajority && g.mesh.state.Fence == fence {
+				g.mesh.informedAt = min(g.mesh.informedAt, g.node.now)
+			}
 			g.applyState(result.State)
 			handle(result)
 		}

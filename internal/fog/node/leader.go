@@ -86,6 +86,7 @@ func (l *leader) advance() {
 			g.refreshState(0)
 		}
 	}
+	l.pollInformedMajority()
 	l.reportSynced()
 	l.refreshTotals()
 	if l.isReplaced() {

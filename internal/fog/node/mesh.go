@@ -25,6 +25,10 @@ type mesh struct {
 	peers  []*peer.Peer
 	// heartbeatPeriod is what the mesh needs of this node's envelopes, as of the last advance.
 	heartbeatPeriod time.Duration
+	// fenceChangedAt is the time at which this node saw the fence change, or 0 if it has known no other.
+	fenceChangedAt time.Duration
+	// informedAt is the time at which the center first said that a majority knows the fence, or never.
+	informedAt time.Duration
 
 	// leader is nil unless the center names this node at this incarnation.
 	leader  *leader
@@ -77,6 +81,11 @@ func (m *mesh) applyState(state *rpc.MeshState, groups []*group) {
 		m.resign(groups...)
 	} else {
 		m.resign()
+	}
+	if previous == nil {
+		m.informedAt = never
+	} else if state.Fence != previous.Fence {
+		m.informedAt, m.fenceChangedAt = never, n.now
 	}
 	m.timing = state.Mesh.ApplyTiming(n.Deployment.Timing)
 	m.groups, m.peers = groups, nil

@@ -9,17 +9,20 @@ import (
 )
 
 // pollOverdueTotals keeps the groups' states fresh, and reports whether one was read after a deadline and lacks that
-// outcome. A count or a freeze suffices if the leader has a majority without this node: that total waits for meters.
+// outcome for a reason that a takeover may remove.
 func (m *mesh) pollOverdueTotals() (found bool) {
 	for _, g := range m.groups {
 		g.refreshState(m.timing.Cutoff / 4)
 		overdue := m.timing.IntervalAt(m.node.clock.origin.Add(g.stateReadAt-m.timing.Deadline)) - 1
-		hasProgress := g.lastCountedInterval >= overdue || g.state.IsFrozen(overdue)
-		if g.config != nil && !g.state.IsSettled(overdue) && (!hasProgress || !m.hasRecordedMajorityWithoutSelf()) {
-			found = true
-		}
+		found = found || g.config != nil && !g.state.IsSettled(overdue) && !g.awaitsMeters(overdue)
 	}
 	return found
+}
+
+// awaitsMeters reports whether the center's records show why a working leader has no outcome for interval.
+func (g *group) awaitsMeters(interval uint32) bool {
+	hasProgress := g.lastCountedInterval >= interval || g.state.IsFrozen(interval)
+	return hasProgress && g.mesh.hasRecordedMajorityWithoutSelf() || g.mesh.isLoneLeaderWaiting(interval)
 }
 
 // hasRecordedMajorityWithoutSelf reports whether the leader still had a majority after it had lost this node.

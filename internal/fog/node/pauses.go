@@ -39,8 +39,7 @@ func (s *servedEpoch) MayBePaused(slot int, interval uint32) bool {
 		return false
 	}
 	pauses := s.group.Records.Table(s.epoch.getPauseKey(interval))
-	return pauses == nil || pauses.Slots().Contains(slot) || !s.GetAddress(slot).IsValid()
+	from := s.epoch.roster.Members[slot].From
+	isJoining := from > s.epoch.roster.FirstInterval && from >= s.group.GetSettledBefore()
+	return pauses == nil || pauses.Slots().Contains(slot) || isJoining
 }
-
-// HasFencedMajority implements collection.Source.
-func (s *servedEpoch) HasFencedMajority() bool { return s.group.HasFencedMajority() }

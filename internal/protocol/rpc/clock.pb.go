@@ -143,10 +143,12 @@ type FogClockReading struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
 	// ExchangeRequest.now_unix_ms, and the monotonic time since it arrived.
-	UnixMs        int64 `protobuf:"varint,2,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
-	AgeMs         int64 `protobuf:"varint,3,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UnixMs int64 `protobuf:"varint,2,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	AgeMs  int64 `protobuf:"varint,3,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// The highest ExchangeRequest.assignment_version.
+	AssignmentVersion uint64 `protobuf:"varint,4,opt,name=assignment_version,json=assignmentVersion,proto3" json:"assignment_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *FogClockReading) Reset() {
@@ -200,6 +202,13 @@ func (x *FogClockReading) GetAgeMs() int64 {
 	return 0
 }
 
+func (x *FogClockReading) GetAssignmentVersion() uint64 {
+	if x != nil {
+		return x.AssignmentVersion
+	}
+	return 0
+}
+
 var File_clock_proto protoreflect.FileDescriptor
 
 const file_clock_proto_rawDesc = "" +
@@ -212,11 +221,12 @@ const file_clock_proto_rawDesc = "" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x127\n" +
 	"\tfog_nodes\x18\x02 \x03(\v2\x1a.fogsum.v1.FogClockReadingR\bfogNodes\x12>\n" +
 	"\fmeasurements\x18\x03 \x03(\v2\x1a.fogsum.v1.LinkMeasurementR\fmeasurements\x121\n" +
-	"\x14measurement_revision\x18\x04 \x01(\x04R\x13measurementRevision\"U\n" +
+	"\x14measurement_revision\x18\x04 \x01(\x04R\x13measurementRevision\"\x84\x01\n" +
 	"\x0fFogClockReading\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x15\n" +
-	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMsB-Z+fogsum.example/fogsum/internal/protocol/rpcb\x06proto3"
+	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\x12-\n" +
+	"\x12assignment_version\x18\x04 \x01(\x04R\x11assignmentVersionB-Z+fogsum.example/fogsum/internal/protocol/rpcb\x06proto3"
 
 var (
 	file_clock_proto_rawDescOnce sync.Once

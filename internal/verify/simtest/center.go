@@ -54,9 +54,9 @@ func (c *centerNode) startProgram() bool {
 	for _, peer := range s.centers {
 		config.Peers = append(config.Peers, peer.number)
 	}
-	c.service = service.New(service.Config{Deployment: s.deployment, Secrets: s.centerSecrets})
-	c.raft = requireValue(memnode.Open(config, c.disk, observedLedger{c.service.Ledger(), c}))
 	c.clock = clock.New(c.getWallTime, c.getMonotonicTime)
+	c.service = service.New(service.Config{Deployment: s.deployment, Secrets: s.centerSecrets, Clock: c.clock})
+	c.raft = requireValue(memnode.Open(config, c.disk, observedLedger{c.service.Ledger(), c}))
 	c.runPeriodically(core.TickInterval, func() {
 		c.raft.Tick()
 		c.flushOutput()
@@ -143,7 +143,7 @@ func (c *centerNode) serveExchange(
 			finish(nil, err)
 		}
 	}
-	c.clock.RecordFogRequest(fog, request.NowUnixMs)
+	c.clock.RecordFogRequest(fog, request)
 	switch {
 	case !c.isReady():
 		respond(nil, errUnavailable)

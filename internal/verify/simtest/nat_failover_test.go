@@ -28,6 +28,52 @@ func TestLoneLeaderBehindANATLeavesOutNoLiveMeter(t *testing.T) {
 	}
 }
 
+// fog2 leads alone, and waits for the dead meter 0 until fog1 returns.
+func TestLoneLeaderBehindANATMeetsTheDeadlineOnceAMajorityIsBack(t *testing.T) {
+	for name, test := range map[string]struct {
+		fault       Fault
+		unreachable endpointSet
+	}{
+		"restart":                    {FogCrash, 0},
+		"empty disk":                 {FogEmptyDisk, 0},
+		"end of a pause":             {FogPause, 0},
+		"end of a partition":         {FogPartition, 0},
+		"restart without the center": {FogCrash, centerEndpoints},
+		"return without the center":  {FogPartition, centerEndpoints},
+	} {
+		runForSeeds(t, name, 2, func(t *testing.T, seeded Plan) {
+			plan := natLink.newPlan(seeded.Seed, 6, 20)
+			plan.HasScriptedOutage = true
+			s := newLinkSimulation(plan)
+			start, closeTime := s.getCloseTime(firstInterval)+s.Timing.Interval/2, s.getCloseTime(firstInterval+3)
+			s.scheduleFault(MeterDark, start, never/4, 0)
+			s.scheduleFault(FogCrash, start, s.getHealTime(), 0)
+			s.scheduleFault(test.fault, start, closeTime-5*time.Second, 1)
+			s.scheduleAt(start, func() { s.fogs[1].disconnectFrom(test.unreachable, s.getHealTime()) })
+			requireNoViolation(t, s)
+			requirePublishedBy(t, s, s.listTotalIDs(firstInterval+4), closeTime+s.Timing.Deadline)
+		})
+	}
+}
+
+// fog1 and fog2 reach the center and the meters, but not each other. Meter 0 is dead.
+func TestDisconnectedMajorityBehindANATMeetsTheDeadlineAfterItsTakeover(t *testing.T) {
+	runForSeeds(t, "nat", 3, func(t *testing.T, seeded Plan) {
+		plan := natLink.newPlan(seeded.Seed, 8, 20)
+		plan.HasScriptedOutage = true
+		s := newLinkSimulation(plan)
+		start := s.getCloseTime(firstInterval) + s.Timing.Interval/2
+		s.scheduleFault(MeterDark, start, never/4, 0)
+		s.scheduleFault(FogCrash, start, s.getHealTime(), 0)
+		s.scheduleAt(start, func() { s.fogs[1].disconnectFrom(fogEndpoints, s.getHealTime()) })
+		requireNoViolation(t, s)
+		for _, id := range s.listTotalIDs(firstInterval + 7)[2:] {
+			requirePublishedBy(t, s, []totalID{id}, s.getCloseTime(id.interval)+s.Timing.Deadline)
+		}
+		requirePublishedBy(t, s, []totalID{{0, firstInterval + 1}}, s.getCloseTime(firstInterval+6)+s.Timing.Deadline)
+	})
+}
+
 // The meters send their first attempts to fog1, which has led the previous collection.
 func TestFailureOfAFollowerAfterAFailbackDelaysNoTotalBehindANAT(t *testing.T) {
 	runForSeeds(t, "nat", 4, func(t *testing.T, plan Plan) {

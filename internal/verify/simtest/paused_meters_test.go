@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/roster"
 )
 
 func newNATPlan(meterCount int) Plan {
@@ -76,5 +77,64 @@ func TestEpochThatBeginsInACenterOutageLeavesOutNoPausedMeter(t *testing.T) {
 		s.scheduleFault(MeterDark, closeAt-time.Second, end+2*time.Second, listIndexes(38)...)
 		s.advanceIntervals(11)
 		s.requireCompleteTotals(firstInterval)
+	})
+}
+
+// Meter 19 pauses at the last close of the outage, and dies.
+func TestPausedMeterThatGoesDarkDelaysNoTotalPastItsDeadline(t *testing.T) {
+	for _, cutoff := range []time.Duration{45 * time.Second, 70 * time.Second, 100 * time.Second} {
+		t.Run(cutoff.String(), func(t *testing.T) {
+			t.Parallel()
+			plan := newNATPlan(20)
+			plan.Timing.Cutoff, plan.Burst = cutoff, time.Second
+			runEpochScript(t, plan, func(s *simulation) {
+				last := s.getOpenInterval() + 4
+				end := s.getCloseTime(last) - s.Timing.Interval/2
+				for _, f := range s.fogs {
+					f.disconnectFrom(centerEndpoints, end)
+				}
+				s.scheduleFault(MeterDark, end, never/4, 19)
+				s.advanceIntervals(5)
+				s.requirePublishedFrom(last)
+			})
+		})
+	}
+}
+
+// cutBackhaul disconnects every fog node from the center until delay after the close of intervalCount more intervals.
+func (s *simulation) cutBackhaul(intervalCount uint32, delay time.Duration) {
+	for _, f := range s.fogs {
+		f.disconnectFrom(centerEndpoints, s.getCloseTime(s.getOpenInterval()+intervalCount)+delay)
+	}
+}
+
+// No fog node knows the new meter during the outage, so none stores a pause for it.
+func TestMeterThatJoinsInACenterOutageIsNotLeftOut(t *testing.T) {
+	runForSeeds(t, "nat", 1, func(t *testing.T, seeded Plan) {
+		plan := newNATPlan(70) // With a full committee, the join needs no new epoch.
+		plan.Seed, plan.Burst = seeded.Seed, time.Second
+		runEpochScript(t, plan, func(s *simulation) {
+			s.cutBackhaul(5, 20*time.Second)
+			s.commitAmendment(0, roster.Amendment{
+				Interval: s.getOpenInterval() + roster.MinLead, Add: []roster.Member{s.createMeter().getMember()},
+			})
+			s.advanceIntervals(9)
+			s.requireCompleteTotals(firstInterval)
+		})
+	})
+}
+
+func TestMeterThatHasNeverCalledDelaysNoTotalAfterACenterOutage(t *testing.T) {
+	t.Parallel()
+	plan := newNATPlan(20)
+	plan.Burst = time.Second
+	runEpochScript(t, plan, func(s *simulation) {
+		request := s.buildChange(SwapMeter)
+		s.applyFault(MeterDark, &s.meters[len(s.meters)-1].process, never/2)
+		s.commitRequest(request)
+		s.advanceIntervals(6)
+		s.cutBackhaul(4, 20*time.Second)
+		s.advanceIntervals(5)
+		s.requirePublishedFrom(s.getOpenInterval() - 1)
 	})
 }
