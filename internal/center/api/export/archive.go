@@ -5,7 +5,6 @@ package export
 // day already has is skipped, so reading any part of the feed again adds no duplicate.
 
 import (
-	"bufio"
 	"errors"
 	"fmt"
 	"io"
@@ -23,6 +22,7 @@ import (
 const (
 	checkpointName    = "cursor.json"
 	checkpointVersion = 3
+	dayFilePattern    = "????-??-??.jsonl"
 	dayFileMode       = 0o600
 	// maxIndexedDayCount exceeds the days over which totals settle at one time.
 	maxIndexedDayCount = 16
@@ -75,7 +75,7 @@ func (a *archive) readCheckpoint() error {
 }
 
 func (a *archive) listDayFiles() ([]string, error) {
-	return fs.Glob(os.DirFS(a.directory.Name()), "????-??-??.jsonl")
+	return fs.Glob(os.DirFS(a.directory.Name()), dayFilePattern)
 }
 
 func (a *archive) writeCursor(cursor string) error {
@@ -130,52 +130,4 @@ func (a *archive) appendBatch(batch client.Batch) error {
 		}
 	}
 	return a.writeCursor(batch.Cursor)
-}
-
-func (a *archive) appendTotals(name string, totals []*client.Total) error {
-	flags := os.O_WRONLY | os.O_APPEND
-	if a.SyncedSizes[name] == 0 {
-		flags |= os.O_CREATE
-	}
-	file, err := os.OpenFile(a.getPath(name), flags, dayFileMode)
-	if errors.Is(err, fs.ErrNotExist) && flags&os.O_CREATE == 0 {
-		return fmt.Errorf("%s: %w", a.getPath(name), errFileChanged)
-	} else if err != nil {
-		return err
-	}
-	defer file.Close()
-	if size, err := file.Seek(0, io.SeekEnd); err != nil {
-		return err
-	} else if size != a.SyncedSizes[name] {
-		return fmt.Errorf("%s: %w", file.Name(), errFileChanged)
-	}
-	// After a failure, the user may move the file away to free the disk. It must then have only the rows of its index.
-	previousSize := a.SyncedSizes[name]
-	if err := writeTotals(file, totals); err != nil {
-		return errors.Join(err, file.Truncate(previousSize))
-	}
-	// A failed fsync leaves the file longer, so that recoverFile replaces it.
-	if err := errors.Join(file.Sync(), a.directory.Sync()); err != nil {
-		return err
-	}
-	if a.SyncedSizes[name], err = file.Seek(0, io.SeekCurrent); err != nil {
-		return err
-	}
-	if err = a.writeIndex(name, a.indexByFile[name]); err != nil {
-		if stored, readErr := a.readIndex(name); readErr == nil && stored.Size == previousSize {
-			err = errors.Join(err, file.Truncate(previousSize))
-		}
-	}
-	return err
-}
-
-func writeTotals(file io.Writer, totals []*client.Total) error {
-	output := bufio.NewWriter(file)
-	writer := NewJSONLinesWriter[client.Total](output)
-	for _, total := range totals {
-		if err := writer.Write(total); err != nil {
-			return err
-		}
-	}
-	return output.Flush()
 }

@@ -60,6 +60,9 @@ func (a *archive) writeIndex(name string, index *dayIndex) error {
 
 // recoverDays recovers each day whose file differs in size from its entry in the checkpoint or from its index.
 func (a *archive) recoverDays() error {
+	if err := a.recoverInterruptedAppends(); err != nil {
+		return err
+	}
 	names, err := a.listDayFiles()
 	if err != nil {
 		return err
@@ -109,13 +112,17 @@ func (a *archive) recoverDay(name string) (*dayIndex, error) {
 		return nil, fmt.Errorf("%s had %d bytes: %w", a.getPath(name), syncedSize, errLostRows)
 	case index.FormatVersion == 0:
 		index.Rows = rowSet{}
-	case index.Size > 0 || syncedSize > 0:
-		// The move is recorded before a late row creates a shorter file of the same name.
-		index.MovedRows = maps.Clone(index.Rows)
-		if err := a.writeIndex(name, index); err != nil {
-			return nil, err
-		}
-		return index, a.writeCursor(a.Cursor)
+		return index, nil
 	}
-	return index, nil
+	linkedRows, err := a.readLinkedRows(name)
+	if err != nil || index.Size == 0 && syncedSize == 0 && len(linkedRows) == 0 {
+		return index, err
+	}
+	// The move is recorded before a late row creates a shorter file of the same name.
+	index.Rows.addAll(linkedRows)
+	index.MovedRows = maps.Clone(index.Rows)
+	if err := a.writeIndex(name, index); err != nil {
+		return nil, err
+	}
+	return index, a.writeCursor(a.Cursor)
 }

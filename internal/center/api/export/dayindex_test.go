@@ -10,8 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"fogsum.example/fogsum/client"
 	"fogsum.example/fogsum/internal/center/api/apitest"
-	"fogsum.example/fogsum/internal/verify/knownbug"
+	"fogsum.example/fogsum/internal/center/api/export"
 )
 
 // threeDayArchive is an export, in the working directory, of one total on each of 2027-01-02 to 2027-01-04.
@@ -158,19 +159,54 @@ func TestContinuousExportRefillsAShortFile(t *testing.T) {
 	}
 }
 
+// killExport publishes two totals of interval, which an export appends to their day file before it is killed.
+func (a *threeDayArchive) killExport(interval uint32) {
+	info, err := a.cluster.Client.GetInfo(a.t.Context())
+	apitest.RequireNoError(a.t, err)
+	a.publishTotal(1, interval)
+	a.publishTotal(2, interval)
+	for batch, err := range a.cluster.Client.FollowFeed(a.t.Context(), client.FeedOptions{Cursor: info.FeedCursor}) {
+		apitest.RequireNoError(a.t, err)
+		totals, err := a.cluster.Client.GetIncluded(a.t.Context(), batch)
+		apitest.RequireNoError(a.t, err)
+		export.AppendUntilKilled(".", totals...)
+		break
+	}
+}
+
 func TestMoveAfterAKilledExportRepeatsNoRow(t *testing.T) {
-	a := newThreeDayArchive(t)
-	cursor, index := readFile(t, "cursor.json"), readFile(t, "index-2027-01-04.json")
-	a.publishTotal(1, a.midnight)
-	followFeed(t, a.cluster, ".")
-	apitest.RequireNoError(t, errors.Join(
-		os.WriteFile("cursor.json", cursor, 0o600), os.WriteFile("index-2027-01-04.json", index, 0o600)))
-	a.moveFiles(4)
-	followFeed(t, a.cluster, ".")
-	knownbug.Expect(t, "killed-export-then-move", "exported again", func() error {
-		if content, _ := os.ReadFile("2027-01-04.jsonl"); len(content) > 0 {
-			return errors.New("a row of the moved file was exported again")
-		}
-		return nil
-	})
+	const name = "2027-01-04.jsonl"
+	for caseName, change := range map[string]func(*threeDayArchive){
+		"no move":                 func(a *threeDayArchive) { a.killExport(a.midnight) },
+		"a later batch":           func(a *threeDayArchive) { a.killExport(a.midnight); a.moveFiles(4) },
+		"the day's first batch":   func(a *threeDayArchive) { a.killExport(a.midnight + 192); a.moveFiles(6) },
+		"a late batch of the day": func(a *threeDayArchive) { a.moveFiles(4); a.killExport(a.midnight); a.moveFiles(4) },
+		"to another file system": func(a *threeDayArchive) {
+			a.killExport(a.midnight)
+			apitest.RequireNoError(a.t, errors.Join(os.Mkdir("moved", 0o700),
+				os.WriteFile(filepath.Join("moved", name), readFile(a.t, name), 0o600), os.Remove(name)))
+		},
+		"half of the batch": func(a *threeDayArchive) {
+			a.killExport(a.midnight)
+			size := bytes.LastIndexByte(bytes.TrimSpace(readFile(a.t, name)), '\n') + 1
+			apitest.RequireNoError(a.t, os.Truncate(name, int64(size)))
+			a.moveFiles(4)
+		},
+		"the day is deleted to be exported again": func(a *threeDayArchive) {
+			a.killExport(a.midnight)
+			apitest.RequireNoError(a.t,
+				errors.Join(os.Remove(name), os.Remove("index-2027-01-04.json"), os.Remove("cursor.json")))
+		},
+	} {
+		t.Run(caseName, func(t *testing.T) {
+			a := newThreeDayArchive(t)
+			change(a)
+			followFeed(t, a.cluster, ".")
+			a.restoreCenter()
+			a.checkRows()
+			if links, _ := filepath.Glob(".*"); len(links) > 0 {
+				t.Errorf("the archive has %v, expected no link", links)
+			}
+		})
+	}
 }
