@@ -20,4 +20,5 @@
 | **32 MiB** | 558 MB | 11,103 MB | 316 ms |
 
 - **Cost:** up to 4 MiB of buffers for each export. Repeated queries of 32 to 128 MiB now decompress their blocks again, which was not measured. The page index of a running export still grows by 2 MB for 100,000 rows.
-- **Test:** `TestLongParquetExportHasFewRowGroups` in `internal/center/api/export`. No quick test holds the peak. The load is `CGO_ENABLED=0 go run ./internal/center/centerbench -neighborhoods 120 -history 13000 -bursts 1 -faults=false -processors 4 -exports 520s`.
+- **Test:** `TestLongParquetExportHasFewRowGroups` in `internal/center/api/export`. `TestScanOfALongHistoryCachesAtMost32MiB` in `internal/center/consensus` scans 128 MiB, of which 32 MiB stay cached, and all 128 without the second fix.
+  Resident memory depends on the garbage collector's timing, so no deterministic test holds the peak itself. Its load is `CGO_ENABLED=0 go run ./internal/center/centerbench -neighborhoods 120 -history 13000 -bursts 1 -faults=false -processors 4 -exports 520s`.

@@ -18,3 +18,17 @@ A second reader found the adaptation wider than these reasons, and narrowed it. 
 and an unlisted total between its deadline and its first `withheld`. The three records still pass. The self-test detects 27, 27 and 26 of its alterations of them; the miss is `M14:no_final_event`, whose check is unchanged.
 
 In the first run's record of seed 91001, both forms flag two totals, which nobody has traced. One read `withheld` and `collecting` in turn twice, and the overdue list lacked one that was `recovering`.
+
+## Seed 92001
+
+The adapted checker flagged one `overdue_not_listed`. All center nodes had been down for 35 s, in which the meters kept their later readings. Times are from the flagged total's close:
+
+| Time | What clients read of its neighborhood |
+| --- | --- |
+| 20.9 to 22.2 s | The total before it and the four after it are provisional, with no report. Nobody reads the flagged one. |
+| 21.4 to 21.7 s | Three overdue lists lack the neighborhood. Two have another one, so the center's clock was right. |
+| From 22.4 s | The leader has withdrawn its counts, and the totals read `collecting`. |
+| 22.9 to 26.1 s | Every list has six overdue totals. The flagged one is first read at 25.9 s, and published at 26.4 s. |
+
+The checker assumes that a total was pending from its deadline on, unless a client saw it withheld. This one's reports arrived with those of its five neighbors, so we infer that it was provisional like them,
+and rightly not listed (T12). The checker is unchanged.

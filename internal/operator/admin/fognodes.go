@@ -102,7 +102,8 @@ func numberFogNodes(nodes, existing []provision.FogNode, nextNumber uint32) (mis
 			node.Node = other.Node
 		} else {
 			return nil, fmt.Errorf("substation %q at %s conflicts with %s (substation %q at %s, failure domain %q); "+
-				"to change a substation's machine, use fogsum node replace",
+				"to change a substation's machine, use fogsum node replace; to register the existing node again, as "+
+				"after a restore, pass its addresses",
 				node.Name, node.RPCAddress, newFogIdentity(other.Node), other.Name, other.RPCAddress,
 				other.FailureDomain)
 		}

@@ -177,10 +177,10 @@ func (a *threeDayArchive) killExport(interval uint32) {
 func TestMoveAfterAKilledExportRepeatsNoRow(t *testing.T) {
 	const name = "2027-01-04.jsonl"
 	for caseName, change := range map[string]func(*threeDayArchive){
-		"no move":                 func(a *threeDayArchive) { a.killExport(a.midnight) },
-		"a later batch":           func(a *threeDayArchive) { a.killExport(a.midnight); a.moveFiles(4) },
-		"the day's first batch":   func(a *threeDayArchive) { a.killExport(a.midnight + 192); a.moveFiles(6) },
-		"a late batch of the day": func(a *threeDayArchive) { a.moveFiles(4); a.killExport(a.midnight); a.moveFiles(4) },
+		"no move":               func(a *threeDayArchive) { a.killExport(a.midnight) },
+		"a later batch":         func(a *threeDayArchive) { a.killExport(a.midnight); a.moveFiles(4) },
+		"the day's first batch": func(a *threeDayArchive) { a.killExport(a.midnight + 192); a.moveFiles(6) },
+		"after an earlier move": func(a *threeDayArchive) { a.moveFiles(4); a.killExport(a.midnight); a.moveFiles(4) },
 		"to another file system": func(a *threeDayArchive) {
 			a.killExport(a.midnight)
 			apitest.RequireNoError(a.t, errors.Join(os.Mkdir("moved", 0o700),
