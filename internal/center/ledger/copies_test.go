@@ -130,3 +130,24 @@ func TestFogNodeGetsOnlyTheCopiesThatItLacks(t *testing.T) {
 		t.Errorf("the missing copies are %v, expected that of interval 100", copies)
 	}
 }
+
+func TestRestoreAsksForTheCopiesOfADismissedHold(t *testing.T) {
+	// The later restore abandons interval 100, whose copy lasts for 672 intervals after its late publication.
+	for _, stoppedInterval := range []uint32{120, 105 + deployment.RetainedIntervals} {
+		original, backup := newBackedUpCenter()
+		original.SetClock(101, time.Minute)
+		original = restoreCenter(backup, original.Now)
+		schemetest.Must(original.CommitChange(&rpc.ApplyRequest{DismissedHolds: []uint32{0}}))
+		backup = centertest.NewCenter(original.Store.Clone())
+		original.SetClock(110, time.Minute)
+		original.PublishInterval(0, 0, 100, schemetest.NewSlotRange(0, 5))
+		original.SetClock(stoppedInterval, time.Minute)
+		c := restoreCenter(backup, original.Now)
+		if held := c.Ledger().GetState().FindImportableRange(); held.From > 100 || held.To <= 100 {
+			t.Errorf("after a stop at %d, the importable range is %v, expected one with 100", stoppedInterval, held)
+		}
+		if result := importCopies(t, c, fetchCopies(original, 0)...); result.NewCount != 1 {
+			t.Errorf("after a stop at %d, the import gives %+v, expected 1 new outcome", stoppedInterval, result)
+		}
+	}
+}

@@ -42,20 +42,28 @@ func (g *Group) HasOpenHold() bool { return g.CountHeld() > 0 && !g.IsHoldDismis
 // FindHeldRange returns a range that has the intervals of every open hold. An import can move a
 // neighborhood to another feeder or substation there.
 func (s *State) FindHeldRange() (from, to uint32) {
-	return s.findHeldRange(func(group *Group) bool { return group.HasOpenHold() && group.HeldFrom != 0 })
+	return s.findHeldRange(func(group *Group) (uint32, bool) {
+		return group.HeldFrom, group.HasOpenHold() && group.HeldFrom != 0
+	})
 }
 
-// FindImportableRange is FindHeldRange with the dismissed holds.
+// FindImportableRange returns a range that has every held interval. Those of a hold that was
+// dismissed before the latest restore lie below HeldFrom.
 func (s *State) FindImportableRange() *rpc.HeldRange {
-	from, to := s.findHeldRange(func(group *Group) bool { return group.CountHeld() > 0 })
+	from, to := s.findHeldRange(func(group *Group) (uint32, bool) {
+		if group.HeldCount > 0 {
+			return group.FirstInterval, true // A group does not list its abandoned intervals.
+		}
+		return group.State.SettledBefore, group.CountHeld() > 0
+	})
 	return &rpc.HeldRange{From: from, To: to}
 }
 
-func (s *State) findHeldRange(isSelected func(*Group) bool) (from, to uint32) {
+func (s *State) findHeldRange(getStart func(*Group) (start uint32, isSelected bool)) (from, to uint32) {
 	from = math.MaxUint32
 	for _, group := range s.Groups() {
-		if isSelected(group) {
-			from, to = min(from, group.HeldFrom), max(to, group.HeldBefore)
+		if start, isSelected := getStart(group); isSelected {
+			from, to = min(from, start), max(to, group.HeldBefore)
 		}
 	}
 	return min(from, to), to

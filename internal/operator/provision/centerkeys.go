@@ -3,6 +3,7 @@ package provision
 import (
 	"crypto/ed25519"
 	"crypto/rand"
+	"fmt"
 	"time"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
@@ -32,7 +33,9 @@ func (d *Directory) generateCenterKeys() (err error) {
 
 // RotateCenterKeys generates the signing, agreement and Paillier keys for later
 // epochs. It keeps the previous ones for the epochs and outcomes that use them.
-func (d *Directory) RotateCenterKeys() error {
+func (d *Directory) RotateCenterKeys() error { return d.runUpdate(d.rotateCenterKeys) }
+
+func (d *Directory) rotateCenterKeys() error {
 	public := d.Deployment
 	d.Secrets.Previous = d.Secrets.ListSerials()
 	public.PreviousCenterKeys = append(public.PreviousCenterKeys, deployment.PreviousCenterKeys{
@@ -46,8 +49,18 @@ func (d *Directory) RotateCenterKeys() error {
 }
 
 // RevokeCenterKeys makes the previous signing keys invalid for the intervals that
-// start after now.
+// start after now. It fails if another command has rotated the keys, which makes those in use previous ones.
 func (d *Directory) RevokeCenterKeys(now time.Time) error {
+	serial := d.Deployment.GetCenterKeys().Serial
+	return d.runUpdate(func() error {
+		if d.Deployment.GetCenterKeys().Serial != serial {
+			return fmt.Errorf("another command has replaced the center keys of serial %d; run this one again", serial)
+		}
+		return d.revokeCenterKeys(now)
+	})
+}
+
+func (d *Directory) revokeCenterKeys(now time.Time) error {
 	for index, previous := range d.Deployment.PreviousCenterKeys {
 		if previous.RevokedAt.IsZero() {
 			d.Deployment.PreviousCenterKeys[index].RevokedAt = now.UTC().Truncate(time.Second)

@@ -19,6 +19,10 @@ import (
 
 // RotateCertificates gives every node and operator a new key and certificate.
 func (d *Directory) RotateCertificates(validity time.Duration) error {
+	return d.runUpdate(func() error { return d.rotateCertificates(validity) })
+}
+
+func (d *Directory) rotateCertificates(validity time.Duration) error {
 	return d.visitIdentities(func(identity pki.Identity) error {
 		previous, err := d.loadCertificate(identity)
 		if err != nil {
@@ -35,7 +39,9 @@ func (d *Directory) RotateCertificates(validity time.Duration) error {
 
 // AddCA creates the certificate authority that issues all later certificates,
 // and makes every identity trust it besides the earlier ones.
-func (d *Directory) AddCA() error {
+func (d *Directory) AddCA() error { return d.runUpdate(d.addCA) }
+
+func (d *Directory) addCA() error {
 	ca, err := pki.NewCA()
 	if err != nil {
 		return err
@@ -49,7 +55,9 @@ func (d *Directory) AddCA() error {
 
 // DropOldCAs makes every identity trust only the current certificate authority,
 // which revokes every certificate of the earlier ones.
-func (d *Directory) DropOldCAs() error {
+func (d *Directory) DropOldCAs() error { return d.runUpdate(d.dropOldCAs) }
+
+func (d *Directory) dropOldCAs() error {
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(d.ca.Certificate)
 	err := d.visitIdentities(func(identity pki.Identity) error {

@@ -76,6 +76,10 @@ func (d *Directory) FindUnusedNumber(role pki.Role) (number uint32, err error) {
 
 // RetireIdentity moves the subdirectory of a removed node out of use.
 func (d *Directory) RetireIdentity(identity pki.Identity) error {
+	return d.runUpdate(func() error { return d.retireIdentity(identity) })
+}
+
+func (d *Directory) retireIdentity(identity pki.Identity) error {
 	retiredPath := filepath.Join(d.Path, retiredName, identity.String())
 	syncDirectories := func() error {
 		return errors.Join(atomicfile.SyncDirectory(filepath.Dir(retiredPath)), atomicfile.SyncDirectory(d.Path))
@@ -97,7 +101,15 @@ func (d *Directory) RetireIdentity(identity pki.Identity) error {
 
 // AddCenter creates a center node at address, unless there is one, and adds it
 // to every configuration file. address is as for NewCenterNode.
-func (d *Directory) AddCenter(address string) (CenterNode, error) {
+func (d *Directory) AddCenter(address string) (node CenterNode, err error) {
+	err = d.runUpdate(func() (err error) {
+		node, err = d.addCenter(address)
+		return err
+	})
+	return node, err
+}
+
+func (d *Directory) addCenter(address string) (CenterNode, error) {
 	number, err := d.FindUnusedNumber(pki.RoleCenter)
 	if err != nil {
 		return CenterNode{}, err
@@ -123,7 +135,11 @@ func (d *Directory) AddCenter(address string) (CenterNode, error) {
 
 // RemoveCenter retires a center node, and removes it from every configuration file.
 func (d *Directory) RemoveCenter(node uint32) error {
-	if err := d.RetireIdentity(pki.Identity{Role: pki.RoleCenter, Node: node}); err != nil {
+	return d.runUpdate(func() error { return d.removeCenter(node) })
+}
+
+func (d *Directory) removeCenter(node uint32) error {
+	if err := d.retireIdentity(pki.Identity{Role: pki.RoleCenter, Node: node}); err != nil {
 		return err
 	}
 	d.Centers = slices.DeleteFunc(d.Centers, func(center CenterNode) bool { return center.Node == node })

@@ -15,6 +15,10 @@ import (
 
 // AddFog creates the subdirectory of a fog node, with a new key and certificate.
 func (d *Directory) AddFog(node FogNode) error {
+	return d.runUpdate(func() error { return d.addFog(node) })
+}
+
+func (d *Directory) addFog(node FogNode) error {
 	key, err := keys.Generate(rand.Reader)
 	if err != nil {
 		return err

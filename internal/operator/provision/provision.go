@@ -171,7 +171,7 @@ func (d *Directory) writeInitialFiles(fogs []FogNode) error {
 		group.Go(func() error { return d.createCenter(center) })
 	}
 	for _, fog := range fogs {
-		group.Go(func() error { return d.AddFog(fog) })
+		group.Go(func() error { return d.addFog(fog) })
 	}
 	return group.Wait()
 }

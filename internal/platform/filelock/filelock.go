@@ -11,6 +11,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// ErrLocked means that another process holds the lock.
+var ErrLocked = errors.New("locked by another process")
+
 // LockDirectory opens the directory at path, and locks it until the result is closed.
 func LockDirectory(path string) (*os.File, error) {
 	directory, err := os.Open(path)
@@ -20,7 +23,7 @@ func LockDirectory(path string) (*os.File, error) {
 	if err = unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB); err == nil {
 		return directory, nil
 	} else if errors.Is(err, unix.EWOULDBLOCK) {
-		err = errors.New("locked by another process")
+		err = ErrLocked
 	}
 	return nil, errors.Join(fmt.Errorf("%s: %w", path, err), directory.Close())
 }
