@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -15,7 +16,9 @@ import (
 
 const configPollPeriod = 2 * time.Second
 
-func init() {
+func init() { rootCommand.AddCommand(newExportCommand()) }
+
+func newExportCommand() *cobra.Command {
 	var f apiFlags
 	command := &cobra.Command{
 		Use:   "export DIRECTORY",
@@ -28,44 +31,63 @@ The token needs the scopes "totals" and "meters".`,
 		Example: "  fogsum export outcomes --url https://center-0:7412,https://center-1:7412 --ca ca.pem",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			for command.Context().Err() == nil {
-				if err := f.exportUntilURLsChange(command.Context(), arguments[0]); err != nil {
-					return err
-				}
-			}
-			return nil
+			return f.runExport(command.Context(), arguments[0])
 		},
 	}
 	f.register(command)
-	rootCommand.AddCommand(command)
+	return command
 }
 
-// exportUntilURLsChange follows the feed until ctx is done, or the configuration lists other center nodes.
-func (f apiFlags) exportUntilURLsChange(ctx context.Context, directory string) error {
+// runExport follows the feed until ctx is done. It reads the token once, because its file may be a pipe.
+func (f *apiFlags) runExport(ctx context.Context, directory string) error {
 	clientConfig, err := f.loadClientConfig()
 	if err != nil {
 		return err
 	}
-	c, err := client.New(clientConfig)
-	if err != nil {
-		return err
-	}
-	defer c.Close()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	if len(f.urls) == 0 {
-		go f.cancelOnNewURLs(ctx, clientConfig.URLs, cancel)
-	}
 	ignoreBrokenPipes()
-	return export.FollowFeed(ctx, c, directory, slog.Default())
+	follower := export.NewFollower(directory, slog.Default())
+	c, err := client.New(clientConfig)
+	for c != nil && err == nil {
+		clientContext, cancel := context.WithCancel(ctx)
+		nextClient := make(chan *client.Client, 1)
+		go func() {
+			nextClient <- f.waitForNewURLs(clientContext, &clientConfig)
+			cancel()
+		}()
+		err = follower.FollowFeed(clientContext, c)
+		cancel()
+		c.Close()
+		c = <-nextClient
+	}
+	return err
 }
 
-func (f apiFlags) cancelOnNewURLs(ctx context.Context, urls []string, cancel context.CancelFunc) {
-	for ticks := time.Tick(configPollPeriod); ctx.Err() == nil; <-ticks {
-		// A configuration that is being copied may be unreadable for a moment.
-		if operator, err := config.LoadOperator(f.configPath); err == nil && !slices.Equal(operator.APIURLs, urls) {
-			slog.Info("the center's nodes have changed", "urls", operator.APIURLs)
-			cancel()
+// waitForNewURLs updates current once the configuration lists other center nodes, and returns
+// a client for them. It returns nil when ctx is done.
+func (f *apiFlags) waitForNewURLs(ctx context.Context, current *client.Config) *client.Client {
+	var ticks <-chan time.Time
+	if len(f.urls) == 0 {
+		ticks = time.Tick(configPollPeriod)
+	}
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticks:
 		}
+		// A configuration that is being copied may be unreadable or incomplete for a moment.
+		operator, err := config.LoadOperator(f.configPath)
+		if err != nil || slices.Equal(operator.APIURLs, current.URLs) {
+			continue
+		}
+		next := *current
+		next.URLs, next.CAFile = operator.APIURLs, cmp.Or(f.caPath, operator.TLS.CA)
+		c, err := client.New(next)
+		if err == nil {
+			slog.Info("the center's nodes have changed", "urls", next.URLs)
+			*current = next
+			return c
+		}
+		slog.Warn("cannot follow the new api_urls", "error", err)
 	}
 }

@@ -45,8 +45,6 @@ type archive struct {
 	unindexed unindexedDays
 	// indexByFile caches the indexes of recently written files.
 	indexByFile map[string]*dayIndex
-	// hasConnected means that the center has answered this process.
-	hasConnected bool
 }
 
 func (a *archive) getPath(name string) string { return filepath.Join(a.directory.Name(), name) }

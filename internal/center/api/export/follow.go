@@ -15,24 +15,37 @@ import (
 	"fogsum.example/fogsum/internal/platform/filelock"
 )
 
-// FollowFeed appends every final outcome, with its meter lists, to the archive in directory
+// Follower copies the feed into an archive. It is not safe for concurrent use.
+type Follower struct {
+	directory string
+	logger    *slog.Logger
+	// hasConnected means that the center has answered, in any call of FollowFeed.
+	hasConnected bool
+}
+
+// NewFollower returns a Follower for the archive in directory.
+func NewFollower(directory string, logger *slog.Logger) *Follower {
+	return &Follower{directory: directory, logger: logger}
+}
+
+// FollowFeed appends every final outcome, with its meter lists, to the archive
 // exactly once. Once connected, it waits through outages. It returns nil when ctx is done.
-func FollowFeed(ctx context.Context, c *client.Client, directory string, logger *slog.Logger) (err error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+func (f *Follower) FollowFeed(ctx context.Context, c *client.Client) (err error) {
+	if err := os.MkdirAll(f.directory, 0o700); err != nil {
 		return err
 	}
 	a := &archive{indexByFile: map[string]*dayIndex{}}
-	if a.directory, err = filelock.LockDirectory(directory); err != nil {
+	if a.directory, err = filelock.LockDirectory(f.directory); err != nil {
 		return err
 	}
 	defer a.directory.Close()
 	for err = errors.Join(a.readCheckpoint(), a.removeInterruptedCopies()); err == nil; {
-		err = a.copyFeed(ctx, c, logger)
+		err = f.copyFeed(ctx, c, a)
 		if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code == "cursor_expired" {
-			logger.Warn("the cursor has expired, as after a restore; reading the feed from its start")
+			f.logger.Warn("the cursor has expired, as after a restore; reading the feed from its start")
 			err = a.rewindCursor()
 		} else if errors.Is(err, errLostPages) || errors.Is(err, errLostRows) {
-			logger.Warn("reading the feed from its start, to fetch lost rows again", "error", err)
+			f.logger.Warn("reading the feed from its start, to fetch lost rows again", "error", err)
 			err = nil
 		} else if errors.Is(err, errFileChanged) {
 			err = nil
@@ -44,10 +57,10 @@ func FollowFeed(ctx context.Context, c *client.Client, directory string, logger 
 	return err
 }
 
-func (a *archive) copyFeed(ctx context.Context, c *client.Client, logger *slog.Logger) error {
+func (f *Follower) copyFeed(ctx context.Context, c *client.Client, a *archive) error {
 	info, err := c.GetInfo(ctx)
-	for ; err != nil && a.hasConnected && failover.IsRetryable(err) && ctx.Err() == nil; info, err = c.GetInfo(ctx) {
-		logger.Warn("cannot reach the center", "error", err)
+	for ; err != nil && f.hasConnected && failover.IsRetryable(err) && ctx.Err() == nil; info, err = c.GetInfo(ctx) {
+		f.logger.Warn("cannot reach the center", "error", err)
 	}
 	if err != nil {
 		return err
@@ -56,15 +69,15 @@ func (a *archive) copyFeed(ctx context.Context, c *client.Client, logger *slog.L
 		return fmt.Errorf("%s holds the totals of deployment %s, but the center belongs to %s",
 			a.directory.Name(), a.DeploymentID, info.DeploymentID)
 	}
-	a.DeploymentID, a.hasConnected = info.DeploymentID, true
+	a.DeploymentID, f.hasConnected = info.DeploymentID, true
 	clear(a.indexByFile) // An earlier call may have reserved rows that it did not append.
 	if err := a.recoverDays(); err != nil {
 		return err
 	}
-	logger.Info("following the feed", "directory", a.directory.Name())
+	f.logger.Info("following the feed", "directory", a.directory.Name())
 	failureLog := rate.Sometimes{Interval: time.Minute}
 	options := client.FeedOptions{Cursor: a.Cursor, OnRetry: func(err error) {
-		failureLog.Do(func() { logger.Warn("cannot read the feed", "error", err) })
+		failureLog.Do(func() { f.logger.Warn("cannot read the feed", "error", err) })
 	}}
 	for batch, err := range c.FollowFeed(ctx, options) {
 		// The meter lists are most of a row's cost, so only new rows fetch them.
