@@ -59,6 +59,10 @@ func (n *Node) handleMessage(p *peer.Peer, message *rpc.GroupMessage) {
 		g.handleRelayedUplink(p, kind.Uplink)
 	case *rpc.GroupMessage_Downlink:
 		g.handleRelayedDownlink(kind.Downlink)
+	case *rpc.GroupMessage_MemberKeysRequest:
+		g.sendMemberKeys(p, kind.MemberKeysRequest)
+	case *rpc.GroupMessage_MemberKeys:
+		g.handleMemberKeys(p, kind.MemberKeys)
 	default:
 		if err := g.HandleMessage(n.now, p, message); err != nil {
 			g.logger.Error("invalid replication message", "peer", p.Node, "error", err)

@@ -67,11 +67,13 @@ func (n *Node) routeDatagram(source netip.AddrPort, datagram []byte) Disposition
 	sender, found := g.findSender(header, body)
 	if !found {
 		switch {
+		case g != nil && g.relayWithLeaderKeys(source, datagram):
+			return Relayed
 		case header.Type != wire.TypeSyncRequest:
 		case g == nil:
 			n.redirectMeter(source, body, datagram)
-		case g.config != nil && g.mesh.leader != nil:
-			g.mesh.leader.serveUnlisted(g, source, datagram)
+		case g.config != nil && g.mesh.leader != nil, g.hasCurrentConfig() && !n.isCenterUnreachable():
+			g.serveUnlisted(source, datagram)
 		}
 		return UnknownMeter
 	}
@@ -88,7 +90,7 @@ func (n *Node) routeDatagram(source netip.AddrPort, datagram []byte) Disposition
 		return l.handleUplink(u)
 	}
 	if p := g.findLeader(); p.IsReachable() {
-		g.relay(p, &rpc.GroupMessage{Kind: &rpc.GroupMessage_Uplink{Uplink: newRelay(source, header, body)}})
+		g.relayUplink(p, source, header, body)
 		return Relayed
 	}
 	if header.Type == wire.TypeSyncRequest {
@@ -101,22 +103,31 @@ func (n *Node) routeDatagram(source netip.AddrPort, datagram []byte) Disposition
 
 // findSender returns the meter that a datagram names. g may be nil.
 func (g *group) findSender(header wire.Header, body []byte) (m meter, found bool) {
-	if g == nil || g.config == nil {
+	if g == nil {
 		return meter{}, false
 	}
-	if header.Type != wire.TypeSyncRequest {
-		return g.findSlot(header.Epoch, int(header.Slot))
+	return g.findSenderIn(g.config, header, body)
+}
+
+// findSenderIn is findSender for the epochs of config, which may be nil.
+func (g *group) findSenderIn(config *neighborhoodConfig, header wire.Header, body []byte) (m meter, found bool) {
+	if config == nil || header.Type != wire.TypeSyncRequest {
+		return g.findSlotIn(config, header.Epoch, int(header.Slot))
 	}
 	key, err := rostersync.RequestKey(body)
-	e, slot := g.config.findMeter(key)
+	e, slot := config.findMeter(key)
 	return meter{g, e, slot}, err == nil && e != nil
 }
 
 func (g *group) findSlot(epoch uint16, slot int) (m meter, found bool) {
-	if g.config == nil {
+	return g.findSlotIn(g.config, epoch, slot)
+}
+
+func (g *group) findSlotIn(config *neighborhoodConfig, epoch uint16, slot int) (m meter, found bool) {
+	if config == nil {
 		return meter{}, false
 	}
-	e := g.config.findEpoch(epoch)
+	e := config.findEpoch(epoch)
 	return meter{g, e, slot}, e != nil && slot < len(e.roster.Members)
 }
 
@@ -137,6 +148,10 @@ func (g *group) relay(p *peer.Peer, message *rpc.GroupMessage) {
 	p.Expedite()
 }
 
+func (g *group) relayUplink(p *peer.Peer, source netip.AddrPort, header wire.Header, body []byte) {
+	g.relay(p, &rpc.GroupMessage{Kind: &rpc.GroupMessage_Uplink{Uplink: newRelay(source, header, body)}})
+}
+
 func (g *group) handleRelayedUplink(p *peer.Peer, relay *rpc.Relay) {
 	address, header, body, ok := parseRelay(relay)
 	if sender, found := g.findSender(header, body); ok && found && g.mesh.leader != nil {
@@ -155,8 +170,10 @@ func (g *group) handleRelayedDownlink(relay *rpc.Relay) {
 	if header.Type != wire.TypeAck && header.Type != wire.TypeSyncReply { // The others are timed requests.
 		n.relaysUntil = n.now + 3*g.mesh.timing.RadioTimeout()
 	}
-	if receiver, found := g.findSlot(uint16(relay.Epoch), int(uint16(relay.Slot))); found {
+	if receiver, found := g.findSlotIn(g.getGatewayConfig(), uint16(relay.Epoch), int(uint16(relay.Slot))); found {
 		receiver.send(path{address, n.Node}, header, body)
+	} else {
+		g.requestMemberKeys()
 	}
 }
 

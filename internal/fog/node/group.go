@@ -34,6 +34,10 @@ type group struct {
 	// polledTableCount is the lowest number of report tables since the last poll of pollSettledReports.
 	polledTableCount int
 	filterVersion    replication.FilterVersion
+
+	leaderKeys leaderKeys
+	// keyRequestDueAt limits the rate of requestMemberKeys.
+	keyRequestDueAt time.Duration
 }
 
 func newGroup(n *Node, neighborhood uint32) *group {

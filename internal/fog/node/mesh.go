@@ -29,6 +29,8 @@ type mesh struct {
 	fenceChangedAt time.Duration
 	// informedAt is the time at which the center first said that a majority knows the fence, or never.
 	informedAt time.Duration
+	// unlistedDueAt limits the rate of serveUnlisted, and lookupDueAt that of its calls to the center.
+	unlistedDueAt, lookupDueAt time.Duration
 
 	// leader is nil unless the center names this node at this incarnation.
 	leader  *leader

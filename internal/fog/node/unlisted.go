@@ -17,7 +17,7 @@ import (
 )
 
 // Anyone can invent a key, and each request costs a key agreement and a reply's airtime.
-// A leader therefore handles one per period, after a burst, and so does a node for other neighborhoods.
+// A node therefore handles one per period, after a burst, for each mesh and for all other neighborhoods.
 const (
 	unlistedRequestPeriod = 500 * time.Millisecond
 	unlistedBurstSize     = 32
@@ -70,9 +70,9 @@ func (n *Node) locateUnlisted(r *unlistedRequest, handle func(*rpc.Result)) {
 	}})
 }
 
-func (l *leader) serveUnlisted(g *group, source netip.AddrPort, datagram []byte) {
-	n := l.node
-	r := n.admitUnlisted(&l.setup.unlistedDueAt, source, datagram)
+func (g *group) serveUnlisted(source netip.AddrPort, datagram []byte) {
+	n, m := g.node, g.mesh
+	r := n.admitUnlisted(&m.unlistedDueAt, source, datagram)
 	if r == nil {
 		return
 	}
@@ -82,11 +82,11 @@ func (l *leader) serveUnlisted(g *group, source netip.AddrPort, datagram []byte)
 		}
 	}
 	// The center searches stored rosters for such a key. A meter without an enrollment syncs again.
-	if !rostersync.IsManifestRequest(r.body) || n.now < l.setup.lookupDueAt || n.isCenterUnreachable() {
+	if !rostersync.IsManifestRequest(r.body) || n.now < m.lookupDueAt || n.isCenterUnreachable() {
 		respond()
 		return
 	}
-	l.setup.lookupDueAt = n.now + l.timing.RadioTimeout()
+	m.lookupDueAt = n.now + m.timing.RadioTimeout()
 	n.locateUnlisted(r, func(result *rpc.Result) {
 		if result.GetCode() == rpc.Code_CODE_OK && len(result.GetRoute()) > 0 {
 			g.config.syncServer.SetForward(r.key, result.Route)

@@ -639,6 +639,8 @@ type GroupMessage struct {
 	//	*GroupMessage_Append
 	//	*GroupMessage_Uplink
 	//	*GroupMessage_Downlink
+	//	*GroupMessage_MemberKeysRequest
+	//	*GroupMessage_MemberKeys
 	Kind          isGroupMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -733,6 +735,24 @@ func (x *GroupMessage) GetDownlink() *Relay {
 	return nil
 }
 
+func (x *GroupMessage) GetMemberKeysRequest() *MemberKeysRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*GroupMessage_MemberKeysRequest); ok {
+			return x.MemberKeysRequest
+		}
+	}
+	return nil
+}
+
+func (x *GroupMessage) GetMemberKeys() *MemberKeys {
+	if x != nil {
+		if x, ok := x.Kind.(*GroupMessage_MemberKeys); ok {
+			return x.MemberKeys
+		}
+	}
+	return nil
+}
+
 type isGroupMessage_Kind interface {
 	isGroupMessage_Kind()
 }
@@ -757,6 +777,14 @@ type GroupMessage_Downlink struct {
 	Downlink *Relay `protobuf:"bytes,6,opt,name=downlink,proto3,oneof"`
 }
 
+type GroupMessage_MemberKeysRequest struct {
+	MemberKeysRequest *MemberKeysRequest `protobuf:"bytes,7,opt,name=member_keys_request,json=memberKeysRequest,proto3,oneof"`
+}
+
+type GroupMessage_MemberKeys struct {
+	MemberKeys *MemberKeys `protobuf:"bytes,8,opt,name=member_keys,json=memberKeys,proto3,oneof"`
+}
+
 func (*GroupMessage_Sync) isGroupMessage_Kind() {}
 
 func (*GroupMessage_SyncReply) isGroupMessage_Kind() {}
@@ -766,6 +794,109 @@ func (*GroupMessage_Append) isGroupMessage_Kind() {}
 func (*GroupMessage_Uplink) isGroupMessage_Kind() {}
 
 func (*GroupMessage_Downlink) isGroupMessage_Kind() {}
+
+func (*GroupMessage_MemberKeysRequest) isGroupMessage_Kind() {}
+
+func (*GroupMessage_MemberKeys) isGroupMessage_Kind() {}
+
+// MemberKeysRequest gets MemberKeys in reply if the receiver's config is newer than config_version.
+type MemberKeysRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ConfigVersion uint64                 `protobuf:"varint,1,opt,name=config_version,json=configVersion,proto3" json:"config_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberKeysRequest) Reset() {
+	*x = MemberKeysRequest{}
+	mi := &file_fog_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberKeysRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberKeysRequest) ProtoMessage() {}
+
+func (x *MemberKeysRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fog_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberKeysRequest.ProtoReflect.Descriptor instead.
+func (*MemberKeysRequest) Descriptor() ([]byte, []int) {
+	return file_fog_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *MemberKeysRequest) GetConfigVersion() uint64 {
+	if x != nil {
+		return x.ConfigVersion
+	}
+	return 0
+}
+
+// MemberKeys lets a follower that lacks a roster check and add the tags of its members.
+type MemberKeys struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ConfigVersion uint64                 `protobuf:"varint,1,opt,name=config_version,json=configVersion,proto3" json:"config_version,omitempty"`
+	// In ascending order.
+	Epochs        []*MemberKeys_Epoch `protobuf:"bytes,2,rep,name=epochs,proto3" json:"epochs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberKeys) Reset() {
+	*x = MemberKeys{}
+	mi := &file_fog_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberKeys) ProtoMessage() {}
+
+func (x *MemberKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_fog_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberKeys.ProtoReflect.Descriptor instead.
+func (*MemberKeys) Descriptor() ([]byte, []int) {
+	return file_fog_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *MemberKeys) GetConfigVersion() uint64 {
+	if x != nil {
+		return x.ConfigVersion
+	}
+	return 0
+}
+
+func (x *MemberKeys) GetEpochs() []*MemberKeys_Epoch {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
+}
 
 // Sync asks for the records that a leader lacks. Its receiver then accepts no Append
 // from a leader with a lower fence.
@@ -780,7 +911,7 @@ type Sync struct {
 
 func (x *Sync) Reset() {
 	*x = Sync{}
-	mi := &file_fog_proto_msgTypes[7]
+	mi := &file_fog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +923,7 @@ func (x *Sync) String() string {
 func (*Sync) ProtoMessage() {}
 
 func (x *Sync) ProtoReflect() protoreflect.Message {
-	mi := &file_fog_proto_msgTypes[7]
+	mi := &file_fog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +936,7 @@ func (x *Sync) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sync.ProtoReflect.Descriptor instead.
 func (*Sync) Descriptor() ([]byte, []int) {
-	return file_fog_proto_rawDescGZIP(), []int{7}
+	return file_fog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Sync) GetFence() uint64 {
@@ -844,7 +975,7 @@ type SyncReply struct {
 
 func (x *SyncReply) Reset() {
 	*x = SyncReply{}
-	mi := &file_fog_proto_msgTypes[8]
+	mi := &file_fog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +987,7 @@ func (x *SyncReply) String() string {
 func (*SyncReply) ProtoMessage() {}
 
 func (x *SyncReply) ProtoReflect() protoreflect.Message {
-	mi := &file_fog_proto_msgTypes[8]
+	mi := &file_fog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +1000,7 @@ func (x *SyncReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncReply.ProtoReflect.Descriptor instead.
 func (*SyncReply) Descriptor() ([]byte, []int) {
-	return file_fog_proto_rawDescGZIP(), []int{8}
+	return file_fog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SyncReply) GetFence() uint64 {
@@ -915,7 +1046,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_fog_proto_msgTypes[9]
+	mi := &file_fog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +1058,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_fog_proto_msgTypes[9]
+	mi := &file_fog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +1071,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_fog_proto_rawDescGZIP(), []int{9}
+	return file_fog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Inventory) GetKind() uint32 {
@@ -989,7 +1120,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_fog_proto_msgTypes[10]
+	mi := &file_fog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +1132,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_fog_proto_msgTypes[10]
+	mi := &file_fog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +1145,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_fog_proto_rawDescGZIP(), []int{10}
+	return file_fog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Append) GetRecords() []byte {
@@ -1046,7 +1177,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_fog_proto_msgTypes[11]
+	mi := &file_fog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1189,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_fog_proto_msgTypes[11]
+	mi := &file_fog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1202,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_fog_proto_rawDescGZIP(), []int{11}
+	return file_fog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Relay) GetAddress() []byte {
@@ -1100,6 +1231,59 @@ func (x *Relay) GetSlot() uint32 {
 		return x.Slot
 	}
 	return 0
+}
+
+type MemberKeys_Epoch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The identity key of each slot.
+	Keys          []byte `protobuf:"bytes,2,opt,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberKeys_Epoch) Reset() {
+	*x = MemberKeys_Epoch{}
+	mi := &file_fog_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberKeys_Epoch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberKeys_Epoch) ProtoMessage() {}
+
+func (x *MemberKeys_Epoch) ProtoReflect() protoreflect.Message {
+	mi := &file_fog_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberKeys_Epoch.ProtoReflect.Descriptor instead.
+func (*MemberKeys_Epoch) Descriptor() ([]byte, []int) {
+	return file_fog_proto_rawDescGZIP(), []int{8, 0}
+}
+
+func (x *MemberKeys_Epoch) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *MemberKeys_Epoch) GetKeys() []byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
 }
 
 var File_fog_proto protoreflect.FileDescriptor
@@ -1167,7 +1351,7 @@ const file_fog_proto_rawDesc = "" +
 	"\x05slots\x18\x04 \x01(\fR\x05slots\x12\"\n" +
 	"\ris_last_round\x18\x05 \x01(\bR\visLastRound\x12\x1d\n" +
 	"\n" +
-	"arrival_ms\x18\x06 \x01(\rR\tarrivalMs\"\xb5\x02\n" +
+	"arrival_ms\x18\x06 \x01(\rR\tarrivalMs\"\xc7\x03\n" +
 	"\fGroupMessage\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12)\n" +
 	"\x04sync\x18\x02 \x01(\v2\x13.fogsum.fog.v3.SyncH\x00R\x04sync\x129\n" +
@@ -1175,8 +1359,20 @@ const file_fog_proto_rawDesc = "" +
 	"sync_reply\x18\x03 \x01(\v2\x18.fogsum.fog.v3.SyncReplyH\x00R\tsyncReply\x12/\n" +
 	"\x06append\x18\x04 \x01(\v2\x15.fogsum.fog.v3.AppendH\x00R\x06append\x12.\n" +
 	"\x06uplink\x18\x05 \x01(\v2\x14.fogsum.fog.v3.RelayH\x00R\x06uplink\x122\n" +
-	"\bdownlink\x18\x06 \x01(\v2\x14.fogsum.fog.v3.RelayH\x00R\bdownlinkB\x06\n" +
-	"\x04kind\"\x95\x01\n" +
+	"\bdownlink\x18\x06 \x01(\v2\x14.fogsum.fog.v3.RelayH\x00R\bdownlink\x12R\n" +
+	"\x13member_keys_request\x18\a \x01(\v2 .fogsum.fog.v3.MemberKeysRequestH\x00R\x11memberKeysRequest\x12<\n" +
+	"\vmember_keys\x18\b \x01(\v2\x19.fogsum.fog.v3.MemberKeysH\x00R\n" +
+	"memberKeysB\x06\n" +
+	"\x04kind\":\n" +
+	"\x11MemberKeysRequest\x12%\n" +
+	"\x0econfig_version\x18\x01 \x01(\x04R\rconfigVersion\"\x9f\x01\n" +
+	"\n" +
+	"MemberKeys\x12%\n" +
+	"\x0econfig_version\x18\x01 \x01(\x04R\rconfigVersion\x127\n" +
+	"\x06epochs\x18\x02 \x03(\v2\x1f.fogsum.fog.v3.MemberKeys.EpochR\x06epochs\x1a1\n" +
+	"\x05Epoch\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x12\n" +
+	"\x04keys\x18\x02 \x01(\fR\x04keys\"\x95\x01\n" +
 	"\x04Sync\x12\x14\n" +
 	"\x05fence\x18\x01 \x01(\x04R\x05fence\x126\n" +
 	"\tinventory\x18\x02 \x03(\v2\x18.fogsum.fog.v3.InventoryR\tinventory\x12?\n" +
@@ -1213,7 +1409,7 @@ func file_fog_proto_rawDescGZIP() []byte {
 	return file_fog_proto_rawDescData
 }
 
-var file_fog_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_fog_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_fog_proto_goTypes = []any{
 	(*DeliverResponse)(nil),    // 0: fogsum.fog.v3.DeliverResponse
 	(*Envelope)(nil),           // 1: fogsum.fog.v3.Envelope
@@ -1222,35 +1418,41 @@ var file_fog_proto_goTypes = []any{
 	(*Heads)(nil),              // 4: fogsum.fog.v3.Heads
 	(*Absence)(nil),            // 5: fogsum.fog.v3.Absence
 	(*GroupMessage)(nil),       // 6: fogsum.fog.v3.GroupMessage
-	(*Sync)(nil),               // 7: fogsum.fog.v3.Sync
-	(*SyncReply)(nil),          // 8: fogsum.fog.v3.SyncReply
-	(*Inventory)(nil),          // 9: fogsum.fog.v3.Inventory
-	(*Append)(nil),             // 10: fogsum.fog.v3.Append
-	(*Relay)(nil),              // 11: fogsum.fog.v3.Relay
-	(*ReplicaCertificate)(nil), // 12: fogsum.v1.ReplicaCertificate
-	(*Member)(nil),             // 13: fogsum.v1.Member
+	(*MemberKeysRequest)(nil),  // 7: fogsum.fog.v3.MemberKeysRequest
+	(*MemberKeys)(nil),         // 8: fogsum.fog.v3.MemberKeys
+	(*Sync)(nil),               // 9: fogsum.fog.v3.Sync
+	(*SyncReply)(nil),          // 10: fogsum.fog.v3.SyncReply
+	(*Inventory)(nil),          // 11: fogsum.fog.v3.Inventory
+	(*Append)(nil),             // 12: fogsum.fog.v3.Append
+	(*Relay)(nil),              // 13: fogsum.fog.v3.Relay
+	(*MemberKeys_Epoch)(nil),   // 14: fogsum.fog.v3.MemberKeys.Epoch
+	(*ReplicaCertificate)(nil), // 15: fogsum.v1.ReplicaCertificate
+	(*Member)(nil),             // 16: fogsum.v1.Member
 }
 var file_fog_proto_depIdxs = []int32{
 	2,  // 0: fogsum.fog.v3.Envelope.meshes:type_name -> fogsum.fog.v3.LeaderStatus
 	6,  // 1: fogsum.fog.v3.Envelope.messages:type_name -> fogsum.fog.v3.GroupMessage
-	12, // 2: fogsum.fog.v3.Envelope.certificates:type_name -> fogsum.v1.ReplicaCertificate
-	13, // 3: fogsum.fog.v3.LeaderStatus.members:type_name -> fogsum.v1.Member
+	15, // 2: fogsum.fog.v3.Envelope.certificates:type_name -> fogsum.v1.ReplicaCertificate
+	16, // 3: fogsum.fog.v3.LeaderStatus.members:type_name -> fogsum.v1.Member
 	5,  // 4: fogsum.fog.v3.LeaderStatus.absences:type_name -> fogsum.fog.v3.Absence
 	3,  // 5: fogsum.fog.v3.LeaderStatus.collectors:type_name -> fogsum.fog.v3.CollectorState
 	4,  // 6: fogsum.fog.v3.LeaderStatus.heads:type_name -> fogsum.fog.v3.Heads
-	7,  // 7: fogsum.fog.v3.GroupMessage.sync:type_name -> fogsum.fog.v3.Sync
-	8,  // 8: fogsum.fog.v3.GroupMessage.sync_reply:type_name -> fogsum.fog.v3.SyncReply
-	10, // 9: fogsum.fog.v3.GroupMessage.append:type_name -> fogsum.fog.v3.Append
-	11, // 10: fogsum.fog.v3.GroupMessage.uplink:type_name -> fogsum.fog.v3.Relay
-	11, // 11: fogsum.fog.v3.GroupMessage.downlink:type_name -> fogsum.fog.v3.Relay
-	9,  // 12: fogsum.fog.v3.Sync.inventory:type_name -> fogsum.fog.v3.Inventory
-	12, // 13: fogsum.fog.v3.Sync.certificate:type_name -> fogsum.v1.ReplicaCertificate
-	9,  // 14: fogsum.fog.v3.SyncReply.inventory:type_name -> fogsum.fog.v3.Inventory
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	9,  // 7: fogsum.fog.v3.GroupMessage.sync:type_name -> fogsum.fog.v3.Sync
+	10, // 8: fogsum.fog.v3.GroupMessage.sync_reply:type_name -> fogsum.fog.v3.SyncReply
+	12, // 9: fogsum.fog.v3.GroupMessage.append:type_name -> fogsum.fog.v3.Append
+	13, // 10: fogsum.fog.v3.GroupMessage.uplink:type_name -> fogsum.fog.v3.Relay
+	13, // 11: fogsum.fog.v3.GroupMessage.downlink:type_name -> fogsum.fog.v3.Relay
+	7,  // 12: fogsum.fog.v3.GroupMessage.member_keys_request:type_name -> fogsum.fog.v3.MemberKeysRequest
+	8,  // 13: fogsum.fog.v3.GroupMessage.member_keys:type_name -> fogsum.fog.v3.MemberKeys
+	14, // 14: fogsum.fog.v3.MemberKeys.epochs:type_name -> fogsum.fog.v3.MemberKeys.Epoch
+	11, // 15: fogsum.fog.v3.Sync.inventory:type_name -> fogsum.fog.v3.Inventory
+	15, // 16: fogsum.fog.v3.Sync.certificate:type_name -> fogsum.v1.ReplicaCertificate
+	11, // 17: fogsum.fog.v3.SyncReply.inventory:type_name -> fogsum.fog.v3.Inventory
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_fog_proto_init() }
@@ -1265,6 +1467,8 @@ func file_fog_proto_init() {
 		(*GroupMessage_Append)(nil),
 		(*GroupMessage_Uplink)(nil),
 		(*GroupMessage_Downlink)(nil),
+		(*GroupMessage_MemberKeysRequest)(nil),
+		(*GroupMessage_MemberKeys)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1272,7 +1476,7 @@ func file_fog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fog_proto_rawDesc), len(file_fog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

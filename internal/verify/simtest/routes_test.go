@@ -18,19 +18,35 @@ import (
 func TestMeterFindsAMoveAfterItsEpochIsDropped(t *testing.T) {
 	runForSeeds(t, "dark", 2, func(t *testing.T, plan Plan) {
 		plan.MeterCounts = []int{20, 20}
+		runEpochScript(t, plan, (*simulation).moveDarkMeterAndDropItsEpoch)
+	})
+}
+
+func TestMeterThatReachesOnlyFollowersFindsAMoveAfterItsEpochIsDropped(t *testing.T) {
+	runForSeeds(t, "dark", 2, func(t *testing.T, plan Plan) {
+		plan.MeterCounts, plan.MeshCount = []int{20, 20}, 1
 		runEpochScript(t, plan, func(s *simulation) {
-			mover, interval := s.listNextMembers(s.operator.neighborhoods[0].roster, nil)[0], s.getOpenInterval()+4
-			s.applyFault(MeterDark, &s.history.metersByID[mover.ID].process, s.getDeadlineAfter(20)-s.now)
-			s.commitAmendment(0, roster.Amendment{Interval: interval, Remove: []string{mover.ID}})
-			s.commitAmendment(1, roster.Amendment{Interval: interval, Add: []roster.Member{mover}})
-			for range 3 {
-				s.advanceIntervals(5)
-				s.commitRequest(s.buildChange(RotateEpoch))
+			s.network.interceptDatagram = func(m *meterNode, datagram *meter.Datagram) {
+				if m == s.meters[0] && datagram.Node == 0 {
+					datagram.Data = nil
+				}
 			}
-			s.advanceIntervals(12)
-			s.requireCompleteTotals(s.getOpenInterval() - 2)
+			s.moveDarkMeterAndDropItsEpoch()
 		})
 	})
+}
+
+func (s *simulation) moveDarkMeterAndDropItsEpoch() {
+	mover, interval := s.listNextMembers(s.operator.neighborhoods[0].roster, nil)[0], s.getOpenInterval()+4
+	s.applyFault(MeterDark, &s.history.metersByID[mover.ID].process, s.getDeadlineAfter(20)-s.now)
+	s.commitAmendment(0, roster.Amendment{Interval: interval, Remove: []string{mover.ID}})
+	s.commitAmendment(1, roster.Amendment{Interval: interval, Add: []roster.Member{mover}})
+	for range 3 {
+		s.advanceIntervals(5)
+		s.commitRequest(s.buildChange(RotateEpoch))
+	}
+	s.advanceIntervals(12)
+	s.requireCompleteTotals(s.getOpenInterval() - 2)
 }
 
 func TestMeterThatGoesDarkInAKeySetupFindsItsMove(t *testing.T) {

@@ -1,0 +1,87 @@
+package node
+
+// A follower without the center may lack a roster. It then fetches the members' identity keys from its leader, so that
+// it stays a gateway for them. It uses those keys for nothing else.
+
+import (
+	"net/netip"
+
+	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/fog/peer"
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/wire"
+)
+
+// leaderKeys holds the last MemberKeys of sender. The epochs of config have only their number and their members' keys.
+type leaderKeys struct {
+	sender *peer.Peer
+	config *neighborhoodConfig
+}
+
+// getGatewayConfig returns the config of g.leaderKeys if it is newer than g.config, and otherwise that one.
+func (g *group) getGatewayConfig() *neighborhoodConfig {
+	if k := g.leaderKeys; k.config != nil && k.config.version > g.config.version && k.sender == g.findLeader() {
+		return k.config
+	}
+	return g.config
+}
+
+// requestMemberKeys follows a datagram from or to an unknown meter.
+func (g *group) requestMemberKeys() {
+	n, p := g.node, g.findLeader()
+	if g.config == nil || !n.isCenterUnreachable() || !p.IsReachable() || p.Heartbeat.CenterUnreachable ||
+		n.now < g.keyRequestDueAt {
+		return
+	}
+	g.keyRequestDueAt = n.now + g.mesh.timing.MaxBackoff()
+	request := &rpc.MemberKeysRequest{ConfigVersion: g.getGatewayConfig().version}
+	g.relay(p, &rpc.GroupMessage{Kind: &rpc.GroupMessage_MemberKeysRequest{MemberKeysRequest: request}})
+}
+
+func (g *group) sendMemberKeys(p *peer.Peer, request *rpc.MemberKeysRequest) {
+	if g.config == nil || g.config.version <= request.GetConfigVersion() {
+		return
+	}
+	message := &rpc.MemberKeys{ConfigVersion: g.config.version}
+	for _, e := range g.config.epochs {
+		encoded := &rpc.MemberKeys_Epoch{Epoch: uint32(e.roster.Epoch)}
+		for slot := range e.roster.Members {
+			encoded.Keys = append(encoded.Keys, e.roster.Members[slot].Key[:]...)
+		}
+		message.Epochs = append(message.Epochs, encoded)
+	}
+	g.relay(p, &rpc.GroupMessage{Kind: &rpc.GroupMessage_MemberKeys{MemberKeys: message}})
+}
+
+func (g *group) handleMemberKeys(p *peer.Peer, message *rpc.MemberKeys) {
+	if g.config == nil || p != g.findLeader() {
+		return
+	}
+	config := &neighborhoodConfig{version: message.GetConfigVersion()}
+	for _, encoded := range message.GetEpochs() {
+		r := &roster.Roster{Members: make([]roster.Member, len(encoded.Keys)/keys.Size)}
+		r.Epoch = uint16(encoded.Epoch)
+		for slot := range r.Members {
+			r.Members[slot].Key = keys.Public(encoded.Keys[slot*keys.Size:])
+		}
+		config.epochs = append(config.epochs, &epoch{roster: r, linkKeys: make([]keys.Symmetric, len(r.Members))})
+	}
+	g.leaderKeys = leaderKeys{p, config}
+}
+
+// relayWithLeaderKeys reports whether it has passed on an authentic datagram whose sender only the leader lists.
+func (g *group) relayWithLeaderKeys(source netip.AddrPort, datagram []byte) bool {
+	header, body, _ := wire.Split(datagram)
+	sender, found := g.findSenderIn(g.getGatewayConfig(), header, body)
+	if !found {
+		g.requestMemberKeys()
+		return false
+	}
+	linkKey, p := g.node.getLinkKey(sender.epoch, sender.slot), g.findLeader()
+	if linkKey == nil || !wire.Verify(datagram, linkKey) || !p.IsReachable() {
+		return false
+	}
+	g.relayUplink(p, source, header, body)
+	return true
+}
