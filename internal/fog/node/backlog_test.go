@@ -2,26 +2,67 @@ package node_test
 
 import (
 	"testing"
+	"time"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/fog/node"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
-func TestStepWithAClosedWindowTakesNoWorkForALongBacklog(t *testing.T) {
-	const totalCount = 300
+const backlogTotalCount = 300
+
+// newBacklogHarness returns a leader that has yet to fetch backlogTotalCount frozen sets.
+func newBacklogHarness(t *testing.T) *harness {
+	t.Helper()
 	h := newHarness(t, meterCount, nil)
 	h.state = &rpc.GroupState{Revision: 2, SettledBefore: interval}
-	for offset := range uint32(totalCount) {
+	for offset := range uint32(backlogTotalCount) {
 		h.state.Frozen = append(h.state.Frozen, interval+offset)
 	}
 	h.frozen = &rpc.Frozen{
 		Epoch: 1, RosterVersion: 1, Included: slotset.New(0), Aggregate: []byte{1},
 		Authorizations: make([]byte, meterCount*keys.TagSize),
 	}
-	h.now += totalCount * h.timing.Interval
+	h.now += backlogTotalCount * h.timing.Interval
+	return h
+}
+
+func TestStepWithAClosedWindowTakesNoWorkForALongBacklog(t *testing.T) {
+	h := newBacklogHarness(t)
 	h.advanceTime(2 * h.timing.Deadline)
 	if count := testing.AllocsPerRun(10, func() { h.Step() }); count > 10 {
-		t.Errorf("a step makes %.0f allocations with %d recoveries, expected at most 10", count, totalCount)
+		t.Errorf("a step makes %.0f allocations with %d recoveries, expected at most 10", count, backlogTotalCount)
+	}
+}
+
+// A frozen set of Paillier with 64 holders takes 230 ms at 64 kbit/s. After 1.5 s the center counts as unreachable.
+func TestBacklogFillsNoBackhaulForLongerThanTheCenterTimeout(t *testing.T) {
+	const recoveryCount = 32 // The other totals wait for these.
+	const roundTrip, centerTimeout = 100 * time.Millisecond, 1500 * time.Millisecond
+	for _, operationTime := range []time.Duration{230 * time.Millisecond, 30 * time.Millisecond, time.Millisecond} {
+		h := newBacklogHarness(t)
+		var queue []node.Exchange
+		h.queueExchange = func(exchange node.Exchange) { queue = append(queue, exchange) }
+		limit := h.now + 2*recoveryCount*operationTime + 8*roundTrip
+		for fetched := map[uint32]bool{}; len(fetched) < recoveryCount; {
+			batch, latency := queue, roundTrip
+			queue = nil
+			for _, exchange := range batch {
+				for _, operation := range exchange.Request.Operations {
+					if request := operation.GetGetFrozen(); request != nil {
+						fetched[request.Interval], latency = true, latency+operationTime
+					}
+				}
+			}
+			if h.advanceTime(latency); latency > centerTimeout || h.now > limit {
+				t.Fatalf("at %s per set, %d are fetched with %s left, and the last batch took %s, expected at most %s",
+					operationTime, len(fetched), limit-h.now, latency, centerTimeout)
+			}
+			for _, exchange := range batch {
+				h.answerExchange(h.Node, exchange)
+			}
+			h.runSteps()
+		}
 	}
 }

@@ -42,11 +42,13 @@ func newOperations(n *Node) operations {
 	return operations{node: n, retryAt: map[operationKey]time.Duration{}}
 }
 
-// request queues the result of build, unless key is in flight or waits for a retry.
-// handle gets the result, if the exchange succeeds.
-func (o operations) request(key operationKey, build func() *rpc.Operation, handle func(*rpc.Result)) {
-	n := o.node
-	if _, found := o.retryAt[key]; found {
+// request queues the result of build, unless key is in flight or waits for a retry, or window is full.
+// window may be nil. handle gets the result, if the exchange succeeds.
+func (o operations) request(
+	key operationKey, window *backlogWindow, build func() *rpc.Operation, handle func(*rpc.Result),
+) {
+	n, queuedAt := o.node, o.node.now
+	if _, found := o.retryAt[key]; found || window != nil && !window.admitOperation() {
 		return
 	}
 	o.retryAt[key] = never
@@ -55,6 +57,9 @@ func (o operations) request(key operationKey, build func() *rpc.Operation, handl
 		queue = &n.center.configQueue
 	}
 	*queue = append(*queue, queuedOperation{operation: build(), finish: func(result *rpc.Result) {
+		if window != nil {
+			window.finishOperation(result != nil, n.now-queuedAt, n.getCenterTimeout())
+		}
 		if o.retryAt[key] = n.now; result == nil {
 			return
 		}
@@ -129,10 +134,14 @@ type centerClient struct {
 	wallOrigin time.Time
 	// redirectDueAt limits the rate of redirectMeter.
 	redirectDueAt time.Duration
+	backlog       backlogWindow
 }
 
 func newCenterClient() centerClient {
-	return centerClient{inFlight: map[uint64]pendingExchange{}, waitingSince: never, recoveredAt: -never / 2}
+	return centerClient{
+		inFlight: map[uint64]pendingExchange{}, waitingSince: never, recoveredAt: -never / 2,
+		backlog: backlogWindow{size: minBacklogWindow},
+	}
 }
 
 // requestPoll fetches the assignment and the center's time soon.

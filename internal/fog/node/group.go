@@ -76,7 +76,7 @@ func (g *group) pollSettledReports() {
 // request is operations.request for this neighborhood. It applies the result's state first.
 func (g *group) request(key operationKey, build func() *rpc.Operation, handle func(*rpc.Result)) {
 	fence := g.mesh.state.Fence
-	g.operations.request(key, func() *rpc.Operation {
+	g.operations.request(key, g.selectWindow(key), func() *rpc.Operation {
 		operation := build()
 		operation.Neighborhood = g.neighborhood
 		return operation

@@ -85,6 +85,8 @@ type harness struct {
 	deliveries   []delivery
 	// alterEnvelope gets each envelope before its delivery. It may be nil.
 	alterEnvelope func(sender uint32, envelope node.Envelope)
+	// queueExchange, if set, gets each exchange in place of answerExchange.
+	queueExchange func(node.Exchange)
 	// isCutOff reports whether the datagrams of a replica to a slot are lost. It may be nil.
 	isCutOff func(replica uint32, slot int) bool
 	// respond gets each datagram that the radio delivers. It may be nil.
@@ -239,7 +241,11 @@ func (h *harness) applyOutput(n *node.Node, output node.Output) {
 		h.nodes[envelope.Node].HandleEnvelope(n.Node, proto.CloneOf(envelope.Message))
 	}
 	for _, exchange := range output.Exchanges {
-		h.answerExchange(n, exchange)
+		if h.queueExchange != nil {
+			h.queueExchange(exchange)
+		} else {
+			h.answerExchange(n, exchange)
+		}
 	}
 }
 

@@ -257,7 +257,7 @@ func (m *mesh) isJoined() bool {
 
 // requestLead asks the center to name this node as the leader, and synced as its members.
 func (m *mesh) requestLead(synced []*rpc.Member) {
-	m.operations.request(operationKey{kind: operationLead}, func() *rpc.Operation {
+	m.operations.request(operationKey{kind: operationLead}, nil, func() *rpc.Operation {
 		members := append([]*rpc.Member{{Node: m.node.Node, Incarnation: m.node.incarnation}}, synced...)
 		lead := &rpc.Lead{Mesh: m.getNumber(), Fence: m.state.Fence, Members: members}
 		return &rpc.Operation{Kind: &rpc.Operation_Lead{Lead: lead}}
