@@ -16,11 +16,36 @@ func (t *Total) addArrival() {
 
 func (t *Total) getOverloadCount() int { return max(t.enrolledCount/overloadDivisor, minOverloadCount) }
 
-// isOverloaded reports whether a congested link is still delivering the total's reports, from meters that no
-// request may reach: behind a NAT, or after several have moved.
+// isReceiving reports whether the total's reports are still arriving at the rate of an overload.
+func (t *Total) isReceiving() bool {
+	m := t.epoch.mesh
+	return len(t.arrivalTimes) == t.getOverloadCount() && m.now-t.arrivalTimes[0] <= overloadTicks*m.Timing.Tick()
+}
+
+// isOverloaded reports whether a congested link has had no room to ask the total's meters, or is still delivering
+// its reports from meters that no request may reach: behind a NAT, or after several have moved.
 func (t *Total) isOverloaded() bool {
 	m := t.epoch.mesh
-	return len(t.arrivalTimes) == t.getOverloadCount() && m.now-t.arrivalTimes[0] <= overloadTicks*m.Timing.Tick() &&
-		(m.HasNAT || m.retries.earlierMovedAt >= t.GetCloseTime()) &&
+	return t.hasUnaskedMeters() || t.isReceiving() && (m.HasNAT || m.retries.earlierMovedAt >= t.GetCloseTime()) &&
 		slices.ContainsFunc(t.epoch.collectors, func(c *Collector) bool { return c.window.Rate.IsLimit() })
+}
+
+// hasUnaskedMeters reports whether over 0.5% of the total's meters wait for a request, behind others that still bring
+// reports. Those count that were asked only before their reading, and all while first requests keep their retries
+// waiting. Other retries do not, because in a storm they go to dark meters.
+func (t *Total) hasUnaskedMeters() bool {
+	unaskedCount := 0
+	for meter := range t.iterateMissing {
+		if meter.heap == nil || meter.isSilent() || t.hasNoReading(meter) {
+			continue
+		}
+		wasAskedEarly := meter.isHeard && t.lacking.Contains(int(meter.Slot))
+		if wasAskedEarly || len(meter.collector.due[ClassReports]) >= minOverloadCount {
+			unaskedCount++
+		}
+	}
+	return 200*unaskedCount > t.enrolledCount && slices.ContainsFunc(t.epoch.mesh.epochs, func(e *Epoch) bool {
+		other := e.FindTotal(t.Interval)
+		return other != nil && other.isReceiving()
+	})
 }
