@@ -58,7 +58,8 @@ class Relay:
     def build_answer_fields(self, relayed_count: int, cursor: int, own_report_count: int) -> list[dict[Flag, bytes]]:
         """Returns the fields of the answer, and of each further one."""
         if not self.is_head():
-            return [{Flag.PARENT: self.ancestor} if self.ancestor else {}]
+            names_parent = self.ancestor and (self.held or own_report_count == 0)
+            return [{Flag.PARENT: self.ancestor} if names_parent else {}]
         if not self.held:
             return [{}]
         cursor = len(self.held) if len(self.held) == own_report_count else max(cursor, self.acked_count)

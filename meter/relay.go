@@ -42,6 +42,8 @@ const (
 type relay struct {
 	topology Topology
 	interval uint32
+	// requestedInterval is that of the own report which the request being handled asks for, or 0.
+	requestedInterval uint32
 	// held only grows. The parent has acked ackedCount reports, and the fog knows of announcedCount.
 	held                       wire.Bundle
 	ackedCount, announcedCount int
@@ -126,7 +128,7 @@ func (r *relay) holdsOwnReport(m *Meter, interval uint32) bool {
 
 // addOwnReport reports whether the report can be relayed.
 func (r *relay) addOwnReport(m *Meter, now Time, report *pendingReport) bool {
-	if r == nil {
+	if r == nil || report.interval == r.requestedInterval {
 		return false
 	}
 	e, body := report.epoch, m.loadReport(report)
@@ -306,7 +308,9 @@ func (r *relay) addToAnswer(m *Meter, now Time, request wire.ReportRequest, answ
 	}
 	r.wasAsked, r.noticeCount, r.routedSentCount = true, 0, 0
 	if !r.isHead() {
-		answer.Parent = r.parentName
+		if len(answer.Reports) == 0 || r.held.Count() > 0 { // With an own report, it makes the fog ask that meter.
+			answer.Parent = r.parentName
+		}
 		return
 	}
 	cursor := max(int(request.Cursor), r.ackedCount)

@@ -20,7 +20,7 @@ func (m *Meter) handleReportRequest(
 	if err := m.observeAddress(n, true); err != nil {
 		return err
 	}
-	if err := m.encryptWaitingReadings(now, out); err != nil {
+	if err := m.encryptForRequest(now, request, out); err != nil {
 		return err
 	}
 	answer := wire.Answer{Sequence: request.Sequence, Interval: request.Interval}
@@ -45,6 +45,16 @@ func (m *Meter) handleReportRequest(
 		m.emitAnswer(n, replica, header, &answer, out)
 	}
 	return nil
+}
+
+// encryptForRequest encrypts the readings that request has confirmed. One that the answer carries is not relayed
+// too: after an outage that is every meter's, and fetching the duplicates would take a third of the link.
+func (m *Meter) encryptForRequest(now Time, request wire.ReportRequest, out *Output) error {
+	if r := m.relay; r != nil && request.OwnCount > 0 {
+		r.requestedInterval = request.Interval
+		defer func() { r.requestedInterval = 0 }()
+	}
+	return m.encryptWaitingReadings(now, out)
 }
 
 // addRequestedReports adds the reports of e, which may be nil. The fog asks again if they are lost.
