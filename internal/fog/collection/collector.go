@@ -150,7 +150,9 @@ func (c *Collector) sendNext(class Class) bool {
 			return false
 		}
 		meter := (*due)[0]
-		if meter.unschedule(); !c.isOffsetsRequestQueued(meter) {
+		if meter.unschedule(); meter.awaitsSyncReply() {
+			meter.schedule(c.mesh.now + resumedBackoffTicks*c.mesh.Timing.Tick())
+		} else if !c.isOffsetsRequestQueued(meter) {
 			meter.ask()
 		}
 	}

@@ -39,6 +39,8 @@ type Meter struct {
 	// isHeard means that a datagram has arrived since the last timeout. It may be a replay.
 	isHeard bool
 	isAsked bool
+	// isSyncReplyQueued means that a reply to its sync request waits for the window.
+	isSyncReplyQueued bool
 	// exchangeSequence is that of the last share or diagnosis request.
 	exchangeSequence uint32
 	// heapIndex is the meter's position in heap, which is nil unless a request is due at dueAt.

@@ -35,7 +35,14 @@ func (l *leader) queueSyncReply(u uplink) Disposition {
 		l.isAwaited(u.meter) {
 		queue = &state.GetCollector().UrgentSetup
 	}
+	setQueued := func(isQueued bool) {
+		for alias := range u.iterateAliases {
+			alias.getState().SetSyncReplyQueued(isQueued)
+		}
+	}
+	setQueued(true)
 	serve := func() {
+		setQueued(false)
 		if rostersync.IsManifestRequest(u.body) {
 			for alias := range u.iterateAliases {
 				alias.getState().HandleManifestRequest(!u.group.canConfirmRoster())
