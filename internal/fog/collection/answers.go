@@ -100,7 +100,7 @@ func (meter *Meter) HandleAnswer(answer *wire.Answer) (isFresh bool) {
 	}
 	meter.updateHead(answer, isFresh)
 	if isFresh {
-		meter.isHeard = true
+		meter.isHeard, meter.awaitsRoster = true, answer.AwaitsRoster && len(answer.Reports) == 0
 		meter.noteMissingReports(r, answer)
 	}
 	if isFresh || answer.Relayed.Count() > 0 {

@@ -41,6 +41,8 @@ type Meter struct {
 	isAsked bool
 	// isSyncReplyQueued means that a reply to its sync request waits for the window.
 	isSyncReplyQueued bool
+	// awaitsRoster means that its last answer to a report request had that flag, and no report.
+	awaitsRoster bool
 	// exchangeSequence is that of the last share or diagnosis request.
 	exchangeSequence uint32
 	// heapIndex is the meter's position in heap, which is nil unless a request is due at dueAt.
