@@ -12,5 +12,4 @@ The models that tested the fixes left these. [scenarios/finds](../scenarios/find
 - From the code: `MayBePaused` counts a meter without an address as paused, and a command skips only a center node that was paused before its handshake.
 - From the code: large batches of freezes after an outage may never finish on a slow backhaul. With a cutoff over 90 s, a paused meter that goes dark may delay a total past 120 s.
 - After two replacements of one fog node and a restore, repeating the first is refused. `roster rotate --all` delayed one neighborhood by 40 days, to its scheduled change.
-- In process, bad register samples give wrong readings if their run begins in a gap that is filled later, or if an offset of 100 kWh spans two files.
 - The history checker flags `overdue_not_listed` once on seed 92001, for a total that no client read in its first 25 s.

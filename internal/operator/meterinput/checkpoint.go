@@ -3,6 +3,7 @@ package meterinput
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -12,8 +13,8 @@ import (
 	"fogsum.example/fogsum/meter"
 )
 
-// A checkpoint is checkpointVersion, a baselineStatus, a faultFreeSpan and the registers, in big-endian order.
-// Version 1 has no faultFreeSpan and no BaseWh.
+// A checkpoint is checkpointVersion, a baselineStatus, a faultFreeSpan, gapInterval and the registers, in big-endian
+// order. Version 1 has no faultFreeSpan, gapInterval, BaseWh or GapWh.
 const (
 	checkpointVersion = 2
 	// checkpointKey is of a kind that package meter does not use.
@@ -26,6 +27,7 @@ func (r *registerSubtractor) encodeCheckpoint() []byte {
 	// All values have a fixed size, so no call can fail.
 	data, _ := binary.Append([]byte{checkpointVersion}, binary.BigEndian, r.latest.baselineStatus)
 	data, _ = binary.Append(data, binary.BigEndian, r.latest.faultFree)
+	data = binary.BigEndian.AppendUint32(data, r.latest.gapInterval)
 	data, _ = binary.Append(data, binary.BigEndian, r.latest.registers)
 	return data
 }
@@ -41,10 +43,11 @@ func decodeCheckpoint(data []byte) (b baseline, err error) {
 	}
 	reader := bytes.NewReader(data[1:])
 	if err = binary.Read(reader, binary.BigEndian, &b.baselineStatus); err == nil && data[0] > 1 {
-		err = binary.Read(reader, binary.BigEndian, &b.faultFree)
+		err = errors.Join(binary.Read(reader, binary.BigEndian, &b.faultFree),
+			binary.Read(reader, binary.BigEndian, &b.gapInterval))
 	}
 	for err == nil && reader.Len() > 0 {
-		fields := []int64{3: unknownWh}
+		fields := []int64{3: unknownWh, 4: unknownWh}
 		if data[0] == 1 {
 			err = binary.Read(reader, binary.BigEndian, fields[:3])
 			if fields[2] != unknownWh && b.FaultInterval != b.Interval {
@@ -53,7 +56,7 @@ func decodeCheckpoint(data []byte) (b baseline, err error) {
 		} else {
 			err = binary.Read(reader, binary.BigEndian, fields)
 		}
-		b.registers = append(b.registers, register{fields[0], fields[1], fields[2], fields[3]})
+		b.registers = append(b.registers, register{fields[0], fields[1], fields[2], fields[3], fields[4]})
 	}
 	if err != nil {
 		return b, fmt.Errorf("%w: register checkpoint: %w", meter.ErrCorrupt, err)

@@ -47,6 +47,8 @@ type register struct {
 	PeakWh int64
 	// BaseWh is the value before the latest plausible rise, or unknownWh if there has been none.
 	BaseWh int64
+	// GapWh is the value at the baseline's gapInterval, or unknownWh if no sample has been missing.
+	GapWh int64
 }
 
 // isSuspect reports whether the register has not risen since it took a value that may be bad.
@@ -66,7 +68,9 @@ type baselineStatus struct {
 type baseline struct {
 	baselineStatus
 	faultFree faultFreeSpan
-	registers []register
+	// gapInterval closes at the last sample before the latest missing ones.
+	gapInterval uint32
+	registers   []register
 }
 
 // registerSubtractor converts samples of cumulative registers.
@@ -76,8 +80,8 @@ type registerSubtractor struct {
 	getCurrentInterval       func() uint32
 	// latest follows new samples, and replay those that a source sends again or late.
 	latest, replay baseline
-	// skippedInterval is the latest argument of skipReplay.
-	skippedInterval uint32
+	// skippedInterval is the latest argument of skipReplay, and replayedInterval that of the latest replayed sample.
+	skippedInterval, replayedInterval uint32
 }
 
 func (r *registerSubtractor) convertSample(s sample, next []energy.Channel) (meter.Reading, error) {
@@ -96,7 +100,9 @@ func (r *registerSubtractor) convertSample(s sample, next []energy.Channel) (met
 	}
 	b, fault := &r.latest, r.latest.FaultInterval
 	if isReplay {
-		b = &r.replay
+		if b, r.replayedInterval = &r.replay, s.Interval; r.isOutOfBounds(s) {
+			return s.Reading, errOutOfBounds
+		}
 	}
 	reading, err := r.advanceBaseline(b, s, next)
 	// A source that resumes at the bad sample omits the one that exposed it.
@@ -139,7 +145,8 @@ func (r *registerSubtractor) advanceBaseline(b *baseline, s sample, next []energ
 	if len(b.registers) != len(s.channels) {
 		b.Interval, b.IsDisputed, b.registers = s.Interval, false, nil
 		for _, channel := range s.channels {
-			b.registers = append(b.registers, register{roundRegister(channel), unknownWh, unknownWh, unknownWh})
+			b.registers = append(b.registers,
+				register{roundRegister(channel), unknownWh, unknownWh, unknownWh, unknownWh})
 		}
 		return s.Reading, errSkipped
 	}
@@ -149,6 +156,9 @@ func (r *registerSubtractor) advanceBaseline(b *baseline, s sample, next []energ
 	} else if s.Interval == b.Interval {
 		b.IsDisputed = b.IsDisputed || hasIncrease
 		return s.Reading, errRepeatedTime
+	}
+	if s.Interval > b.Interval+1 {
+		b.startGap()
 	}
 	var fault error
 	isConsecutive := s.Interval == b.Interval+1
@@ -210,7 +220,7 @@ func (r *registerSubtractor) advanceBaseline(b *baseline, s sample, next []energ
 func (r *registerSubtractor) advanceRegister(state *register, wh, nextWh, intervalCount int64) error {
 	previous, increaseWh := *state, r.computeChange(state.Wh, wh)
 	nextIncreaseWh, peakDistanceWh := r.computeChange(wh, nextWh), r.computeChange(previous.Wh, previous.PeakWh)
-	*state = register{Wh: wh, IncreaseWh: unknownWh, PeakWh: unknownWh, BaseWh: previous.BaseWh}
+	state.Wh, state.IncreaseWh, state.PeakWh = wh, unknownWh, unknownWh
 	switch {
 	case increaseWh < 0 || increaseWh > r.maxReadingWh*intervalCount || wh == 0 && increaseWh > 0:
 		// A rollover to exactly 0 is far rarer than a failed read.
@@ -233,10 +243,9 @@ func (r *registerSubtractor) advanceRegister(state *register, wh, nextWh, interv
 		return errDoubtfulStart // After a reset or a spike, the register would still be below its peak.
 	}
 	state.IncreaseWh = increaseWh
-	isConfirmed := previous.IncreaseWh > 0 && nextIncreaseWh > 0
 	maxIncreaseWh := max(maxUnconfirmedWh, maxJumpFactor*max(previous.IncreaseWh, nextIncreaseWh, 0))
 	switch {
-	case !isConfirmed && increaseWh > maxIncreaseWh*intervalCount:
+	case increaseWh > maxIncreaseWh*intervalCount:
 		state.PeakWh = previous.Wh
 		return errUnconfirmed
 	case increaseWh > 0:

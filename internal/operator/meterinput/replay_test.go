@@ -73,6 +73,12 @@ func TestHighRunWithinABackfillGivesNoWrongReading(t *testing.T) {
 // feedAcrossRestarts feeds each run to a new process with the same storage, and returns all readings and refusals.
 func feedAcrossRestarts(t *testing.T, isFile bool, runs ...[]registerRow) (readings string, refusals []error) {
 	t.Helper()
+	client, refusals := recordAcrossRestarts(t, isFile, runs...)
+	return client.formatReadings(), refusals
+}
+
+func recordAcrossRestarts(t *testing.T, isFile bool, runs ...[]registerRow) (client *fakeRecorder, refusals []error) {
+	t.Helper()
 	client, process := &fakeRecorder{}, Process{IsRegister: true}
 	process.Config.Storage = meter.NewMemoryStorage()
 	for _, run := range runs {
@@ -81,5 +87,5 @@ func feedAcrossRestarts(t *testing.T, isFile bool, runs ...[]registerRow) (readi
 			t.Fatal(err)
 		}
 	}
-	return client.formatReadings(), refusals
+	return client, refusals
 }

@@ -36,16 +36,20 @@ func feedRegisterRows(t *testing.T, truth, rows []registerRow, isFile bool) (rea
 	t.Helper()
 	client := &fakeRecorder{}
 	refusals, err := feedText(t, Process{IsRegister: true}, client, isFile, formatRegisterRows(rows))
-	for _, reading := range client.readings {
+	if err = errors.Join(err, checkReadings(truth, client.readings)); err != nil {
+		t.Fatalf("isFile %t: %v, in %s from %v", isFile, err, client.formatReadings(), rows)
+	}
+	return len(client.readings), len(refusals)
+}
+
+func checkReadings(truth []registerRow, readings []meter.Reading) (err error) {
+	for _, reading := range readings {
 		offset := reading.Interval - timing.IntervalAt(testStart)
 		if start, end := truth[offset].wh, truth[offset+1].wh; reading.Wh != end[0]-start[0]-(end[1]-start[1]) {
 			err = errors.Join(err, fmt.Errorf("reading %d is wrong", offset))
 		}
 	}
-	if err != nil {
-		t.Fatalf("isFile %t: %v, in %s from %v", isFile, err, client.formatReadings(), rows)
-	}
-	return len(client.readings), len(refusals)
+	return err
 }
 
 func TestNoRunOfBadSamplesGivesAWrongReading(t *testing.T) {
@@ -97,6 +101,9 @@ func TestIndistinguishableInputs(t *testing.T) {
 		"an idle export has spiked, or an active one is stuck": {
 			true, []string{"9000,70", "9400,90", "9800,70", "10200,70"}, "0:380 2:400",
 		},
+		"an unused export's first sample is bad, or a used one fails from its second": {
+			true, []string{"9000,65535", "9400,0", "9800,0"}, "1:400",
+		},
 		"a factory, or a register's first line": {false, []string{"120000"}, "0:120000"},
 	} {
 		for index := range test.values {
@@ -136,7 +143,7 @@ func TestCheckpointOfVersion1IsRead(t *testing.T) {
 		"\x80\x00\x00\x00\x00\x00\x00\x00"
 	actual, err := decodeCheckpoint([]byte("\x01\x00\x00\x00\x09\x00\x00\x00\x05\x01" +
 		strings.Repeat(wh+increaseWh+unknown, 2)))
-	expected := slices.Repeat([]register{{256, 7, unknownWh, unknownWh}}, 2)
+	expected := slices.Repeat([]register{{256, 7, unknownWh, unknownWh, unknownWh}}, 2)
 	if err != nil || actual.baselineStatus != (baselineStatus{9, 5, true}) ||
 		!slices.Equal(actual.registers, expected) {
 		t.Errorf("checkpoint is %v with error %v, expected registers %v", actual, err, expected)

@@ -1,0 +1,67 @@
+package meterinput
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+// drawSolarRows returns the registers of a home that imports and exports in each interval.
+func drawSolarRows(random *rand.Rand, rowCount int) []registerRow {
+	rows := []registerRow{{wh: [2]int64{5e6, 2e6}}}
+	for offset := 1; offset < rowCount; offset++ {
+		wh := rows[offset-1].wh
+		wh = [2]int64{wh[0] + 1 + random.Int64N(500), wh[1] + 1 + random.Int64N(500)}
+		rows = append(rows, registerRow{offset, wh})
+	}
+	return rows
+}
+
+// Lines have a gap with a run of bad samples, and the source sends that gap later, with or without a restart.
+func TestFaultWithinALateGapGivesNoWrongReading(t *testing.T) {
+	const rowCount, firstBadIndex = 30, 8
+	for seed := range uint64(1000) {
+		random := rand.New(rand.NewPCG(seed, 33))
+		truth := drawSolarRows(random, rowCount)
+		rows, badCount, channel, kind := slices.Clone(truth), 1+random.IntN(10), random.IntN(2), random.IntN(5)
+		for index := firstBadIndex; index < firstBadIndex+badCount; index++ {
+			rows[index].wh[channel] = []int64{
+				0, truth[firstBadIndex-3].wh[channel], truth[firstBadIndex].wh[channel] + 1<<14,
+				truth[index].wh[channel] + 100_000, 1<<32 - 1,
+			}[kind]
+		}
+		gapStart, gapEnd := 2+random.IntN(firstBadIndex-2), firstBadIndex+badCount+random.IntN(5)
+		// The late lines may include the samples on each side of the gap.
+		runs := [][]registerRow{
+			slices.Concat(rows[:gapStart+1], rows[gapEnd:]), rows[gapStart+random.IntN(2) : gapEnd+random.IntN(2)],
+		}
+		if random.IntN(2) == 0 {
+			runs = [][]registerRow{slices.Concat(runs...)}
+		}
+		client, _ := recordAcrossRestarts(t, false, runs...)
+		minCount := rowCount - 3 - badCount - faultReadingCount
+		if err := checkReadings(truth, client.readings); err != nil || len(client.readings) < minCount {
+			t.Fatalf("seed %d: %v, in %s from %v, expected %d readings", seed, err, client.formatReadings(), runs,
+				minCount)
+		}
+	}
+}
+
+// No file has both the start and the end of the offset, and the register rises on each side of its start.
+func TestOffsetAcrossTwoFilesGivesNoWrongReading(t *testing.T) {
+	const rowCount, firstBadIndex, badCount = 24, 8, 8
+	for channel := range 2 {
+		truth := listSteadyRows(rowCount, 400, 100)
+		rows := slices.Clone(truth)
+		for index := range badCount {
+			rows[firstBadIndex+index].wh[channel] += 100_000
+		}
+		for end := 2; end < rowCount-1; end++ {
+			client, _ := recordAcrossRestarts(t, true, rows[:end], rows[end:])
+			err := checkReadings(truth, client.readings)
+			if err != nil || len(client.readings) < rowCount-badCount-faultReadingCount {
+				t.Errorf("channel %d, second file from row %d: %v, in %s", channel, end, err, client.formatReadings())
+			}
+		}
+	}
+}
