@@ -20,6 +20,9 @@ const clockSavesPerInterval = 4
 // The wall clock and the monotonic timer may differ by maxClockJitter and 5% of the elapsed time without a step.
 const maxClockJitter, timerDriftDivisor = 2 * time.Second, 20
 
+// A kindClock record is clockState.stepSum and the wall time, followed by the dropped readings.
+const clockPrefixSize = 16
+
 var errMislabelled = errors.New("the reading was taken under a clock that was wrong by over half an interval")
 
 // clockState follows the steps of the wall clock. It is stored only while a reading has a clockLabel.
@@ -30,6 +33,10 @@ type clockState struct {
 	last      Time
 	isStarted bool
 	saveDueAt time.Duration
+	// dropped holds the readings that handleFogTime has dropped: see mislabelled.go.
+	// recheckAt is the earliest time at which they need the fog's time again.
+	dropped   []pendingReport
+	recheckAt time.Duration
 }
 
 // clockLabel describes the clock that has numbered an unencrypted reading.
@@ -64,10 +71,14 @@ func (m *Meter) observeClock(now Time) error {
 	}
 	if !c.last.Wall.IsZero() && step.Abs() > maxDrift {
 		c.stepSum, c.saveDueAt = c.stepSum+step, 0
+		if !c.isStarted {
+			c.excludeDowntime(max(step, 0))
+		}
 	}
 	c.last, c.isStarted = now, true
-	if !slices.ContainsFunc(m.pending, func(report pendingReport) bool { return report.label != nil }) ||
-		!m.expireOrArmTimer(now, c.saveDueAt) {
+	needsRecord := slices.ContainsFunc(m.pending, func(report pendingReport) bool { return report.label != nil }) ||
+		m.mayRestoreReading() || len(c.dropped) > 0 && c.saveDueAt == 0
+	if !needsRecord || !m.expireOrArmTimer(now, c.saveDueAt) {
 		return nil
 	}
 	return m.commitChanges(m.makeClockRecord())
@@ -80,19 +91,20 @@ func (m *Meter) makeClockRecord() Entry {
 	m.scheduleWakeup(c.saveDueAt)
 	value := binary.BigEndian.AppendUint64(nil, uint64(c.stepSum))
 	value = binary.BigEndian.AppendUint64(value, uint64(c.last.Wall.UnixMilli()))
-	return Entry{Key: kindClock.makeKey(0), Value: value}
+	return Entry{Key: kindClock.makeKey(0), Value: m.appendDroppedReadings(value)}
 }
 
 func (m *Meter) loadClock() error {
-	const size = 16
 	value := m.storage.Get(kindClock.makeKey(0))
 	if value == nil {
 		return nil
-	} else if len(value) != size {
-		return describeCorruption(kindClock, 0, fmt.Errorf("%d bytes, expected %d", len(value), size))
+	} else if len(value) < clockPrefixSize || (len(value)-clockPrefixSize)%droppedEntrySize != 0 {
+		return describeCorruption(kindClock, 0,
+			fmt.Errorf("%d bytes, expected %d plus a multiple of %d", len(value), clockPrefixSize, droppedEntrySize))
 	}
 	m.clock.stepSum = time.Duration(binary.BigEndian.Uint64(value))
 	m.clock.last.Wall = time.UnixMilli(int64(binary.BigEndian.Uint64(value[8:])))
+	m.loadDroppedReadings(value[clockPrefixSize:])
 	return nil
 }
 
@@ -105,26 +117,35 @@ func (m *Meter) isMislabelled(report *pendingReport, skew time.Duration) bool {
 	return lag < -tolerance || lag > tolerance && !report.label.precedesStart
 }
 
-// needsFogTime reports whether the wall clock contradicts the one that has numbered a reading.
-func (m *Meter) needsFogTime() bool {
-	return slices.ContainsFunc(m.pending, func(report pendingReport) bool { return m.isMislabelled(&report, 0) })
+// needsFogTime reports whether the wall clock contradicts a pending reading, or agrees with a dropped one.
+func (m *Meter) needsFogTime(now Time) bool {
+	return m.isRecheckDue(now) ||
+		slices.ContainsFunc(m.pending, func(report pendingReport) bool { return m.isMislabelled(&report, 0) })
 }
 
-// handleFogTime drops the readings that both the wall clock and the fog's time contradict, and releases
-// those that only the wall clock does.
+// handleFogTime drops the readings that both the wall clock and the fog's time contradict, releases
+// those that only the wall clock does, and restores the dropped ones that neither does.
 func (m *Meter) handleFogTime(now Time, section []byte, out *Output) error {
 	fogTime, err := rostersync.ParseTime(section)
 	if err == nil {
 		err = m.observeClock(now)
 	}
+	c, skew, droppedCount := &m.clock, fogTime.Sub(now.Wall), len(m.clock.dropped)
 	for index := len(m.pending) - 1; index >= 0 && err == nil; index-- {
 		switch report := &m.pending[index]; {
 		case !m.isMislabelled(report, 0):
-		case m.isMislabelled(report, fogTime.Sub(now.Wall)):
+		case m.isMislabelled(report, skew):
+			c.dropped = append(c.dropped, *report)
 			err = m.settleReport(index, EventDropped, errMislabelled, out)
 		default:
 			report.label = nil
 		}
 	}
-	return err
+	if err == nil && len(c.dropped) > droppedCount {
+		err = m.commitChanges(m.makeClockRecord())
+	}
+	if err != nil {
+		return err
+	}
+	return m.restoreDroppedReadings(now, skew)
 }

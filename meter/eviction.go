@@ -116,12 +116,15 @@ func (m *Meter) getPageUptime(pageID uint64) int64 {
 
 // eraseReadings erases the readings in erased, acked or not.
 func (m *Meter) eraseReadings(erased intervalRange, out *Output) error {
-	if err := m.dropReports(func(report pendingReport) bool {
-		return erased.contains(report.interval)
-	}, out); err != nil {
+	isErased := func(report pendingReport) bool { return erased.contains(report.interval) }
+	if err := m.dropReports(isErased, out); err != nil {
 		return err
 	}
 	var changes []Entry
+	m.clock.dropped = slices.DeleteFunc(m.clock.dropped, isErased)
+	if len(m.storage.Get(kindClock.makeKey(0))) > clockPrefixSize {
+		changes = append(changes, m.makeClockRecord())
+	}
 	for _, pageID := range listIDs(m.storage, kindReadings) {
 		if page := getPageRange(pageID); page.end <= erased.first || page.first >= erased.end {
 			continue

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"net/netip"
 	"slices"
+	"time"
 
 	"fogsum.example/fogsum/internal/crypto/centerlink"
 	"fogsum.example/fogsum/internal/crypto/keys"
@@ -35,6 +36,8 @@ type group struct {
 	rosters      []*roster.Roster
 	server       *rostersync.Server
 
+	// skew is the error of the time section.
+	skew time.Duration
 	// alterBody, if set, replaces each body before it is authenticated.
 	alterBody func(d *device, body []byte) []byte
 	// status, if set, is the reply to every report and poll. The stub then sends no request.
@@ -275,7 +278,7 @@ func (g *group) makeReplies(d *device, node uint32, datagram []byte) (replies []
 			g.storeEpochKey(d, key)
 			body = g.server.RespondToUpload(d.key, body, true)
 		} else if rostersync.IsTimeRequest(body) {
-			body = rostersync.MakeTimeReply(body, g.network.getWallTime())
+			body = rostersync.MakeTimeReply(body, g.network.getWallTime().Add(g.skew))
 		} else {
 			body = requireValue(g.server.Respond(requireValue(rostersync.RequestKey(body)), body))
 		}

@@ -4,8 +4,9 @@ package meter
 //
 // Invariants:
 //   - An interval enters the history at most once, ever, in the same commit as
-//     its kindReport record. Nothing else creates that record, so a meter
-//     produces one report per interval across all epochs and neighborhoods.
+//     its kindReport record. Only restoreDroppedReadings creates that record again,
+//     for a reading that was never encrypted, so a meter produces one report per
+//     interval across all epochs and neighborhoods.
 //   - An evicted interval is refused for ever: see eviction.go.
 
 import (

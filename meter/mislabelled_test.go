@@ -146,3 +146,55 @@ func TestSmallClockStepsAddUpAndDriftDoesNot(t *testing.T) {
 		}
 	}
 }
+
+// The meter's and the center's clocks contradict a waiting reading, and then change again.
+func TestDroppedReadingIsRestoredOnlyIfBothClocksAgreeWithIt(t *testing.T) {
+	type step struct {
+		meterSkew, centerSkew time.Duration
+		// downtime, unless 0, precedes a restart with these clocks.
+		downtime time.Duration
+	}
+	const hour = time.Hour
+	for name, c := range map[string]struct {
+		labelSkew time.Duration
+		steps     []step
+	}{
+		"both ahead":                      {0, []step{{hour, hour, 0}, {}}},
+		"both behind":                     {0, []step{{-hour, -hour, 0}, {}}},
+		"the center is corrected last":    {0, []step{{hour, -hour, 0}, {0, -hour, 0}, {}}},
+		"the meter is corrected last":     {0, []step{{hour, hour, 0}, {hour, 0, 0}, {}}},
+		"restart while both are ahead":    {0, []step{{hour, hour, 0}, {hour, hour, hour}, {}}},
+		"restart between the corrections": {0, []step{{-hour, -hour, 0}, {0, -hour, 0}, {0, 0, hour}}},
+		"wrong, and wrong again":          {hour, []step{{}, {hour, 0, 0}, {}}},
+		"wrong again until a restart":     {hour, []step{{}, {hour, 0, 0}, {0, 0, time.Minute}}},
+		"ahead, and off for as long":      {hour, []step{{}, {0, 0, hour}}},
+		"ahead, and stopped while off":    {hour, []step{{}, {-hour, 0, hour}, {}}},
+		"behind at each start":            {-hour, []step{{}, {-hour, 0, time.Minute}, {}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t)
+			g, d := n.startGroup(scheme.ElGamal, 1), n.devices[0]
+			d.isDark, d.skew = true, c.labelSkew
+			n.runUntil(firstInterval+10, 0)
+			interval := n.timing.IntervalAt(n.getWallTime().Add(d.skew)) - 1
+			d.checkError(d.recordReading(d.makeReading(interval)))
+			d.isDark = false
+			for index, step := range c.steps {
+				if d.skew, g.skew = step.meterSkew, step.centerSkew; step.downtime > 0 {
+					d.restartAfter(step.downtime)
+				}
+				d.checkError(d.callMeter(d.Tick))
+				n.runFor(2 * hour)
+				isExpected := c.labelSkew == 0 && index == len(c.steps)-1
+				if isReported := g.reports[messageID{d, interval}] != nil; isReported != isExpected {
+					t.Fatalf("after step %d, isReported is %t, expected %t", index, isReported, isExpected)
+				}
+			}
+			clear(g.reports)
+			d.restartAfter(time.Minute)
+			if n.runFor(2 * hour); len(g.reports) > 0 {
+				t.Error("the meter has made a report after another restart")
+			}
+		})
+	}
+}

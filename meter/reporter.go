@@ -110,6 +110,9 @@ func (m *Meter) encryptWaitingReadings(now Time, out *Output) error {
 	if err := m.observeClock(now); err != nil {
 		return err
 	}
+	if n := m.findCurrentNeighborhood(); n != nil && m.isRecheckDue(now) {
+		m.ensureSync(n)
+	}
 	for index := len(m.pending) - 1; index >= 0; index-- {
 		report := &m.pending[index]
 		if report.epoch != nil {

@@ -290,7 +290,7 @@ func (m *Meter) sendSyncRequests(now Time, n *neighborhood, out *Output) {
 		return
 	}
 	isUrgent := s.request != nil || m.hasUnencryptedReading() || m.countEnrolledEpochs() == 0
-	if m.canDeferSync(n) {
+	if m.canDeferSync(now, n) {
 		if isUrgent = false; !m.isDeferredSyncDue(now, s) {
 			return
 		}

@@ -228,7 +228,7 @@ func (m *Meter) startNextDownload(now Time, n *neighborhood, out *Output) error 
 	case s.request != nil && !n.lacksRoster(s.request) && s.lateKeyDownloadCount < 2:
 		s.lateKeyDownloadCount++
 		s.fetchLateKeys(n.findEpochByNumber(s.request.epoch), s.lateKeyDownloadCount == 1)
-	case m.needsFogTime():
+	case m.needsFogTime(now):
 		s.download, s.timeRequestedAt = m.newDownloadWithNonce(rostersync.SectionTime), now.Monotonic
 	case s.announcedEpoch != nil:
 		s.fetchLateKeys(s.announcedEpoch, true)

@@ -30,9 +30,9 @@ func (m *Meter) expireOrArmSetupTimer(now Time, timer *setupTimer, isUrgent bool
 
 // canDeferSync reports whether the sync of n can wait for an idle period, on a link without spare capacity.
 // It can while the fog's requests confirm the epoch. See journal/bug-roster-change-collapses-mesh.md.
-func (m *Meter) canDeferSync(n *neighborhood) bool {
+func (m *Meter) canDeferSync(now Time, n *neighborhood) bool {
 	s := n.sync
-	if s.onlyConfirms || s.request != nil || m.getFallbackSpread() == 0 || m.needsFogTime() ||
+	if s.onlyConfirms || s.request != nil || m.getFallbackSpread() == 0 || m.needsFogTime(now) ||
 		m.countEnrolledEpochs() == 0 {
 		return false
 	}

@@ -1,17 +1,11 @@
 package simtest
 
-import (
-	"testing"
+import "testing"
 
-	"fogsum.example/fogsum/internal/verify/knownbug"
-)
-
+// The clocks of three meters and the center are wrong at once. See journal/bug-unfetched-readings-after-faults.md.
 func TestReadingsAreFetchedSoonAfterRandomFaultsHaveHealed(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "unfetched-readings-after-faults", "^no_lost_total .* is not frozen", func() error {
-		if violation := newTestSimulation(DrawPlan(8331043)).runToEnd().Violation; violation != nil {
-			return violation
-		}
-		return nil
-	})
+	if violation := newTestSimulation(DrawPlan(8331043)).runToEnd().Violation; violation != nil {
+		t.Error(violation)
+	}
 }
