@@ -61,8 +61,6 @@ type change struct {
 	omitsExtension bool
 	// backfill is nil unless an epoch precedes next: see expiry.go.
 	backfill *roster.Spec
-	// needsBackfillException means that only an exception would allow a backfill.
-	needsBackfillException bool
 }
 
 // compareMembers validates the proposed roster, and finds how it differs from the archive.

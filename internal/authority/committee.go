@@ -20,47 +20,50 @@ const erasureDelay = 7 * day
 const foreignEpoch = 0
 
 // recordCommittees adds the committee of each of rosters to history, or extends its expiry.
-func recordCommittees(history *enrollmentpb.NeighborhoodHistory, rosters roster.Schedule) {
-	for _, r := range rosters {
+func (r *Review) recordCommittees(history *enrollmentpb.NeighborhoodHistory, rosters roster.Schedule) {
+	for _, signed := range rosters {
 		index := slices.IndexFunc(history.Committees, func(committee *enrollmentpb.Committee) bool {
-			return committee.Epoch == uint32(r.Epoch)
+			return committee.Epoch == uint32(signed.Epoch)
 		})
 		if index >= 0 {
-			history.Committees[index].ExpiryInterval = max(history.Committees[index].ExpiryInterval, r.ExpiryInterval)
-		} else if !r.IsClosing() {
-			history.Committees = append(history.Committees, newCommittee(r))
+			committee := history.Committees[index]
+			committee.ExpiryInterval = max(committee.ExpiryInterval, r.findCommitteeExpiry(signed))
+		} else if !signed.IsClosing() {
+			history.Committees = append(history.Committees, r.newCommittee(signed))
 		}
 	}
 }
 
-func newCommittee(r *roster.Roster) *enrollmentpb.Committee {
-	committee := &enrollmentpb.Committee{Epoch: uint32(r.Epoch), ExpiryInterval: r.ExpiryInterval}
-	for _, slot := range r.Committee {
-		committee.HolderKeys = append(committee.HolderKeys, r.Members[slot].Key[:]...)
+// findCommitteeExpiry returns the end of the lifetime of the keys in signed. However early that roster expires, an
+// extension or a later epoch that lists the same keys can keep them in the holders until then.
+func (r *Review) findCommitteeExpiry(signed *roster.Roster) uint32 {
+	return max(signed.ExpiryInterval, r.addDuration(signed.FirstInterval, roster.MaxEpochLength))
+}
+
+func (r *Review) newCommittee(signed *roster.Roster) *enrollmentpb.Committee {
+	committee := &enrollmentpb.Committee{Epoch: uint32(signed.Epoch), ExpiryInterval: r.findCommitteeExpiry(signed)}
+	for _, slot := range signed.Committee {
+		committee.HolderKeys = append(committee.HolderKeys, signed.Members[slot].Key[:]...)
 	}
 	return committee
 }
 
-// recordBackfillCommittees adds the committee of the backfill for the lifetime of its keys, which the next epoch
-// keeps in use. It also adds that of a source, with foreignEpoch, if enough of its keys are here to expose it.
+// recordBackfillCommittees adds the committee of a source's backfill, with foreignEpoch, if enough of its keys are
+// here to expose it.
 func (c *change) recordBackfillCommittees() {
-	for _, source := range slices.Concat([]*change{c}, c.linked) {
+	for _, source := range c.linked {
 		if source.backfill == nil {
 			continue
 		}
-		backfill := source.rosters.FindRoster(source.backfill.FirstInterval)
-		committee, listedKeys := newCommittee(backfill), c.next.ListEpochKeys()
-		committee.ExpiryInterval = c.review.addDuration(backfill.FirstInterval, roster.MaxEpochLength)
-		if source != c {
-			sharedSlots := slices.DeleteFunc(slices.Clone(backfill.Committee), func(slot int) bool {
-				return !slices.Contains(listedKeys, backfill.Members[slot].EpochKey)
-			})
-			if len(sharedSlots) < roster.ComputeExposureLimit(backfill.CommitteeSize) {
-				continue
-			}
+		backfill, listedKeys := source.rosters.FindRoster(source.backfill.FirstInterval), c.next.ListEpochKeys()
+		sharedSlots := slices.DeleteFunc(slices.Clone(backfill.Committee), func(slot int) bool {
+			return !slices.Contains(listedKeys, backfill.Members[slot].EpochKey)
+		})
+		if len(sharedSlots) >= roster.ComputeExposureLimit(backfill.CommitteeSize) {
+			committee := c.review.newCommittee(backfill)
 			committee.Epoch = foreignEpoch
+			c.history.Committees = append(c.history.Committees, committee)
 		}
-		c.history.Committees = append(c.history.Committees, committee)
 	}
 }
 
@@ -136,15 +139,20 @@ func (c *change) checkClosure() {
 	}
 }
 
-// allowsLeavingHolders reports whether leavingCount meters may hold any seats of a backfill epoch. That needs the
-// exception for losing a committee. A change that is possible without one gets no backfill by default.
-func (c *change) allowsLeavingHolders(leavingCount int) bool {
+// checkLeavingHolders reports whether leavingCount meters may hold any seats of a backfill epoch from firstInterval.
+// That needs the exception for losing a committee. Without it the totals are lost, which violates RuleGap.
+func (c *change) checkLeavingHolders(leavingCount int, firstInterval uint32) bool {
 	rule := RuleHolders
 	if c.isClosing() {
 		rule = RuleClosure
 	}
-	if !c.violatesRule(rule) && slices.Contains(c.review.decisions.Exceptions, Exception{rule, c.spec.NeighborhoodID}) {
+	switch {
+	case c.violatesRule(rule):
+	case slices.Contains(c.review.decisions.Exceptions, Exception{rule, c.spec.NeighborhoodID}):
 		c.report(rule, "meters that leave, and may hold seats in the backfill epoch: %d", leavingCount)
+	default:
+		c.report(RuleGap, "loses the totals from %s to %s; the exception %s keeps them, but leaves their keys in "+
+			"meters that leave", c.review.formatInterval(firstInterval), c.review.formatInterval(c.firstInterval), rule)
 	}
 	return c.violatesRule(rule)
 }

@@ -96,3 +96,31 @@ func TestNewcomersGetFewSeatsForAYear(t *testing.T) {
 		t.Errorf("after a year they have %d seats, expected about 32", countNewcomers())
 	}
 }
+
+func TestHoldersCountWhileALaterEpochCanShareTheirKeys(t *testing.T) {
+	f := newFixture(t)
+	f.now = f.now.Add(40 * day)
+	rotation := f.proposeRotation("large")
+	rotation.ExpiryInterval = rotation.EffectiveInterval + 10*96
+	f.applyProposal(rotation)
+	short := f.findRoster("large")
+	f.darkIDs = repeatRow(200, "large-%d")
+	signed, _ := f.requireSignature(f.proposeReset("large"))
+	f.applySigned(signed)
+	var rows []string
+	for _, slot := range short.Committee {
+		if reset := f.findRoster("large"); !slices.Contains(reset.Committee, slot) &&
+			reset.Members[slot].EpochKey == short.Members[slot].EpochKey {
+			rows = append(rows, "retire,"+short.Members[slot].ID)
+		}
+	}
+	f.now = f.now.Add(18 * day)
+	f.requireRefusal(f.proposeChanges(rows[:7]...), "holders:large")
+}
+
+// The source's rule holders would not see these meters leave, and an extension would enroll them there again.
+func TestNoMeterJoinsFromAnExpiredRosterThatStillListsIt(t *testing.T) {
+	f := newMoveFixture(t)
+	f.now, f.omittedIDs = f.now.Add(46*day), []string{"third"}
+	f.requireRefusal(f.proposeChanges(repeatRow(45, "move,third-%d,large")...), "overlap:large")
+}

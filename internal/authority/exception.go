@@ -33,10 +33,13 @@ const (
 	RuleDraws Rule = "draws"
 	// RuleStaleKey: an epoch key that an earlier roster has used.
 	RuleStaleKey Rule = "stale-key"
+	// RuleGap: an expired roster's totals are lost, because their backfill lacks the exception RuleClosure or
+	// RuleHolders. It protects totals, and not privacy.
+	RuleGap Rule = "gap"
 )
 
 var exceptableRules = []Rule{
-	RuleRetired, RuleOverlap, RuleSize, RulePeers, RuleMove, RuleHolders, RuleClosure, RuleDraws, RuleStaleKey,
+	RuleRetired, RuleOverlap, RuleSize, RulePeers, RuleMove, RuleHolders, RuleClosure, RuleDraws, RuleStaleKey, RuleGap,
 }
 
 // Exception suspends one rule for one neighborhood in one proposal.

@@ -117,8 +117,7 @@ func (c *change) planBackfill(expired rosterEnd, firstInterval uint32) {
 	}
 	if roster.CanFormCommittee(spec.Members, restricted) {
 		spec.Newcomers = restricted
-	} else if !c.allowsLeavingHolders(leaving.Count()) {
-		c.needsBackfillException = true
+	} else if !c.checkLeavingHolders(leaving.Count(), firstInterval) {
 		return
 	}
 	// The new epoch supersedes it, but a dark meter that still has its readings would refuse an expired roster.

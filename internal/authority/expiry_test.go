@@ -198,12 +198,28 @@ func TestBackfillExposesNoCommitteeWithoutAnException(t *testing.T) {
 	if backfill.Epoch != 2 || len(retiredSlots) > 6 {
 		t.Errorf("epoch %d has %d retired holders, expected epoch 2 with at most 6", backfill.Epoch, len(retiredSlots))
 	}
-	f.requireText(f.applyProposal(f.proposeMerge("", "small")), "backfill needs the exception")
+	f.requireText(f.applyProposal(f.proposeMerge("", "small"), "gap:small"), "Exceptions: gap 1")
 	if f.findSchedule("small").FindRoster(f.options.PlannedInterval).Epoch != small.Epoch {
-		t.Error("the closure without an exception has a backfill")
+		t.Error("the closure without the exception closure has a backfill")
 	}
-	f.requireText(f.applyProposal(f.proposeMerge("", "third"), "closure:third"), "Exceptions: closure 1")
+	signed, diff := f.requireSignature(f.proposeMerge("", "third"), "closure:third")
+	f.requireText(diff, "Exceptions: closure 1")
+	f.applySigned(signed)
 	f.requireBackfill(third)
+}
+
+func TestLateClosureLosesNoTotalWithoutADecision(t *testing.T) {
+	f := newFixture(t)
+	expired := f.findRoster("small")
+	f.now = f.now.Add(53 * day)
+	closure := f.proposeMerge("", "small")
+	warnings, err := f.newCheck().ReviewProposal(closure)
+	f.requireSuccess(err)
+	f.requireText(warnings, "the exception closure keeps them")
+	f.requireRefusal(closure, "gap:small")
+	signed, _ := f.requireSignature(closure, "closure:small")
+	f.applySigned(signed)
+	f.requireBackfill(expired)
 }
 
 func TestResetSkipsItsBackfillWhileAForgedRosterIsValid(t *testing.T) {
@@ -292,7 +308,7 @@ func TestExtensionPostponesNoErasureOnWhichARemovalRelies(t *testing.T) {
 				proposal = f.proposeChanges(repeatRow(retiredCount, "retire,large-%d")...)
 			}
 			proposal.EffectiveInterval = options.ExpiryInterval + 8*96
-			f.applyProposal(proposal)
+			f.applyProposal(proposal, "gap:large", "holders:large")
 			if r := f.findSchedule("large").FindRoster(options.EffectiveInterval); r.ExpiryInterval !=
 				options.ExpiryInterval {
 				t.Errorf("epoch %d expires at %d, expected %d", r.Epoch, r.ExpiryInterval, options.ExpiryInterval)
@@ -312,7 +328,7 @@ func TestCancellationOfAClosureBackfillsTheExpiredRoster(t *testing.T) {
 	f := newFixture(t)
 	expired := f.findRoster("large")
 	f.now, f.extraLead = f.now.Add(46*day), 7*day
-	f.applyProposal(f.proposeMerge("", "large"))
+	f.applyProposal(f.proposeMerge("", "large"), "gap:large")
 	f.extraLead = 0
 	cancellation := f.proposeCancellation("large")
 	for index, member := range expired.Members {

@@ -31,7 +31,7 @@ func (r *Review) advanceHistory(number, baseVersion uint32) *enrollmentpb.Neighb
 	history.Memberships = slices.DeleteFunc(history.Memberships, func(membership *enrollmentpb.Membership) bool {
 		return membership.UntilInterval != 0 && r.addDuration(membership.UntilInterval, peerWindow) <= r.currentInterval
 	})
-	recordCommittees(history, r.authority.signed[number]) // An archive before version 3 lacks them.
+	r.recordCommittees(history, r.authority.signed[number]) // An archive before version 3 lacks them.
 	history.Committees = slices.DeleteFunc(history.Committees, func(committee *enrollmentpb.Committee) bool {
 		return r.findErasureInterval(committee.ExpiryInterval) <= r.currentInterval
 	})
@@ -44,7 +44,7 @@ func (c *change) updateHistory() {
 	history.LiveUntilInterval = max(history.LiveUntilInterval, c.next.ExpiryInterval)
 	c.recordStep()
 	c.recordBackfillCommittees()
-	recordCommittees(history, c.rosters)
+	c.review.recordCommittees(history, c.rosters)
 	if c.epochReason != "" && !c.isClosing() || c.backfill != nil {
 		history.KeyOriginInterval = c.keyOrigin
 		history.Draws = append(history.Draws, &enrollmentpb.CommitteeDraw{

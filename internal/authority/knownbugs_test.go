@@ -64,19 +64,6 @@ func TestMergeFollowsARenewalBeforeItsMetersUploadAKey(t *testing.T) {
 	})
 }
 
-// See journal/bug-late-closure-lacks-backfill.md.
-func TestClosureWithoutAnExceptionBackfillsTheExpiredRoster(t *testing.T) {
-	f := newFixture(t)
-	f.now = f.now.Add(53 * day)
-	f.applyProposal(f.proposeMerge("", "small"))
-	knownbug.Expect(t, "late-closure-lacks-backfill", "no roster covers", func() error {
-		if interval := f.options.PlannedInterval; !f.findSchedule("small").FindRoster(interval).Covers(interval) {
-			return errors.New("no roster covers the time before the closure")
-		}
-		return nil
-	})
-}
-
 // The fourth release's firmware refuses a key of another neighborhood: see journal/bug-merge-backfill-old-firmware.md.
 func TestMissedMergeOfAnExpiredNeighborhoodSharesNoKey(t *testing.T) {
 	f := newMoveFixture(t)

@@ -1,7 +1,6 @@
 package authority
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -120,9 +119,10 @@ func (c *change) isOverlapping(meter *enrollmentpb.MeterIdentity) bool {
 	if current == nil || c.isLocal(current) {
 		return false
 	}
-	until := cmp.Or(current.UntilInterval, c.review.authority.Histories[current.Neighborhood].LiveUntilInterval)
-	if source := c.review.changeByNumber[current.Neighborhood]; source != nil && current.UntilInterval == 0 {
-		if !source.isLeaving[keys.Public(meter.Key)] {
+	until := current.UntilInterval
+	if until == 0 { // Even after its expiry, an extension or a backfill can continue that enrollment.
+		source := c.review.changeByNumber[current.Neighborhood]
+		if source == nil || !source.isLeaving[keys.Public(meter.Key)] {
 			return true
 		}
 		until = source.spec.FirstInterval

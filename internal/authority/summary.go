@@ -40,9 +40,6 @@ var notes = []struct {
 	{"Neighborhoods without valid epoch keys, which have no total until their next rotation", func(c *change) bool {
 		return c.hasPlaceholderKeys
 	}},
-	{"Expired neighborhoods whose backfill needs the exception closure or holders", func(c *change) bool {
-		return c.needsBackfillException
-	}},
 	{"Neighborhoods whose change takes effect later than proposed", (*change).isPostponed},
 	{"Neighborhoods with another scheme or other limits", func(c *change) bool {
 		return c.previous != nil && (c.spec.Scheme != c.previous.Scheme || c.spec.Limits != c.previous.Limits)
