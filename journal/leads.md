@@ -11,5 +11,5 @@ The models that tested the fixes left these. [scenarios/finds](../scenarios/find
 - From the code: after a step of its clock, a meter's sync may stall on a fog node of the fourth release, or on a link too slow for the time's tolerance (`needsFogTime`).
 - From the code: `MayBePaused` counts a meter without an address as paused.
 - From the code: large batches of freezes after an outage may never finish on a slow backhaul. With a cutoff over 90 s, a paused meter that goes dark may delay a total past 120 s.
-- `roster rotate --all` delayed one neighborhood by 40 days, to its scheduled change.
+-
 - In process, bad register samples give wrong readings if their run begins in a gap that is filled later, or if an offset of 100 kWh spans two files.

@@ -61,8 +61,8 @@ func (o *privacyOracle) addRosters(rosters []*roster.Roster, currentInterval uin
 	return nil
 }
 
-// recordEpochKeys postpones the erasure of each key in r, for the holders that have installed an earlier roster with it.
-// Those accept r only before they erase that key, and within its 45 days.
+// recordEpochKeys postpones the erasure of each key in r, for the holders that have installed an earlier roster with
+// it. Those accept r only before they erase that key, and within its 45 days.
 func (o *privacyOracle) recordEpochKeys(r *roster.Roster, currentInterval uint32) {
 	erasure := r.ExpiryInterval + erasureIntervalCount
 	for _, member := range r.Members {
@@ -94,7 +94,8 @@ func (o *privacyOracle) replayMemberships(currentInterval uint32) error {
 	for _, interval := range o.listBoundaries(currentInterval) {
 		after, isEnrolled := map[enrollmentKey]bool{}, map[keys.Public]bool{}
 		for number, schedule := range o.schedules {
-			// An extension can revive an expired roster. A backfill continues the center's, which lacks a missed change.
+			// An expired roster counts, because an extension can revive it. A backfill is exempt: it continues the
+			// center's roster, which lacks any missed change.
 			members := schedule.ListMembers(interval)
 			isBackfill := len(members) > 0 && slices.ContainsFunc(o.rosters, schedule.FindRoster(interval).IsBackfillOf)
 			for _, member := range members {
@@ -103,7 +104,8 @@ func (o *privacyOracle) replayMemberships(currentInterval uint32) error {
 					continue
 				}
 				// A new epoch may carry a missed removal as a scheduled one.
-				if isEnrolled[member.Key] || interval > currentInterval && member.Until == 0 && o.isRetired(key, before) {
+				if isEnrolled[member.Key] ||
+					interval > currentInterval && member.Until == 0 && o.isRetired(key, before) {
 					return fmt.Errorf("at interval %d, %s is retired or enrolled twice", interval, member.ID)
 				}
 				isEnrolled[member.Key] = true
@@ -134,7 +136,8 @@ func (o *privacyOracle) isRetired(key enrollmentKey, enrollments map[enrollmentK
 
 // listFounders returns the members of a neighborhood's first roster. All others are newcomers.
 func (o *privacyOracle) listFounders(number uint32) []roster.Member {
-	return o.rosters[slices.IndexFunc(o.rosters, func(r *roster.Roster) bool { return r.Neighborhood == number })].Members
+	index := slices.IndexFunc(o.rosters, func(r *roster.Roster) bool { return r.Neighborhood == number })
+	return o.rosters[index].Members
 }
 
 func (o *privacyOracle) checkMembership(number uint32, members []roster.Member) error {

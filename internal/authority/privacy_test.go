@@ -11,7 +11,6 @@ import (
 	"slices"
 	"testing"
 	"testing/cryptotest"
-	"time"
 
 	"fogsum.example/fogsum/internal/authority"
 	"fogsum.example/fogsum/internal/crypto/keys"
@@ -48,7 +47,9 @@ func (s *privacySequence) listHolderRows(id, format string) (rows []string) {
 	}
 	target := pickRandom(s.random, rosters[max(len(rosters)-3, 0):]...)
 	holders := slices.DeleteFunc(s.findRoster(id).ListRemainingMembers(), func(member roster.Member) bool {
-		return !slices.ContainsFunc(target.Committee, func(slot int) bool { return target.Members[slot].ID == member.ID })
+		return !slices.ContainsFunc(target.Committee, func(slot int) bool {
+			return target.Members[slot].ID == member.ID
+		})
 	})
 	slices.SortStableFunc(holders, func(a, b roster.Member) int { return seatCounts[a.ID] - seatCounts[b.ID] })
 	for _, member := range holders[:min(len(holders), pickRandom(s.random, 1, 4, 6, 7, 7, 7, 15, 45))] {
@@ -60,7 +61,9 @@ func (s *privacySequence) listHolderRows(id, format string) (rows []string) {
 // withholdEpochKeys omits all uploads in one of caseCount cases. A new epoch can then only share an earlier one's keys.
 func (s *privacySequence) withholdEpochKeys(caseCount int) {
 	if s.random.IntN(caseCount) == 0 {
-		s.fleet.FetchEpochKeys = func([]uint32) (map[keys.Public]identity.EpochKey, error) { return s.signEpochKeys(nil) }
+		s.fleet.FetchEpochKeys = func([]uint32) (map[keys.Public]identity.EpochKey, error) {
+			return s.signEpochKeys(nil)
+		}
 	}
 }
 
@@ -147,8 +150,8 @@ func (s *privacySequence) signAndCheck(proposal *enrollmentpb.RosterProposal) *e
 }
 
 func (s *privacySequence) runStep() {
-	s.now = s.now.Add(pickRandom[time.Duration](s.random, 0, 0, 0, 0, 0, 0, 0, 1, 1, 4, 11, 11, 18, 18, 46) * day)
-	s.extraLead = pickRandom[time.Duration](s.random, 0, 0, 0, 0, 0, 1, 7, 30) * day
+	s.now = s.now.AddDate(0, 0, pickRandom(s.random, 0, 0, 0, 0, 0, 0, 0, 1, 1, 4, 11, 11, 18, 18, 46))
+	s.extraLead = pickRandom(s.random, 0, 0, 0, 0, 0, day, 7*day, 30*day)
 	s.options.CancelsScheduled, s.fleet.FetchEpochKeys = s.random.IntN(5) == 0, s.signEpochKeys
 	s.withholdEpochKeys(6)
 	plan, err := s.planRandomChange()

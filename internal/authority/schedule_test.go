@@ -174,3 +174,12 @@ func TestClosureThatSupersedesARenewalCanBeCancelled(t *testing.T) {
 		})
 	}
 }
+
+func TestRotationOfAllNamesANeighborhoodThatItDelays(t *testing.T) {
+	f := newFixture(t)
+	f.applyProposal(f.scheduleLater(f.proposeChanges, "add,later,large"))
+	plan, err := enrollment.PlanRotation(f.fleet, nil, f.advanceOptions())
+	f.applyProposal(f.getProposal(plan, err))
+	f.requireText(plan.Warnings, `"large" rotates only with its last scheduled change, at 2030-01-31T08:00:00Z`)
+	f.requireSchedule("large 1:200 2:201 small 2:12 2:12")
+}

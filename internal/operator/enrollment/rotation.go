@@ -117,7 +117,11 @@ func (p *planner) selectProposed(plan *Plan) ([]*neighborhood, error) {
 	for _, n := range selected {
 		switch err := p.checkEpochKeys(n); {
 		case err == nil:
-			ready = append(ready, n)
+			if ready = append(ready, n); n.delayIntervalCount > 0 && !p.isRenewal {
+				plan.Warnings = append(plan.Warnings, fmt.Sprintf("neighborhood %q rotates only with its last "+
+					"scheduled change, at %s; to rotate it earlier, name it and pass --cancel-scheduled",
+					n.Id, p.formatInterval(p.EffectiveInterval+n.delayIntervalCount)))
+			}
 		case p.postponesRotations:
 			plan.Warnings = append(plan.Warnings, "rotation is postponed: "+err.Error())
 		default:
