@@ -17,7 +17,8 @@ from harness import binaries
 
 DIRECTORY = Path(__file__).resolve().parent
 # The script becomes process 1, so its exit ends every process that it has started.
-UNSHARE = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child"]
+# With its own /proc, a process ID names the same process there as in a signal.
+UNSHARE = ["unshare", "--net", "--mount-proc", "--pid", "--fork", "--kill-child"]
 MOUNT_TMPFS = ["sh", "-c", 'mount -t tmpfs tmpfs "$PWD" && cd "$PWD" && exec "$@"', "sh"]
 
 
