@@ -44,7 +44,7 @@ func TestBacklogFillsNoBackhaulForLongerThanTheCenterTimeout(t *testing.T) {
 		h := newBacklogHarness(t)
 		var queue []node.Exchange
 		h.queueExchange = func(exchange node.Exchange) { queue = append(queue, exchange) }
-		limit := h.now + 2*recoveryCount*operationTime + 8*roundTrip
+		limit := h.now + time.Minute
 		for fetched := map[uint32]bool{}; len(fetched) < recoveryCount; {
 			batch, latency := queue, roundTrip
 			queue = nil
@@ -54,6 +54,9 @@ func TestBacklogFillsNoBackhaulForLongerThanTheCenterTimeout(t *testing.T) {
 						fetched[request.Interval], latency = true, latency+operationTime
 					}
 				}
+			}
+			if len(fetched) > 0 { // A window that stays at 4 would need 8 round trips.
+				limit = min(limit, h.now+2*recoveryCount*operationTime+5*roundTrip)
 			}
 			if h.advanceTime(latency); latency > centerTimeout || h.now > limit {
 				t.Fatalf("at %s per set, %d are fetched with %s left, and the last batch took %s, expected at most %s",

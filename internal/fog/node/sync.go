@@ -20,8 +20,6 @@ type setup struct {
 	announcedSlots []link.Meter
 	// hasTurn means that urgent replies precede share requests in this step.
 	hasTurn bool
-	// unlistedDueAt limits the rate of serveUnlisted, and lookupDueAt that of its calls to the center.
-	unlistedDueAt, lookupDueAt time.Duration
 }
 
 // queueSyncReply answers a sync request when the link is idle, or sooner if a total waits for the meter.
