@@ -65,7 +65,7 @@ func TestBacklogFillsNoBackhaulForLongerThanTheCenterTimeout(t *testing.T) {
 			for _, exchange := range batch {
 				h.answerExchange(h.Node, exchange)
 			}
-			h.runSteps()
+			h.advanceTime(5 * time.Millisecond)
 		}
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
+const maxCenterRoundTrip = 2 * time.Second
+
 type operationKind uint8
 
 const (
@@ -58,7 +60,7 @@ func (o operations) request(
 	}
 	*queue = append(*queue, queuedOperation{operation: build(), finish: func(result *rpc.Result) {
 		if window != nil {
-			window.finishOperation(result != nil, n.now-queuedAt, n.getCenterTimeout())
+			window.finishOperation(result != nil, n.now-queuedAt, n.tuning.stallTimeout+3*n.center.minRoundTrip)
 		}
 		if o.retryAt[key] = n.now; result == nil {
 			return
@@ -125,6 +127,8 @@ type centerClient struct {
 	// failureCount is the number of consecutive failed exchanges.
 	failureCount int
 	roundTrip    time.Duration
+	// minRoundTrip excludes the queue that backlog causes, with which it would otherwise grow.
+	minRoundTrip time.Duration
 	// waitingSince is the time since which a response has been outstanding, or never.
 	waitingSince time.Duration
 	respondedAt  time.Duration
@@ -140,7 +144,7 @@ type centerClient struct {
 func newCenterClient() centerClient {
 	return centerClient{
 		inFlight: map[uint64]pendingExchange{}, waitingSince: never, recoveredAt: -never / 2,
-		backlog: backlogWindow{size: minBacklogWindow},
+		backlog: backlogWindow{size: minBacklogWindow}, minRoundTrip: maxCenterRoundTrip,
 	}
 }
 
@@ -251,7 +255,8 @@ func (n *Node) handleResponse(exchange pendingExchange, response *rpc.ExchangeRe
 		c.waitingSince = n.now
 	}
 	// The estimate falls at once and rises slowly, because work and queues only add delay.
-	sample := min(n.now-exchange.sentAt, 2*time.Second)
+	sample := min(n.now-exchange.sentAt, maxCenterRoundTrip)
+	c.minRoundTrip = min(c.minRoundTrip, sample)
 	if n.incarnation == 0 || sample < c.roundTrip {
 		c.roundTrip = sample
 	} else if exchange.kind == exchangePoll {
