@@ -17,3 +17,20 @@ A leader without the center no longer replies to a report beyond its horizon, wh
 It cannot tell that partition from the death of both other replicas.
 
 **Test.** `TestLoneLeaderBehindANATLeavesOutNoLiveMeter` in `internal/verify/simtest`. Its case `no backhaul` fails without the fix.
+
+## Two replicas that could not reach each other published nothing
+
+**Found by** the model that checked this cost against the promise of freshness. The wait ends as soon as one more replica answers, in all six kinds of return of `TestLoneLeaderBehindANATMeetsTheDeadlineOnceAMajorityIsBack`.
+But with the primary dead, one dead meter, and only the link between the other two broken, no total was published until the faults ended.
+
+**Cause.** Each of the two waited, the other took over for the overdue total, and each takeover restarted the wait.
+
+**Fix.** A replica that holds the current assignment knows the fence, and helps no earlier leader to a receipt. Center nodes exchange the versions that fog nodes state, and tell a leader when a majority has the current one.
+Totals that close after that do not wait. The other replica leaves such a leader in place until the next deadline.
+
+**Rejected.** The time of a replica's last request, which center nodes already exchange. A refused request counts too, and tells the replica nothing.
+
+**Cost.** One field each in the center's results and between center nodes, and one read every 30 s by a leader without a majority behind a NAT.
+The total for which a replica takes over alone still waits up to five intervals if it lacks a meter, because the replica that it cannot reach may hold that meter's receipted report.
+
+**Tests.** `TestDisconnectedMajorityBehindANATMeetsTheDeadlineAfterItsTakeover` in `internal/verify/simtest` fails without the fix. `TestReplicaIsInformedOnlyOnceItStatesItsCurrentAssignment` in `internal/center/service` has the center's part.

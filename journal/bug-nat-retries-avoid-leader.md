@@ -10,7 +10,7 @@
 
 **Test.** `TestRetriesReachALeaderWithoutFollowers` in `internal/verify/simtest` included 94.1 to 96.6% of the reports without the fix (8 seeds), and includes 99.4 to 100% (16 seeds).
 
-## Still open: followers that lack a new epoch
+## Followers that lack a new epoch
 
 The model that reran the scripts found that the variant `stale` often exceeds its limit of 5 omissions, so the figure above is too low for it. That is no later regression: five runs each, ten at once on four cores, omitted 3, 4, 5, 14 and 17 readings at `75cfce0`, and 2, 3, 5, 6 and 8 at `d2607c7`.
 
@@ -23,6 +23,16 @@ In simulated time, with 40 meters and 12% loss, 22 of 24 seeds omit a meter, 21 
 | Also those for the manifest | 7 | 15 |
 | Also those for the offsets | 7 | 15 |
 
-None was kept. Each leaves most seeds failing, and would cost a sync three more timeouts at a dead leader, which was not measured on a congested cell. Not tried: ignoring a follower's empty reply while the stated leader may answer, and counting empty manifests per replica.
+None was kept, because they treated the meter, and the cause was in the fog.
 
-`TestRotationWithStaleFollowersBehindANATOmitsNoMeter` is expected to fail.
+**Cause.** A report names its meter by epoch and slot, and so does the leader's reply through a gateway. A follower without the epoch could check no tag and add none, so it dropped both, also the replies to syncs that it had passed on.
+
+**Fix.** A follower without the center that meets an unknown meter fetches the members' identity keys from its leader, and uses them only to relay. It answers no sync from them, and confirms no roster.
+None of the 24 seeds then omitted a meter, and one run of the script omitted none of 560 readings.
+
+**Rejected.** Passing on the whole configuration: a follower would have to verify it, and it has no signed version.
+
+**Cost.** Two messages between fog nodes, which one of the fourth release logs as invalid. The request goes at most every 30 s, and the reply has 32 bytes per meter and epoch, once per change.
+The datagram that causes the request is lost.
+
+**Test.** The case `stale` of `TestRotationWithStaleFollowersBehindANATOmitsNoMeter` fails without the fix.

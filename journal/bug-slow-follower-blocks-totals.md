@@ -10,19 +10,25 @@
 
 **Test.** `TestChangeOfTheMeshDoesNotAwaitAFollowerThatIsAlreadyMerged` in `internal/fog/node`, which fails without the fix.
 
-## Still open: the follower takes the mesh from the working majority
+## The follower also took the mesh from the working majority
 
 **Found by** the same model, with a cutoff of 5 s and 64 kbit/s (`scenarios/finds/run.py slow-follower-blocks-totals:return`). The returning follower reached the center before its peers and led, and no total was published in the remaining 2 minutes. It waits a quarter of the cutoff for its peers, which is 11 s by default; real processes were not run at that timing.
 
-**Cause.** A follower without a majority takes over once a total is unsettled at its deadline. A provisional outcome is unsettled too, and the center does not tell fog nodes of it. So one neighborhood below its floor makes a working leader look dead.
+**Cause.** A follower without a majority takes over once a total is unsettled at its deadline. A provisional outcome is unsettled too, and the center did not tell fog nodes of it. So one neighborhood below its floor made a working leader look dead.
 
-**Attempt, undone.** The result of `GetState` carried the newest count, and a counted total was not overdue, unless no total of the mesh had a report. The simulated mesh then had 1 leader instead of 11.
+**Fix.** Each result of the center names the newest counted interval. A counted or frozen total is no reason for a takeover if the leader's recorded members are a majority without this follower.
+The count shows that the leader was alive in that interval, and the members that it kept a majority after it lost the follower. The script lost all 20 totals in one run before, and delayed none in one run after.
 
-The script lost all 20 totals in one run without it, and delayed none in one run of each version below. It was undone because seeded tests failed:
+| Tried | Result |
+| --- | --- |
+| Any count with a report suffices, read by a request of its own | It fixed the script, but also changed takeovers among restarted replicas, and missed a mesh whose meters are all dark. Undone. |
+| A recorded majority suffices, also with this follower in it | After two crashes, the survivor published a withheld total one interval later. |
+| A second read of the members before the takeover | No difference in 30 seeds. Removed. |
 
-- With the count read at every start, four did.
-- With the count read only for an unsettled total, `TestFullLinkRecoversFromTheLossOfEveryDiskWithSlack` missed its limit by 2.2 s. In `TestSeedsOfASlowMeshBehindANAT` two seeds had other leaders: 7404694 no longer showed its known bug, and 7402083 left out a healthy meter that had sent its report three times. Neither failure was traced to its cause.
+**Cost.** One field in the center's results. If a majority fails after a count while the last follower is away, that one takes over after the next deadline instead of this one.
+It no longer replaces a majority that reaches the center but no meter.
 
-Not tried: a catch-up in small acknowledged chunks.
+**Not changed.** A lone follower still takes over for a total that is neither counted nor frozen at its deadline.
 
-**Tests.** In `internal/verify/simtest`, `TestReturningFollowerDoesNotTakeOverForAWithheldTotal` is expected to fail. `TestLoneFollowerReplacesALeaderThatReachesOnlyTheCenter` has a takeover that a fix must keep.
+**Tests.** In `internal/verify/simtest`, `TestReturningFollowerDoesNotTakeOverForAWithheldTotal` and `TestFollowerThatLosesItsPeersDoesNotTakeOverForAWithheldTotal` have 11 leaders instead of 1 without the fix.
+`TestLastReplicaTakesOverForAWithheldTotal` and `TestLoneFollowerReplacesALeaderThatReachesOnlyTheCenter` guard the takeovers that must remain.
