@@ -42,9 +42,27 @@ func (l *leader) serveEpoch(g *group, e *epoch) *servedEpoch {
 		}, e.served)
 	}
 	e.served.epoch, g.config.collectedBefore = e, l.getCollectionEnd(g)
+	e.served.inheritAddresses()
 	e.served.Grow(len(r.Members))
 	e.served.announceReset()
 	return e.served
+}
+
+// inheritAddresses gives each meter without an address that of its other epochs. It may sync only once it is asked.
+func (s *servedEpoch) inheritAddresses() {
+	if s.leader.collection.HasNAT || len(s.group.config.epochs) == 1 ||
+		s.group.Records.Table(s.epoch.getTableKey(store.KindAddress)).Count() == len(s.epoch.roster.Members) {
+		return
+	}
+	for slot := range s.epoch.roster.Members {
+		if m := s.getMeter(slot); !m.getStoredAddress().IsValid() {
+			for alias := range m.iterateAliases {
+				if stored := alias.getStoredAddress(); stored.IsValid() {
+					m.storeFirstAddress(stored.AddrPort)
+				}
+			}
+		}
+	}
 }
 
 // getState requires that this node leads, and that its totals are not stale.
