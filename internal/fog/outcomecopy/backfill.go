@@ -1,6 +1,6 @@
 package outcomecopy
 
-// The feed gives only new copies. After a start, or with a new neighborhood, a node also fetches the earlier ones.
+// The feed gives only new copies. After a start, a restore or a new neighborhood, a node also fetches the earlier ones.
 
 import (
 	"context"

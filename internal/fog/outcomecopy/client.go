@@ -100,6 +100,8 @@ func (c *Client) addPage(page *rpc.CopyPage) {
 		}
 		fetchedCount, _ := slices.BinarySearch(page.Sequences, cursor.Sequence+1)
 		copies = copies[fetchedCount:]
+	} else if cursor.History != unknownHistory {
+		c.needsBackfill.Store(true) // The page starts near the end of the restored feed.
 	}
 	if len(copies) > 0 {
 		c.store.queueCopies(page.LatestInterval, copies)

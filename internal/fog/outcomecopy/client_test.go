@@ -26,12 +26,17 @@ type fakeCenter struct {
 	assignment        *rpc.Assignment
 	returnCount       int
 	returnedIntervals []uint32
+	// restoreHead, unless 0, is the head from which the center has a restored history.
+	restoreHead uint64
 }
 
 // serveExchange fails every second return of copies.
 func (c *fakeCenter) serveExchange(_ context.Context, request *rpc.ExchangeRequest) *rpc.ExchangeResponse {
 	c.Lock()
 	defer c.Unlock()
+	if c.restoreHead != 0 && c.head >= c.restoreHead {
+		c.history = 1
+	}
 	if request.ReturnedCopies != nil {
 		if c.returnCount++; c.returnCount%2 == 1 {
 			return nil
@@ -159,6 +164,18 @@ func TestRestartedNodeFetchesTheCopiesThatItMissed(t *testing.T) {
 		restored := &fakeCenter{history: 1, held: &rpc.HeldRange{To: 1000}}
 		runNode(t, disk, restored, 0)
 		checkReturnedRange(t, restored, 1, 301)
+	})
+}
+
+func TestNodeThatWasCutOffAcrossARestoreFetchesTheCopiesThatItMissed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := runNode(t, vfs.NewCrashableMem(), &fakeCenter{
+			assignment: &rpc.Assignment{Neighborhoods: []*rpc.AssignedNeighborhood{{}}},
+			held:       &rpc.HeldRange{}, restoreHead: 30,
+		}, 20, 21, 40)
+		restored := &fakeCenter{history: 2, held: &rpc.HeldRange{To: 1000}}
+		runNode(t, disk, restored, 0)
+		checkReturnedRange(t, restored, 1, 41)
 	})
 }
 
