@@ -52,7 +52,8 @@ func (c *cluster) exchangeReadings(runningCount int) {
 // recordFogRequests sends center node 0 a request from a fog node with each of offsets.
 func (c *cluster) recordFogRequests(offsets ...time.Duration) {
 	for node, offset := range offsets {
-		c.clocks[0].RecordFogRequest(uint32(node), &rpc.ExchangeRequest{NowUnixMs: c.getTrueTime().Add(offset).UnixMilli()})
+		request := &rpc.ExchangeRequest{NowUnixMs: c.getTrueTime().Add(offset).UnixMilli()}
+		c.clocks[0].RecordFogRequest(uint32(node), request)
 	}
 }
 

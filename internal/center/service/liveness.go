@@ -50,7 +50,7 @@ func (s *Service) listLiveMembers(state *ledger.State, mesh uint32) []uint32 {
 	return slices.DeleteFunc(members, s.isSilent)
 }
 
-// hasInformedMajority reports whether caller and the replicas that hold their assignment of state are a majority of mesh.
+// hasInformedMajority reports whether caller and the replicas with a current assignment are a majority of mesh.
 func (s *Service) hasInformedMajority(state *ledger.State, mesh, caller uint32) bool {
 	replicas, count := state.GetMesh(mesh).GetDefinition().GetReplicas(), 0
 	for _, node := range replicas {
