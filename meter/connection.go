@@ -3,7 +3,9 @@ package meter
 // This file tells an installer why a meter delivers nothing.
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -20,6 +22,8 @@ type connection struct {
 	reported EventKind
 	// limitReachedAt is the time at which unansweredCount reached its maximum, or 0.
 	limitReachedAt time.Duration
+	// unenrolledAt is the time from which the fog nodes have answered without a roster that lists the meter, or 0.
+	unenrolledAt time.Duration
 }
 
 func (c *connection) countSent() { c.unansweredCount = min(c.unansweredCount+1, maxUnansweredCount) }
@@ -27,6 +31,14 @@ func (c *connection) countSent() { c.unansweredCount = min(c.unansweredCount+1, 
 // isEnrolledFrom reports whether a known roster enrolls the meter for interval or later.
 func (m *Meter) isEnrolledFrom(interval uint32) bool {
 	return m.findEpoch(interval) != nil || m.isBeforeEnrollment(interval)
+}
+
+// awaitsEnrollment reports whether a sync that has had less than a deadline may still bring the meter's roster.
+func (m *Meter) awaitsEnrollment(now Time) bool {
+	return now.Monotonic < m.connection.unenrolledAt+m.deployment.Timing.Deadline &&
+		slices.ContainsFunc(m.neighborhoods, func(n *neighborhood) bool {
+			return n.sync != nil && (n.sync.manifest != nil || n.syncedThrough < m.getOpenInterval(now))
+		})
 }
 
 // reportConnection adds an event when a problem begins.
@@ -41,6 +53,11 @@ func (m *Meter) reportConnection(now Time, out *Output) {
 		problem = EventUnreachable
 	} else if c.hasSynced && !m.isEnrolledFrom(m.deployment.Timing.IntervalAt(now.Wall)) {
 		problem = EventNotEnrolled
+	}
+	if problem != EventNotEnrolled {
+		c.unenrolledAt = 0
+	} else if c.unenrolledAt = cmp.Or(c.unenrolledAt, now.Monotonic); m.awaitsEnrollment(now) {
+		return
 	}
 	if problem != c.reported && problem != 0 && len(m.neighborhoods) > 0 {
 		out.addEvent(problem, 0, describeProblem(problem, m.neighborhoods[len(m.neighborhoods)-1]))

@@ -36,6 +36,8 @@ type group struct {
 	rosters      []*roster.Roster
 	server       *rostersync.Server
 
+	// forwards holds the forward routes that outlast a change of the rosters.
+	forwards map[keys.Public][]byte
 	// skew is the error of the time section.
 	skew time.Duration
 	// alterBody, if set, replaces each body before it is authenticated.
@@ -149,6 +151,9 @@ func (g *group) serveRosters(rosters ...*roster.Roster) {
 		epochs = append(epochs, epoch)
 	}
 	g.rosters, g.server = rosters, requireValue(rostersync.NewServer(g.network.deployment, g.route, epochs))
+	for key, route := range g.forwards {
+		g.server.SetForward(key, route)
+	}
 }
 
 func (g *group) getLatestRoster() *roster.Roster { return g.rosters[len(g.rosters)-1] }

@@ -54,8 +54,10 @@ func (n *neighborhood) makeContactRecord() Entry {
 
 // storeConfirmation adds the part of n.confirmedThrough that a final ack of interval proves to the commit of its
 // settlement. The rest may come from a clock that was ahead, and is corrected while the meter is off.
+// Without n.servedFrom, it would also confirm a dropped epoch whose end the meter has never seen.
 func (m *Meter) storeConfirmation(n *neighborhood, interval uint32) {
-	m.settled = append(m.settled, makeIntegerRecord(kindConfirmation, n.getID(), min(n.confirmedThrough, interval+2)))
+	m.settled = append(m.settled,
+		makeIntegerRecord(kindConfirmation, n.getID(), min(n.confirmedThrough, interval+2), n.servedFrom))
 }
 
 func (n *neighborhood) setLeader(replica uint8) {
@@ -140,7 +142,7 @@ func (m *Meter) addNeighborhood(route *verifiedRoute) (*neighborhood, error) {
 	if err := loadIntegerRecord(m.storage, kindRosterVersion, n.getID(), &rosterVersion); err != nil {
 		return nil, err
 	}
-	if err := loadIntegerRecord(m.storage, kindConfirmation, n.getID(), &n.confirmedThrough); err != nil {
+	if err := loadIntegerRecord(m.storage, kindConfirmation, n.getID(), &n.confirmedThrough, &n.servedFrom); err != nil {
 		return nil, err
 	}
 	n.generation, n.rosterVersion = uint8(generation), uint16(rosterVersion)

@@ -127,7 +127,11 @@ func (m *Meter) encryptWaitingReadings(now Time, out *Output) error {
 		case e != nil:
 			m.confirmRoster(e.neighborhood)
 		case m.isBeforeEnrollment(report.interval) && m.ensureSyncedThrough(report.interval):
-			err = m.settleReport(index, EventDropped, errNotEnrolled, out)
+			reason := errNotEnrolled
+			if slices.ContainsFunc(m.neighborhoods, func(n *neighborhood) bool { return report.interval < n.servedFrom }) {
+				reason = errEpochNotServed
+			}
+			err = m.settleReport(index, EventDropped, reason, out)
 		}
 		if err != nil {
 			return err

@@ -50,7 +50,9 @@ type syncSession struct {
 	manifest *rostersync.Manifest
 	// manifestHorizon is the highest interval for which the manifest is complete.
 	manifestHorizon uint32
-	candidate       *candidateRoster
+	// servedFrom is the manifest's. It lowers that of the neighborhood only once every roster is installed.
+	servedFrom uint32
+	candidate  *candidateRoster
 	// keyless is the header of the manifest's first epoch while its late key is being uploaded, if that has ended.
 	keyless *candidateRoster
 	// isLeaving means that the manifest has a forward route, also after that download.

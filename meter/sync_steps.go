@@ -60,7 +60,7 @@ func (m *Meter) handleManifest(now Time, n *neighborhood, section []byte, out *O
 		return err
 	}
 	s.manifestHorizon = min(max(s.requestHorizon, m.hook.MinRequestHorizon), m.getContactHorizon(now))
-	s.isLeaving, n.servedFrom = s.manifest.ForwardCount > 0, 0
+	s.isLeaving = s.manifest.ForwardCount > 0
 	m.observeResetStep(now, n, s.manifest.Generation)
 	entries := s.manifest.Epochs
 	n.withheldCount = 0
@@ -70,10 +70,11 @@ func (m *Meter) handleManifest(now Time, n *neighborhood, section []byte, out *O
 	// The center drops an epoch only once the next one has ended, and every total of both is final.
 	if len(entries) > 1 && entries[1].FirstInterval < min(s.manifestHorizon, m.getOpenInterval(now)+1) &&
 		(len(n.epochs) == 0 || n.epochs[0].header.Format != roster.LegacyFormat) {
-		n.servedFrom = min(entries[0].FirstInterval, entries[1].FirstInterval)
+		s.servedFrom = min(entries[0].FirstInterval, entries[1].FirstInterval)
+		n.servedFrom = max(n.servedFrom, s.servedFrom)
 	}
 	for index := len(m.pending) - 1; index >= 0 && err == nil; index-- {
-		if r := m.pending[index]; r.epoch != nil && r.epoch.neighborhood == n && r.interval < n.servedFrom {
+		if r := m.pending[index]; r.epoch != nil && r.epoch.neighborhood == n && r.interval < s.servedFrom {
 			err = m.settleReport(index, EventDropped, errEpochNotServed, out)
 		}
 	}
@@ -257,7 +258,7 @@ func (m *Meter) startNextDownload(now Time, n *neighborhood, out *Output) error 
 // finishSync ends the session. Acks do not announce an enrollment or a move, so
 // a meter that waits for one schedules another.
 func (m *Meter) finishSync(now Time, n *neighborhood) error {
-	m.connection.hasSynced, n.syncedThrough = true, n.sync.manifestHorizon
+	m.connection.hasSynced, n.syncedThrough, n.servedFrom = true, n.sync.manifestHorizon, n.sync.servedFrom
 	isStored := n.generation == n.sync.manifest.Generation
 	n.generation, n.sync.request = n.sync.manifest.Generation, nil
 	switch {

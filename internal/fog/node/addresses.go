@@ -75,10 +75,12 @@ func (m meter) iterateActiveAliases(yield func(meter) bool) {
 
 // recordSource records the source of u, before any reply to it.
 func (l *leader) recordSource(u uplink) {
-	if u.getState().GetCollector() == nil {
-		u.storeFirstAddress(u.from.address)
-		for alias := range u.iterateAliases {
-			alias.getState().Locate()
+	for active := range u.iterateActiveAliases { // The disks may have lost the address in one epoch only.
+		if active.getState().GetCollector() == nil {
+			active.storeFirstAddress(u.from.address)
+			for alias := range u.iterateAliases {
+				alias.getState().Locate()
+			}
 		}
 	}
 	if l.collection.HasNAT {

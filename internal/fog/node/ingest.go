@@ -139,6 +139,9 @@ func (l *leader) acceptReport(m meter, from path, report wire.Report, isFirstAtt
 	case l.isTooEarly(report.Interval) || !m.isInForce(report.Interval):
 		return OutOfRange
 	case m.group.state.IsDecided(report.Interval):
+		if status, _ := l.findMeterStatus(m, report.Interval); status != wire.StatusIncluded {
+			m.getState().HandleLateReport(report.Interval)
+		}
 		return Late
 	case len(offsets) != m.epoch.sizes.Offsets || !m.epoch.roster.CanReport(m.slot):
 		return Unavailable
