@@ -12,4 +12,3 @@ The models that tested the fixes left these. [scenarios/finds](../scenarios/find
 - From the code: `MayBePaused` counts a meter without an address as paused.
 - From the code: large batches of freezes after an outage may never finish on a slow backhaul. With a cutoff over 90 s, a paused meter that goes dark may delay a total past 120 s.
 -
-- In process, bad register samples give wrong readings if their run begins in a gap that is filled later, or if an offset of 100 kWh spans two files.
