@@ -103,6 +103,7 @@ type Meter struct {
 	// commits them once it has delivered their events, so that a crash loses none.
 	settled          []Entry
 	defersSettlement bool
+	encryptionBatch  encryptionBatch
 
 	// reportedInterval is that of the last reading, or the last closed one if that is later. It selects the link.
 	reportedInterval uint32

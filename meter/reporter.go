@@ -123,7 +123,9 @@ func (m *Meter) encryptWaitingReadings(now Time, out *Output) error {
 		case e != nil && m.isMislabelled(report, 0):
 			m.ensureSync(e.neighborhood)
 		case e != nil && e.isConfirmed(report.interval):
-			err = m.encryptReading(now, report, e)
+			if m.admitEncryption(now) {
+				err = m.encryptReading(now, report, e)
+			}
 		case e != nil:
 			m.confirmRoster(e.neighborhood)
 		case m.isBeforeEnrollment(report.interval) && m.ensureSyncedThrough(report.interval):
