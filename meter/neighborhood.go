@@ -142,7 +142,8 @@ func (m *Meter) addNeighborhood(route *verifiedRoute) (*neighborhood, error) {
 	if err := loadIntegerRecord(m.storage, kindRosterVersion, n.getID(), &rosterVersion); err != nil {
 		return nil, err
 	}
-	if err := loadIntegerRecord(m.storage, kindConfirmation, n.getID(), &n.confirmedThrough, &n.servedFrom); err != nil {
+	err := loadIntegerRecord(m.storage, kindConfirmation, n.getID(), &n.confirmedThrough, &n.servedFrom)
+	if err != nil {
 		return nil, err
 	}
 	n.generation, n.rosterVersion = uint8(generation), uint16(rosterVersion)

@@ -130,7 +130,9 @@ func (m *Meter) encryptWaitingReadings(now Time, out *Output) error {
 			m.confirmRoster(e.neighborhood)
 		case m.isBeforeEnrollment(report.interval) && m.ensureSyncedThrough(report.interval):
 			reason := errNotEnrolled
-			if slices.ContainsFunc(m.neighborhoods, func(n *neighborhood) bool { return report.interval < n.servedFrom }) {
+			if slices.ContainsFunc(m.neighborhoods, func(n *neighborhood) bool {
+				return report.interval < n.servedFrom
+			}) {
 				reason = errEpochNotServed
 			}
 			err = m.settleReport(index, EventDropped, reason, out)

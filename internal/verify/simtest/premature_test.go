@@ -14,7 +14,7 @@ func TestReportsOutlastAStepBackOfMostClocks(t *testing.T) {
 		knownbug.Expect(t, "true-report-called-premature", "^no_lost_total .* is not published", func() error {
 			return playEpochScript(plan, func(s *simulation) {
 				id := totalID{0, s.getOpenInterval()}
-				s.scheduleFault(MeterDark, s.now, s.getDeadlineAfter(1), 0, 1)
+				s.scheduleFault(MeterDark, s.now, s.getDeadlineAfter(2), 0, 1)
 				s.advanceIntervals(1)
 				stepped := s.listServers()
 				for _, m := range s.meters[2:] {
