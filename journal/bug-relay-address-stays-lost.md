@@ -5,5 +5,7 @@
 - **Cause.** A relayed report shows no address. Without one, the leader can ask neither for share offsets nor for a share.
   1. A relay's first routed retry allows for the acks of a large mesh, by up to 7.3 deadlines. That precedes the next close at the default timing, but spans several short intervals.
   2. In 8339814 the disks had the address in one epoch, but not in the next. The meter answered under the first, and the leader looked for a missing address only in the epoch of a datagram.
-- **Fix.** That allowance now fits the interval, which changes nothing at the default timing. Any datagram gives its address to each epoch that has a total.
-- **Test.** Each case of `TestSeedsInWhichTheFogLosesTheAddressOfARelay` in `internal/verify/simtest` fails without the fix.
+- **Fix of the second.** Any datagram gives its address to each epoch that has a total.
+- **The first is open.** Fitting the allowance into the interval made the three seeds pass, and changes nothing at the default timing. But 1,000 relays with intervals of 130 s then retried before their acks:
+  `TestAcksOfAWithheldTotalDoNotDelayItsRecovery` took 49 and 58 s, for a limit of 45 s. Before its first ack a relay cannot tell the two meshes apart, so we undid it.
+- **Tests,** in `internal/verify/simtest`. `TestAddressThatOneEpochHasLostIsTakenFromAnother` fails without the fix, and `TestRelayShowsALostAddressWithinAShortInterval` is expected to fail.

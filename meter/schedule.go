@@ -172,10 +172,7 @@ func (m *Meter) drawRetryTime(now Time, interval uint32) time.Duration {
 	case m.link.isMeasured && m.getFallbackSpread() == 0:
 		roundTime = 0 // Acks are prompt, so the fog has probably lost the meter's address.
 	case m.relay != nil && !m.link.isMeasured: // The acks of a large mesh take minutes.
-		// Only this retry shows an address that the fog has lost, so it should precede the next close.
-		idleTime := timing.Interval - timing.Deadline - 2*timing.RadioTimeout()
-		window = min(timing.Deadline, max(idleTime, window))
-		roundTime = max(roundTime, min(timing.Deadline*4/3, (idleTime-window)/4))
+		window, roundTime = timing.Deadline, max(roundTime, timing.Deadline*4/3)
 	default: // The fog asks for what it lacks, so this is a last resort. It would collapse an overloaded link.
 		window, remaining = timing.Deadline, remaining+m.getFallbackSpread()
 	}

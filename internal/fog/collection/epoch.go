@@ -135,11 +135,13 @@ func (e *Epoch) resume() {
 // before it, on a link that has never queued.
 func (e *Epoch) forgetSilence(c *Collector) {
 	for _, meter := range e.meters {
+		// The timeout of an echo has reset missCount of a meter that waits for its reading, whose report may be lost.
+		isPostponed := c != nil && meter.timeoutCount > 0 && meter.heap != nil && meter.dueAt > e.mesh.now
 		if meter.collector == c {
 			meter.timeoutCount = 0
 		}
 		switch isProbed := meter.heap != nil && meter.heap == &meter.collector.due[ClassProbes]; {
-		case meter.missCount == 0 && !isProbed || c != nil && meter.collector != c:
+		case meter.missCount == 0 && !isProbed && !isPostponed || c != nil && meter.collector != c:
 			continue
 		case c != nil && meter.missCount >= darkMissCount:
 			meter.missCount = min(meter.missCount, deadMissCount-1)

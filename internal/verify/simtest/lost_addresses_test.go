@@ -1,15 +1,26 @@
 package simtest
 
-import "testing"
-
 // See journal/bug-relay-address-stays-lost.md.
-func TestSeedsInWhichTheFogLosesTheAddressOfARelay(t *testing.T) {
-	for name, seed := range map[string]uint64{
-		"old disks": 8351466, "first report": 8341769, "interval of 10 s": 9111897, "in one epoch only": 8339814,
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			requireNoViolation(t, newTestSimulation(DrawPlan(seed)))
-		})
-	}
+
+import (
+	"testing"
+
+	"fogsum.example/fogsum/internal/verify/knownbug"
+)
+
+func TestAddressThatOneEpochHasLostIsTakenFromAnother(t *testing.T) {
+	t.Parallel()
+	requireNoViolation(t, newTestSimulation(DrawPlan(8339814)))
+}
+
+func TestRelayShowsALostAddressWithinAShortInterval(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "relay-address-stays-lost", "^(freshness|inclusion) ", func() error {
+		for _, seed := range []uint64{8351466, 8341769, 9111897} {
+			if violation := newTestSimulation(DrawPlan(seed)).runToEnd().Violation; violation != nil {
+				return violation
+			}
+		}
+		return nil
+	})
 }
