@@ -45,6 +45,8 @@ Every API token is revoked. Replace them with "fogsum token create".`,
 	cobra.CheckErr(command.MarkFlagRequired("stopped-at"))
 	rosterPaths := command.Flags().StringArray("rosters", nil,
 		"a signed rosters `file` that was applied after the backup; may be repeated, in any order")
+	isInOrder := command.Flags().Bool("rosters-in-order", false,
+		"the --rosters files were applied in the given order; the restore asks for this if the order matters")
 	return addCenterConfig(command, func(command *cobra.Command, c *config.Center, arguments []string) error {
 		stopped, err := table.ParseTime(*stoppedText, time.UTC)
 		if err != nil {
@@ -57,6 +59,7 @@ Every API token is revoked. Replace them with "fogsum token create".`,
 		if err != nil {
 			return err
 		}
+		files.IsInOrder = *isInOrder
 		backup, err := os.Open(arguments[0])
 		if err != nil {
 			return err

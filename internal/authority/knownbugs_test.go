@@ -41,17 +41,6 @@ func (f *fixture) signReviewedProposal(proposal *enrollmentpb.RosterProposal) er
 	return err
 }
 
-// See journal/bug-restore-applies-superseded-merge.md.
-func TestRestoreSkipsAScheduledMergeThatAResetSuperseded(t *testing.T) {
-	t.Parallel()
-	s := newSequence(t, 0)
-	backup := s.supersedeMerge(0)
-	knownbug.Expect(t, "restore-applies-superseded-merge", "its intervals can have no gap", func() error {
-		_, err := s.restoreBackup(backup)
-		return err
-	})
-}
-
 // See journal/bug-merge-after-renewal.md.
 func TestMergeFollowsARenewalBeforeItsMetersUploadAKey(t *testing.T) {
 	f := newMoveFixture(t)

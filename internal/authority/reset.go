@@ -103,6 +103,7 @@ func (r *Review) appendReset(result *enrollmentpb.SignedRosters, proposed *enrol
 		}
 		entry := &enrollmentpb.SignedRoster{Roster: encoded, IsReset: true}
 		entry.BaseVersion, entry.ResumeVersion = r.findAbandonedRange(proposed)
+		entry.PlannedVersion = r.findPlannedVersion(proposed, entry, rosters)
 		result.Rosters = append(result.Rosters, entry)
 	}
 	first := rosters[min(1, len(rosters)-1)].FirstInterval // A backfill epoch needs no notice.
@@ -110,13 +111,34 @@ func (r *Review) appendReset(result *enrollmentpb.SignedRosters, proposed *enrol
 	return nil
 }
 
+// getClaimedVersion returns the center's version when the reset was planned. A repeated proposal has no changes.
+func (r *Review) getClaimedVersion(proposed *enrollmentpb.ProposedRoster) uint32 {
+	if c := r.changeByNumber[proposed.Neighborhood]; c != nil {
+		return c.claimedVersion
+	}
+	return proposed.BaseVersion
+}
+
+// findPlannedVersion returns the PlannedVersion of entry, which has one of rosters. A step after an expiry takes effect
+// from there, with its extension or backfill.
+func (r *Review) findPlannedVersion(
+	proposed *enrollmentpb.ProposedRoster, entry *enrollmentpb.SignedRoster, rosters roster.Schedule,
+) uint32 {
+	claimedVersion := r.getClaimedVersion(proposed)
+	for _, step := range listStepsAfter(r.authority.Histories[proposed.Neighborhood], claimedVersion) {
+		isAbandoned := entry.BaseVersion < step.Version && step.Version < entry.ResumeVersion
+		first := min(step.FirstInterval, cmp.Or(step.BaseExpiryInterval, step.FirstInterval))
+		if !isAbandoned && step.Version < uint32(rosters[0].Version) && first < rosters.GetLatest().FirstInterval {
+			return claimedVersion
+		}
+	}
+	return 0
+}
+
 // findAbandonedRange returns the versions between which a restore skips rosters: those that the reset has replaced,
 // or an earlier signature that the center lacks, or else the joins and removals that were too late for the center.
 func (r *Review) findAbandonedRange(proposed *enrollmentpb.ProposedRoster) (baseVersion, resumeVersion uint32) {
-	claimedVersion, steps := proposed.BaseVersion, r.authority.Histories[proposed.Neighborhood].GetSteps()
-	if c := r.changeByNumber[proposed.Neighborhood]; c != nil {
-		claimedVersion = c.claimedVersion
-	}
+	claimedVersion, steps := r.getClaimedVersion(proposed), r.authority.Histories[proposed.Neighborhood].GetSteps()
 	for index, step := range steps {
 		if step.IsReplacement && (index == len(steps)-1 || claimedVersion < step.Version) {
 			baseVersion, resumeVersion = step.BaseVersion, r.authority.getResumeVersion(proposed.Neighborhood, step)

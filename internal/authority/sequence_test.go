@@ -8,9 +8,11 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -32,6 +34,8 @@ type sequence struct {
 	random    *rand.Rand
 	center    *centertest.Center
 	queuePath string
+	// replacesCertificates means that each reset is signed under a new certificate.
+	replacesCertificates bool
 	// unappliedFiles may be too late.
 	unappliedFiles, appliedFiles []*enrollmentpb.SignedRosters
 }
@@ -54,6 +58,9 @@ func newSequence(t *testing.T, seed uint64) *sequence {
 
 // signWithExceptions grants each exception but overlap, which allows a meter in two neighborhoods.
 func (s *sequence) signWithExceptions(proposal *enrollmentpb.RosterProposal) (*enrollmentpb.SignedRosters, error) {
+	if s.replacesCertificates && proposal.Rosters[0].IsReset {
+		s.requireSuccess(s.installCertificate(s.requestCertificate(nil), "root-1", "root-2"))
+	}
 	signed, _, err := s.signProposal(proposal)
 	if refusal, isRefusal := errors.AsType[authority.Refusal](err); isRefusal {
 		var exceptions []string
@@ -79,11 +86,10 @@ func describeFile(signed *enrollmentpb.SignedRosters) (descriptions []string) {
 
 func (s *sequence) applyFile(signed *enrollmentpb.SignedRosters) error {
 	request, err := enrollment.BuildRequest(s.fleet.Topology, signed)
-	if s.center.Now = s.now; err == nil {
+	if s.center.Now = s.now; err == nil && len(request.Rosters) > 0 {
 		_, err = s.center.CommitChange(request)
 	}
-	if s.Log("apply at", s.fleet.Deployment.Timing.IntervalAt(s.now), describeFile(signed), err); err != nil ||
-		len(request.Rosters) == 0 {
+	if s.Log("apply at", s.fleet.Deployment.Timing.IntervalAt(s.now), describeFile(signed), err); err != nil {
 		return err
 	}
 	s.appliedFiles, s.fleet.Rosters = append(s.appliedFiles, signed), schemetest.Must(s.center.ListRosters(nil))
@@ -219,23 +225,62 @@ func (s *sequence) requireRotation() {
 	}
 }
 
-func (s *sequence) restoreBackup(backup *keyvaluetest.MemoryStore) (*centertest.Center, error) {
+// restoreBackup passes the applied files in their order if isInOrder, and else shuffled.
+func (s *sequence) restoreBackup(backup *keyvaluetest.MemoryStore, isInOrder bool) (*centertest.Center, error) {
 	var paths []string
-	for _, signed := range s.appliedFiles {
-		paths = append(paths, filepath.Join(s.TempDir(), "signed"))
-		schemetest.Must(enrollmentpb.WriteFile(paths[len(paths)-1], signed))
+	for index, signed := range s.appliedFiles {
+		paths = append(paths, filepath.Join(s.TempDir(), fmt.Sprint(index, ".signed")))
+		schemetest.Must(enrollmentpb.WriteFile(paths[index], signed))
 	}
-	restored := centertest.NewFleetCenter(backup, s.center.Fleet)
-	request, err := schemetest.Must(enrollment.ReadSignedFiles(paths)).BuildRequest(restored.Ledger().GetState())
-	s.requireSuccess(err)
-	_, err = restored.Ledger().Restore(backup, request, s.now, s.now)
+	if !isInOrder {
+		s.random.Shuffle(len(paths), func(i, j int) { paths[i], paths[j] = paths[j], paths[i] })
+	}
+	files, store := schemetest.Must(enrollment.ReadSignedFiles(paths)), backup.Clone()
+	files.IsInOrder = isInOrder
+	restored := centertest.NewFleetCenter(store, s.center.Fleet)
+	request, err := files.BuildRequest(restored.Ledger().GetState())
+	if err == nil {
+		_, err = restored.Ledger().Restore(store, request, s.now, s.now)
+	}
 	return restored, err
 }
 
-// requireRestore checks that the applied files bring backup to the center's rosters.
-func (s *sequence) requireRestore(backup *keyvaluetest.MemoryStore) {
-	restored, err := s.restoreBackup(backup)
-	s.requireSuccess(err)
+// requireRestore checks that the applied files bring backup to the center's rosters, both in their order and shuffled.
+// It reports whether the restore has instead refused the shuffled files, and asked for their order.
+func (s *sequence) requireRestore(backup *keyvaluetest.MemoryStore) (needsOrder bool) {
+	for _, isInOrder := range []bool{true, false} {
+		restored, err := s.restoreBackup(backup, isInOrder)
+		if s.Log("restore in order:", isInOrder); !isInOrder && strings.Contains(fmt.Sprint(err), "--rosters-in-order") {
+			return true
+		}
+		s.requireSuccess(err)
+		s.requireSameRosters(restored)
+	}
+	return false
+}
+
+// describeHistory lists each epoch of a neighborhood, latest first, with the time for which it is in force and the
+// joins and removals in that time.
+func describeHistory(c *centertest.Center, number uint32) string {
+	var history strings.Builder
+	for end := uint32(math.MaxUint32); ; {
+		r := schemetest.Must(c.GetGroup(number).ReadRosterInForce(c.Store, end-1))
+		if r == nil {
+			return history.String()
+		}
+		fmt.Fprintf(&history, "(e%d from %d to %d)", r.Epoch, r.FirstInterval, min(end, r.ExpiryInterval))
+		for _, member := range r.Members {
+			for _, interval := range []uint32{member.From, member.Until} {
+				if r.FirstInterval < interval && interval < end {
+					fmt.Fprintf(&history, "(%s at %d)", member.ID, interval)
+				}
+			}
+		}
+		end = r.FirstInterval
+	}
+}
+
+func (s *sequence) requireSameRosters(restored *centertest.Center) {
 	restored.Ledger().Committed(0)
 	interval := s.fleet.Deployment.Timing.IntervalAt(s.now)
 	for number, group := range s.center.Ledger().GetState().Groups() {
@@ -243,17 +288,27 @@ func (s *sequence) requireRestore(backup *keyvaluetest.MemoryStore) {
 			func(a, b *roster.Roster) bool { return a.Header == b.Header }) {
 			s.Fatalf("the restored center has other rosters of %s", group.Id)
 		}
+		if actual, expected := describeHistory(restored, number), describeHistory(s.center, number); actual != expected {
+			s.Fatalf("the restored center has the history %s of %s, expected %s", actual, group.Id, expected)
+		}
 	}
 	if count := len(schemetest.Must(restored.ListNeighborhoods(s.now))); count != len(s.listNeighborhoodIDs()) {
 		s.Fatalf("the restored center has %d neighborhoods, expected %v", count, s.listNeighborhoodIDs())
 	}
 }
 
-func TestRandomSequencesKeepEachMeterInOneNeighborhood(t *testing.T) {
+func TestRandomSequencesKeepEachMeterInOneNeighborhood(t *testing.T) { runSequences(t, false) }
+
+func TestRandomSequencesWithNewCertificatesKeepEachMeterInOneNeighborhood(t *testing.T) {
+	runSequences(t, true)
+}
+
+func runSequences(t *testing.T, replacesCertificates bool) {
 	for seed := range uint64(*sequenceSeedCount) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s := newSequence(t, seed)
+			s.replacesCertificates = replacesCertificates
 			backup := s.center.Store.Clone()
 			for step := range 2 + int(seed%12) {
 				s.runStep(step)
@@ -276,7 +331,9 @@ func TestRestoreSkipsAMissedSplitAfterAMissedReset(t *testing.T) {
 	}
 	s.requireSuccess(s.applyFile(reset))
 	s.appliedFiles = append(s.appliedFiles, split)
-	s.requireRestore(backup)
+	if s.requireRestore(backup) {
+		t.Error("the restore asks for the order of a missed file")
+	}
 }
 
 // supersedeMerge signs a merge for tomorrow. After delay it applies a reset that starts later, and then the merge's
@@ -288,12 +345,39 @@ func (s *sequence) supersedeMerge(delay time.Duration) *keyvaluetest.MemoryStore
 	s.now = s.now.Add(delay)
 	s.requireSuccess(s.applyFile(schemetest.Must(s.signWithExceptions(s.proposeReset()))))
 	s.requireSuccess(s.applyFile(merge))
-	s.appliedFiles = append(s.appliedFiles, merge)
 	return backup
 }
 
 func TestRestoreSkipsAMissedMergeThatAResetSuperseded(t *testing.T) {
 	t.Parallel()
 	s := newSequence(t, 0)
-	s.requireRestore(s.supersedeMerge(2 * day))
+	if s.requireRestore(s.supersedeMerge(2 * day)) {
+		t.Error("the restore asks for the order of a missed file")
+	}
+}
+
+func TestRestoreSkipsAScheduledMergeThatAResetSuperseded(t *testing.T) {
+	t.Parallel()
+	s := newSequence(t, 0)
+	s.requireRestore(s.supersedeMerge(0))
+}
+
+// Under a new certificate the center accepts both orders, and ends with other rosters.
+func TestRestoreFollowsTheOrderOfAMergeAndAReset(t *testing.T) {
+	for firstIndex := range 2 {
+		t.Run(fmt.Sprint("first=", firstIndex), func(t *testing.T) {
+			t.Parallel()
+			s := newSequence(t, 0)
+			backup := s.center.Store.Clone()
+			s.extraLead, s.replacesCertificates = day, true
+			files := []*enrollmentpb.SignedRosters{
+				schemetest.Must(s.signWithExceptions(s.proposeMerge("n0", "n1"))),
+				schemetest.Must(s.signWithExceptions(s.proposeReset())),
+			}
+			s.requireSuccess(cmp.Or(s.applyFile(files[firstIndex]), s.applyFile(files[1-firstIndex])))
+			if !s.requireRestore(backup) {
+				t.Error("the restore does not ask for the order")
+			}
+		})
+	}
 }

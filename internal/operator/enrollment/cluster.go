@@ -75,6 +75,13 @@ func (r signedRoster) isNeedlessBackfill(expiryInterval uint32) bool {
 	return r.IsReset && r.isBackfill && r.parsed.FirstInterval < expiryInterval
 }
 
+// postponesClosure reports whether r is a reset that repeats, for a later time, a closure that the center has got
+// since the reset was planned. After a merge, the meters would be in both neighborhoods until then.
+func (r signedRoster) postponesClosure(currentVersion, closingInterval uint32) bool {
+	return r.parsed.IsClosing() && closingInterval != 0 && closingInterval < r.parsed.FirstInterval &&
+		r.PlannedVersion != 0 && r.PlannedVersion < currentVersion && currentVersion < uint32(r.parsed.Version)
+}
+
 // checkNeeded reports whether a center whose latest roster has currentVersion lacks r. It fails if r cannot follow.
 func (r signedRoster) checkNeeded(currentVersion uint32) (bool, error) {
 	switch {
@@ -147,6 +154,9 @@ func BuildRequest(topology admin.Topology, signed *enrollmentpb.SignedRosters) (
 			return statusByNumber[split.SourceNeighborhood].GetRosterVersion() >= split.SourceVersion
 		}) {
 			isDiscarded[entry.parsed.Neighborhood] = true
+			continue
+		}
+		if entry.postponesClosure(currentVersion, statusByNumber[entry.parsed.Neighborhood].GetClosingInterval()) {
 			continue
 		}
 		isNeeded, err := entry.checkNeeded(currentVersion)

@@ -1,7 +1,8 @@
 package enrollment
 
 // A restore repeats the `roster apply` commands that its backup lacks. The files do not show the order of
-// those commands, but each order that the center accepted ends with the same rosters.
+// those commands, but each order that the center accepted ends with the same rosters, unless a reset
+// races with an earlier file: see checkOrderIndependence.
 
 import (
 	"cmp"
@@ -26,15 +27,18 @@ type Backup interface {
 
 // SignedFiles is the content of any number of signed files.
 type SignedFiles struct {
-	// entries ascend by neighborhood, certificate and version.
+	// IsInOrder means that the files were applied in the order of their paths.
+	IsInOrder bool
+	// entries is in the order of the paths.
 	entries   []fileEntry
 	discarded []*enrollmentpb.DiscardedNeighborhood
 }
 
-// fileEntry is a roster with the placement of its file.
+// fileEntry is a roster with the placement and the path of its file.
 type fileEntry struct {
 	signedRoster
 	placement *rpc.ApplyRequest
+	path      string
 }
 
 // ReadSignedFiles reads the signed files at paths, which may be in any order.
@@ -50,19 +54,26 @@ func ReadSignedFiles(paths []string) (files SignedFiles, err error) {
 		}
 		files.discarded = append(files.discarded, signed.Discarded...)
 		for _, entry := range rosters {
-			files.entries = append(files.entries, fileEntry{entry, placement})
+			files.entries = append(files.entries, fileEntry{entry, placement, path})
 		}
 	}
-	slices.SortStableFunc(files.entries, func(a, b fileEntry) int {
-		return cmp.Or(cmp.Compare(a.parsed.Neighborhood, b.parsed.Neighborhood), compareRosters(a.parsed, b.parsed),
-			cmp.Compare(a.BaseVersion, b.BaseVersion))
-	})
 	return files, nil
+}
+
+// sortEntries returns the entries by neighborhood, and then in the order of application. If that is unknown, it is
+// the order of certificate and version.
+func (f SignedFiles) sortEntries() []fileEntry {
+	return slices.SortedStableFunc(slices.Values(f.entries), func(a, b fileEntry) int {
+		if order := cmp.Compare(a.parsed.Neighborhood, b.parsed.Neighborhood); order != 0 || f.IsInOrder {
+			return order
+		}
+		return cmp.Or(compareRosters(a.parsed, b.parsed), cmp.Compare(a.BaseVersion, b.BaseVersion))
+	})
 }
 
 // ListRosters returns every roster of f.
 func (f SignedFiles) ListRosters() (rosters []*roster.Roster) {
-	for _, entry := range f.entries {
+	for _, entry := range f.sortEntries() {
 		rosters = append(rosters, entry.parsed)
 	}
 	return rosters
@@ -76,6 +87,7 @@ func compareRosters(a, b *roster.Roster) int {
 // file that predates backup adds nothing.
 func (f SignedFiles) BuildRequest(backup Backup) (*rpc.ApplyRequest, error) {
 	request, topology := &rpc.ApplyRequest{}, extractTopology(backup)
+	f.entries = f.sortEntries()
 	var latest *roster.Roster
 	for index, entry := range f.entries {
 		number := entry.parsed.Neighborhood
@@ -91,7 +103,8 @@ func (f SignedFiles) BuildRequest(backup Backup) (*rpc.ApplyRequest, error) {
 			continue
 		}
 		if latest == nil && f.isDiscarded(entry, backup) ||
-			latest != nil && entry.isNeedlessBackfill(latest.ExpiryInterval) {
+			latest != nil && entry.isNeedlessBackfill(latest.ExpiryInterval) ||
+			latest != nil && latest.IsClosing() && entry.postponesClosure(currentVersion, latest.FirstInterval) {
 			continue
 		}
 		if isNeeded, err := entry.checkNeeded(currentVersion); err != nil {
@@ -99,6 +112,9 @@ func (f SignedFiles) BuildRequest(backup Backup) (*rpc.ApplyRequest, error) {
 				"was refused", err)
 		} else if !isNeeded {
 			continue
+		}
+		if err := f.checkOrderIndependence(index); err != nil {
+			return nil, err
 		}
 		if latest == nil {
 			entry.addPlacement(request, topology)
@@ -108,18 +124,35 @@ func (f SignedFiles) BuildRequest(backup Backup) (*rpc.ApplyRequest, error) {
 	return request, nil
 }
 
-// isAbandoned reports whether a later entry replaces entries[index], which the center therefore never had.
-func (f SignedFiles) isAbandoned(index int) bool {
-	r := f.entries[index].parsed
-	for _, later := range f.entries[index+1:] {
-		if later.parsed.Neighborhood != r.Neighborhood {
-			break
-		}
-		if later.abandonsVersion(uint32(r.Version)) {
-			return true
+// listLaterEntries returns the entries after index that have the same neighborhood.
+func (f SignedFiles) listLaterEntries(index int) []fileEntry {
+	end := index + 1
+	for end < len(f.entries) && f.entries[end].parsed.Neighborhood == f.entries[index].parsed.Neighborhood {
+		end++
+	}
+	return f.entries[index+1 : end]
+}
+
+// checkOrderIndependence fails if a reset was planned without entries[index], which takes effect before it. `roster
+// apply` accepts both files in either order, but stores that entry only if it is first.
+func (f SignedFiles) checkOrderIndependence(index int) error {
+	entry := f.entries[index]
+	for _, later := range f.listLaterEntries(index) {
+		if !f.IsInOrder && later.PlannedVersion != 0 && later.PlannedVersion < uint32(entry.parsed.Version) &&
+			later.path != entry.path && compareRosters(entry.parsed, later.parsed) < 0 {
+			return fmt.Errorf("the rosters of neighborhood %q depend on whether %s was applied before the reset %s; "+
+				"pass the files in the order in which they were applied, and add --rosters-in-order",
+				entry.parsed.NeighborhoodID, entry.path, later.path)
 		}
 	}
-	return false
+	return nil
+}
+
+// isAbandoned reports whether a later entry replaces entries[index], which the center therefore never had.
+func (f SignedFiles) isAbandoned(index int) bool {
+	return slices.ContainsFunc(f.listLaterEntries(index), func(later fileEntry) bool {
+		return later.abandonsVersion(uint32(f.entries[index].parsed.Version))
+	})
 }
 
 func (e fileEntry) abandonsVersion(version uint32) bool {

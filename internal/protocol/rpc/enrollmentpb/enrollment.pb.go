@@ -601,9 +601,12 @@ type SignedRoster struct {
 	BaseVersion   uint32 `protobuf:"varint,2,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
 	ResumeVersion uint32 `protobuf:"varint,3,opt,name=resume_version,json=resumeVersion,proto3" json:"resume_version,omitempty"`
 	// The center may hold any version.
-	IsReset       bool `protobuf:"varint,4,opt,name=is_reset,json=isReset,proto3" json:"is_reset,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsReset bool `protobuf:"varint,4,opt,name=is_reset,json=isReset,proto3" json:"is_reset,omitempty"`
+	// For a reset, the center's version when it was planned, if a later signed version takes effect before the reset.
+	// The center gets that only if its file is applied first. Otherwise zero.
+	PlannedVersion uint32 `protobuf:"varint,5,opt,name=planned_version,json=plannedVersion,proto3" json:"planned_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SignedRoster) Reset() {
@@ -662,6 +665,13 @@ func (x *SignedRoster) GetIsReset() bool {
 		return x.IsReset
 	}
 	return false
+}
+
+func (x *SignedRoster) GetPlannedVersion() uint32 {
+	if x != nil {
+		return x.PlannedVersion
+	}
+	return 0
 }
 
 var File_enrollmentpb_enrollment_proto protoreflect.FileDescriptor
@@ -723,12 +733,13 @@ const file_enrollmentpb_enrollment_proto_rawDesc = "" +
 	"\x05Split\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12/\n" +
 	"\x13source_neighborhood\x18\x02 \x01(\rR\x12sourceNeighborhood\x12%\n" +
-	"\x0esource_version\x18\x03 \x01(\rR\rsourceVersion\"\x8b\x01\n" +
+	"\x0esource_version\x18\x03 \x01(\rR\rsourceVersion\"\xb4\x01\n" +
 	"\fSignedRoster\x12\x16\n" +
 	"\x06roster\x18\x01 \x01(\fR\x06roster\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\rR\vbaseVersion\x12%\n" +
 	"\x0eresume_version\x18\x03 \x01(\rR\rresumeVersion\x12\x19\n" +
-	"\bis_reset\x18\x04 \x01(\bR\aisResetB:Z8fogsum.example/fogsum/internal/protocol/rpc/enrollmentpbb\x06proto3"
+	"\bis_reset\x18\x04 \x01(\bR\aisReset\x12'\n" +
+	"\x0fplanned_version\x18\x05 \x01(\rR\x0eplannedVersionB:Z8fogsum.example/fogsum/internal/protocol/rpc/enrollmentpbb\x06proto3"
 
 var (
 	file_enrollmentpb_enrollment_proto_rawDescOnce sync.Once
