@@ -16,8 +16,6 @@ and applies or misses their files at the real ledger. Each meter must be in one 
 **What failed.** Clearing the schedule in every reset that finds another version made a later cancellation close both neighborhoods, because it found no members before the first roster.
 A cancellation now takes those from the version before the replacement.
 
-**Limit.** Signed files do not show the order in which they were applied. A restore that is given a merge which a reset had already superseded applies it, and [may refuse the reset](bug-restore-applies-superseded-merge.md).
-
 **Cost.** One more field in the proposal of version 4, and the three refusals.
 
 **A lead that did not repeat.** Two chained merges at one interval once omitted live meters from two totals. In 5 runs on real processes with 22 and 52 meters, with the second merge applied as early as possible

@@ -10,7 +10,7 @@
 
 ## The random test
 
-An operator retires, swaps, moves and returns holders of recent committees, and rotates, renews, resets, closes and cancels. It edits times and validities, withholds uploads, and misses files.
+An operator retires, swaps, moves and returns holders of recent committees, and rotates, renews, resets, closes and cancels. It edits times and validities, withholds uploads, and misses files. Every fourth seed instead makes small changes and renames that precede each other.
 The authority grants only `move`, `draws` and `gap`. After each signature an oracle, which sees only the signed rosters, checks the holders that leave with their keys, the newcomers' seats, closures, size, peers, returns and double enrollments.
 It has no merges, which need the exception `closure`, and compares peers only with the first roster.
 

@@ -14,8 +14,8 @@ import (
 )
 
 // selectBackfillKeys gives members their keys of the new epoch, and moving meters their uploaded ones. Only if the
-// former are too few does it add the keys of retired meters. It returns the slots of the leaving meters with a key.
-func (c *change) selectBackfillKeys(members []roster.Member) (leaving slotset.Set) {
+// former are too few does it add the keys of retired meters.
+func (c *change) selectBackfillKeys(members []roster.Member) {
 	staying := indexByID(c.spec.Members)
 	for slot, member := range members {
 		if members[slot].EpochKey = (keys.Public{}); staying[member.ID].Key == member.Key {
@@ -37,11 +37,20 @@ func (c *change) selectBackfillKeys(members []roster.Member) (leaving slotset.Se
 		if isUsed && !c.isKeyUnusedAtCenter(uploaded[member.ID]) || key == (keys.Public{}) {
 			key = c.reuseUnappliedKey(member)
 		}
-		if members[slot].EpochKey = key; members[slot].HasEpochKey() {
+		members[slot].EpochKey = key
+	}
+	clearRepeatedKeys(members)
+}
+
+// findLeavingCandidates returns the slots of the members that have an epoch key, and leave with the new epoch or by a
+// removal that it carries.
+func (c *change) findLeavingCandidates(members []roster.Member) (leaving slotset.Set) {
+	staying := indexByID(c.finalMembers)
+	for slot, member := range members {
+		if member.HasEpochKey() && staying[member.ID].Key != member.Key {
 			leaving.Add(slot)
 		}
 	}
-	clearRepeatedKeys(members)
 	return leaving
 }
 

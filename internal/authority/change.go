@@ -101,7 +101,9 @@ func (c *change) compareMembers() (err error) {
 	c.added = roster.SubtractMembers(c.spec.Members, remaining)
 	c.removed = roster.SubtractMembers(remaining, c.spec.Members)
 	c.finalMembers = c.spec.Members
-	c.rebaseOnSchedule()
+	if err := c.rebaseOnSchedule(); err != nil {
+		return err
+	}
 	c.isLeaving, c.joining = map[keys.Public]bool{}, nil
 	for _, member := range c.removed {
 		c.isLeaving[member.Key] = true

@@ -83,12 +83,7 @@ func (r *Review) findErasureInterval(expiry uint32) uint32 {
 // collected them meanwhile, so they still count as lost.
 func (c *change) recordReturnedHolders() {
 	for _, member := range c.joining {
-		meter := c.getIdentity(member)
-		last := meter.Current
-		if !c.isLocal(last) {
-			last = meter.Former
-		}
-		if c.isLocal(last) && last.UntilInterval >= c.firstInterval {
+		if last := c.findLocalEnrollment(member.Key); last != nil && last.UntilInterval >= c.firstInterval {
 			continue
 		}
 		for _, committee := range c.history.Committees {

@@ -106,12 +106,12 @@ func (c *change) planBackfill(expired rosterEnd, firstInterval uint32) {
 	spec, last := c.spec, c.schedule.FindRoster(max(expired.expiryInterval-1, c.schedule[0].FirstInterval))
 	spec.FirstInterval, spec.Members = firstInterval, expired.members
 	spec.Scheme, spec.Limits, spec.Newcomers = last.Scheme, last.Limits, c.findBackfillNewcomers(spec.Members)
-	leaving := c.selectBackfillKeys(spec.Members)
+	c.selectBackfillKeys(spec.Members)
 	if !hasEnoughKeys(spec.Members) {
 		return
 	}
 	// The operator may collect the meters that leave, so they get as few seats as newcomers, unless that is excepted.
-	restricted := slices.Clone(spec.Newcomers)
+	leaving, restricted := c.findLeavingCandidates(spec.Members), slices.Clone(spec.Newcomers)
 	for slot := range leaving.All() {
 		restricted.Add(slot)
 	}

@@ -42,6 +42,11 @@ func (r *Review) advanceHistory(number, baseVersion uint32) *enrollmentpb.Neighb
 func (c *change) updateHistory() {
 	a, history, version := c.review.authority, c.history, uint32(c.next.Version)
 	history.LiveUntilInterval = max(history.LiveUntilInterval, c.next.ExpiryInterval)
+	if c.proposed.IsReset {
+		// It builds on the archive's version, but may be missed like the rosters that the center lacks.
+		claimed := c.review.advanceHistory(c.spec.Neighborhood, min(c.claimedVersion, c.proposed.BaseVersion))
+		history.UsedVersion, history.UsedEpoch = claimed.UsedVersion, claimed.UsedEpoch
+	}
 	c.recordStep()
 	c.recordBackfillCommittees()
 	c.review.recordCommittees(history, c.rosters)
@@ -75,8 +80,8 @@ func (c *change) updateHistory() {
 func (c *change) updateRegistry() {
 	a := c.review.authority
 	for key := range c.isLeaving {
-		if current := a.registry[key].Current; c.isLocal(current) {
-			c.endEnrollment(current)
+		if enrollment := c.findLocalEnrollment(key); enrollment != nil { // After a cancelled move, it is Former.
+			c.endEnrollment(enrollment)
 		}
 	}
 	for _, member := range c.joining {

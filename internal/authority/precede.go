@@ -9,25 +9,81 @@ import (
 	"fmt"
 	"slices"
 
+	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
 
 func (c *change) isClosing() bool { return len(c.spec.Members) == 0 }
 
 // rebaseOnSchedule handles a proposal that must keep a later change: it sets added and
 // removed as of the effective interval, and finalMembers as of the last change.
-func (c *change) rebaseOnSchedule() {
+func (c *change) rebaseOnSchedule() error {
 	c.isPreceding = !c.proposed.CancelsScheduled && c.schedule.FindNextChange(c.spec.FirstInterval) != 0
 	current := c.schedule.ListMembers(c.spec.FirstInterval)
 	if !c.isPreceding {
 		// A cancellation can bring a scheduled removal forward, which the rules must see.
+		if c.schedule.FindRoster(c.spec.FirstInterval) == nil {
+			current = c.listLaterRemovals()
+		}
 		c.removed = append(c.removed, roster.SubtractMembers(current, slices.Concat(c.spec.Members, c.removed))...)
-		return
+		return nil
 	}
 	remaining := c.previous.ListRemainingMembers()
 	c.added = roster.SubtractMembers(c.spec.Members, current)
 	c.removed = roster.SubtractMembers(current, c.spec.Members)
 	c.finalMembers = append(roster.SubtractMembers(remaining, slices.Concat(c.removed, c.added)), c.added...)
+	return c.checkRenamedMeters()
+}
+
+// listLaterRemovals returns the meters that are signed to leave after the first interval. It needs no schedule, which a
+// replacement has cleared.
+func (c *change) listLaterRemovals() (members []roster.Member) {
+	for _, step := range c.history.Steps {
+		for _, member := range roster.SubtractMembers(decodeMembers(step.Removed), members) {
+			if c.findLocalEnrollment(member.Key).GetUntilInterval() > c.spec.FirstInterval {
+				members = append(members, member)
+			}
+		}
+	}
+	return members
+}
+
+// findLocalEnrollment returns the last enrollment of a registered key in this neighborhood, or nil.
+func (c *change) findLocalEnrollment(key keys.Public) *enrollmentpb.MeterEnrollment {
+	meter := c.review.authority.registry[key]
+	for _, enrollment := range []*enrollmentpb.MeterEnrollment{meter.Current, meter.Former} {
+		if c.isLocal(enrollment) {
+			return enrollment
+		}
+	}
+	return nil
+}
+
+// listScheduledMemberships returns the archive's members at the first interval, and after each later change.
+func (c *change) listScheduledMemberships() [][]roster.Member {
+	first := c.spec.FirstInterval
+	memberships := [][]roster.Member{c.schedule.ListMembers(first)}
+	for next := c.schedule.FindNextChange(first); next != 0; next = c.schedule.FindNextChange(next) {
+		memberships = append(memberships, c.schedule.ListMembers(next))
+	}
+	return memberships
+}
+
+// checkRenamedMeters fails if the key of a removed meter is scheduled to have another ID. An amendment removes only
+// the old ID, so the meter would leave and return, and no rule would see either.
+func (c *change) checkRenamedMeters() error {
+	removedIDs := map[keys.Public]string{}
+	for _, member := range c.removed {
+		removedIDs[member.Key] = member.ID
+	}
+	for _, member := range slices.Concat(c.listScheduledMemberships()...) {
+		if id, isRemoved := removedIDs[member.Key]; isRemoved && id != member.ID {
+			return fmt.Errorf("meter %q cannot leave: its key is scheduled to join as %q; pass --cancel-scheduled",
+				id, member.ID)
+		}
+	}
+	return nil
 }
 
 // listCarriedRemovals returns the scheduled changes as amendments of the epoch that replaces abandoned rosters.
@@ -60,18 +116,18 @@ func (c *change) describeConflict() error {
 		c.epochReason, c.review.formatInterval(c.schedule.FindNextChange(c.spec.FirstInterval)))
 }
 
-// checkInterim applies the rules for size and peers to the members until the scheduled
-// change. It ignores a membership that the current members do not keep either, such
-// as that of a scheduled merge.
-func (c *change) checkInterim() {
-	c.checkSize(c.spec.Members)
-	current := c.schedule.ListMembers(c.spec.FirstInterval)
+// checkInterim applies the rules for size and peers to what the change makes of current, which is one of the scheduled
+// memberships. It ignores a membership that current does not keep either, such as that of a scheduled merge.
+func (c *change) checkInterim(current []roster.Member) {
+	staying := roster.SubtractMembers(current, c.removed)
+	members := append(roster.SubtractMembers(staying, c.added), c.added...)
+	if !c.violatesRule(RuleSize) {
+		c.checkSize(members)
+	}
 	joinVersions := map[roster.Member]uint32{}
 	for _, member := range current {
-		if meter := c.getIdentity(member); c.isLocal(meter.Current) {
-			joinVersions[member] = meter.Current.JoinVersion
-		} else if c.isLocal(meter.Former) {
-			joinVersions[member] = meter.Former.JoinVersion
+		if enrollment := c.findLocalEnrollment(member.Key); enrollment != nil {
+			joinVersions[member] = enrollment.JoinVersion
 		}
 	}
 	for _, membership := range c.history.Memberships {
@@ -83,8 +139,8 @@ func (c *change) checkInterim() {
 			}
 			return count
 		}
-		if count := countCommon(current); hasEnoughCommonPeers(membership, count, len(current)) &&
-			c.reportLostPeers(membership, count-countCommon(c.removed), len(c.spec.Members)) {
+		if hasEnoughCommonPeers(membership, countCommon(current), len(current)) &&
+			c.reportLostPeers(membership, countCommon(staying), len(members)) {
 			return
 		}
 	}

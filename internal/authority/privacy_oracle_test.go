@@ -94,15 +94,22 @@ func (o *privacyOracle) replayMemberships(currentInterval uint32) error {
 	for _, interval := range o.listBoundaries(currentInterval) {
 		after, isEnrolled := map[enrollmentKey]bool{}, map[keys.Public]bool{}
 		for number, schedule := range o.schedules {
-			// An expired roster counts, because an extension can revive it. A backfill is exempt: it continues the
-			// center's roster, which lacks any missed change.
-			members := schedule.ListMembers(interval)
-			isBackfill := len(members) > 0 && slices.ContainsFunc(o.rosters, schedule.FindRoster(interval).IsBackfillOf)
+			members := schedule.ListMembers(interval) // An extension can revive an expired roster.
+			if len(members) > 0 && slices.ContainsFunc(o.rosters, schedule.FindRoster(interval).IsBackfillOf) {
+				// A backfill continues the center's roster, which lacks any missed change. No meter leaves by that.
+				for key := range before {
+					if key.neighborhood == number {
+						after[key] = true
+					}
+				}
+				for _, member := range members {
+					after[enrollmentKey{number, member.Key}] = true
+				}
+				continue
+			}
 			for _, member := range members {
 				key := enrollmentKey{number, member.Key}
-				if after[key] = true; isBackfill {
-					continue
-				}
+				after[key] = true
 				// A new epoch may carry a missed removal as a scheduled one.
 				if isEnrolled[member.Key] ||
 					interval > currentInterval && member.Until == 0 && o.isRetired(key, before) {
@@ -140,9 +147,21 @@ func (o *privacyOracle) listFounders(number uint32) []roster.Member {
 	return o.rosters[index].Members
 }
 
+// countNewcomers compares keys, because a meter can get another ID.
+func (o *privacyOracle) countNewcomers(number uint32, members []roster.Member) int {
+	isNew := map[keys.Public]bool{}
+	for _, member := range members {
+		isNew[member.Key] = true
+	}
+	for _, founder := range o.listFounders(number) {
+		delete(isNew, founder.Key)
+	}
+	return len(isNew)
+}
+
 func (o *privacyOracle) checkMembership(number uint32, members []roster.Member) error {
 	founders := o.listFounders(number)
-	peerCount := len(members) - len(roster.SubtractMembers(members, founders)) - 1
+	peerCount := len(members) - o.countNewcomers(number, members) - 1
 	if len(members) > 0 && (len(members) < 50 || 2*peerCount < max(len(members), len(founders))-1) {
 		return fmt.Errorf("a home among %d meters has %d of its %d peers", len(members), peerCount, len(founders)-1)
 	}
@@ -160,7 +179,7 @@ func (o *privacyOracle) checkCommittee(r *roster.Roster) error {
 			collectedCount++
 		}
 	}
-	newcomerCount := len(roster.SubtractMembers(holders, o.listFounders(r.Neighborhood)))
+	newcomerCount := o.countNewcomers(r.Neighborhood, holders)
 	if max(collectedCount, newcomerCount) > 6 {
 		return fmt.Errorf("of %d holders, %d leave with their keys and %d are newcomers, expected at most 6 each",
 			len(holders), collectedCount, newcomerCount)

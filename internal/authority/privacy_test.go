@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 	"testing/cryptotest"
 
@@ -27,13 +28,15 @@ type privacySequence struct {
 	*fixture
 	random *rand.Rand
 	oracle privacyOracle
+	// prefersAmendments selects small changes with long notices, so that they precede each other.
+	prefersAmendments bool
 	// eventCounts has the kinds of signed rosters, and the rules of refusals.
 	eventCounts map[string]int
 }
 
 func pickRandom[T any](random *rand.Rand, values ...T) T { return values[random.IntN(len(values))] }
 
-// listHolderRows formats rows for remaining holders of a recent epoch. It prefers those with the fewest other seats.
+// listHolderRows formats rows for holders of a recent epoch. It prefers those with the fewest other seats.
 func (s *privacySequence) listHolderRows(id, format string) (rows []string) {
 	epochs, seatCounts := map[uint16]bool{}, map[string]int{}
 	var rosters []*roster.Roster
@@ -46,13 +49,19 @@ func (s *privacySequence) listHolderRows(id, format string) (rows []string) {
 		}
 	}
 	target := pickRandom(s.random, rosters[max(len(rosters)-3, 0):]...)
-	holders := slices.DeleteFunc(s.findRoster(id).ListRemainingMembers(), func(member roster.Member) bool {
+	members := pickRandom(s.random, s.findRoster(id).ListRemainingMembers(),
+		s.findSchedule(id).ListMembers(s.fleet.Deployment.Timing.IntervalAt(s.now)))
+	holders := slices.DeleteFunc(members, func(member roster.Member) bool {
 		return !slices.ContainsFunc(target.Committee, func(slot int) bool {
 			return target.Members[slot].ID == member.ID
 		})
 	})
 	slices.SortStableFunc(holders, func(a, b roster.Member) int { return seatCounts[a.ID] - seatCounts[b.ID] })
-	for _, member := range holders[:min(len(holders), pickRandom(s.random, 1, 4, 6, 7, 7, 7, 15, 45))] {
+	count := pickRandom(s.random, 1, 4, 6, 7, 7, 7, 15, 45)
+	if s.prefersAmendments {
+		count = pickRandom(s.random, 1, 2, 2, 5)
+	}
+	for _, member := range holders[:min(len(holders), count)] {
 		rows = append(rows, fmt.Sprintf(format, member.ID))
 	}
 	return rows
@@ -71,6 +80,9 @@ func (s *privacySequence) planRandomChange() (*enrollment.Plan, error) {
 	ids := pickRandom(s.random, []string{"a", "b"}, []string{"a", "b"}, []string{"a", "b"}, []string{"b", "a"})
 	kind := pickRandom(s.random, "retire", "retire", "retire", "swap", "move", "return", "rotate", "rotate", "renew",
 		"reset", "close", "cancel")
+	if s.prefersAmendments {
+		ids, kind = []string{ids[1], ids[0]}, pickRandom(s.random, kind, "retire", "retire", "add", "rename")
+	}
 	s.Log("plan", kind, ids[0], "cancel scheduled:", s.options.CancelsScheduled)
 	switch names := ids[:pickRandom(s.random, 1, 1, 2)]; kind {
 	case "retire":
@@ -79,6 +91,16 @@ func (s *privacySequence) planRandomChange() (*enrollment.Plan, error) {
 		return s.planChanges(s.listHolderRows(ids[0], "swap,new-%s,,%[1]s")...)
 	case "move":
 		return s.planChanges(s.listHolderRows(ids[0], "move,%s,"+ids[1])...)
+	case "add":
+		return s.planChanges(repeatRow(pickRandom(s.random, 1, 2, 5, 54),
+			fmt.Sprintf("add,added-%d-%%d,%s", len(s.oracle.rosters), ids[0]))...)
+	case "rename":
+		plan, err := enrollment.PlanRotation(s.fleet, ids[:1], s.advanceOptions())
+		if err == nil {
+			proposed := plan.Proposal.Rosters[0]
+			proposed.MeterIds[0], proposed.Rotate = strings.ToUpper(proposed.MeterIds[0]), false
+		}
+		return plan, err
 	case "return":
 		var rows []string
 		latest := s.findRoster(ids[0])
@@ -150,8 +172,12 @@ func (s *privacySequence) signAndCheck(proposal *enrollmentpb.RosterProposal) *e
 }
 
 func (s *privacySequence) runStep() {
-	s.now = s.now.AddDate(0, 0, pickRandom(s.random, 0, 0, 0, 0, 0, 0, 0, 1, 1, 4, 11, 11, 18, 18, 46))
-	s.extraLead = pickRandom(s.random, 0, 0, 0, 0, 0, day, 7*day, 30*day)
+	if s.prefersAmendments {
+		s.extraLead = pickRandom(s.random, 0, 7*day, 30*day)
+	} else {
+		s.now = s.now.AddDate(0, 0, pickRandom(s.random, 0, 0, 0, 0, 0, 0, 0, 1, 1, 4, 11, 11, 18, 18, 46))
+		s.extraLead = pickRandom(s.random, 0, 0, 0, 0, 0, day, 7*day, 30*day)
+	}
 	s.options.CancelsScheduled, s.fleet.FetchEpochKeys = s.random.IntN(5) == 0, s.signEpochKeys
 	s.withholdEpochKeys(6)
 	plan, err := s.planRandomChange()
@@ -176,6 +202,9 @@ func runPrivacySequence(t *testing.T, seed uint64, eventCounts map[string]int) {
 	}
 	first := s.proposeChanges(slices.Concat(repeatRow(110, "add,a-%d,a,,f,s0"), repeatRow(56, "add,b-%d,b,,f,s1"))...)
 	first.ExpiryInterval = first.EffectiveInterval + pickRandom[uint32](s.random, 3, 10, 45)*dayIntervalCount
+	if s.prefersAmendments = seed%4 == 3; s.prefersAmendments {
+		first.ExpiryInterval = s.options.ExpiryInterval
+	}
 	s.applySigned(s.signAndCheck(first))
 	// A step adds at most 47 days, and its change takes effect at most 90 days later.
 	for step, end := 0, s.now.Add(220*day); step < 30 && s.now.Before(end); step++ {

@@ -214,3 +214,10 @@ func TestNoChangePrecedesAResetThatCarriesAMissedMove(t *testing.T) {
 	f.applySigned(signed)
 	f.requireOneNeighborhood("third-1", "large")
 }
+
+func TestMissedResetMarksNoKeyOfAMissedEpochAsUsed(t *testing.T) {
+	f := newFixture(t)
+	f.requireSignature(f.proposeRotation("small"))
+	f.requireSignature(f.proposeReset("small"))
+	f.applyProposal(f.proposeRotation("small"))
+}

@@ -68,7 +68,11 @@ func (c *change) checkRules() {
 		c.checkHolders(roster.SubtractMembers(c.schedule.ListMembers(c.previous.FirstInterval-1), c.removed))
 	}
 	if c.isPreceding {
-		c.checkInterim()
+		for index, members := range c.listScheduledMemberships() {
+			if index == 0 || len(members) > 0 {
+				c.checkInterim(members)
+			}
+		}
 	}
 	if c.epochReason != "" && c.hasTooManyDraws() {
 		c.report(RuleDraws, "%d committee draws in %d days, expected at most %d",

@@ -250,7 +250,8 @@ func (s *sequence) restoreBackup(backup *keyvaluetest.MemoryStore, isInOrder boo
 func (s *sequence) requireRestore(backup *keyvaluetest.MemoryStore) (needsOrder bool) {
 	for _, isInOrder := range []bool{true, false} {
 		restored, err := s.restoreBackup(backup, isInOrder)
-		if s.Log("restore in order:", isInOrder); !isInOrder && strings.Contains(fmt.Sprint(err), "--rosters-in-order") {
+		s.Log("restore in order:", isInOrder)
+		if !isInOrder && strings.Contains(fmt.Sprint(err), "--rosters-in-order") {
 			return true
 		}
 		s.requireSuccess(err)
@@ -288,7 +289,8 @@ func (s *sequence) requireSameRosters(restored *centertest.Center) {
 			func(a, b *roster.Roster) bool { return a.Header == b.Header }) {
 			s.Fatalf("the restored center has other rosters of %s", group.Id)
 		}
-		if actual, expected := describeHistory(restored, number), describeHistory(s.center, number); actual != expected {
+		actual, expected := describeHistory(restored, number), describeHistory(s.center, number)
+		if actual != expected {
 			s.Fatalf("the restored center has the history %s of %s, expected %s", actual, group.Id, expected)
 		}
 	}
