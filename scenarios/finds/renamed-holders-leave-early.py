@@ -34,7 +34,7 @@ def test_removal(cluster: Cluster) -> tuple[bool, str]:
         rosters.apply_change(cluster, join, scheduled_index, rules=("none",))
     first = cluster.clock.get_open_index() + 7
     if error := rosters.try_change(cluster, removal, index=first, rules=("none",)):
-        if "holders" not in str(error):
+        if "holders" not in str(error) and "scheduled to join" not in str(error):
             raise error
         return False, str(error)
     cluster.clock.sleep_until(first + 2)
