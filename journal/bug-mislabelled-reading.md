@@ -12,6 +12,9 @@ Dropping at once would lose true readings in the second case, so the meter asks 
 - A reading that is not recorded near its close, or comes from a file, was numbered by another clock, and is exempt.
 - Go's monotonic clock stops while Linux is suspended, which looks like a step. `Client` adds that time. This was not tested with a real suspension.
 
+We suspected that the request for the time could stall a sync. From the code it cannot at the default timing: a slow reply is requested again at once, and only a link on which every exchange takes over 225 s never passes.
+A fog node of the fourth release lacks the section, but the upgrade replaces those before any firmware.
+
 **Cost.** A new section, one round trip after a step, and four small writes per interval while a meter is dark. A true unencrypted reading [waits](bug-unfetched-readings-after-faults.md) while the meter's and the center's clocks
 are both stepped wrongly. It is lost if a hypervisor stops the meter's timers for over half an interval.
 
