@@ -28,6 +28,9 @@ The count shows that the leader was alive in that interval, and the members that
 **Cost.** One field in the center's results. If a majority fails after a count while the last follower is away, that one takes over after the next deadline instead of this one.
 It no longer replaces a majority that reaches the center but no meter.
 
+**Two seeds of `TestSeedsOfASlowMeshBehindANAT`** flip with any change of the messages, because their mesh is overloaded. In an intermediate version, 7402083 sealed without a meter whose five attempts had not arrived,
+while the leader sent 52 share requests for its backlog. It passes in the final version, and so does 7404694, which had been expected to fail. Neither pass is evidence of a fix.
+
 **Not changed.** A lone follower still takes over for a total that is neither counted nor frozen at its deadline.
 
 **Tests.** In `internal/verify/simtest`, `TestReturningFollowerDoesNotTakeOverForAWithheldTotal` and `TestFollowerThatLosesItsPeersDoesNotTakeOverForAWithheldTotal` have 11 leaders instead of 1 without the fix.
