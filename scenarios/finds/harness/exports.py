@@ -39,6 +39,28 @@ def start_with_large_batch(cluster, disk_size):
     return start_export(cluster)
 
 
+def get_export_size():
+    return sum(path.stat().st_size for path in Path("export").glob("*.jsonl"))
+
+
+def read_progress():
+    return {path: path.read_bytes() for path in Path("export").glob("[ic]*.json")}
+
+
+def kill_during_append(cluster):
+    """Kills the export as soon as its file grows, until that happens before the index is replaced."""
+    for _ in range(50):
+        size, progress, deadline = get_export_size(), read_progress(), time.time() + 10
+        while get_export_size() == size and time.time() < deadline:
+            pass
+        cluster.kill_processes("export")
+        if get_export_size() > size and read_progress() == progress:
+            return
+        cluster.clock.sleep_intervals(3)
+        start_export(cluster)
+    raise SetupError("none of 50 kills interrupted an append")
+
+
 def enlarge_disk():
     subprocess.run(["mount", "-o", "remount,size=10m", "export"], check=True)
 

@@ -81,14 +81,23 @@ func (a *archive) appendRows(name string, file *os.File, totals []*client.Total)
 	if err := a.createLink(name); err != nil {
 		return err
 	}
-	if err := writeTotals(file, totals); err != nil {
+	if err := checkUnmoved(file); err != nil {
+		return err
+	}
+	return a.writeDurably(name, file, func() error { return writeTotals(file, totals) })
+}
+
+// writeDurably calls write, which appends to file at its synced size, and advances that size.
+func (a *archive) writeDurably(name string, file *os.File, write func() error) (err error) {
+	previousSize := a.SyncedSizes[name]
+	if err := write(); err != nil {
 		return errors.Join(err, a.undoAppend(name, file, previousSize))
 	}
 	if err := file.Sync(); err != nil {
 		// The excess byte makes recoverFile replace the file.
 		return errors.Join(err, a.undoAppend(name, file, previousSize+1))
 	}
-	a.SyncedSizes[name], err = file.Seek(0, io.SeekCurrent)
+	a.SyncedSizes[name], err = file.Seek(0, io.SeekEnd)
 	return err
 }
 
@@ -123,6 +132,9 @@ func (a *archive) recoverInterruptedAppends() error {
 	}
 	for _, link := range links {
 		name := strings.TrimSuffix(strings.TrimPrefix(link, linkPrefix), linkSuffix)
+		if err := a.rewriteBatch(name); err != nil {
+			return err
+		}
 		if _, err := a.recoverDay(name); err != nil {
 			return err
 		}
@@ -131,6 +143,35 @@ func (a *archive) recoverInterruptedAppends() error {
 		}
 	}
 	return nil
+}
+
+// rewriteBatch makes the complete lines of an interrupted append durable without replacing the
+// file, which a move may be reading. It writes them to new blocks, because their fsync may have failed.
+func (a *archive) rewriteBatch(name string) error {
+	index, err := a.readIndex(name)
+	if err != nil || index.FormatVersion == 0 || index.Size < a.SyncedSizes[name] {
+		return err
+	}
+	file, err := os.OpenFile(a.getPath(name), os.O_RDWR|os.O_APPEND, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	const maxBatchSize = 256 << 20 // recoverFile copies a file with a longer excess.
+	batch, err := io.ReadAll(io.NewSectionReader(file, index.Size, maxBatchSize))
+	if err != nil || len(batch) == 0 || len(batch) == maxBatchSize {
+		return err
+	}
+	if err := file.Truncate(index.Size); err != nil {
+		return err
+	}
+	a.SyncedSizes[name] = index.Size
+	return a.writeDurably(name, file, func() error {
+		_, err := file.Write(batch[:bytes.LastIndexByte(batch, '\n')+1])
+		return err
+	})
 }
 
 // readLinkedRows returns the rows of the day file name if it has a link, and makes them durable.

@@ -2,11 +2,12 @@ package export
 
 // After a failed fsync on ext4, the pages stay readable, and a later fsync succeeds without
 // writing them. Even if they are written again in place and synced, they read as NUL
-// bytes after the next mount. Only a new file makes them durable.
+// bytes after the next mount. Only new blocks make them durable.
 
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -80,13 +81,7 @@ func (a *archive) recoverFile(name string) (rowSet, error) {
 	}
 	if err == nil {
 		delete(a.SyncedSizes, name)
-		err = atomicfile.Stream(file.Name(), dayFileMode, func(output io.Writer) (err error) {
-			if content, err = copyRows(file, output); err == nil && content.hasLostPages {
-				// The cursor comes first, because the NUL bytes are the only evidence of the loss.
-				return a.rewindCursor()
-			}
-			return err
-		})
+		content, err = a.replaceFile(file)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", file.Name(), err)
@@ -95,6 +90,34 @@ func (a *archive) recoverFile(name string) (rowSet, error) {
 		return nil, fmt.Errorf("%s: %w", file.Name(), errLostPages)
 	}
 	return content.rows, nil
+}
+
+// replaceFile replaces file by a copy of its intact lines, unless it is moved away meanwhile.
+func (a *archive) replaceFile(file *os.File) (content dayFile, err error) {
+	err = atomicfile.Stream(file.Name(), dayFileMode, func(output io.Writer) (err error) {
+		if content, err = copyRows(file, output); err == nil && content.hasLostPages {
+			// The cursor comes first, because the NUL bytes are the only evidence of the loss.
+			err = a.rewindCursor()
+		}
+		if syncer, ok := output.(interface{ Sync() error }); ok && err == nil {
+			err = syncer.Sync() // It can take minutes, so it precedes the check.
+		}
+		return cmp.Or(err, checkUnmoved(file))
+	})
+	return content, err
+}
+
+// checkUnmoved returns errFileChanged if file no longer has the path under which it was opened.
+func checkUnmoved(file *os.File) error {
+	opened, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	current, err := os.Stat(file.Name())
+	if errors.Is(err, fs.ErrNotExist) || err == nil && !os.SameFile(opened, current) {
+		return errFileChanged
+	}
+	return err
 }
 
 // removeInterruptedCopies deletes the temporary files that a crash in recoverFile or writeIndex has left.

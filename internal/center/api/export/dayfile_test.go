@@ -1,6 +1,7 @@
 package export
 
 import (
+	"errors"
 	"os"
 	"testing"
 
@@ -38,5 +39,18 @@ func TestRowsOfAFailedSyncAreCopiedToANewFile(t *testing.T) {
 		if entries := schemetest.Must(a.directory.ReadDir(0)); isCopied != c.expectsCopy || len(entries) != 1 {
 			t.Errorf("%+v: copied is %t, and the directory has %v", c, isCopied, entries)
 		}
+	}
+}
+
+func TestCopyDoesNotRecreateAMovedFile(t *testing.T) {
+	const name = "2027-01-04.jsonl"
+	a := &archive{directory: schemetest.Must(os.Open(t.TempDir()))}
+	defer a.directory.Close()
+	file := schemetest.Must(os.Create(a.getPath(name)))
+	defer file.Close()
+	schemetest.Must(0, os.Remove(file.Name()))
+	_, err := a.replaceFile(file)
+	if entries := schemetest.Must(a.directory.ReadDir(0)); !errors.Is(err, errFileChanged) || len(entries) > 0 {
+		t.Errorf("error is %v, and the directory has %v, expected errFileChanged and no file", err, entries)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/go-json-experiment/json"
 )
@@ -94,6 +95,9 @@ func (a *archive) recoverDay(name string) (*dayIndex, error) {
 	syncedSize := a.SyncedSizes[name]
 	switch {
 	case err == nil && info.Size() >= syncedSize:
+		if info.Size() == index.Size {
+			a.SyncedSizes[name] = index.Size // The index is written after the fsync, and before the checkpoint.
+		}
 		if index.Rows, err = a.recoverFile(name); err != nil {
 			return nil, err
 		}
@@ -121,7 +125,10 @@ func (a *archive) recoverDay(name string) (*dayIndex, error) {
 	// The move is recorded before a late row creates a shorter file of the same name.
 	index.Rows.addAll(linkedRows)
 	index.MovedRows = maps.Clone(index.Rows)
-	if err := a.writeIndex(name, index); err != nil {
+	if err = a.writeIndex(name, index); errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		err = errors.Join(a.removeLink(name), a.writeIndex(name, index)) // The link holds the moved file's space.
+	}
+	if err != nil {
 		return nil, err
 	}
 	return index, a.writeCursor(a.Cursor)

@@ -210,3 +210,31 @@ func TestMoveAfterAKilledExportRepeatsNoRow(t *testing.T) {
 		})
 	}
 }
+
+// A move to another disk reads the file that it has opened, and then unlinks whichever has that name.
+func TestRestartAfterAKillReplacesNoDayFile(t *testing.T) {
+	const name = "2027-01-04.jsonl"
+	for caseName, change := range map[string]func(*threeDayArchive) error{
+		"before the index": func(a *threeDayArchive) error { a.killExport(a.midnight); return nil },
+		"within a row": func(a *threeDayArchive) error {
+			a.killExport(a.midnight)
+			return os.Truncate(name, int64(len(readFile(a.t, name))-9))
+		},
+		"before the cursor": func(a *threeDayArchive) error {
+			cursor := readFile(a.t, "cursor.json")
+			a.publishTotal(1, a.midnight)
+			followFeed(a.t, a.cluster, ".")
+			return os.WriteFile("cursor.json", cursor, 0o600)
+		},
+	} {
+		t.Run(caseName, func(t *testing.T) {
+			a := newThreeDayArchive(t)
+			apitest.RequireNoError(t,
+				errors.Join(change(a), os.Mkdir("moved", 0o700), os.Link(name, filepath.Join("moved", name))))
+			a.publishTotal(0, a.midnight+1)
+			followFeed(t, a.cluster, ".")
+			apitest.RequireNoError(t, os.Remove(name))
+			a.checkRows()
+		})
+	}
+}
