@@ -81,7 +81,7 @@ func (a *archive) appendRows(name string, file *os.File, totals []*client.Total)
 	if err := a.createLink(name); err != nil {
 		return err
 	}
-	if err := checkUnmoved(file); err != nil {
+	if err := checkUnchanged(file, previousSize); err != nil {
 		return err
 	}
 	return a.writeDurably(name, file, func() error { return writeTotals(file, totals) })

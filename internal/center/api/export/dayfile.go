@@ -81,7 +81,7 @@ func (a *archive) recoverFile(name string) (rowSet, error) {
 	}
 	if err == nil {
 		delete(a.SyncedSizes, name)
-		content, err = a.replaceFile(file)
+		content, err = a.replaceFile(file, size)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", file.Name(), err)
@@ -92,8 +92,9 @@ func (a *archive) recoverFile(name string) (rowSet, error) {
 	return content.rows, nil
 }
 
-// replaceFile replaces file by a copy of its intact lines, unless it is moved away meanwhile.
-func (a *archive) replaceFile(file *os.File) (content dayFile, err error) {
+// replaceFile replaces file by a copy of its intact lines, unless it is moved away meanwhile, or no
+// longer has size, as while the user puts it back.
+func (a *archive) replaceFile(file *os.File, size int64) (content dayFile, err error) {
 	err = atomicfile.Stream(file.Name(), dayFileMode, func(output io.Writer) (err error) {
 		if content, err = copyRows(file, output); err == nil && content.hasLostPages {
 			// The cursor comes first, because the NUL bytes are the only evidence of the loss.
@@ -102,19 +103,19 @@ func (a *archive) replaceFile(file *os.File) (content dayFile, err error) {
 		if syncer, ok := output.(interface{ Sync() error }); ok && err == nil {
 			err = syncer.Sync() // It can take minutes, so it precedes the check.
 		}
-		return cmp.Or(err, checkUnmoved(file))
+		return cmp.Or(err, checkUnchanged(file, size))
 	})
 	return content, err
 }
 
-// checkUnmoved returns errFileChanged if file no longer has the path under which it was opened.
-func checkUnmoved(file *os.File) error {
+// checkUnchanged returns errFileChanged if file no longer has size, or the path under which it was opened.
+func checkUnchanged(file *os.File, size int64) error {
 	opened, err := file.Stat()
 	if err != nil {
 		return err
 	}
 	current, err := os.Stat(file.Name())
-	if errors.Is(err, fs.ErrNotExist) || err == nil && !os.SameFile(opened, current) {
+	if errors.Is(err, fs.ErrNotExist) || err == nil && (!os.SameFile(opened, current) || current.Size() != size) {
 		return errFileChanged
 	}
 	return err

@@ -48,8 +48,12 @@ func TestCopyDoesNotRecreateAMovedFile(t *testing.T) {
 	defer a.directory.Close()
 	file := schemetest.Must(os.Create(a.getPath(name)))
 	defer file.Close()
+	size := int64(schemetest.Must(file.WriteString(`{"neigh`)))
+	if _, err := a.replaceFile(file, size-1); !errors.Is(err, errFileChanged) {
+		t.Errorf("error is %v for a file that has grown, expected errFileChanged", err)
+	}
 	schemetest.Must(0, os.Remove(file.Name()))
-	_, err := a.replaceFile(file)
+	_, err := a.replaceFile(file, size)
 	if entries := schemetest.Must(a.directory.ReadDir(0)); !errors.Is(err, errFileChanged) || len(entries) > 0 {
 		t.Errorf("error is %v, and the directory has %v, expected errFileChanged and no file", err, entries)
 	}
