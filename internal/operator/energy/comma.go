@@ -1,7 +1,6 @@
 package energy
 
 import (
-	"errors"
 	"math"
 	"regexp"
 	"slices"
@@ -12,9 +11,6 @@ import (
 
 // maxLikelyKWh is 400 kW for 15 minutes.
 const maxLikelyKWh = 100
-
-// ErrAmbiguousComma refuses one row, and is no sign that the other rows are misread.
-var ErrAmbiguousComma = errors.New("it and the next cell can be one number; quote a number that has a comma")
 
 // thousandsGroupPattern matches what follows the last thousands separator of a number.
 var thousandsGroupPattern = regexp.MustCompile(`^\d{3}(\.|$)`)

@@ -143,7 +143,7 @@ func (l *Layout) ParseRow(row table.Row) ([]Channel, error) {
 		case err != nil:
 			return nil, row.Errorf("%s is not a number, or its thousands separator could be a decimal mark", c.header)
 		case c.mayExtendInto(next, wh):
-			return nil, row.Errorf("%s: %w", c.header, ErrAmbiguousComma)
+			return nil, row.Errorf("%s and the next cell can be one number; quote a number that has a comma", c.header)
 		case math.Abs(wh) >= 1<<(Bits-1):
 			return nil, row.Errorf("%s: reading is out of range", c.header)
 		case wh < 0 && (l.isRegister || c.isImport || c.isExport):

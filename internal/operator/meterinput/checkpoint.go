@@ -14,7 +14,7 @@ import (
 )
 
 // A checkpoint is checkpointVersion, a baselineStatus, a faultFreeSpan, gapInterval and the registers, in big-endian
-// order. Version 1 has no faultFreeSpan, gapInterval, BaseWh or GapWh.
+// order. Version 1 has no faultFreeSpan, gapInterval, BaseWh, GapWh or IdleWh.
 const (
 	checkpointVersion = 2
 	// checkpointKey is of a kind that package meter does not use.
@@ -47,7 +47,7 @@ func decodeCheckpoint(data []byte) (b baseline, err error) {
 			binary.Read(reader, binary.BigEndian, &b.gapInterval))
 	}
 	for err == nil && reader.Len() > 0 {
-		fields := []int64{3: unknownWh, 4: unknownWh}
+		fields := []int64{3: unknownWh, 4: unknownWh, 5: unknownWh}
 		if data[0] == 1 {
 			err = binary.Read(reader, binary.BigEndian, fields[:3])
 			if fields[2] != unknownWh && b.FaultInterval != b.Interval {
@@ -56,7 +56,7 @@ func decodeCheckpoint(data []byte) (b baseline, err error) {
 		} else {
 			err = binary.Read(reader, binary.BigEndian, fields)
 		}
-		b.registers = append(b.registers, register{fields[0], fields[1], fields[2], fields[3], fields[4]})
+		b.registers = append(b.registers, register{fields[0], fields[1], fields[2], fields[3], fields[4], fields[5]})
 	}
 	if err != nil {
 		return b, fmt.Errorf("%w: register checkpoint: %w", meter.ErrCorrupt, err)

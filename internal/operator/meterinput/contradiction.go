@@ -38,11 +38,9 @@ func (r *registerSubtractor) markContradictedSamples(samples []fileSample) int {
 				return getWh(s) != 0 && r.computeChange(peakWh, getWh(s)) >= 0
 			})
 			if highCount > 1 && (lowCount < 0 || highCount <= lowCount) {
-				// Unless they are a spike these may be the true samples, so the subtraction must see the decrease.
-				isUnused := channel > 0 && lowWh <= maxUnconfirmedWh && getWh(samples[0]) == lowWh &&
-					index > highCount+1
-				if isSpike := isUnused || r.isJump(samples[:index-highCount+1], channel); isSpike || len(after) > 1 {
-					markRun(samples[index-highCount:index], isSpike)
+				// Without a jump these may be the true samples, so the subtraction must see the decrease.
+				if isJump := r.isJump(samples[:index-highCount+1], channel); isJump || len(after) > 1 {
+					markRun(samples[index-highCount:index], isJump)
 				}
 			}
 			// A source that repeats an old sample explains the decrease, however long it does so.

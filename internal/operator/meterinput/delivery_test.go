@@ -65,3 +65,23 @@ func TestOffsetAcrossTwoFilesGivesNoWrongReading(t *testing.T) {
 		}
 	}
 }
+
+func TestEnergyOfAGapConfirmsNoOffset(t *testing.T) {
+	truth := listSteadyRows(13, 1100, 0)
+	rows := slices.Clone(truth)
+	for index := 4; index < len(rows); index++ {
+		rows[index].wh[0] += 20_000
+	}
+	if count, _ := feedRegisterRows(t, truth, slices.Delete(rows, 5, 10), true); count != 5 {
+		t.Errorf("%d readings, expected 5", count)
+	}
+}
+
+func TestFaultAfterAGapKeepsItsLowerBound(t *testing.T) {
+	truth := listSteadyRows(17, 400, 900)
+	rows := slices.Clone(truth)
+	for _, index := range []int{3, 4, 5, 6, 7, 8, 12} {
+		rows[index].wh[1] = 0
+	}
+	feedRegisterRows(t, truth, slices.Concat(rows[:3], rows[9:], rows[3:9]), false)
+}

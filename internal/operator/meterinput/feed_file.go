@@ -44,7 +44,7 @@ func (f *feeder) feedFile(ctx context.Context, path string) error {
 		var next []energy.Channel
 		detector.addSample(s.sample)
 		if index+1 < len(samples) && !samples[index+1].isDisputed && !samples[index+1].isContradicted {
-			next = samples[index+1].channels
+			next, s.nextGapCount = samples[index+1].channels, max(1, samples[index+1].Interval-s.Interval)-1
 		}
 		steps[index] = f.planStep(path, s, next)
 	}
@@ -66,12 +66,11 @@ func listRefusals(path string, steps []fileStep, rowErrors []error, decreaseCoun
 	rowCount := len(steps) + len(rowErrors)
 	var validCount, evictedCount, resetCount int
 	rowErrors = slices.DeleteFunc(rowErrors, func(err error) bool {
-		// Neither is a sign of a wrong layout.
-		isAmbiguous := listRepeatedInstants(err) != nil || errors.Is(err, energy.ErrAmbiguousComma)
-		if isAmbiguous {
+		isRepeatedTime := listRepeatedInstants(err) != nil // It is no sign of a wrong layout.
+		if isRepeatedTime {
 			refusals = append(refusals, err)
 		}
-		return isAmbiguous
+		return isRepeatedTime
 	})
 	for _, step := range steps {
 		switch {

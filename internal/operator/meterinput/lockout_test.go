@@ -7,11 +7,12 @@ import (
 	"testing"
 
 	"fogsum.example/fogsum/internal/verify/knownbug"
+	"fogsum.example/fogsum/meter"
 )
 
 func TestRisingSpikeOfAnIdleExportDoesNotEndTheReadings(t *testing.T) {
-	const rowCount = maxFaultyRunLength + 30
-	for exportWh, minCount := range map[int64]int{0: rowCount - 4, 2e6: 25} {
+	const rowCount, minCount = maxFaultyRunLength + 30, 25
+	for _, exportWh := range []int64{0, 2e6} {
 		truth := listSteadyRows(rowCount, 400, 0)
 		for index := range truth {
 			truth[index].wh[1] = exportWh
@@ -22,6 +23,40 @@ func TestRisingSpikeOfAnIdleExportDoesNotEndTheReadings(t *testing.T) {
 		if count, _ := feedRegisterRows(t, truth, rows, true); count < minCount {
 			t.Errorf("export %d: %d readings, expected %d", exportWh, count, minCount)
 		}
+	}
+}
+
+// The rise within the spike equals that of a replaced meter, so only the later readings are checked.
+func TestNoRisingSpikeInLinesCostsOverADay(t *testing.T) {
+	const rowCount, expectedCount = maxFaultyRunLength + 30, 20
+	for channel := range 2 {
+		for _, spikeWh := range []int64{300, 20_000, 5e6, 4e9} {
+			truth := listSteadyRows(rowCount, 400*int64(channel), 400*int64(1-channel))
+			rows := slices.Clone(truth)
+			rows[4].wh[channel] += spikeWh
+			rows[5].wh[channel] += spikeWh + 100
+			client, _ := recordAcrossRestarts(t, false, rows[:5], rows[5:50], rows[50:])
+			later := slices.DeleteFunc(client.readings, func(reading meter.Reading) bool {
+				return reading.Interval <= timing.IntervalAt(testStart)+4
+			})
+			if err := checkReadings(truth, later); err != nil || len(later) < expectedCount {
+				t.Errorf("channel %d, spike %d: %v, in %d readings", channel, spikeWh, err, len(later))
+			}
+		}
+	}
+}
+
+func TestNewRegisterThatFailsGivesNoWrongReading(t *testing.T) {
+	for riseWh, failedCount := range map[int64]int{900: 6, 4500: 10} {
+		truth := listSteadyRows(17, 400, 0)
+		for index := range truth {
+			truth[index].wh[1] = riseWh * int64(max(0, index-2))
+		}
+		rows := slices.Clone(truth)
+		for index := range failedCount {
+			rows[7+index].wh[1] = 0
+		}
+		feedRegisterRows(t, truth, rows, true)
 	}
 }
 

@@ -43,6 +43,8 @@ func TestMisleadingFileGivesOnlyTrueReadings(t *testing.T) {
 		"thousands, no cost":    formatRows("interval_start,wh,cost", "412", "1,412"),
 		"one row, no cost":      formatRows("interval_start,kwh,cost", "1,412", "0.412,0.10"),
 		"large row, no cost":    formatRows("interval_start,wh,cost", "412", "10,412", "1,412"),
+		"many rows, no cost":    formatRows("interval_start,kwh,cost", "0.412,0.12", "0,413", "0,387", "0,41"),
+		"many rows, no note":    formatRows("interval_start,import_wh,export_wh,note", "1,412,0", "0,1,300", "0,1,420"),
 		"decimals, no cost":     formatRows("interval_start,kwh,cost", "0,412", "1,412", "0,087"),
 		"whole kWh, no voltage": formatRows("interval_start,kwh,voltage", "0,412", "1", "0,412"),
 		"second header":         formatRows("interval_start,wh", "412") + formatRows("\ninterval_start,kwh", "", "2"),
@@ -108,7 +110,6 @@ func TestOrdinaryFileIsNotTakenForAMisleadingOne(t *testing.T) {
 		"0:6 1:7":        formatRows("interval_start,wh,customer", "6,00481516", "7,00481516"),
 		"0:62 1:61":      formatRows("interval_start,wh,voltage", "62,230.4", "61"),
 		"0:2000 1:1900":  formatRows("interval_start,kwh,cost", "2,150", "1.9,142.5"),
-		"2:1912":         formatRows("interval_start,kwh,cost", "2,150", "2,150", "1.912,143.4"),
 		"0:405":          formatRows("interval_start,wh,note", "405,17"),
 		"0:412":          formatRows("interval_start,Import - T1 (kWh),Export-T1 (kWh)", "0.612,0.200,"),
 		"0:-210 1:99 2:100 3:99 4:-50 5:-50": formatRows("interval_start,import_wh,export_wh", "100,310", "100,0.6",
@@ -121,14 +122,15 @@ func TestOrdinaryFileIsNotTakenForAMisleadingOne(t *testing.T) {
 	}
 }
 
-// Each file is also the text of a fault: a register that is given as readings, or rows of 30 minutes.
+// Each file is also the text of a fault: a register that is given as readings, rows of 30 minutes, or a decimal comma.
 func TestTrueFileThatEqualsAMisleadingOneIsRecorded(t *testing.T) {
-	for errorPattern, values := range map[string][]string{
-		"as a cumulative register does": listRegisters(3, ""),
-		"several intervals apart":       {"824", "824", "", "824", "", "", "", "824"},
+	for errorPattern, text := range map[string]string{
+		"as a cumulative register does": formatRows("interval_start,wh", listRegisters(3, "")...),
+		"several intervals apart":       formatRows("interval_start,wh", "824", "824", "", "824", "", "", "", "824"),
+		"can be one number":             formatRows("interval_start,kwh,cost", "2,150", "2,150", "1.912,143.4"),
 	} {
 		knownbug.Expect(t, "ambiguous-rows-refused", errorPattern, func() error {
-			refusals, err := feedText(t, Process{}, &fakeRecorder{}, true, formatRows("interval_start,wh", values...))
+			refusals, err := feedText(t, Process{}, &fakeRecorder{}, true, text)
 			return errors.Join(append(refusals, err)...)
 		})
 	}

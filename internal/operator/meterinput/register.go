@@ -49,6 +49,8 @@ type register struct {
 	BaseWh int64
 	// GapWh is the value at the baseline's gapInterval, or unknownWh if no sample has been missing.
 	GapWh int64
+	// IdleWh is the value from which an idle register jumped, until a day has passed without a fault, or unknownWh.
+	IdleWh int64
 }
 
 // isSuspect reports whether the register has not risen since it took a value that may be bad.
@@ -114,9 +116,11 @@ func (r *registerSubtractor) convertSample(s sample, next []energy.Channel) (met
 	return reading, err
 }
 
-// hasOutlastedSpike reports whether state has been suspect for so long after a small decrease that it was a spike.
+// hasOutlastedSpike reports whether state has been suspect for so long after a small decrease, or after the return
+// from a jump, that it was a spike.
 func (b *baseline) hasOutlastedSpike(state register) bool {
-	return state.isSuspect() && state.Wh < state.PeakWh && state.PeakWh-state.Wh <= maxUnconfirmedWh &&
+	mayBeSpike := state.Wh < state.PeakWh && (state.PeakWh-state.Wh <= maxUnconfirmedWh || state.Wh == state.IdleWh)
+	return state.isSuspect() && mayBeSpike &&
 		b.FaultInterval == b.Interval && b.Interval > b.faultFree.Before+maxFaultyRunLength
 }
 
@@ -146,7 +150,7 @@ func (r *registerSubtractor) advanceBaseline(b *baseline, s sample, next []energ
 		b.Interval, b.IsDisputed, b.registers = s.Interval, false, nil
 		for _, channel := range s.channels {
 			b.registers = append(b.registers,
-				register{roundRegister(channel), unknownWh, unknownWh, unknownWh, unknownWh})
+				register{roundRegister(channel), unknownWh, unknownWh, unknownWh, unknownWh, unknownWh})
 		}
 		return s.Reading, errSkipped
 	}
@@ -178,14 +182,13 @@ func (r *registerSubtractor) advanceBaseline(b *baseline, s sample, next []energ
 		}
 		state := &b.registers[index]
 		mayBeFailedRead := state.IncreaseWh == unknownWh && state.PeakWh == unknownWh // Only one sample has its value.
-		if err := r.advanceRegister(state, roundRegister(channel), nextWh, intervalCount); err != nil {
+		if err := r.advanceRegister(state, roundRegister(channel), nextWh, intervalCount, s.nextGapCount); err != nil {
 			fault = err
 		}
 		// An export or a tariff that a home has never used cannot end the suspicion of a reset by a rise.
 		mayBeUnused := state.Wh < state.PeakWh && (mayBeFailedRead || state.PeakWh <= maxUnconfirmedWh) ||
 			mayBeFailedRead && state.PeakWh == 0
-		if index > 0 && state.BaseWh == unknownWh && state.isSuspect() && mayBeUnused ||
-			index > 0 && b.hasOutlastedSpike(*state) {
+		if index > 0 && state.BaseWh == unknownWh && state.isSuspect() && mayBeUnused || b.hasOutlastedSpike(*state) {
 			state.IncreaseWh = 0
 		}
 		isAnySuspectIdle = isAnySuspectIdle || state.isSuspect()
@@ -198,6 +201,9 @@ func (r *registerSubtractor) advanceBaseline(b *baseline, s sample, next []energ
 		state := &b.registers[index]
 		if fault == nil && state.isSuspect() {
 			state.IncreaseWh = 0
+		}
+		if fault == nil && s.Interval > b.FaultInterval+maxFaultyRunLength {
+			state.IdleWh = unknownWh
 		}
 		// An increase of 0 holds for each interval of a gap, and keeps a suspicion ended.
 		if increases[index].Wh = float64(state.IncreaseWh); !isConsecutive && state.IncreaseWh != 0 {
@@ -217,10 +223,15 @@ func (r *registerSubtractor) advanceBaseline(b *baseline, s sample, next []energ
 }
 
 // advanceRegister moves state to wh, and fails if the step may not be consumption.
-func (r *registerSubtractor) advanceRegister(state *register, wh, nextWh, intervalCount int64) error {
+func (r *registerSubtractor) advanceRegister(
+	state *register, wh, nextWh, intervalCount int64, nextGapCount uint32,
+) error {
 	previous, increaseWh := *state, r.computeChange(state.Wh, wh)
 	nextIncreaseWh, peakDistanceWh := r.computeChange(wh, nextWh), r.computeChange(previous.Wh, previous.PeakWh)
 	state.Wh, state.IncreaseWh, state.PeakWh = wh, unknownWh, unknownWh
+	if previous.IncreaseWh == 0 && increaseWh > maxUnconfirmedWh && state.IdleWh == unknownWh {
+		state.IdleWh = previous.Wh
+	}
 	switch {
 	case increaseWh < 0 || increaseWh > r.maxReadingWh*intervalCount || wh == 0 && increaseWh > 0:
 		// A rollover to exactly 0 is far rarer than a failed read.
@@ -243,9 +254,9 @@ func (r *registerSubtractor) advanceRegister(state *register, wh, nextWh, interv
 		return errDoubtfulStart // After a reset or a spike, the register would still be below its peak.
 	}
 	state.IncreaseWh = increaseWh
-	maxIncreaseWh := max(maxUnconfirmedWh, maxJumpFactor*max(previous.IncreaseWh, nextIncreaseWh, 0))
+	adjacentWh := max(previous.IncreaseWh, nextIncreaseWh/(int64(nextGapCount)+1), 0)
 	switch {
-	case increaseWh > maxIncreaseWh*intervalCount:
+	case increaseWh > max(maxUnconfirmedWh, maxJumpFactor*adjacentWh)*intervalCount:
 		state.PeakWh = previous.Wh
 		return errUnconfirmed
 	case increaseWh > 0:

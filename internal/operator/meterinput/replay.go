@@ -37,7 +37,8 @@ func (b *baseline) startGap() {
 // A fault between two samples may be a replaced meter, so neither bounds the other.
 func (r *registerSubtractor) isOutOfBounds(s sample) bool {
 	b := &r.latest
-	hasLowerBound := b.FaultInterval <= b.gapInterval && b.gapInterval <= s.Interval
+	hasLowerBound := b.gapInterval <= s.Interval &&
+		(b.FaultInterval <= b.gapInterval || b.faultFree.After <= b.gapInterval && s.Interval < b.faultFree.Before)
 	for index, state := range b.registers {
 		wh := roundRegister(s.channels[index])
 		if b.FaultInterval < s.Interval && r.computeChange(state.Wh, wh) > 0 ||

@@ -28,6 +28,8 @@ type sample struct {
 	channels []energy.Channel
 	// isDisputed means that another row of the file has the same time and other values.
 	isDisputed bool
+	// nextGapCount is the number of rows that the file lacks after this one.
+	nextGapCount uint32
 }
 
 // errSkipped means that a sample has no reading, and needs no refusal.
