@@ -1,5 +1,8 @@
 #!/usr/bin/env python3
-"""An idle export register is too high in two rows, and returns. In the control both have the same wrong value."""
+"""An idle export register is too high in two rows, and returns. In the control both have the same wrong value.
+
+It shows the day of refusals that remains, which is the known issue ambiguous-rows-refused.
+"""
 
 from harness import inputs, totals
 from harness.inputs import TRUE_WH
