@@ -8,10 +8,21 @@ import (
 // This is the last outage of scenarios/audit/all-disks-lost.yaml at the default deadline. The first two
 // neighborhoods are exactly at their floor. A quarter of the promised two deadlines must be left.
 func TestFullLinkRecoversFromTheLossOfEveryDiskWithSlack(t *testing.T) {
+	runLossOfEveryDisk(t, 0)
+}
+
+// The scenario runs at ten times real time, so its queue of 1 s is this long.
+func TestDeepQueueRecoversFromTheLossOfEveryDiskWithSlack(t *testing.T) {
+	runLossOfEveryDisk(t, 10*time.Second)
+}
+
+// runLossOfEveryDisk uses the link's default if queue is 0.
+func runLossOfEveryDisk(t *testing.T, queue time.Duration) {
+	t.Helper()
 	runForSeeds(t, "channel", 2, func(t *testing.T, seeded Plan) {
 		plan := channelLink.newPlan(seeded.Seed, 4, 300, 100, 100, 5)
 		plan.Timing.Interval, plan.LinkLimitTime, plan.Burst = 140*time.Second, 130*time.Second, 10*time.Second
-		plan.Radio.LossPercent, plan.HasScriptedOutage = 3, true
+		plan.Radio.LossPercent, plan.HasScriptedOutage, plan.Mesh.Queue = 3, true, queue
 		s := newLinkSimulation(plan)
 		darkIndexes := append(listIndexes(30), listIndexes(310)[300:]...)
 		s.scheduleFault(MeterDark, s.getCloseTime(firstInterval)-3*time.Second, never/4, darkIndexes...)
