@@ -22,3 +22,23 @@ Each figure of the scenario is one run. Charging the rate for two small datagram
 **Cost.** None measured.
 
 **Test.** `TestFullLinkRecoversFromTheLossOfEveryDiskWithSlack` in `internal/verify/simtest` allows 180 s, and fails without the fix.
+
+## A deep queue still made it late
+
+**Found by** the auditor, in one of six runs. The deterministic copy never came near the limit: 150 to 187 s in 60 seeds, and 152 to 193 s in 16 with the scenario's earlier faults.
+
+**Cause.** The copy had the wrong queue. The scenario runs at ten times real time, so its queue of 1 s stands for 10 s. Each upload was charged for four small datagrams, but five follow it, since the meter is also asked for its backlog.
+A short queue drops that excess. A deep one fills, so uploads time out and are repeated, and the window collapses. In the slowest seed the link then carried about a third of its capacity, twice for 30 s.
+
+**Fix.** An upload is charged for six.
+
+| Time from the fog's return to the last total | Before | After |
+| --- | --- | --- |
+| The copy with a queue of 10 s, seeds 0 to 23 | 155 to 247 s, five over 200 s | 154 to 172 s |
+| The same, seeds 100 to 123 | | 144 to 165 s |
+| With the short queue, from seed 100 | 150 to 187 s (60 seeds) | 152 to 174 s (24) |
+| The scenario at offsets 100 and 200, one run each | 32.1 and 33.5 s, at `91dbb27` | 15.0 and 16.8 s |
+
+**Cost.** None measured.
+
+**Test.** Both seeds of `TestDeepQueueRecoversFromTheLossOfEveryDiskWithSlack` exceed its 180 s without the fix, with 205 and 232 s.
