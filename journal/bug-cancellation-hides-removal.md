@@ -1,8 +1,9 @@
-# A cancellation hid a removal from the rules
+# A cancellation hid a removal or a move from the rules
 
-**Found by** the [random test of the privacy limits](bug-shared-keys-outlast-holder-rule.md#the-random-test). Both tests are in `internal/authority`, and failed without their fixes.
+**Found by** the [random test of the privacy limits](bug-shared-keys-outlast-holder-rule.md#the-random-test). The tests are in `internal/authority`, and failed without their fixes.
 
 | How it showed | Cause | Fix | Test |
 | --- | --- | --- | --- |
 | After a missed file, 45 holders were scheduled to retire after their erasure. With `--cancel-scheduled`, the authority signed their immediate retirement without an exception. | The replacement of the missed file clears the archive's schedule, so the earlier change found no members to compare with | It takes the later removals from the signing steps | `TestCancellationBringsNoRemovalForwardPastTheRuleHolders` |
 | A meter was retired in place of its scheduled move, and returned without the exception `retired` | The registry ended only a meter's latest enrollment, which was that of the destination | It ends the one in the neighborhood that removes the meter | `TestMeterThatRetiresInPlaceOfItsMoveCannotReturn` |
+| A proposal for the destination alone brought a move forward, so the meter was in two neighborhoods. The model that tested rosters had suspected it. | The rule `overlap` saw only meters that the registry did not have there yet | It also checks a join that moves forward | `TestCancellationBringsOnlyBothSidesOfAMoveForward` |

@@ -426,3 +426,15 @@ func TestBackfillHoldersCountForTheLifetimeOfTheirKeys(t *testing.T) {
 		})
 	}
 }
+
+func TestLaterFileHasAnUnappliedExtensionThatABackfillFollows(t *testing.T) {
+	f := newFixture(t)
+	rotation := f.proposeRotation("large")
+	rotation.ExpiryInterval = rotation.EffectiveInterval + 42*96
+	f.applyProposal(rotation)
+	f.now, f.extraLead = f.now.Add(46*day), day
+	f.requireSignature(f.proposeRotation("large"))
+	later, _ := f.requireSignature(f.proposeChanges("add,later,large"))
+	f.applySigned(later)
+	f.requireCoverage("large", rotation.ExpiryInterval)
+}

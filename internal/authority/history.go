@@ -65,10 +65,16 @@ func (c *change) updateHistory() {
 			Version: version, MeterCount: uint32(len(c.finalMembers)),
 		})
 	}
-	// The archive keeps only the rosters that can still be amended.
+	// The archive keeps only the rosters that can still be amended, or that a later file needs.
 	var schedule roster.Schedule
 	if !c.isAbandoning && !c.skipsUnappliedChange() {
-		schedule = c.schedule.SelectFrom(c.spec.IssuedInterval)
+		first := c.spec.IssuedInterval
+		for _, r := range c.schedule {
+			if uint32(r.Version) > c.centerVersion {
+				first = min(first, r.FirstInterval)
+			}
+		}
+		schedule = c.schedule.SelectFrom(first)
 	}
 	for _, next := range c.rosters {
 		schedule = schedule.Put(next)

@@ -83,3 +83,14 @@ func TestMeterThatRetiresInPlaceOfItsMoveCannotReturn(t *testing.T) {
 	f.options.CancelsScheduled = false
 	f.requireRefusal(f.proposeChanges("add,third-1,third"), "retired:third")
 }
+
+func TestCancellationBringsOnlyBothSidesOfAMoveForward(t *testing.T) {
+	f := newMoveFixture(t)
+	f.applyProposal(f.scheduleLater(f.proposeChanges, "move,third-1,large"))
+	f.options.CancelsScheduled, f.omittedIDs = true, []string{"third"}
+	move := f.proposeChanges("move,third-1,large")
+	f.requireRefusal(move, "overlap:large")
+	f.omittedIDs = nil
+	f.applyProposal(move)
+	f.requireOneNeighborhood("third-1", "large")
+}

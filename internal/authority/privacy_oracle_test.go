@@ -95,7 +95,7 @@ func (o *privacyOracle) replayMemberships(currentInterval uint32) error {
 		after, isEnrolled := map[enrollmentKey]bool{}, map[keys.Public]bool{}
 		for number, schedule := range o.schedules {
 			members := schedule.ListMembers(interval) // An extension can revive an expired roster.
-			if len(members) > 0 && slices.ContainsFunc(o.rosters, schedule.FindRoster(interval).IsBackfillOf) {
+			if len(members) > 0 && o.isBackfill(schedule.FindRoster(interval)) {
 				// A backfill continues the center's roster, which lacks any missed change. No meter leaves by that.
 				for key := range before {
 					if key.neighborhood == number {
@@ -129,6 +129,13 @@ func (o *privacyOracle) replayMemberships(currentInterval uint32) error {
 		before = after
 	}
 	return nil
+}
+
+// isBackfill also holds for an amended backfill. Only that kind of epoch has the seed of a later one.
+func (o *privacyOracle) isBackfill(r *roster.Roster) bool {
+	return slices.ContainsFunc(o.rosters, func(next *roster.Roster) bool {
+		return next.Seed == r.Seed && next.Epoch > r.Epoch
+	})
 }
 
 // isRetired reports whether the meter of key has left that neighborhood, and is in none of enrollments.

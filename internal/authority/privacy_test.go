@@ -129,7 +129,7 @@ func (s *privacySequence) planChanges(rows ...string) (*enrollment.Plan, error) 
 	return s.fixture.planChanges(rows...)
 }
 
-// editProposal chooses the validity, and times that the planner would refuse or not write.
+// editProposal chooses the validity, and times or omissions that the planner would refuse or not write.
 func (s *privacySequence) editProposal(proposal *enrollmentpb.RosterProposal) {
 	switch s.random.IntN(8) {
 	case 0:
@@ -137,6 +137,14 @@ func (s *privacySequence) editProposal(proposal *enrollmentpb.RosterProposal) {
 			s.findRoster(proposal.Rosters[0].NeighborhoodId).ExpiryInterval+erasureIntervalCount)
 	case 1:
 		proposal.PlannedInterval += uint32(pickRandom(s.random, -20, -2, 2, 20) * dayIntervalCount)
+	case 2: // It brings a later membership forward.
+		proposal.EffectiveInterval = proposal.PlannedInterval + 8
+		for _, proposed := range proposal.Rosters {
+			proposed.CancelsScheduled, proposed.DelayIntervalCount = true, 0
+		}
+	}
+	if s.random.IntN(6) == 0 {
+		proposal.Rosters = []*enrollmentpb.ProposedRoster{pickRandom(s.random, proposal.Rosters...)}
 	}
 	proposal.ExpiryInterval = proposal.EffectiveInterval + pickRandom[uint32](s.random, 3, 10, 45, 45)*dayIntervalCount
 }

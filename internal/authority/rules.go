@@ -55,6 +55,7 @@ func (c *change) checkRules() {
 	c.recordReturnedHolders()
 	c.checkJoining(RuleRetired, "that were retired", c.isRetired)
 	c.checkJoining(RuleOverlap, "also in a live roster of another neighborhood", c.isOverlapping)
+	c.reportMembers(RuleOverlap, c.listEarlyArrivals(), "that join before they leave another neighborhood")
 	c.checkJoining(RuleMove, "that leave their established peers in another neighborhood", c.isMoving)
 	if c.isClosing() {
 		c.checkClosure()
@@ -132,6 +133,32 @@ func (c *change) isOverlapping(meter *enrollmentpb.MeterIdentity) bool {
 		until = source.spec.FirstInterval
 	}
 	return until > c.spec.FirstInterval || c.isLiveElsewhere(meter.Former)
+}
+
+// listEarlyArrivals returns the meters whose signed move the roster brings forward without its other side.
+func (c *change) listEarlyArrivals() (members []roster.Member) {
+	for _, member := range c.spec.Members {
+		meter := c.getIdentity(member)
+		if !c.isLocal(meter.Current) || meter.Current.FromInterval <= c.firstInterval ||
+			meter.Former.GetUntilInterval() <= c.firstInterval || isCancelled(meter.Former) {
+			continue
+		}
+		source := c.review.changeByNumber[meter.Former.Neighborhood]
+		if source == nil || source.firstInterval > c.firstInterval || source.listsKey(member.Key) {
+			members = append(members, member)
+		}
+	}
+	return members
+}
+
+// listsKey copies no member, because another goroutine may be setting their epoch keys.
+func (c *change) listsKey(key keys.Public) bool {
+	for slot := range c.spec.Members {
+		if c.spec.Members[slot].Key == key {
+			return true
+		}
+	}
+	return false
 }
 
 // checkPeers compares the roster with every recent membership, so that many small

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A removal skips the rule holders if the same keys are scheduled to join under other meter IDs.
 
-Seven holders of epoch 1 are retired from day 18, after its erasure, and their keys join then under new IDs. The
+Seven holders of epoch 1 are retired from day 18, with an exception, and their keys join then under new IDs. The
 control omits that join. Their retirement is then brought forward to the present.
 """
 
@@ -26,7 +26,7 @@ def test_removal(cluster: Cluster) -> tuple[bool, str]:
     leaving = sorted(list_holders(cluster, 1) - list_holders(cluster, 2))[:EXPOSURE_LIMIT]
     removal = rosters.format_change(cluster, *(f"retire,{meter}" for meter in leaving))
     scheduled_index = cluster.clock.count_intervals(days=18)
-    rosters.apply_change(cluster, removal, scheduled_index, rules=("none",))
+    rosters.apply_change(cluster, removal, scheduled_index, rules=("holders",))
     if not IS_CONTROL:
         for meter in leaving:
             cluster.public_keys[f"new-{meter}"] = cluster.public_keys.pop(meter)
