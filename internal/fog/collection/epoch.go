@@ -19,8 +19,9 @@ type Source interface {
 	CanStore(interval uint32) bool
 	// MayBePaused reports whether the meter in slot may send nothing until its reading of interval.
 	MayBePaused(slot int, interval uint32) bool
-	// HasFencedMajority reports whether a majority of the replicas has ever answered this leader.
-	HasFencedMajority() bool
+	// MayLackReceiptedReports reports whether an earlier leader may have stored reports of interval on replicas that
+	// this one has never reached.
+	MayLackReceiptedReports(interval uint32) bool
 	// GetDetour returns the time that a request and its answer spend between replicas.
 	GetDetour(meter *Meter) time.Duration
 	SendRequest(meter *Meter, request wire.ReportRequest)
@@ -135,11 +136,13 @@ func (e *Epoch) resume() {
 // before it, on a link that has never queued.
 func (e *Epoch) forgetSilence(c *Collector) {
 	for _, meter := range e.meters {
+		// The timeout of an echo has reset missCount of a meter that waits for its reading, whose report may be lost.
+		isPostponed := c != nil && meter.timeoutCount > 0 && meter.heap != nil && meter.dueAt > e.mesh.now
 		if meter.collector == c {
 			meter.timeoutCount = 0
 		}
 		switch isProbed := meter.heap != nil && meter.heap == &meter.collector.due[ClassProbes]; {
-		case meter.missCount == 0 && !isProbed || c != nil && meter.collector != c:
+		case meter.missCount == 0 && !isProbed && !isPostponed || c != nil && meter.collector != c:
 			continue
 		case c != nil && meter.missCount >= darkMissCount:
 			meter.missCount = min(meter.missCount, deadMissCount-1)
