@@ -22,6 +22,8 @@ type Source interface {
 	// MayLackReceiptedReports reports whether an earlier leader may have stored reports of interval on replicas that
 	// this one has never reached.
 	MayLackReceiptedReports(interval uint32) bool
+	// HasFencedMajority reports whether a majority of the replicas has ever answered this leader.
+	HasFencedMajority() bool
 	// GetDetour returns the time that a request and its answer spend between replicas.
 	GetDetour(meter *Meter) time.Duration
 	SendRequest(meter *Meter, request wire.ReportRequest)

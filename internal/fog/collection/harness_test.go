@@ -92,6 +92,8 @@ func (h *harness) CanStore(uint32) bool { return !h.isStoreFull }
 
 func (h *harness) MayBePaused(int, uint32) bool { return false }
 
+func (h *harness) HasFencedMajority() bool { return true }
+
 func (h *harness) MayLackReceiptedReports(uint32) bool { return false }
 
 func (h *harness) GetDetour(*collection.Meter) time.Duration { return 0 }

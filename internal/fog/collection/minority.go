@@ -10,11 +10,13 @@ import (
 )
 
 // getMinorityWaitEnd returns the time by which every missing meter that is alive has called this leader, or a past
-// time if no predecessor can give receipts.
+// time once a majority has answered it.
 func (t *Total) getMinorityWaitEnd() time.Duration {
 	end, e, m := longAgo, t.epoch, t.epoch.mesh
-	if !m.HasNAT || !e.source.MayLackReceiptedReports(t.Interval) {
+	if !m.HasNAT || e.source.HasFencedMajority() {
 		return end
+	} else if !e.source.MayLackReceiptedReports(t.Interval) {
+		return t.getRecentMeterWaitEnd()
 	}
 	contactPeriod := (roster.MinLead + 1) * m.Timing.Interval
 	for meter := range t.iterateMissing {
@@ -24,4 +26,16 @@ func (t *Total) getMinorityWaitEnd() time.Duration {
 	}
 	// A faulty meter could call for ever without a report.
 	return min(end, max(t.GetCloseTime(), e.createdAt)+2*contactPeriod)
+}
+
+// getRecentMeterWaitEnd returns the end of the next burst if a missing meter has called since the previous close, or
+// a past time. Most of its retries go to replicas that cannot pass them on.
+func (t *Total) getRecentMeterWaitEnd() time.Duration {
+	m := t.epoch.mesh
+	for meter := range t.iterateMissing {
+		if !t.hasNoReading(meter) && meter.heardAt >= m.GetCloseTime(t.Interval-1) {
+			return m.GetCloseTime(t.Interval+1) + m.getBurstEnd()
+		}
+	}
+	return longAgo
 }

@@ -24,9 +24,8 @@ func (meter *Meter) RequestOffsets(offsetsSize int, sendRequest func()) {
 		sendRequest()
 		meter.AddOneWay(ackSize)
 		meter.AddOneWay(uploadSize)
-		// The upload is followed by its ack, a report, a receipt, a request for the backlog and its answer. One more
-		// datagram allows for repeats: a deep queue that fills makes uploads time out, and collapses the window.
-		c.window.LimitRate(c.mesh.now, congestion.GetCost(uploadSize)+6*congestion.GetCost(ackSize))
+		// The upload is followed by its ack, a report and a receipt.
+		c.window.LimitRate(c.mesh.now, congestion.GetCost(uploadSize)+4*congestion.GetCost(ackSize))
 		meter.AwaitOffsets()
 	})
 }

@@ -187,6 +187,10 @@ func (m *mesh) monitorLeader() {
 		Leader: m.classifyLeader(), HasMajority: m.reachesMajority(), Rank: m.getRank(),
 	}
 	observation.IsReadyPrimary = m.state.Mesh.Replicas[0] == n.Node && m.isJoined()
+	if observation.Leader == leadership.LeaderWorking && m.isLeaderUnmonitored() {
+		// It may have the center, so only an overdue total justifies a takeover.
+		observation.Leader, observation.HasMajority = leadership.LeaderFailed, false
+	}
 	if !observation.HasMajority {
 		observation.HasOverdueTotal = m.pollOverdueTotals()
 	}

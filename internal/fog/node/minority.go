@@ -3,6 +3,9 @@ package node
 // Behind a NAT, a leader that has merged no majority waits for the meters that may have an earlier leader's receipt.
 // No such receipt is given once a majority knows the fence, which replicas also learn from the center.
 
+// HasFencedMajority implements collection.Source.
+func (s *servedEpoch) HasFencedMajority() bool { return s.group.HasFencedMajority() }
+
 // MayLackReceiptedReports implements collection.Source.
 func (s *servedEpoch) MayLackReceiptedReports(interval uint32) bool {
 	l := s.leader

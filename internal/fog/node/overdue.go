@@ -5,6 +5,7 @@ package node
 import (
 	"slices"
 
+	"fogsum.example/fogsum/internal/fog/peer"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
@@ -29,4 +30,11 @@ func (g *group) awaitsMeters(interval uint32) bool {
 func (m *mesh) hasRecordedMajorityWithoutSelf() bool {
 	return 2*len(m.state.Members) > len(m.state.Mesh.Replicas) &&
 		!slices.ContainsFunc(m.state.Members, func(member *rpc.Member) bool { return member.Node == m.node.Node })
+}
+
+// isLeaderUnmonitored reports whether neither this node nor a peer with the center reaches the recorded leader.
+func (m *mesh) isLeaderUnmonitored() bool {
+	node := m.getRecordedLeader().GetNode()
+	isMonitor := func(p *peer.Peer) bool { return p.Reaches(node) && !p.Heartbeat.CenterUnreachable }
+	return !m.node.findPeer(node).IsReachable() && !slices.ContainsFunc(m.peers, isMonitor)
 }

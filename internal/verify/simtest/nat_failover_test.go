@@ -106,3 +106,17 @@ func TestCutLeaderAfterStallsDelaysATotalByAtMostThreeSeconds(t *testing.T) {
 		requirePublishedBy(t, s, []totalID{{0, firstInterval}}, closeTime+s.Timing.Cutoff+3*time.Second)
 	})
 }
+
+// The lone leader gets none of the first attempts of meter 1.
+func TestDisconnectedMajorityBehindANATWaitsForARecentMeter(t *testing.T) {
+	runForSeeds(t, "nat", 2, func(t *testing.T, seeded Plan) {
+		runEpochScript(t, natLink.newPlan(seeded.Seed, 0, 20), func(s *simulation) {
+			s.fogs[0].crashFor(never / 2)
+			s.fogs[1].disconnectFrom(fogEndpoints, never/2)
+			closeTime := s.getCloseTime(s.getOpenInterval() + 2)
+			s.scheduleFault(MeterDark, closeTime, closeTime+time.Minute, 1)
+			s.advanceIntervals(5)
+			s.requireCompleteTotals(firstInterval)
+		})
+	})
+}

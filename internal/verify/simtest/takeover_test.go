@@ -193,3 +193,26 @@ func TestLoneFollowerReplacesALeaderThatReachesOnlyTheCenter(t *testing.T) {
 		}
 	})
 }
+
+// fog2 reaches fog1, which reaches the leader but not the center.
+func TestOnlyReplicaWithTheCenterTakesOverForAnOverdueTotal(t *testing.T) {
+	for name, hasCenter := range map[string]bool{"leader with the center": true, "leader without it": false} {
+		runForSeeds(t, name, 2, func(t *testing.T, plan Plan) {
+			plan.Timing, plan.MeterCounts, plan.IntervalCount, plan.HasScriptedOutage = longTiming, []int{10}, 5, true
+			s := newTestSimulation(plan)
+			closeTime := s.getCloseTime(firstInterval)
+			s.HasScriptedFailure = true
+			s.scheduleAt(closeTime, func() {
+				s.fogs[2].disconnectFrom(1<<s.fogs[0].endpoint, s.getHealTime())
+				if s.fogs[1].disconnectFrom(centerEndpoints, s.getHealTime()); !hasCenter {
+					s.fogs[0].disconnectFrom(centerEndpoints, s.getHealTime())
+				}
+			})
+			requireAllPublished(t, s)
+			requirePublishedBy(t, s, []totalID{{0, firstInterval}}, closeTime+s.Timing.Deadline+s.Timing.Cutoff)
+			if hasCenter {
+				requireOneLeader(t, s)
+			}
+		})
+	}
+}
