@@ -23,14 +23,14 @@ Each figure of the scenario is one run. Charging the rate for two small datagram
 
 **Test.** `TestFullLinkRecoversFromTheLossOfEveryDiskWithSlack` in `internal/verify/simtest` allows 180 s, and fails without the fix.
 
-## A deep queue still made it late
+## Still open: a deep queue
 
 **Found by** the auditor, in one of six runs. The deterministic copy never came near the limit: 150 to 187 s in 60 seeds, and 152 to 193 s in 16 with the scenario's earlier faults.
 
-**Cause.** The copy had the wrong queue. The scenario runs at ten times real time, so its queue of 1 s stands for 10 s. Each upload was charged for four small datagrams, but five follow it, since the meter is also asked for its backlog.
+**Cause.** The copy had the wrong queue. The scenario runs at ten times real time, so its queue of 1 s stands for 10 s. Each upload is charged for four small datagrams, but five follow it, since the meter is also asked for its backlog.
 A short queue drops that excess. A deep one fills, so uploads time out and are repeated, and the window collapses. In the slowest seed the link then carried about a third of its capacity, twice for 30 s.
 
-**Fix.** An upload is charged for six.
+**Attempt, undone.** `RequestOffsets` charged an upload for six.
 
 | Time from the fog's return to the last total | Before | After |
 | --- | --- | --- |
@@ -39,6 +39,7 @@ A short queue drops that excess. A deep one fills, so uploads time out and are r
 | With the short queue, from seed 100 | 150 to 187 s (60 seeds) | 152 to 174 s (24) |
 | The scenario at offsets 100 and 200, one run each | 32.1 and 33.5 s, at `91dbb27` | 15.0 and 16.8 s |
 
-**Cost.** None measured.
+Seed 7402083 of `TestSeedsOfASlowMeshBehindANAT` then failed, and no other test. Its overloaded mesh was still delivering reports at the seal, 4.8 s after the close with a deadline of 8 s, and the total lacked two of 30 meters.
+[Other changes](bug-slow-follower-blocks-totals.md) flip that seed too, so it needs a fix of its own first.
 
-**Test.** Both seeds of `TestDeepQueueRecoversFromTheLossOfEveryDiskWithSlack` exceed its 180 s without the fix, with 205 and 232 s.
+**Test.** `TestDeepQueueRecoversFromTheLossOfEveryDisk` is expected to fail.

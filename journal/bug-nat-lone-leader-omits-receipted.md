@@ -26,7 +26,7 @@ But with the primary dead, one dead meter, and only the link between the other t
 **Cause.** Each of the two waited, the other took over for the overdue total, and each takeover restarted the wait.
 
 **Fix.** A replica that holds the current assignment knows the fence, and helps no earlier leader to a receipt. Center nodes exchange the versions that fog nodes state, and tell a leader when a majority has the current one.
-Totals that close after that do not wait. The other replica leaves such a leader in place until the next deadline.
+Totals that close after that wait only for [recent meters](bug-nat-informed-leader-omits-meters.md). The other replica leaves such a leader in place until the next deadline.
 
 **Rejected.** The time of a replica's last request, which center nodes already exchange. A refused request counts too, and tells the replica nothing.
 
