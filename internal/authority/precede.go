@@ -23,9 +23,7 @@ func (c *change) rebaseOnSchedule() error {
 	current := c.schedule.ListMembers(c.spec.FirstInterval)
 	if !c.isPreceding {
 		// A cancellation can bring a scheduled removal forward, which the rules must see.
-		if c.schedule.FindRoster(c.spec.FirstInterval) == nil {
-			current = c.listLaterRemovals()
-		}
+		current = append(current, roster.SubtractMembers(c.listLaterRemovals(), current)...)
 		c.removed = append(c.removed, roster.SubtractMembers(current, slices.Concat(c.spec.Members, c.removed))...)
 		return nil
 	}
@@ -36,8 +34,8 @@ func (c *change) rebaseOnSchedule() error {
 	return c.checkRenamedMeters()
 }
 
-// listLaterRemovals returns the meters that are signed to leave after the first interval. It needs no schedule, which a
-// replacement has cleared.
+// listLaterRemovals returns the meters that are signed to leave after the first interval. They may not have joined
+// yet, and a replacement may have cleared the schedule.
 func (c *change) listLaterRemovals() (members []roster.Member) {
 	for _, step := range c.history.Steps {
 		for _, member := range roster.SubtractMembers(decodeMembers(step.Removed), members) {

@@ -94,3 +94,14 @@ func TestCancellationBringsOnlyBothSidesOfAMoveForward(t *testing.T) {
 	f.applyProposal(move)
 	f.requireOneNeighborhood("third-1", "large")
 }
+
+func TestMeterWhoseArrivalAloneIsCancelledIsRetired(t *testing.T) {
+	f := newMoveFixture(t)
+	f.applyChanges("move,third-1,large")
+	f.applyProposal(f.scheduleLater(f.proposeChanges, "retire,third-1"))
+	f.omittedIDs = []string{"third"}
+	f.applyProposal(f.proposeCancellation("large"))
+	f.omittedIDs, f.extraLead = nil, 20*day
+	_, _, err := f.signProposal(f.proposeChanges("add,third-1,third"))
+	f.requireText(err, "retired:third")
+}
