@@ -17,8 +17,8 @@ One faulty time server can do that to a whole neighborhood.
 | Keep the dropped readings in memory | 9 of the 11 seeds pass. In the others the meter restarts between its correction and the next fog's time. |
 | Store them in the clock's record (chosen) | All 11 pass. |
 
-A start hides how much of its step is downtime, so a step forward at a start undoes nothing. A reading that needs a step forward is not stored: a clock that stops while the meter is off makes the same step.
+A start hides how much of its step is downtime, so only a reading whose step is already undone survives it, and only a short one. A wider rule [gave wrong totals](bug-restart-restores-mislabelled-reading.md).
 
-**Cost.** 12 bytes per dropped reading. A true reading is still lost if the meter restarts while both clocks are wrong and its own is behind. That input equals the first row of [what remains](bug-mislabelled-reading.md).
+**Cost.** 12 bytes per dropped reading. A true reading is still lost if the meter restarts while both clocks are wrong, or is off for over half an interval before both are right. Such inputs equal those of [what remains](bug-mislabelled-reading.md).
 
 **Tests.** `TestDroppedReadingIsRestoredOnlyIfBothClocksAgreeWithIt` in `meter` and `TestReadingsAreFetchedSoonAfterRandomFaultsHaveHealed` in `internal/verify/simtest` fail without the fix.

@@ -71,8 +71,8 @@ func (m *Meter) observeClock(now Time) error {
 	}
 	if !c.last.Wall.IsZero() && step.Abs() > maxDrift {
 		c.stepSum, c.saveDueAt = c.stepSum+step, 0
-		if !c.isStarted {
-			c.excludeDowntime(max(step, 0))
+		if !c.isStarted && (step < 0 || step > m.getClockTolerance()) {
+			c.dropped = nil // An unknown part of this step is downtime.
 		}
 	}
 	c.last, c.isStarted = now, true

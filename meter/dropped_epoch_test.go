@@ -2,10 +2,12 @@ package meter_test
 
 import (
 	"testing"
+	"time"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/wire"
 	"fogsum.example/fogsum/meter"
 )
 
@@ -33,17 +35,27 @@ func (n *network) startRoundTrip() (home, away *group, dropped *roster.Roster) {
 
 // See journal/bug-restart-revives-dropped-epoch.md.
 func TestReadingOfARoundTripWaitsForItsOwnEpoch(t *testing.T) {
-	for _, name := range []string{"restart", "replica with the dropped epoch"} {
+	for _, name := range []string{"restart", "restart before an ack", "slow clock", "outdated replica"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			n := newNetwork(t)
 			home, away, dropped := n.startRoundTrip()
 			mover := n.devices[0]
 			away.isDown = [4]bool{true, true, true}
-			n.runIntervals(awayInterval+6, awayInterval+8)
-			if name == "restart" {
+			switch name {
+			case "restart before an ack":
+				home.status = wire.StatusPending
+			case "slow clock":
+				mover.skew = -2 * time.Hour
+			}
+			if mover.skew == 0 {
+				n.runIntervals(awayInterval+6, awayInterval+7)
+			}
+			n.runUntil(awayInterval+8, 0)
+			switch home.status, mover.skew = 0, 0; name {
+			case "restart", "restart before an ack":
 				mover.startMeter()
-			} else {
+			case "outdated replica":
 				home.rosters = append([]*roster.Roster{dropped}, home.rosters...)
 				home.setRoute(0, 1, 2) // The new generation starts a sync.
 			}

@@ -227,6 +227,7 @@ func (m *Meter) performDueWork(now Time, out *Output) error {
 		m.sendAnnouncement(now, n, out)
 	}
 	if !m.isQuiet(now) {
+		m.syncForIgnoredReport(now)
 		for _, n := range m.neighborhoods {
 			m.scheduleResetCheck(now, n)
 			m.sendSyncRequests(now, n, out)

@@ -43,17 +43,10 @@ func (m *Meter) restoreDroppedReadings(now Time, skew time.Duration) (err error)
 	return err
 }
 
-// excludeDowntime keeps the time for which the meter was off from undoing the step that has dropped a reading.
-func (c *clockState) excludeDowntime(downtime time.Duration) {
-	for _, report := range c.dropped {
-		report.label.stepSum += downtime
-	}
-}
-
-// appendDroppedReadings omits those that need a step forward. After a restart, that may only make up for the downtime.
+// appendDroppedReadings omits those that the wall clock contradicts, because downtime could pass for the undoing step.
 func (m *Meter) appendDroppedReadings(value []byte) []byte {
 	for _, report := range m.clock.dropped {
-		if m.clock.stepSum-report.label.stepSum >= -m.getClockTolerance() {
+		if !m.isMislabelled(&report, 0) {
 			value = binary.BigEndian.AppendUint32(value, report.interval)
 			value = binary.BigEndian.AppendUint64(value, uint64(report.label.stepSum))
 		}

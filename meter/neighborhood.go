@@ -54,10 +54,17 @@ func (n *neighborhood) makeContactRecord() Entry {
 
 // storeConfirmation adds the part of n.confirmedThrough that a final ack of interval proves to the commit of its
 // settlement. The rest may come from a clock that was ahead, and is corrected while the meter is off.
-// Without n.servedFrom, it would also confirm a dropped epoch whose end the meter has never seen.
 func (m *Meter) storeConfirmation(n *neighborhood, interval uint32) {
-	m.settled = append(m.settled,
-		makeIntegerRecord(kindConfirmation, n.getID(), min(n.confirmedThrough, interval+2), n.servedFrom))
+	m.settled = append(m.settled, makeIntegerRecord(kindConfirmation, n.getID(), min(n.confirmedThrough, interval+2)))
+}
+
+// storeServedFrom sets n.servedFrom. Nothing else ends a dropped epoch whose end the meter has never seen.
+func (m *Meter) storeServedFrom(n *neighborhood, interval uint32) error {
+	if interval == n.servedFrom {
+		return nil
+	}
+	n.servedFrom = interval
+	return m.commitChanges(makeIntegerRecord(kindServedFrom, n.getID(), interval))
 }
 
 func (n *neighborhood) setLeader(replica uint8) {
@@ -142,8 +149,10 @@ func (m *Meter) addNeighborhood(route *verifiedRoute) (*neighborhood, error) {
 	if err := loadIntegerRecord(m.storage, kindRosterVersion, n.getID(), &rosterVersion); err != nil {
 		return nil, err
 	}
-	err := loadIntegerRecord(m.storage, kindConfirmation, n.getID(), &n.confirmedThrough, &n.servedFrom)
-	if err != nil {
+	if err := loadIntegerRecord(m.storage, kindConfirmation, n.getID(), &n.confirmedThrough); err != nil {
+		return nil, err
+	}
+	if err := loadIntegerRecord(m.storage, kindServedFrom, n.getID(), &n.servedFrom); err != nil {
 		return nil, err
 	}
 	n.generation, n.rosterVersion = uint8(generation), uint16(rosterVersion)
@@ -156,7 +165,10 @@ func (m *Meter) addNeighborhood(route *verifiedRoute) (*neighborhood, error) {
 func (m *Meter) removeNeighborhood(index int) []Entry {
 	id := m.neighborhoods[index].getID()
 	m.neighborhoods = slices.Delete(m.neighborhoods, index, index+1)
-	return []Entry{{Key: kindRoute.makeKey(id)}, {Key: kindContact.makeKey(id)}, {Key: kindConfirmation.makeKey(id)}}
+	return []Entry{
+		{Key: kindRoute.makeKey(id)}, {Key: kindContact.makeKey(id)},
+		{Key: kindConfirmation.makeKey(id)}, {Key: kindServedFrom.makeKey(id)},
+	}
 }
 
 func (m *Meter) loadNeighborhoods() error {

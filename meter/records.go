@@ -61,6 +61,7 @@ const (
 	kindSpareKey      // ID neighborhood<<16 | epoch: see sparekey.go
 	kindConfirmation  // ID neighborhood: see storeConfirmation
 	kindClock         // ID 0: see makeClockRecord
+	kindServedFrom    // ID neighborhood: neighborhood.servedFrom
 )
 
 // epochKinds lists the records that are erased with their epoch.

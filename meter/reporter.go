@@ -128,7 +128,7 @@ func (m *Meter) encryptWaitingReadings(now Time, out *Output) error {
 			}
 		case e != nil:
 			m.confirmRoster(e.neighborhood)
-		case m.isBeforeEnrollment(report.interval) && m.ensureSyncedThrough(report.interval):
+		case m.isBeforeEnrollment(report.interval) && m.ensureSyncedThrough(now, report.interval):
 			reason := errNotEnrolled
 			if slices.ContainsFunc(m.neighborhoods, func(n *neighborhood) bool {
 				return report.interval < n.servedFrom
@@ -146,12 +146,16 @@ func (m *Meter) encryptWaitingReadings(now Time, out *Output) error {
 
 // ensureSyncedThrough reports whether the meter has every roster and forward route that
 // can enroll it for interval. Otherwise it starts the syncs that are missing.
-func (m *Meter) ensureSyncedThrough(interval uint32) bool {
+func (m *Meter) ensureSyncedThrough(now Time, interval uint32) bool {
 	isSynced := true
 	for _, n := range m.neighborhoods {
 		if n.syncedThrough < interval {
 			m.ensureSync(n)
 			isSynced = false
+		}
+		if n.servedFrom > m.getOpenInterval(now) && len(n.epochs) > 0 &&
+			n.epochs[0].header.FirstInterval < n.servedFrom {
+			isSynced = false // Either the clock or the manifest is wrong.
 		}
 	}
 	return isSynced

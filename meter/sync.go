@@ -99,6 +99,19 @@ func (m *Meter) confirmRoster(n *neighborhood) {
 	}
 }
 
+// syncForIgnoredReport starts a sync, once in two intervals, while retries go unanswered and the oldest report has an
+// epoch that the center may have dropped. The fog nodes ignore such an epoch, and only a manifest shows that.
+func (m *Meter) syncForIgnoredReport(now Time) {
+	if len(m.pending) == 0 || m.pending[0].epoch == nil || m.link.retries.attemptCount <= 2 {
+		return
+	}
+	e := m.pending[0].epoch
+	if n := e.neighborhood; n.getLatestEpoch().header.Epoch > e.header.Epoch+1 &&
+		n.syncedThrough < m.getOpenInterval(now) {
+		m.ensureSync(n)
+	}
+}
+
 // expediteSync starts a sync, or ends the delay or long backoff of a running one.
 func (m *Meter) expediteSync(n *neighborhood) {
 	m.ensureSync(n)

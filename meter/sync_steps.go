@@ -68,10 +68,12 @@ func (m *Meter) handleManifest(now Time, n *neighborhood, section []byte, out *O
 		s.lastEntry = &entries[len(entries)-1]
 	}
 	// The center drops an epoch only once the next one has ended, and every total of both is final.
-	if len(entries) > 1 && entries[1].FirstInterval < min(s.manifestHorizon, m.getOpenInterval(now)+1) &&
-		(len(n.epochs) == 0 || n.epochs[0].header.Format != roster.LegacyFormat) {
+	if len(entries) > 1 && (len(n.epochs) == 0 || n.epochs[0].header.Format != roster.LegacyFormat) {
 		s.servedFrom = min(entries[0].FirstInterval, entries[1].FirstInterval)
-		n.servedFrom = max(n.servedFrom, s.servedFrom)
+		err = m.storeServedFrom(n, max(n.servedFrom, s.servedFrom))
+	}
+	if s.servedFrom == 0 || entries[1].FirstInterval >= min(s.manifestHorizon, m.getOpenInterval(now)+1) {
+		return err
 	}
 	for index := len(m.pending) - 1; index >= 0 && err == nil; index-- {
 		if r := m.pending[index]; r.epoch != nil && r.epoch.neighborhood == n && r.interval < s.servedFrom {
@@ -258,7 +260,10 @@ func (m *Meter) startNextDownload(now Time, n *neighborhood, out *Output) error 
 // finishSync ends the session. Acks do not announce an enrollment or a move, so
 // a meter that waits for one schedules another.
 func (m *Meter) finishSync(now Time, n *neighborhood) error {
-	m.connection.hasSynced, n.syncedThrough, n.servedFrom = true, n.sync.manifestHorizon, n.sync.servedFrom
+	if err := m.storeServedFrom(n, n.sync.servedFrom); err != nil {
+		return err
+	}
+	m.connection.hasSynced, n.syncedThrough = true, n.sync.manifestHorizon
 	isStored := n.generation == n.sync.manifest.Generation
 	n.generation, n.sync.request = n.sync.manifest.Generation, nil
 	switch {
