@@ -199,3 +199,24 @@ func TestDroppedReadingIsRestoredOnlyIfBothClocksAgreeWithIt(t *testing.T) {
 		})
 	}
 }
+
+func TestTrueReadingOutlastsARestartUnderTwoWrongClocks(t *testing.T) {
+	const interval = firstInterval + 10
+	n := newNetwork(t)
+	g, d := n.startGroup(scheme.ElGamal, 1), n.devices[0]
+	d.isDark = true
+	n.runUntil(interval, 0)
+	d.checkError(d.recordReading(d.makeReading(interval)))
+	d.isDark = false
+	for _, skew := range []time.Duration{-time.Hour, 0} {
+		d.skew, g.skew = skew, skew
+		d.startMeter()
+		n.runFor(2 * time.Hour)
+	}
+	knownbug.Expect(t, "restart-under-wrong-clocks", "is lost", func() error {
+		if g.reports[messageID{d, interval}] == nil {
+			return errors.New("the reading is lost")
+		}
+		return nil
+	})
+}
