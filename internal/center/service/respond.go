@@ -77,6 +77,14 @@ func (s *Service) Respond(
 			result, writeResults = writeResults[0], writeResults[1:]
 		}
 		response.Results[index] = result
+		if result.State != nil {
+			group := state.GetGroup(operation.Neighborhood)
+			if len(group.Provisional) > 0 {
+				result.LastCountedInterval = group.Provisional[len(group.Provisional)-1]
+			}
+			result.HasInformedMajority = request.AssignmentVersion == record.AssignmentVersion &&
+				s.hasInformedMajority(state, group.Mesh, node)
+		}
 		if result.Code == rpc.Code_CODE_OK && hasPayload(operation) || isRedirect(state, operation, result) {
 			incomplete = append(incomplete, index)
 			if operation.GetGetConfig() != nil {

@@ -6,6 +6,8 @@ import (
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
+const maxCenterRoundTrip = 2 * time.Second
+
 type operationKind uint8
 
 const (
@@ -42,11 +44,13 @@ func newOperations(n *Node) operations {
 	return operations{node: n, retryAt: map[operationKey]time.Duration{}}
 }
 
-// request queues the result of build, unless key is in flight or waits for a retry.
-// handle gets the result, if the exchange succeeds.
-func (o operations) request(key operationKey, build func() *rpc.Operation, handle func(*rpc.Result)) {
-	n := o.node
-	if _, found := o.retryAt[key]; found {
+// request queues the result of build, unless key is in flight or waits for a retry, or window is full.
+// window may be nil. handle gets the result, if the exchange succeeds.
+func (o operations) request(
+	key operationKey, window *backlogWindow, build func() *rpc.Operation, handle func(*rpc.Result),
+) {
+	n, queuedAt := o.node, o.node.now
+	if _, found := o.retryAt[key]; found || window != nil && !window.admitOperation() {
 		return
 	}
 	o.retryAt[key] = never
@@ -55,6 +59,9 @@ func (o operations) request(key operationKey, build func() *rpc.Operation, handl
 		queue = &n.center.configQueue
 	}
 	*queue = append(*queue, queuedOperation{operation: build(), finish: func(result *rpc.Result) {
+		if window != nil {
+			window.finishOperation(result != nil, n.now-queuedAt, n.tuning.stallTimeout+3*n.center.minRoundTrip)
+		}
 		if o.retryAt[key] = n.now; result == nil {
 			return
 		}
@@ -120,6 +127,8 @@ type centerClient struct {
 	// failureCount is the number of consecutive failed exchanges.
 	failureCount int
 	roundTrip    time.Duration
+	// minRoundTrip excludes the queue that backlog causes, with which it would otherwise grow.
+	minRoundTrip time.Duration
 	// waitingSince is the time since which a response has been outstanding, or never.
 	waitingSince time.Duration
 	respondedAt  time.Duration
@@ -129,10 +138,14 @@ type centerClient struct {
 	wallOrigin time.Time
 	// redirectDueAt limits the rate of redirectMeter.
 	redirectDueAt time.Duration
+	backlog       backlogWindow
 }
 
 func newCenterClient() centerClient {
-	return centerClient{inFlight: map[uint64]pendingExchange{}, waitingSince: never, recoveredAt: -never / 2}
+	return centerClient{
+		inFlight: map[uint64]pendingExchange{}, waitingSince: never, recoveredAt: -never / 2,
+		backlog: backlogWindow{size: minBacklogWindow}, minRoundTrip: maxCenterRoundTrip,
+	}
 }
 
 // requestPoll fetches the assignment and the center's time soon.
@@ -242,7 +255,8 @@ func (n *Node) handleResponse(exchange pendingExchange, response *rpc.ExchangeRe
 		c.waitingSince = n.now
 	}
 	// The estimate falls at once and rises slowly, because work and queues only add delay.
-	sample := min(n.now-exchange.sentAt, 2*time.Second)
+	sample := min(n.now-exchange.sentAt, maxCenterRoundTrip)
+	c.minRoundTrip = min(c.minRoundTrip, sample)
 	if n.incarnation == 0 || sample < c.roundTrip {
 		c.roundTrip = sample
 	} else if exchange.kind == exchangePoll {

@@ -29,9 +29,15 @@ type group struct {
 	state                 *rpc.GroupState
 	// stateReadAt is the time of the center's last answer for this group.
 	stateReadAt time.Duration
+	// lastCountedInterval is that of the newest provisional total in that answer, or 0.
+	lastCountedInterval uint32
 	// polledTableCount is the lowest number of report tables since the last poll of pollSettledReports.
 	polledTableCount int
 	filterVersion    replication.FilterVersion
+
+	leaderKeys leaderKeys
+	// keyRequestDueAt limits the rate of requestMemberKeys.
+	keyRequestDueAt time.Duration
 }
 
 func newGroup(n *Node, neighborhood uint32) *group {
@@ -69,12 +75,17 @@ func (g *group) pollSettledReports() {
 
 // request is operations.request for this neighborhood. It applies the result's state first.
 func (g *group) request(key operationKey, build func() *rpc.Operation, handle func(*rpc.Result)) {
-	g.operations.request(key, func() *rpc.Operation {
+	fence := g.mesh.state.Fence
+	g.operations.request(key, g.selectWindow(key), func() *rpc.Operation {
 		operation := build()
 		operation.Neighborhood = g.neighborhood
 		return operation
 	}, func(result *rpc.Result) {
 		if g.node.groups[g.neighborhood] == g && result.State != nil {
+			g.lastCountedInterval = result.LastCountedInterval
+			if result.HasInformedMajority && g.mesh.state.Fence == fence {
+				g.mesh.informedAt = min(g.mesh.informedAt, g.node.now)
+			}
 			g.applyState(result.State)
 			handle(result)
 		}

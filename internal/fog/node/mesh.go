@@ -25,6 +25,12 @@ type mesh struct {
 	peers  []*peer.Peer
 	// heartbeatPeriod is what the mesh needs of this node's envelopes, as of the last advance.
 	heartbeatPeriod time.Duration
+	// fenceChangedAt is the time at which this node saw the fence change, or 0 if it has known no other.
+	fenceChangedAt time.Duration
+	// informedAt is the time at which the center first said that a majority knows the fence, or never.
+	informedAt time.Duration
+	// unlistedDueAt limits the rate of serveUnlisted, and lookupDueAt that of its calls to the center.
+	unlistedDueAt, lookupDueAt time.Duration
 
 	// leader is nil unless the center names this node at this incarnation.
 	leader  *leader
@@ -77,6 +83,11 @@ func (m *mesh) applyState(state *rpc.MeshState, groups []*group) {
 		m.resign(groups...)
 	} else {
 		m.resign()
+	}
+	if previous == nil {
+		m.informedAt = never
+	} else if state.Fence != previous.Fence {
+		m.informedAt, m.fenceChangedAt = never, n.now
 	}
 	m.timing = state.Mesh.ApplyTiming(n.Deployment.Timing)
 	m.groups, m.peers = groups, nil
@@ -244,20 +255,9 @@ func (m *mesh) isJoined() bool {
 	return m.leaderStatus.GetFence() == m.state.Fence && slices.ContainsFunc(m.leaderStatus.GetMembers(), m.node.isSelf)
 }
 
-// pollOverdueTotals keeps the groups' states fresh, and reports whether one was read after a
-// deadline and lacks that outcome.
-func (m *mesh) pollOverdueTotals() (found bool) {
-	for _, g := range m.groups {
-		g.refreshState(m.timing.Cutoff / 4)
-		overdue := m.timing.IntervalAt(m.node.clock.origin.Add(g.stateReadAt-m.timing.Deadline)) - 1
-		found = found || g.config != nil && !g.state.IsSettled(overdue)
-	}
-	return found
-}
-
 // requestLead asks the center to name this node as the leader, and synced as its members.
 func (m *mesh) requestLead(synced []*rpc.Member) {
-	m.operations.request(operationKey{kind: operationLead}, func() *rpc.Operation {
+	m.operations.request(operationKey{kind: operationLead}, nil, func() *rpc.Operation {
 		members := append([]*rpc.Member{{Node: m.node.Node, Incarnation: m.node.incarnation}}, synced...)
 		lead := &rpc.Lead{Mesh: m.getNumber(), Fence: m.state.Fence, Members: members}
 		return &rpc.Operation{Kind: &rpc.Operation_Lead{Lead: lead}}
