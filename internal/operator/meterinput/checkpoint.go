@@ -14,7 +14,7 @@ import (
 )
 
 // A checkpoint is checkpointVersion, a baselineStatus, a faultFreeSpan, gapInterval and the registers, in big-endian
-// order. Version 1 has no faultFreeSpan, gapInterval, BaseWh, GapWh or IdleWh.
+// order. Version 1 has no faultFreeSpan, gapInterval, BaseWh, GapWh or registerActivity.
 const (
 	checkpointVersion = 2
 	// checkpointKey is of a kind that package meter does not use.
@@ -47,16 +47,18 @@ func decodeCheckpoint(data []byte) (b baseline, err error) {
 			binary.Read(reader, binary.BigEndian, &b.gapInterval))
 	}
 	for err == nil && reader.Len() > 0 {
-		fields := []int64{3: unknownWh, 4: unknownWh, 5: unknownWh}
+		var state register
 		if data[0] == 1 {
-			err = binary.Read(reader, binary.BigEndian, fields[:3])
+			var fields [3]int64
+			err = binary.Read(reader, binary.BigEndian, &fields)
 			if fields[2] != unknownWh && b.FaultInterval != b.Interval {
 				fields[1] = 0 // Version 1 forgets at a gap that a suspicion has ended.
 			}
+			state = register{fields[0], fields[1], fields[2], unknownWh, unknownWh, registerActivity{}}
 		} else {
-			err = binary.Read(reader, binary.BigEndian, fields)
+			err = binary.Read(reader, binary.BigEndian, &state)
 		}
-		b.registers = append(b.registers, register{fields[0], fields[1], fields[2], fields[3], fields[4], fields[5]})
+		b.registers = append(b.registers, state)
 	}
 	if err != nil {
 		return b, fmt.Errorf("%w: register checkpoint: %w", meter.ErrCorrupt, err)

@@ -3,6 +3,7 @@ package meterinput
 import (
 	"encoding/binary"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -82,4 +83,58 @@ func TestIdleRegisterOfVersion1IsSuspectOnlyAtAFault(t *testing.T) {
 			t.Errorf("checkpoint is %v with error %v, expected isSuspect %t", b, err, expected)
 		}
 	}
+}
+
+// Each pair of values replaces two samples of an idle register, from its first, second or a later one.
+func TestNoTwoBadSamplesOfAnIdleRegisterCostOverADay(t *testing.T) {
+	const rowCount, expectedCount = maxFaultyRunLength + 20, 10
+	values := []int64{0, 255, 10_007, 20_007, 65_535, 2e6, 2e6 + 300, 1<<32 - 1}
+	for seed := range uint64(400) {
+		random := rand.New(rand.NewPCG(seed, 34))
+		channel, idleWh, first := random.IntN(2), []int64{0, 7, 2e6}[random.IntN(3)], random.IntN(4)
+		truth := listSteadyRows(rowCount, 400, 400)
+		for index := range truth {
+			truth[index].wh[channel] = idleWh
+		}
+		rows := slices.Clone(truth)
+		for index := range 2 {
+			rows[first+index].wh[channel] = values[random.IntN(len(values))]
+		}
+		client, _ := recordAcrossRestarts(t, seed%2 == 0, rows[:50], rows[50:])
+		later := slices.DeleteFunc(client.readings, func(reading meter.Reading) bool {
+			return reading.Interval <= timing.IntervalAt(testStart)+uint32(first)+1
+		})
+		if err := checkReadings(truth, later); err != nil || len(later) < expectedCount {
+			t.Fatalf("seed %d: %v, in %d readings from %v", seed, err, len(later), rows[:7])
+		}
+	}
+}
+
+func TestUsedRegisterThatIsStuckForDaysGivesNoWrongReading(t *testing.T) {
+	const rowCount = 4 * maxFaultyRunLength
+	for channel := range 2 {
+		for _, stuckWh := range []int64{0, 255, 1<<32 - 1} {
+			// With the later start, no day before it is free of faults.
+			for _, first := range []int{minRiseCount + 1, 2 * maxFaultyRunLength} {
+				truth := listSteadyRows(rowCount, 400, 900)
+				rows := slices.Clone(truth)
+				for index := range rows {
+					if index >= first || first > maxFaultyRunLength && index%50 == 2 {
+						rows[index].wh[channel] = stuckWh
+					}
+				}
+				feedRegisterRows(t, truth, rows, false)
+			}
+		}
+	}
+}
+
+func TestLongGapEndsNoSuspicion(t *testing.T) {
+	const gapEnd = maxFaultyRunLength + 20
+	truth := listSteadyRows(gapEnd+12, 400, 900)
+	rows := slices.Clone(truth)
+	for index := range 8 {
+		rows[gapEnd+index].wh[0] = truth[3].wh[0]
+	}
+	feedRegisterRows(t, truth, slices.Delete(rows, 9, gapEnd), false)
 }

@@ -49,12 +49,11 @@ type register struct {
 	BaseWh int64
 	// GapWh is the value at the baseline's gapInterval, or unknownWh if no sample has been missing.
 	GapWh int64
-	// IdleWh is the value from which an idle register jumped, until a day has passed without a fault, or unknownWh.
-	IdleWh int64
+	registerActivity
 }
 
 // isSuspect reports whether the register has not risen since it took a value that may be bad.
-func (r register) isSuspect() bool { return r.PeakWh != unknownWh && r.IncreaseWh != 0 }
+func (r *register) isSuspect() bool { return r.PeakWh != unknownWh && r.IncreaseWh != 0 }
 
 // baselineStatus is the part of a baseline that all registers share.
 type baselineStatus struct {
@@ -116,14 +115,6 @@ func (r *registerSubtractor) convertSample(s sample, next []energy.Channel) (met
 	return reading, err
 }
 
-// hasOutlastedSpike reports whether state has been suspect for so long after a small decrease, or after the return
-// from a jump, that it was a spike.
-func (b *baseline) hasOutlastedSpike(state register) bool {
-	mayBeSpike := state.Wh < state.PeakWh && (state.PeakWh-state.Wh <= maxUnconfirmedWh || state.Wh == state.IdleWh)
-	return state.isSuspect() && mayBeSpike &&
-		b.FaultInterval == b.Interval && b.Interval > b.faultFree.Before+maxFaultyRunLength
-}
-
 // mayBeReplaced reports whether each register of b that is not suspect can be that of a new meter: it started
 // from 0, or has the few Wh of a factory test and stays idle in s.
 func (b *baseline) mayBeReplaced(s sample) bool {
@@ -150,7 +141,7 @@ func (r *registerSubtractor) advanceBaseline(b *baseline, s sample, next []energ
 		b.Interval, b.IsDisputed, b.registers = s.Interval, false, nil
 		for _, channel := range s.channels {
 			b.registers = append(b.registers,
-				register{roundRegister(channel), unknownWh, unknownWh, unknownWh, unknownWh, unknownWh})
+				register{roundRegister(channel), unknownWh, unknownWh, unknownWh, unknownWh, registerActivity{}})
 		}
 		return s.Reading, errSkipped
 	}
@@ -180,15 +171,16 @@ func (r *registerSubtractor) advanceBaseline(b *baseline, s sample, next []energ
 		if len(next) == len(s.channels) {
 			nextWh = roundRegister(next[index])
 		}
-		state := &b.registers[index]
+		state, previousWh := &b.registers[index], b.registers[index].Wh
 		mayBeFailedRead := state.IncreaseWh == unknownWh && state.PeakWh == unknownWh // Only one sample has its value.
 		if err := r.advanceRegister(state, roundRegister(channel), nextWh, intervalCount, s.nextGapCount); err != nil {
 			fault = err
 		}
+		state.countSample(previousWh, s.Interval <= b.FaultInterval+maxFaultyRunLength)
 		// An export or a tariff that a home has never used cannot end the suspicion of a reset by a rise.
 		mayBeUnused := state.Wh < state.PeakWh && (mayBeFailedRead || state.PeakWh <= maxUnconfirmedWh) ||
 			mayBeFailedRead && state.PeakWh == 0
-		if index > 0 && state.BaseWh == unknownWh && state.isSuspect() && mayBeUnused || b.hasOutlastedSpike(*state) {
+		if state.isSuspect() && (index > 0 && state.BaseWh == unknownWh && mayBeUnused || state.isIdle()) {
 			state.IncreaseWh = 0
 		}
 		isAnySuspectIdle = isAnySuspectIdle || state.isSuspect()
@@ -201,9 +193,6 @@ func (r *registerSubtractor) advanceBaseline(b *baseline, s sample, next []energ
 		state := &b.registers[index]
 		if fault == nil && state.isSuspect() {
 			state.IncreaseWh = 0
-		}
-		if fault == nil && s.Interval > b.FaultInterval+maxFaultyRunLength {
-			state.IdleWh = unknownWh
 		}
 		// An increase of 0 holds for each interval of a gap, and keeps a suspicion ended.
 		if increases[index].Wh = float64(state.IncreaseWh); !isConsecutive && state.IncreaseWh != 0 {
@@ -229,9 +218,6 @@ func (r *registerSubtractor) advanceRegister(
 	previous, increaseWh := *state, r.computeChange(state.Wh, wh)
 	nextIncreaseWh, peakDistanceWh := r.computeChange(wh, nextWh), r.computeChange(previous.Wh, previous.PeakWh)
 	state.Wh, state.IncreaseWh, state.PeakWh = wh, unknownWh, unknownWh
-	if previous.IncreaseWh == 0 && increaseWh > maxUnconfirmedWh && state.IdleWh == unknownWh {
-		state.IdleWh = previous.Wh
-	}
 	switch {
 	case increaseWh < 0 || increaseWh > r.maxReadingWh*intervalCount || wh == 0 && increaseWh > 0:
 		// A rollover to exactly 0 is far rarer than a failed read.

@@ -143,7 +143,7 @@ func TestCheckpointOfVersion1IsRead(t *testing.T) {
 		"\x80\x00\x00\x00\x00\x00\x00\x00"
 	actual, err := decodeCheckpoint([]byte("\x01\x00\x00\x00\x09\x00\x00\x00\x05\x01" +
 		strings.Repeat(wh+increaseWh+unknown, 2)))
-	expected := slices.Repeat([]register{{256, 7, unknownWh, unknownWh, unknownWh, unknownWh}}, 2)
+	expected := slices.Repeat([]register{{256, 7, unknownWh, unknownWh, unknownWh, registerActivity{}}}, 2)
 	if err != nil || actual.baselineStatus != (baselineStatus{9, 5, true}) ||
 		!slices.Equal(actual.registers, expected) {
 		t.Errorf("checkpoint is %v with error %v, expected registers %v", actual, err, expected)
