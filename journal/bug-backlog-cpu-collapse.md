@@ -15,11 +15,19 @@ With all three, 25,000 of 25,000 totals were published in 3 of 3 runs on 3 cores
 With the scan limit for the backlog alone, and not for the current totals, the drain took 68 s instead of 45, in one run each.
 
 **What remains.** The simulator, the center and the fog share those 3 cores, and the simulated meters fall up to 3 s behind. During the drain, 10 to 15% of the eligible totals miss their deadline of 8 s, so the scenario still reports violations.
-It is not the lack of CPU alone. The limit of 32 backlog recoveries is for each neighborhood, so such a mesh runs thousands at once, and their operations share a queue with the current ones.
-A further limit of 128 for the mesh cut the violations from 1,291 to 269, and the slowest total from 31.6 to 13.2 s, in one run each. It is not in the code: it did not end the bug, and nothing shows yet that it starves no neighborhood.
-Letting the current totals' operations pass that queue has not been tried.
+It is not the lack of CPU alone. The limit of 32 backlog recoveries was for each neighborhood, so such a mesh ran thousands at once, and their operations share a queue with the current ones.
+A mesh now runs 128, and at least one for each neighborhood, so that none starves. In an earlier pair of runs, such a limit cut the violations from 1,291 to 269. On a busier host, in one run each:
 
-**Cost.** A week's backlog of four neighborhoods is advanced up to 73 ms later. Lists of up to 256 totals are treated as before.
+| Variant | Violations | Published by the end, of 27,500 | On time | Slowest |
+| --- | --- | --- | --- | --- |
+| No limit for the mesh | 8,904 | 22,968 | 69% | 80 s |
+| **The limit** | 2,360 | 27,500 | 85% | 58 s |
+| Also a queue and one exchange of its own for the backlog's operations (not kept) | 12,212 | 22,563 | 48% | 79 s |
+
+The host's load varied between those runs, so the last row does not show that the second queue does harm. `dense-backlog-delays-totals` stays open: the simulated meters alone fell 3.9 s behind, of a deadline of 8 s.
+
+**Cost.** A week's backlog of four neighborhoods is advanced up to 73 ms later. Lists of up to 256 totals are treated as before. On a mesh with over four neighborhoods, each recovers fewer backlog totals at once.
 
 **Test.** `TestResumingATotalTakesNoWorkForTheOthers` and `TestStepWithAClosedWindowTakesNoWorkForALongBacklog` in `internal/fog/node`. Without the fix, the second has 255 allocations in a step, for a limit of 10.
+`TestBacklogLimitBoundsAMeshAndStarvesNoNeighborhood` admits 5,344 totals without the limit, instead of 167.
 The whole case is `taskset -c 0-2 fogsum sim run scenarios/scale/dense-backlog.yaml`.

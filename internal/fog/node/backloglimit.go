@@ -16,7 +16,11 @@ func (l *leader) advanceBacklog(backlog []*total) {
 
 // backlogLimit counts, in one step, the sealed and frozen backlog totals of each neighborhood. Stalled ones have
 // their own count, so that they never keep an older total from its recovery.
-type backlogLimit struct{ counts map[backlogClass]int }
+type backlogLimit struct {
+	counts map[backlogClass]int
+	// activeCount is the number of admitted totals of all neighborhoods that are not stalled.
+	activeCount int
+}
 
 type backlogClass struct {
 	group     *group
@@ -31,9 +35,17 @@ func (b *backlogLimit) admitTotal(t *total, openInterval uint32) bool {
 	}
 	r := t.recovery
 	class := backlogClass{t.group, r != nil && r.IsStalled()}
-	if b.counts[class]++; b.counts[class] <= maxBacklogTotals {
+	b.counts[class]++
+	switch count := b.counts[class]; {
+	case !class.isStalled:
+		isAdmitted := count == 1 || count <= maxBacklogTotals && b.activeCount < maxMeshBacklogTotals
+		if isAdmitted {
+			b.activeCount++
+		}
+		return isAdmitted
+	case count <= maxBacklogTotals:
 		return true
-	} else if !class.isStalled || r.retriedInterval == openInterval {
+	case r.retriedInterval == openInterval:
 		return false
 	}
 	r.retriedInterval = openInterval

@@ -22,6 +22,9 @@ const (
 
 	// maxBacklogTotals is the number of overdue totals of a neighborhood that are frozen and recovered at once.
 	maxBacklogTotals = 32
+	// maxMeshBacklogTotals bounds their sum over a mesh, because current totals share the queue to the center with
+	// them. Each neighborhood still gets one.
+	maxMeshBacklogTotals = 4 * maxBacklogTotals
 	// Each total beyond maxStepTotals adds scanDelayPerTotal to the time between two scans of its list. That is
 	// over ten times the cost of its visit.
 	maxStepTotals, scanDelayPerTotal = 256, 30 * time.Microsecond
