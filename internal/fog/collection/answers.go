@@ -92,7 +92,7 @@ func (meter *Meter) HandleAnswer(answer *wire.Answer) (isFresh bool) {
 	m.retries.period.add(meter, time.Duration(answer.RetryDelay)*m.Timing.Tick())
 	r, sentAt, isFresh := meter.finishRequest(answer.Sequence, false)
 	if isFresh && r.kind != requestReports {
-		m.addClockSample(r, sentAt+(m.now-sentAt)/2, answer.Time)
+		m.addClockSample(r, sentAt, answer.Time)
 		return true
 	}
 	if isFresh {

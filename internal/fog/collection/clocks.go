@@ -55,14 +55,16 @@ func (m *Mesh) sampleClocks() {
 	}
 }
 
-// addClockSample records that the clock of the meter of r showed stated at the monotonic time at. An echo that
+// addClockSample records that the clock of the meter of r showed stated between sentAt and now. An echo that
 // checks the link counts only until the sample is complete. After that, another time in it causes a new sample.
-func (m *Mesh) addClockSample(r request, at time.Duration, stated time.Time) {
+func (m *Mesh) addClockSample(r request, sentAt time.Duration, stated time.Time) {
+	maxError := (m.now - sentAt) / 2 // A queue may delay only the request, or only the answer.
+	at := sentAt + maxError
 	switch expected, _ := m.Clock.GetTime(at); {
 	case r.kind == requestEcho || stated.IsZero():
 	case r.kind == requestClock || !m.Clock.HasAllSamples():
 		m.Clock.AddSample(r.meter.GetID(), at, stated)
-	case stated.Sub(expected).Abs() > m.Timing.RadioTimeout():
+	case stated.Sub(expected).Abs() > m.Timing.RadioTimeout()+maxError:
 		m.isClockDisputed = true
 	}
 }

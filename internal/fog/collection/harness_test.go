@@ -49,6 +49,8 @@ type harness struct {
 	exchangeTime, busyUntil time.Duration
 	isLinkDown, isStoreFull bool
 	deliveries              []delivery
+	// echoCounts holds the number of echoes sent at each time.
+	echoCounts map[time.Duration]int
 
 	// reports holds the stored ones of each unsettled interval.
 	reports      map[uint32]*slotset.Set
@@ -76,7 +78,10 @@ var eventNames = map[collection.State]string{
 }
 
 func newHarness(t *testing.T) *harness {
-	return &harness{T: t, now: closeAt, reports: map[uint32]*slotset.Set{}, nextInterval: firstInterval}
+	return &harness{
+		T: t, now: closeAt, reports: map[uint32]*slotset.Set{}, nextInterval: firstInterval,
+		echoCounts: map[time.Duration]int{},
+	}
 }
 
 func (h *harness) IsInForce(uint32) bool { return true }
@@ -99,7 +104,9 @@ func (h *harness) GetDetour(*collection.Meter) time.Duration { return 0 }
 func (h *harness) SendAck(*collection.Meter) {}
 
 func (h *harness) SendRequest(meter *collection.Meter, request wire.ReportRequest) {
-	if !request.IsEcho() {
+	if request.IsEcho() {
+		h.echoCounts[h.now]++
+	} else {
 		h.meters[meter.Slot].requestCount++
 	}
 	h.busyUntil = max(h.busyUntil, h.now) + h.exchangeTime

@@ -6,16 +6,23 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/fog/collection"
+	"fogsum.example/fogsum/internal/fog/link"
 	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
-// The seal waits for ten live meters that the link has no room to ask. testdata/seal.txt requires their reports.
-func TestLateTotalOnAFullLinkIsSealedOneIntervalAfterItsLastReport(t *testing.T) {
+// startBacklogOnFullLink selects the oldest of 600 totals that lack ten live meters, on a link with 4 s a request.
+func startBacklogOnFullLink(t *testing.T) *script {
 	s := &script{harness: newHarness(t), interval: firstInterval}
 	s.runCommands("backlog 600", "total -600", "dark 89-99", "skip 5m", "live 89", "replay 89", "skip 5m5s",
 		"link 4s", "live 90-99", "replay 90-99")
+	return s
+}
+
+// The seal waits for ten live meters that the link has no room to ask. testdata/seal.txt requires their reports.
+func TestLateTotalOnAFullLinkIsSealedOneIntervalAfterItsLastReport(t *testing.T) {
+	s := startBacklogOnFullLink(t)
 	knownbug.Expect(t, "full-link-delays-late-seal", "is not sealed", func() error {
-		// startAt is the time of the last report, or of the link's return.
+		// startAt is the time of the last report. The link never fails, even if its queue makes it count as down.
 		reportCount, startAt := 0, s.now
 		isSealed := func() bool { return s.states[s.interval] == collection.Sealed }
 		s.runUntil(s.now+24*time.Hour, func() bool {
@@ -23,7 +30,7 @@ func TestLateTotalOnAFullLinkIsSealedOneIntervalAfterItsLastReport(t *testing.T)
 				return true
 			}
 			count := s.epoch.FindTotal(s.interval).GetReported().Count()
-			if count > reportCount || s.mesh.IsLinkDown() {
+			if count > reportCount {
 				reportCount, startAt = count, s.now
 			}
 			return s.now > startAt+timing.Interval+timing.Cutoff
@@ -33,4 +40,19 @@ func TestLateTotalOnAFullLinkIsSealedOneIntervalAfterItsLastReport(t *testing.T)
 		}
 		return nil
 	})
+}
+
+// The queue delays only requests, so a meter reads its clock seconds after the middle of the round trip.
+func TestQueueDelayCausesNoFurtherClockSamples(t *testing.T) {
+	const maxRoundCount = 2 // The harness asks for one in an hour.
+	s := startBacklogOnFullLink(t)
+	clear(s.echoCounts)
+	s.runCommands("skip 65m")
+	roundCount := 0
+	for _, count := range s.echoCounts {
+		roundCount += count / link.ClockSampleCount
+	}
+	if roundCount > maxRoundCount {
+		t.Errorf("the clocks are sampled %d times in an hour, expected at most %d", roundCount, maxRoundCount)
+	}
 }
