@@ -18,6 +18,7 @@ class Relay:
     def __init__(self) -> None:
         self.interval = 0
         self.held: list[bytes] = []
+        self.cursor_offset: int | None = None
         self.set_parent(None)
 
     def set_parent(self, parent: Address | None) -> None:
@@ -25,7 +26,7 @@ class Relay:
 
     def select_interval(self, interval: int) -> None:
         if interval != self.interval:
-            self.interval, self.held = interval, []
+            self.interval, self.held, self.cursor_offset = interval, [], None
             self.set_parent(self.parent)
 
     def is_head(self) -> bool:
@@ -57,15 +58,19 @@ class Relay:
 
     def build_answer_fields(self, relayed_count: int, cursor: int, own_report_count: int) -> list[dict[Flag, bytes]]:
         """Returns the fields of the answer, and of each further one."""
+        if self.cursor_offset is None:
+            self.cursor_offset = min(cursor, MAX_HELD_COUNT)
+        offset = self.cursor_offset
         if not self.is_head():
             names_parent = self.ancestor and (self.held or own_report_count == 0)
             return [{Flag.PARENT: self.ancestor} if names_parent else {}]
         if not self.held:
             return [{}]
-        cursor = len(self.held) if len(self.held) == own_report_count else max(cursor, self.acked_count)
+        cursor = len(self.held) if len(self.held) == own_report_count else max(cursor - offset, self.acked_count)
         end = min(cursor + min(relayed_count, MAX_FETCH_COUNT), len(self.held))
         answers = []
         for start in range(cursor, max(end, cursor + 1), MAX_BUNDLE_COUNT):
             reports = self.held[start:end][:MAX_BUNDLE_COUNT]
-            answers.append({Flag.HELD: struct.pack(">HHB", len(self.held), start, len(reports)) + b"".join(reports)})
+            counts = struct.pack(">HHB", offset + len(self.held), offset + start, len(reports))
+            answers.append({Flag.HELD: counts + b"".join(reports)})
         return answers

@@ -47,6 +47,9 @@ type relay struct {
 	// held only grows. The parent has acked ackedCount reports, and the fog knows of announcedCount.
 	held                       wire.Bundle
 	ackedCount, announcedCount int
+	// cursorOffset is the cursor of the first request, which counts the reports that the fog has fetched before a
+	// restart. It is added to every index and length of held that the fog is told.
+	cursorOffset int
 	// parent is not valid if the meter has none. parentName is set by its ack, and names the
 	// highest ancestor that it knows of.
 	parent     netip.AddrPort
@@ -140,6 +143,16 @@ func (r *relay) addOwnReport(m *Meter, now Time, report *pendingReport) bool {
 	return r.hold(datagram)
 }
 
+// addStoredReport relays the meter's report again after a start, because a blackout erases the bundles of a whole
+// mesh. A meter without a parent does not: the fog may have its report, and would never end its notices.
+func (r *relay) addStoredReport(m *Meter, now Time) {
+	if index, found := m.findPendingReport(r.interval); found && r.parent.IsValid() {
+		if report := &m.pending[index]; report.stage == stageUnsent && report.epoch != nil {
+			m.relayReport(now, report)
+		}
+	}
+}
+
 // canRelay reports whether the epoch's reports are small enough for a bundle. e may be nil.
 func (e *epoch) canRelay() bool {
 	return e != nil && wire.GetReportSize(e.scheme.Sizes().Report) == wire.RelayedReportSize
@@ -217,7 +230,9 @@ func (r *relay) send(m *Meter, now Time, out *Output) {
 		r.held = nil
 		return
 	}
-	if r.followParent(); r.parent.IsValid() && (r.ackedCount < r.held.Count() || m.expireOrArmTimer(now, r.probeAt)) {
+	r.followParent()
+	r.addStoredReport(m, now)
+	if r.parent.IsValid() && (r.ackedCount < r.held.Count() || m.expireOrArmTimer(now, r.probeAt)) {
 		if r.handoffAt == 0 {
 			r.handoffAt = now.Monotonic + m.drawTicks(holdTicks, 0)
 		}
@@ -290,7 +305,7 @@ func (r *relay) sendHandoff(m *Meter, now Time, e *epoch, out *Output) {
 func (r *relay) sendRouted(m *Meter, e *epoch, out *Output) {
 	n, answer := e.neighborhood, wire.Answer{Interval: r.interval}
 	if r.held.Count() > 1 || r.wasAsked || !r.parent.IsValid() {
-		answer.HeldCount = uint16(r.held.Count())
+		answer.HeldCount = uint16(r.cursorOffset + r.held.Count())
 	}
 	replica := n.selectReplica(r.routedSentCount)
 	r.routedSentCount++
@@ -306,6 +321,9 @@ func (r *relay) addToAnswer(m *Meter, now Time, request wire.ReportRequest, answ
 	if request.RelayedCount == 0 || !r.selectInterval(m, now, request.Interval) {
 		return
 	}
+	if !r.wasAsked {
+		r.cursorOffset = min(int(request.Cursor), wire.MaxHeldCount)
+	}
 	r.wasAsked, r.noticeCount, r.routedSentCount = true, 0, 0
 	if !r.isHead() {
 		if len(answer.Reports) == 0 || r.held.Count() > 0 { // With an own report, it makes the fog ask that meter.
@@ -313,11 +331,11 @@ func (r *relay) addToAnswer(m *Meter, now Time, request wire.ReportRequest, answ
 		}
 		return
 	}
-	cursor := max(int(request.Cursor), r.ackedCount)
+	cursor := max(int(request.Cursor)-r.cursorOffset, r.ackedCount)
 	if r.announcedCount = r.held.Count(); r.announcedCount == len(answer.Reports) {
 		cursor = r.announcedCount // It holds only its own report.
 	}
-	answer.HeldCount, answer.Cursor = uint16(r.held.Count()), uint16(cursor)
+	answer.HeldCount, answer.Cursor = uint16(r.cursorOffset+r.held.Count()), uint16(r.cursorOffset+cursor)
 	answer.Relayed = r.held.Slice(cursor, min(int(request.RelayedCount), wire.MaxFetchCount))
 	r.awaitsRequest = cursor+answer.Relayed.Count() < r.held.Count() ||
 		r.held.Count() != 1 && now.Wall.Sub(m.getTiming().CloseTime(r.interval)) < m.getTiming().Burst()

@@ -35,6 +35,11 @@ func (m *Meter) scheduleFirstAttempt(now Time, report *pendingReport) {
 		slices.ContainsFunc(m.pending, func(other pendingReport) bool { return other.stage == stageSent }) {
 		m.link.isAnswered = false
 	}
+	m.relayReport(now, report)
+}
+
+// relayReport replaces the first attempt of report by a handoff, if it can be relayed.
+func (m *Meter) relayReport(now Time, report *pendingReport) {
 	if m.relay.addOwnReport(m, now, report) {
 		report.stage, report.due = stageSent, m.drawRetryTime(now, report.interval)
 	}

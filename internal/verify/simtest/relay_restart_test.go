@@ -41,3 +41,23 @@ func TestRelayThatMissesATotalHasItsAckBeforeTheNextClose(t *testing.T) {
 		t.Errorf("%d readings have no ack", m.unansweredCount)
 	}
 }
+
+// The fog has fetched a part of each head's list when the restart erases it.
+func TestRelaysThatRestartAfterTheBurstHandOverTheirReportsAgain(t *testing.T) {
+	rebootAfterBurst := func(s *simulation, closeTime time.Duration) {
+		s.scheduleFault(MeterReboot, closeTime+33*time.Second, closeTime+38*time.Second, listIndexes(len(s.meters))...)
+	}
+	c := radioCase{plan: newMultihopPlan(150, 2000, useRelays, keepPorts), faults: []radioFault{rebootAfterBurst}}
+	runForSeeds(t, "relays", 2, func(t *testing.T, seeded Plan) {
+		m, _ := c.measureSeed(seeded.Seed)
+		for _, total := range m.current {
+			if !c.isPassed(total) {
+				t.Errorf("%s takes %s and omits %d meters, expected it by the deadline with 99.5%%",
+					total.totalID, total.delay, len(total.omitted))
+			}
+		}
+		if len(m.failures) > 0 {
+			t.Error(m.failures)
+		}
+	})
+}
