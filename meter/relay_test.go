@@ -301,7 +301,9 @@ func TestHeadSendsSeveralBundlesAndNoNoticeWhileMoreAreLeft(t *testing.T) {
 	for first := 0; first < 50; first += wire.MaxBundleCount {
 		head.offerReports(firstInterval, inventReports(first, wire.MaxBundleCount))
 	}
-	request := wire.ReportRequest{Interval: firstInterval, RelayedCount: 255, Cursor: 5}
+	request := wire.ReportRequest{Interval: firstInterval, RelayedCount: 5}
+	head.receiveFrom(netip.AddrPort{}, g.makeRequestDatagram(head, request))
+	request.RelayedCount, request.Cursor = 255, 5
 	var fetched wire.Bundle
 	for index, datagram := range head.receiveFrom(netip.AddrPort{}, g.makeRequestDatagram(head, request)) {
 		answer := g.parseAnswer(datagram.Data)
