@@ -34,4 +34,17 @@ Seeds 8202240 and 8202430 failed at `57cd58f`: the three missing meters that wer
 A first key setup now keeps its backoff behind a NAT too. Of the first 100 seeds from 8100000 with such a link and at least 40 meters, 36 failed before and 13 afterwards. With the short delay for six requests 20 failed, and 14 with urgent sync replies as well.
 400 meters on a channel of 50 kbit/s take 14 minutes instead of 20, and a lossy link as long as before. `TestKeySetupBehindANATTakesAtMostTwiceItsAirtime` has that channel, with a limit of 18 minutes.
 
+One cause without a NAT was that [requests starved the sync replies](bug-requests-starve-sync-replies.md). Three further attempts, each on top of that fix, gained nothing beyond chance, and were not kept.
+The seeds are the first 150 from 8300000 with 40 meters on one collector of 50 kbit/s.
+
+| Change | Failing seeds |
+| --- | --- |
+| None | 28 |
+| That fix | 20 |
+| A meter repeats a sync request only after six round times | 22 |
+| A manifest needs no window | 21 |
+| Samples of the meters' clocks take at most a tenth of a full link | 19 |
+
+In most of the 16 failures whose traffic was counted, sync requests, retries and polls still exceeded what the mesh delivers, and few sync replies passed the window.
+
 **Tests.** `TestHoldersPollsDelayNoTotalAfterAnOutage` in `internal/verify/simtest`, whose outage failed in 16 of 20 seeds without the fix. It replaces seven random seeds, which any change of timing redraws. `TestKeySetupOnASlowMeshDelaysNoTotal` is expected to fail.

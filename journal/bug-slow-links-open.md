@@ -22,9 +22,9 @@ Holding every seal on a full link until the last moment passed 28 of 40 seeds of
 ## Restarts during a collection
 
 Every moved meter announces, because it cannot know that the fog has its report. On the multi-hop mesh, 200 announcements in 33 s are 6 per second, each with an ack, of the 8 that it carries without pacing. They collapse it for part of the 40 s that remain.
-On the channel, 1,000 with their acks take 33 s of the 30 s to spare. A restart of relays 32 to 42 s after the close also erases the bundles, and single requests bring 12 reports per second at best.
+On the channel, 1,000 with their acks take 33 s of the 30 s to spare.
 
-**Tried.** A restarted relay hands its stored report over again. Of the ten totals that failed in 24 seeds, eight were then on time but lacked 4 to 49 meters, probably because the fog keeps its cursors into the heads' new lists. It was not kept.
+Restarted relays [hand their reports over again](bug-restart-erases-bundles.md), which fixes most of their totals.
 
 ## Overload and backlogs
 
@@ -34,4 +34,4 @@ A least window of two requests lowered the median of 6 seeds from 496 to 456 s, 
 
 `multihop-50` needs 37 s for 150 requests at 4 per second, and 20 s for the shares. It passes 92%. The omitted meters had a route, but their answer was lost, and their retry waited behind those of dark meters.
 
-After a four-hour outage, every late total of 8, 3 and 3 seeds of `multihop-backlog`, `relays-backlog` and `channel-backlog` had its live meters. The first total after it lacked up to 19 when the outage ended within 4 minutes of the close. That was not traced.
+The totals that follow a four-hour outage [lacked meters](bug-seal-omits-unasked-meters.md) and [were late](bug-relays-repeat-requested-reports.md). Those entries have the fixes, and the calculation for the totals that stay late.
