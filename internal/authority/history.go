@@ -96,16 +96,21 @@ func (c *change) updateRegistry() {
 			meter.Current.UntilInterval, meter.Current.LiveUntilInterval = 0, 0
 			continue
 		}
+		overlapUntil := meter.Current.GetOverlapUntilInterval()
 		if c.findOriginalSource(meter) != nil {
 			// The meter still signs its epoch keys for Former, which now also stands for the discarded roster.
 			meter.Former.LiveUntilInterval = max(meter.Former.LiveUntilInterval,
 				a.Histories[meter.Current.Neighborhood].LiveUntilInterval)
 		} else if meter.Current != nil && !c.isLocal(meter.Current) {
+			if !c.isLocal(meter.Former) {
+				overlapUntil = max(overlapUntil, meter.Former.GetLiveUntilInterval())
+			}
 			meter.Former = meter.Current
 			c.endEnrollment(meter.Former)
 		}
 		meter.Current = &enrollmentpb.MeterEnrollment{
 			Neighborhood: c.spec.Neighborhood, JoinVersion: uint32(c.next.Version), FromInterval: c.spec.FirstInterval,
+			OverlapUntilInterval: overlapUntil,
 		}
 		if c.next.IsClosing() {
 			meter.Current.UntilInterval = c.next.FirstInterval

@@ -105,3 +105,13 @@ func TestMeterWhoseArrivalAloneIsCancelledIsRetired(t *testing.T) {
 	_, _, err := f.signProposal(f.proposeChanges("add,third-1,third"))
 	f.requireText(err, "retired:third")
 }
+
+func TestCancellationBringsNoSecondMoveBeforeTheExpiryOfTheFirstSource(t *testing.T) {
+	f := newMoveFixture(t)
+	f.applyChanges("move,third-1,large")
+	f.now = f.now.Add(20 * day)
+	f.applyProposal(f.proposeRotation("large", "small"))
+	f.applyProposal(f.scheduleLater(f.proposeChanges, "move,third-1,small"), "move:small")
+	f.options.CancelsScheduled = true
+	f.requireRefusal(f.proposeChanges("move,third-1,small"), "overlap:small")
+}

@@ -55,7 +55,7 @@ func (c *change) checkRules() {
 	c.recordReturnedHolders()
 	c.checkJoining(RuleRetired, "that were retired", c.isRetired)
 	c.checkJoining(RuleOverlap, "also in a live roster of another neighborhood", c.isOverlapping)
-	c.reportMembers(RuleOverlap, c.listEarlyArrivals(), "that join before they leave another neighborhood")
+	c.reportMembers(RuleOverlap, c.listEarlyArrivals(), "whose move is brought forward into another live roster")
 	c.checkJoining(RuleMove, "that leave their established peers in another neighborhood", c.isMoving)
 	if c.isClosing() {
 		c.checkClosure()
@@ -135,7 +135,8 @@ func (c *change) isOverlapping(meter *enrollmentpb.MeterIdentity) bool {
 	return until > c.spec.FirstInterval || c.isLiveElsewhere(meter.Former)
 }
 
-// listEarlyArrivals returns the meters whose signed move the roster brings forward without its other side.
+// listEarlyArrivals returns the meters whose signed move the roster brings forward without its other side, or to a
+// time at which a third neighborhood's rosters are live. An overlap at the signed time has had its exception.
 func (c *change) listEarlyArrivals() (members []roster.Member) {
 	for _, member := range c.spec.Members {
 		meter := c.getIdentity(member)
@@ -144,7 +145,9 @@ func (c *change) listEarlyArrivals() (members []roster.Member) {
 			continue
 		}
 		source := c.review.changeByNumber[meter.Former.Neighborhood]
-		if source == nil || source.firstInterval > c.firstInterval || source.listsKey(member.Key) {
+		overlapUntil := meter.Current.OverlapUntilInterval
+		if source == nil || source.firstInterval > c.firstInterval || source.listsKey(member.Key) ||
+			c.firstInterval < overlapUntil && overlapUntil <= meter.Current.FromInterval {
 			members = append(members, member)
 		}
 	}

@@ -190,6 +190,8 @@ type MeterEnrollment struct {
 	// The roster version that added the meter.
 	JoinVersion  uint32 `protobuf:"varint,2,opt,name=join_version,json=joinVersion,proto3" json:"join_version,omitempty"`
 	FromInterval uint32 `protobuf:"varint,3,opt,name=from_interval,json=fromInterval,proto3" json:"from_interval,omitempty"`
+	// The live_until_interval of a third neighborhood, which the meter had left before its former one, or zero.
+	OverlapUntilInterval uint32 `protobuf:"varint,6,opt,name=overlap_until_interval,json=overlapUntilInterval,proto3" json:"overlap_until_interval,omitempty"`
 	// The remaining fields are zero until a roster removes the meter.
 	UntilInterval uint32 `protobuf:"varint,4,opt,name=until_interval,json=untilInterval,proto3" json:"until_interval,omitempty"`
 	// The latest expiry of the superseded rosters, which still list the meter.
@@ -245,6 +247,13 @@ func (x *MeterEnrollment) GetJoinVersion() uint32 {
 func (x *MeterEnrollment) GetFromInterval() uint32 {
 	if x != nil {
 		return x.FromInterval
+	}
+	return 0
+}
+
+func (x *MeterEnrollment) GetOverlapUntilInterval() uint32 {
+	if x != nil {
+		return x.OverlapUntilInterval
 	}
 	return 0
 }
@@ -874,11 +883,12 @@ const file_enrollmentpb_archive_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12&\n" +
 	"\x0ffirst_epoch_key\x18\x02 \x01(\fR\rfirstEpochKey\x124\n" +
 	"\acurrent\x18\x03 \x01(\v2\x1a.fogsum.v1.MeterEnrollmentR\acurrent\x122\n" +
-	"\x06former\x18\x04 \x01(\v2\x1a.fogsum.v1.MeterEnrollmentR\x06former\"\xd4\x01\n" +
+	"\x06former\x18\x04 \x01(\v2\x1a.fogsum.v1.MeterEnrollmentR\x06former\"\x8a\x02\n" +
 	"\x0fMeterEnrollment\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12!\n" +
 	"\fjoin_version\x18\x02 \x01(\rR\vjoinVersion\x12#\n" +
-	"\rfrom_interval\x18\x03 \x01(\rR\ffromInterval\x12%\n" +
+	"\rfrom_interval\x18\x03 \x01(\rR\ffromInterval\x124\n" +
+	"\x16overlap_until_interval\x18\x06 \x01(\rR\x14overlapUntilInterval\x12%\n" +
 	"\x0euntil_interval\x18\x04 \x01(\rR\runtilInterval\x12.\n" +
 	"\x13live_until_interval\x18\x05 \x01(\rR\x11liveUntilInterval\"\xd4\x03\n" +
 	"\x13NeighborhoodHistory\x12.\n" +
