@@ -13,3 +13,5 @@ or if its collector still has 8 first requests due. Other retries do not count, 
 With 20 seeds each, the results of `multihop-50`, `multihop-150` with 400 and 500 meters, `multihop-reboot`, `relays-50` and `relays-rotation` did not change.
 
 **Test.** `TestTotalWaitsForMetersThatAFullLinkHasYetToAsk` in `internal/verify/simtest`. Without the fix, its total lacks 9 meters.
+
+**What remains.** With both fixes, 2 of those 20 seeds have a total that lacks over 0.5%: 4 meters in seed 70016, and 3 in 70018. They were not traced.
