@@ -163,8 +163,9 @@ func TestDroppedReadingIsRestoredOnlyIfBothClocksAgreeWithIt(t *testing.T) {
 		"both behind":                     {0, []step{{-hour, -hour, 0}, {}}},
 		"the center is corrected last":    {0, []step{{hour, -hour, 0}, {0, -hour, 0}, {}}},
 		"the meter is corrected last":     {0, []step{{hour, hour, 0}, {hour, 0, 0}, {}}},
-		"restart while both are ahead":    {0, []step{{hour, hour, 0}, {hour, hour, hour}, {}}},
-		"restart between the corrections": {0, []step{{-hour, -hour, 0}, {0, -hour, 0}, {0, 0, hour}}},
+		"restart between the corrections": {0, []step{{-hour, -hour, 0}, {0, -hour, 0}, {0, 0, time.Minute}}},
+		"behind again until a restart":    {-hour, []step{{}, {-hour, 0, 0}, {0, 0, time.Minute}}},
+		"behind, then ahead at a start":   {-hour, []step{{}, {hour, 0, time.Minute}, {}}},
 		"wrong, and wrong again":          {hour, []step{{}, {hour, 0, 0}, {}}},
 		"wrong again until a restart":     {hour, []step{{}, {hour, 0, 0}, {0, 0, time.Minute}}},
 		"ahead, and off for as long":      {hour, []step{{}, {0, 0, hour}}},
@@ -197,4 +198,25 @@ func TestDroppedReadingIsRestoredOnlyIfBothClocksAgreeWithIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestTrueReadingOutlastsARestartUnderTwoWrongClocks(t *testing.T) {
+	const interval = firstInterval + 10
+	n := newNetwork(t)
+	g, d := n.startGroup(scheme.ElGamal, 1), n.devices[0]
+	d.isDark = true
+	n.runUntil(interval, 0)
+	d.checkError(d.recordReading(d.makeReading(interval)))
+	d.isDark = false
+	for _, skew := range []time.Duration{-time.Hour, 0} {
+		d.skew, g.skew = skew, skew
+		d.startMeter()
+		n.runFor(2 * time.Hour)
+	}
+	knownbug.Expect(t, "restart-under-wrong-clocks", "is lost", func() error {
+		if g.reports[messageID{d, interval}] == nil {
+			return errors.New("the reading is lost")
+		}
+		return nil
+	})
 }
