@@ -4,7 +4,7 @@
 
 **Cause.** A follower that cannot reach the leader leaves the judgement to a peer that can. A peer without the center can replace nobody.
 
-**Fix.** If no peer with the center reaches the leader, the follower takes over for an overdue total, as a lone one does.
+**Fix.** If no peer with the center reaches the leader, the follower takes over for an overdue total, as a lone one does. One run of the script then published all 20.
 
 **Rejected.** An immediate takeover. If the leader has the center, the two would take the mesh from each other for ever.
 

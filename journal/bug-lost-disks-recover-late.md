@@ -37,7 +37,7 @@ A short queue drops that excess. A deep one fills, so uploads time out and are r
 | The copy with a queue of 10 s, seeds 0 to 23 | 155 to 247 s, five over 200 s | 154 to 172 s |
 | The same, seeds 100 to 123 | | 144 to 165 s |
 | With the short queue, from seed 100 | 150 to 187 s (60 seeds) | 152 to 174 s (24) |
-| The scenario at offsets 100 and 200, one run each | 32.1 and 33.5 s, at `91dbb27` | 15.0 and 16.8 s |
+| The scenario at offsets 100 and 200, one run each, by `results.jsonl` | 32.1 and 33.5 s at `91dbb27`, where the auditor's own reads gave 25.5 s and a pass | 15.0 and 16.8 s |
 
 Seed 7402083 of `TestSeedsOfASlowMeshBehindANAT` then failed, and no other test. Its overloaded mesh was still delivering reports at the seal, 4.8 s after the close with a deadline of 8 s, and the total lacked two of 30 meters.
 [Other changes](bug-slow-follower-blocks-totals.md) flip that seed too, so it needs a fix of its own first.

@@ -4,7 +4,7 @@
 
 **Cause.** From the code: [the wait for receipted meters](bug-nat-lone-leader-omits-receipted.md) had also covered meters whose retries go to replicas that cannot pass them on. Its new end removed both.
 
-**Fix.** Such a leader waits until the next burst for a missing meter that has called since the previous close.
+**Fix.** Such a leader waits until the next burst for a missing meter that has called since the previous close. One run of the script then omitted nothing.
 
 **Cost.** In that partition, a total is late if a meter has just died: by one interval, or by up to five if the other replica takes over for it.
 
