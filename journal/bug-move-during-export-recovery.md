@@ -6,7 +6,7 @@
 | --- | --- | --- |
 | 4 of 31 rows were in no file. | The export renamed a copy over the file. `mv` to another disk read the old one, and unlinked the new one. | After a kill, it truncates the file and appends the interrupted batch again. A size that the index has counts as synced. |
 | 37 of 39 rows were repeated. | That rename created a moved file again. | The copy, which a failed fsync or NUL bytes still need, is dropped if the file has moved, or has grown because it is being put back. Each append checks that too. |
-| Each start failed on a full disk. | The link held the moved file's space until the index was written. | Without space, the link is removed first. |
+| Each start failed on a full disk. | The link held the moved file's space until the index was written. | Without space, the link is removed first [if that frees any](bug-full-disk-drops-export-link.md). |
 
 - **Rejected:** only an fsync in place. The kill may have hidden a failed one, after which [only new blocks are written](continuous-export.md#a-failed-fsync). That truncation frees the old blocks is reasoned, and was not tried on a failing device.
 - **Cost:** a second crash between the truncation and the write leaves that batch to be fetched again. A restart no longer copies gigabytes.

@@ -8,3 +8,5 @@ The models that tested the fixes left these. [scenarios/finds](../scenarios/find
 - From the code: the center verifies returned outcome copies outside its worker pool. An import takes 95 µs per total of 500 meters in memory, and each fog node has one batch of 128 in flight, so the fleet has at most 15 core-seconds. [Unbounded decryptions](decryption-placement.md#bounding-the-workers) of that size caused no election. A restore of the whole fleet was not run.
 - From the code: a restore needs every node in `peers`, also one that never started. A new replica fetches no copy of an outcome that is over 672 intervals old, such as an expired dropout.
 - From the code: a partial import into a hold that the fourth release began may change a final roll-up. A center node that is paused with an unread command may apply it after a later one.
+- From the code: putting an export's day file back over a newer one with late rows loses those rows silently, although the index lists them.
+- In process, an import whose very first two samples are 4294967295 gives a reading of 0, as a vacant home's would.

@@ -53,6 +53,26 @@ func (r *registerSubtractor) markContradictedSamples(samples []fileSample) int {
 	return len(decreases)
 }
 
+// listPrecedingSamples returns the stored sample and its registers before their latest rises, if it is
+// sound and precedes samples.
+func (r *registerSubtractor) listPrecedingSamples(samples []fileSample) []fileSample {
+	b := &r.latest
+	if len(samples) == 0 || len(samples[0].channels) != len(b.registers) ||
+		samples[0].Interval <= b.Interval || b.FaultInterval >= b.Interval {
+		return nil
+	}
+	var base, latest fileSample
+	base.Interval, base.channels = b.Interval-1, slices.Clone(samples[0].channels)
+	latest.Interval, latest.channels = b.Interval, slices.Clone(samples[0].channels)
+	for index, state := range b.registers {
+		base.channels[index].Wh, latest.channels[index].Wh = float64(state.Wh), float64(state.Wh)
+		if state.BaseWh != unknownWh {
+			base.channels[index].Wh = float64(min(state.BaseWh, state.Wh))
+		}
+	}
+	return []fileSample{base, latest}
+}
+
 // isJump reports whether channel rises into the last of samples by more than the rise before it makes plausible.
 func (r *registerSubtractor) isJump(samples []fileSample, channel int) bool {
 	computeRise := func(index int) int64 {

@@ -85,3 +85,22 @@ func TestFaultAfterAGapKeepsItsLowerBound(t *testing.T) {
 	}
 	feedRegisterRows(t, truth, slices.Concat(rows[:3], rows[9:], rows[3:9]), false)
 }
+
+// Four rows have a misplaced decimal point, so they still rise.
+func TestBadRunAtTheStartOfASecondFileGivesNoWrongReading(t *testing.T) {
+	const rowCount, firstBadIndex, badCount = 17, 6, 4
+	for _, factor := range []float64{0.1, 10} {
+		truth := listSteadyRows(rowCount, 412, 0)
+		rows := slices.Clone(truth)
+		for index := firstBadIndex; index < firstBadIndex+badCount; index++ {
+			rows[index].wh[0] = int64(factor * float64(rows[index].wh[0]))
+		}
+		for end := 2; end <= firstBadIndex; end++ {
+			client, _ := recordAcrossRestarts(t, true, rows[:end], rows[end:])
+			err := checkReadings(truth, client.readings)
+			if err != nil || len(client.readings) < rowCount-badCount-faultReadingCount {
+				t.Errorf("factor %g, second file from row %d: %v, in %s", factor, end, err, client.formatReadings())
+			}
+		}
+	}
+}

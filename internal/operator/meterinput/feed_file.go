@@ -36,7 +36,9 @@ func (f *feeder) feedFile(ctx context.Context, path string) error {
 	}
 	decreaseCount := 0
 	if subtractor, isRegister := f.converter.(*registerSubtractor); isRegister {
-		decreaseCount = subtractor.markContradictedSamples(samples)
+		allSamples := append(subtractor.listPrecedingSamples(samples), samples...)
+		decreaseCount = subtractor.markContradictedSamples(allSamples)
+		samples = allSamples[len(allSamples)-len(samples):]
 	}
 	steps := make([]fileStep, len(samples))
 	detector := cumulativeDetector{minRiseCount: 1, minStepRatio: maxJumpFactor}

@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"os"
 	"strings"
+	"syscall"
 
 	"fogsum.example/fogsum/client"
 )
@@ -21,6 +22,15 @@ const linkPrefix, linkSuffix = ".", ".pending"
 func (a *archive) getLinkPath(name string) string { return a.getPath(linkPrefix + name + linkSuffix) }
 
 func (a *archive) removeLink(name string) error { return os.RemoveAll(a.getLinkPath(name)) }
+
+// freeLinkedSpace removes the link of the day file name, unless another name keeps its space in use.
+func (a *archive) freeLinkedSpace(name string) error {
+	var status syscall.Stat_t
+	if syscall.Stat(a.getLinkPath(name), &status) == nil && status.Nlink > 1 {
+		return nil
+	}
+	return a.removeLink(name)
+}
 
 // createLink durably links the day file name, unless the file system has no hard links.
 func (a *archive) createLink(name string) error {

@@ -126,7 +126,7 @@ func (a *archive) recoverDay(name string) (*dayIndex, error) {
 	index.Rows.addAll(linkedRows)
 	index.MovedRows = maps.Clone(index.Rows)
 	if err = a.writeIndex(name, index); errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
-		err = errors.Join(a.removeLink(name), a.writeIndex(name, index)) // The link holds the moved file's space.
+		err = errors.Join(a.freeLinkedSpace(name), a.writeIndex(name, index))
 	}
 	if err != nil {
 		return nil, err
