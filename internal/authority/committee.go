@@ -94,6 +94,17 @@ func (c *change) recordReturnedHolders() {
 	}
 }
 
+// extendAbandonedCommittees keeps the committees of unapplied epochs for as long as their replacement, which may list
+// the same keys. A holder that installs only the replacement counts their lifetime from there.
+func (c *change) extendAbandonedCommittees() {
+	expiry := c.review.addDuration(c.firstInterval, roster.MaxEpochLength)
+	for _, committee := range c.history.Committees {
+		if c.isAbandoning && !c.isClosing() && committee.Epoch > c.history.UsedEpoch {
+			committee.ExpiryInterval = max(committee.ExpiryInterval, expiry)
+		}
+	}
+}
+
 // checkHolders counts the holders that a committee has lost over all proposals. A new epoch
 // is no remedy: the operator can withhold it, and has recorded the traffic of the old one.
 func (c *change) checkHolders(staying []roster.Member) {

@@ -124,3 +124,23 @@ func TestNoMeterJoinsFromAnExpiredRosterThatStillListsIt(t *testing.T) {
 	f.now, f.omittedIDs = f.now.Add(46*day), []string{"third"}
 	f.requireRefusal(f.proposeChanges(repeatRow(45, "move,third-%d,large")...), "overlap:large")
 }
+
+// listOutgoingHolders returns rows that retire the holders of r, except those of the center's latest roster.
+func (f *fixture) listOutgoingHolders(r *roster.Roster) (rows []string) {
+	for _, slot := range r.Committee {
+		if !slices.Contains(f.findRoster(r.NeighborhoodID).Committee, slot) {
+			rows = append(rows, "retire,"+r.Members[slot].ID)
+		}
+	}
+	return rows
+}
+
+func TestHoldersOfAnUnappliedEpochCountWhileItsReplacementHasTheirKeys(t *testing.T) {
+	f := newFixture(t)
+	missed, _ := f.requireSignature(f.proposeRotation("large"))
+	f.applyProposal(f.scheduleLater(f.proposeRotation, "large"))
+	f.now = f.now.Add(53 * day)
+	unapplied, err := roster.Parse(missed.Rosters[0].Roster)
+	f.requireSuccess(err)
+	f.requireRefusal(f.proposeChanges(f.listOutgoingHolders(unapplied)[:7]...), "holders:large")
+}

@@ -53,6 +53,7 @@ func (c *change) checkRegistry() {
 // checkRules checks a change whose members are all registered. No result depends on the next committee.
 func (c *change) checkRules() {
 	c.recordReturnedHolders()
+	c.extendAbandonedCommittees()
 	c.checkJoining(RuleRetired, "that were retired", c.isRetired)
 	c.checkJoining(RuleOverlap, "also in a live roster of another neighborhood", c.isOverlapping)
 	c.reportMembers(RuleOverlap, c.listEarlyArrivals(), "whose move is brought forward into another live roster")
