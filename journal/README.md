@@ -139,17 +139,23 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 
 | Entry | Bug |
 | --- | --- |
+| [ambiguous-rows-spare-file](bug-ambiguous-rows-spare-file.md) | A file with many unquoted commas was no longer refused |
 | [authority-clock-erases-epoch](bug-authority-clock-erases-epoch.md) | One signing with the authority's clock ahead made all meters erase the epoch in force |
 | [authority-holder-limit-bypass](bug-authority-holder-limit-bypass.md) | The authority signed the removal of 12 of 64 holders without an exception |
 | [backfill-enrolls-twice](bug-backfill-enrolls-twice.md) | A backfill enrolled a meter in two neighborhoods |
 | [backfill-holders-outlast-rule](bug-backfill-holders-outlast-rule.md) | A backfill's holders kept their keys after the rule `holders` had released them |
+| [backfill-seats-carried-removals](bug-backfill-seats-carried-removals.md) | Up to 12 holders of a backfill could retire without an exception |
 | [backfill-spends-moved-key](bug-backfill-spends-moved-key.md) | A meter with earlier firmware never arrived from an expired neighborhood |
-| [backlog-behind-late-reports](bug-backlog-behind-late-reports.md) | Withheld totals wait until a meter has sent every newer report |
+| [backlog-behind-late-reports](bug-backlog-behind-late-reports.md) | Withheld totals waited until a meter had sent every newer report |
 | [backlog-cpu-collapse](bug-backlog-cpu-collapse.md) | The drain of a backlog took quadratic time |
+| [backlog-encryption-blocks-meter](bug-backlog-encryption-blocks-meter.md) | A meter encrypted its whole backlog before it sent or answered anything |
 | [backlog-window-never-grows](bug-backlog-window-never-grows.md) | A backlog drained at whatever window it began with |
 | [bad-line-ends-meter](bug-bad-line-ends-meter.md) | A line such as `null,null,null,null` ended the meter |
+| [bad-run-at-file-start](bug-bad-run-at-file-start.md) | A bad run in the first rows of a register file gave wrong readings |
 | [burst-collapses-mesh](bug-burst-collapses-mesh.md) | The unasked reports collapsed a multi-hop mesh in every interval |
 | [cached-missing-forward-route](bug-cached-missing-forward-route.md) | A fog node cached that a leaving meter had no destination |
+| [cancellation-advances-join](bug-cancellation-advances-join.md) | A cancellation brought a second move forward without the rule `overlap` |
+| [cancellation-hides-removal](bug-cancellation-hides-removal.md) | A cancellation hid a removal or a move from the rules |
 | [cancelled-closure-lacks-backfill](bug-cancelled-closure-lacks-backfill.md) | The cancellation of an expired neighborhood's closure had no backfill |
 | [cancelled-split-applies-one-side](bug-cancelled-split-applies-one-side.md) | The file of a cancelled split was half applied after its cancellation |
 | [cancelled-split-stays-queued](bug-cancelled-split-stays-queued.md) | The proposal of a cancelled split stayed in the planner's queue |
@@ -165,6 +171,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [collector-cut-from-leader](bug-collector-cut-from-leader.md) | A collector that lost its route to the leader was never served through another replica |
 | [collector-cut-from-two-of-five](bug-collector-cut-from-two-of-five.md) | With five replicas, a collector that reached three was left out |
 | [collector-on-time-in-outage](bug-collector-on-time-in-outage.md) | A mesh whose fog nodes were down read "on time" |
+| [concurrent-center-changes](bug-concurrent-center-changes.md) | Overlapping changes of center nodes left a wrong list in every `config.yaml` |
 | [concurrent-mesh-changes](bug-concurrent-mesh-changes.md) | Of two concurrent `mesh set` commands, one confirmed change could be lost |
 | [confirmation-waits-behind-pass](bug-confirmation-waits-behind-pass.md) | A total with wrong holders waited for the tests of all meters |
 | [copy-backlog-repeats-pages](bug-copy-backlog-repeats-pages.md) | A backlog of outcome copies crossed the backhaul once for each exchange |
@@ -176,6 +183,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [dark-through-two-epochs](bug-dark-through-two-epochs.md) | A meter that was dark through two epochs or a reset never synced |
 | [dashboard-proxy-drops-filter](bug-dashboard-proxy-drops-filter.md) | The dashboard's proxy dropped a malformed filter |
 | [dead-collector-keeps-acks](bug-dead-collector-keeps-acks.md) | A collector that failed with queued acks blocked them, and the primary's return |
+| [dismissed-hold-skips-copies](bug-dismissed-hold-skips-copies.md) | A restore lost the late totals of a dismissed hold |
 | [distant-reset-leaves-gap](bug-distant-reset-leaves-gap.md) | A reset long after the roster's expiry left a gap |
 | [drain-after-restore-fails](bug-drain-after-restore-fails.md) | A drain that a restore had undone could not be repeated |
 | [drain-counts-dead-node](bug-drain-counts-dead-node.md) | `node drain` counted a voter without power as connected, and destroyed the quorum |
@@ -183,10 +191,12 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [drain-repeated-skips-handover](bug-drain-repeated-skips-handover.md) | A repeated `node drain` did not wait for the new replica |
 | [drill-holds-provisional-totals](bug-drill-holds-provisional-totals.md) | A restore lost every provisional total |
 | [dropped-epoch-crashes-leader](bug-dropped-epoch-crashes-leader.md) | An epoch that was dropped at a close could crash the leader |
+| [dropped-epoch-report-retried](bug-dropped-epoch-report-retried.md) | A meter retried a report of a dropped epoch until the next roster change |
 | [dst-week-refused](bug-dst-week-refused.md) | A file in local time was refused in the week in which summer time ends |
 | [duplicate-row-in-repeated-hour](bug-duplicate-row-in-repeated-hour.md) | A duplicated last row of the repeated hour counted in both passes |
 | [early-answer-counts-as-silence](bug-early-answer-counts-as-silence.md) | An answer before the end of the burst made a live meter count as silent sooner |
 | [early-register-line](bug-early-register-line.md) | A register line with the time of the next close shifted every reading |
+| [echo-timeout-postpones-request](bug-echo-timeout-postpones-request.md) | After a change of gateway, the meters that had missed an echo were asked last |
 | [empty-majority-resumes](bug-empty-majority-resumes.md) | A center whose disks were mostly empty resumed from a survivor that lagged |
 | [epoch-key-used-by-two-neighborhoods](bug-epoch-key-used-by-two-neighborhoods.md) | Two neighborhoods held a meter's one unused epoch key |
 | [excluded-relay-report-unacked](bug-excluded-relay-report-unacked.md) | A relay's reading that missed its seal had no final answer for minutes |
@@ -194,6 +204,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [expired-roster-without-backfill](bug-expired-roster-without-backfill.md) | A reset, a closure or a large removal lost the totals since an expiry |
 | [explain-after-closure](bug-explain-after-closure.md) | `explain` called an interval after a closure pending |
 | [export-exits-after-rewind](bug-export-exits-after-rewind.md) | The export exited if the center stopped while it repaired a file |
+| [export-exits-on-new-urls](bug-export-exits-on-new-urls.md) | The export exited when its configuration listed other center nodes |
 | [export-rewrites-moved-days](bug-export-rewrites-moved-days.md) | The export wrote the day files that were moved away again |
 | [export-short-day-file-gap](bug-export-short-day-file-gap.md) | The export left a gap in a day file that was shorter than its synced size |
 | [export-spins-on-disk-error](bug-export-spins-on-disk-error.md) | With a full disk the export retried without delay |
@@ -201,7 +212,9 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [extension-bypasses-closure-rule](bug-extension-bypasses-closure-rule.md) | An extension bypassed the rules `closure` and `holders` |
 | [extension-spends-next-key](bug-extension-spends-next-key.md) | The extension of an expired roster spent a key of the next epoch |
 | [failover-keeps-suspects](bug-failover-keeps-suspects.md) | After a failover, a published total left every meter a suspect |
+| [false-not-enrolled](bug-false-not-enrolled.md) | A meter called itself not enrolled after a round trip |
 | [fast-clock-reading-published](bug-fast-clock-reading-published.md) | A reading from a fast clock was published later, in place of the right one |
+| [fault-within-late-gap](bug-fault-within-late-gap.md) | Late lines that began within a run of bad samples gave wrong readings |
 | [feed-stale-feeder-after-snapshot](bug-feed-stale-feeder-after-snapshot.md) | The feed served final rows with an old feeder while a snapshot was loaded |
 | [feed-stays-on-aborting-node](bug-feed-stays-on-aborting-node.md) | The feed never left a node whose response bodies failed |
 | [filtered-rollup-final-changes](bug-filtered-rollup-final-changes.md) | A neighborhood's roll-up that was selected by feeder was final in mid-day |
@@ -212,18 +225,25 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [follower-fence-stall](bug-follower-fence-stall.md) | One heartbeat with an invented fence stopped the leader for good |
 | [follower-memory](bug-follower-memory.md) | The reports of one mesh stopped the late totals of another |
 | [follower-report-injection](bug-follower-report-injection.md) | A follower could make later totals undecodable with invented reports |
+| [follower-trusts-leader-without-center](bug-follower-trusts-leader-without-center.md) | The only replica with the center never took over while a peer reached the leader |
+| [followers-ignore-moved-meter](bug-followers-ignore-moved-meter.md) | Followers ignored a meter that was dark during its move |
 | [forged-epoch-after-short-absence](bug-forged-epoch-after-short-absence.md) | A meter that returned soon after a reset reported under the forged epoch |
 | [forged-epoch-report-undecodable](bug-forged-epoch-report-undecodable.md) | A meter that missed a reset made totals of the genuine epoch undecodable |
 | [forward-route-delays-revocation](bug-forward-route-delays-revocation.md) | A forward route delayed a meter's revocation of a certificate |
+| [freezes-fill-slow-backhaul](bug-freezes-fill-slow-backhaul.md) | On a slow backhaul, a backlog stopped all totals of a mesh |
 | [frozen-set-breaks-old-followers](bug-frozen-set-breaks-old-followers.md) | During the fog's upgrade, one frozen total stopped a mesh's receipts |
+| [full-disk-drops-export-link](bug-full-disk-drops-export-link.md) | A start on a full disk made a killed export repeat its batch |
 | [full-disk-then-move](bug-full-disk-then-move.md) | The export repeated rows if its full disk was freed by moving the day file away |
 | [full-stdout-pipe](bug-full-stdout-pipe.md) | A meter whose output was not read stopped, and ignored SIGTERM |
 | [future-counts-read-withheld](bug-future-counts-read-withheld.md) | After center clocks were ahead, healthy totals read `withheld` from their close on |
+| [gap-confirms-offset](bug-gap-confirms-offset.md) | The energy of a whole gap confirmed a register's jump |
+| [gap-outlasts-spike](bug-gap-outlasts-spike.md) | After a gap of over a day, a register that fell was accepted at once |
 | [gmt-suffix-in-london](bug-gmt-suffix-in-london.md) | Times that end in `GMT` were refused on a device in London |
 | [header-without-wh](bug-header-without-wh.md) | Lines under a header in W, kW or `[kWh]` were read as Wh |
 | [held-totals-coverage-100](bug-held-totals-coverage-100.md) | A held total had `enrolled_count` 0 |
 | [hourly-rows-recorded](bug-hourly-rows-recorded.md) | Hourly rows were recorded as single intervals |
 | [idle-leader-delays-receipt](bug-idle-leader-delays-receipt.md) | An idle leader gave the receipt for a repeated report up to 30 s late |
+| [idle-register-refuses-forever](bug-idle-register-refuses-forever.md) | One or two bad samples of an idle register still ended a meter's readings |
 | [idle-register-suspicion](bug-idle-register-suspicion.md) | An idle export register stopped all readings, or let wrong ones pass |
 | [idle-spike-refuses-forever](bug-idle-spike-refuses-forever.md) | After a rising spike in an idle export, no reading was accepted again |
 | [import-changes-rollup-outside-hold](bug-import-changes-rollup-outside-hold.md) | An import changed a final roll-up outside the hold |
@@ -232,9 +252,11 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [jitter-collapses-window](bug-jitter-collapses-window.md) | Wide jitter with loss kept the window at one request |
 | [k3-dark-meter-stays-missing](bug-k3-dark-meter-stays-missing.md) | A meter that was dark during a move or a change of replicas stayed missing |
 | [kept-replica-relays-to-old-leader](bug-kept-replica-relays-to-old-leader.md) | After a move, a replica without the center relayed reports to the old leader |
+| [killed-export-then-move](bug-killed-export-then-move.md) | The export repeated rows if it was killed and its day file was then moved away |
+| [large-rising-spike-refuses-forever](bug-large-rising-spike-refuses-forever.md) | Two wrong lines in an idle register ended a meter's readings |
 | [large-row-disables-comma-check](bug-large-row-disables-comma-check.md) | One row of `10,412` made every `1,412` count as 1 Wh |
 | [last-holder-misses-deadline](bug-last-holder-misses-deadline.md) | Four losses of the last needed holder made a total miss its deadline |
-| [late-closure-lacks-backfill](bug-late-closure-lacks-backfill.md) | A closure over 7 days after an expiry is backfilled only with an exception (open) |
+| [late-closure-lacks-backfill](bug-late-closure-lacks-backfill.md) | A closure over 7 days after an expiry lost totals without a refusal |
 | [late-failure-probation](bug-late-failure-probation.md) | A corrupt report in a late total put the healthy meters on probation |
 | [late-import-keeps-backup-feeder](bug-late-import-keeps-backup-feeder.md) | A total that is published again before its import gets the backup's feeder (partly open) |
 | [late-key-for-dropped-epoch](bug-late-key-for-dropped-epoch.md) | A returning meter retried the late key of a dropped epoch |
@@ -243,6 +265,9 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [late-total-omits-returning-meters](bug-late-total-omits-returning-meters.md) | A late total was sealed while its meters were still returning |
 | [late-total-omits-syncing-meters](bug-late-total-omits-syncing-meters.md) | A late total was sealed without live meters that were fetching a roster |
 | [late-total-omits-unasked-meters](bug-late-total-omits-unasked-meters.md) | A late total was sealed without live meters that an overloaded link had no room to ask |
+| [later-fault-lifts-gap-bounds](bug-later-fault-lifts-gap-bounds.md) | A fault after a gap removed the lower bound of its late samples |
+| [later-file-lacks-extension](bug-later-file-lacks-extension.md) | A later signed file lacked an unapplied extension |
+| [later-removals-block-swap](bug-later-removals-block-swap.md) | Removals after an erasure make an earlier one need an exception (open) |
 | [learner-gives-time-to-fog](bug-learner-gives-time-to-fog.md) | Fog clocks set the center's time while a dead center node's successor was not started |
 | [learners-block-readiness](bug-learners-block-readiness.md) | Center nodes that were added and not started kept every restarted voter unready |
 | [line-without-outage](bug-line-without-outage.md) | A line without `outage_s` passed from a mean of 40 W (K22) |
@@ -265,15 +290,19 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [missed-file-postpones-weeks](bug-missed-file-postpones-weeks.md) | After a missed file, a scheduled retirement postponed the next change by weeks |
 | [missed-file-prevents-backfill](bug-missed-file-prevents-backfill.md) | One missed file prevented the backfill of an expired roster |
 | [missed-merge-blocks-renewal](bug-missed-merge-blocks-renewal.md) | After a missed merge, the authority refused the whole fleet's renewal |
+| [missed-reset-marks-keys-stale](bug-missed-reset-marks-keys-stale.md) | A missed reset after a missed epoch blocked each renewal |
 | [missed-split-blocks-reset](bug-missed-split-blocks-reset.md) | After a missed split, the center refused every reset of its source |
 | [move-across-certificate-rotation](bug-move-across-certificate-rotation.md) | Moved meters refused their destination's roster after a new certificate |
 | [move-after-center-key-rotation](bug-move-after-center-key-rotation.md) | A moved meter refused its forward route after `center rotate-keys` |
 | [move-before-scheduled-removal](bug-move-before-scheduled-removal.md) | A meter got no forward route to an enrollment with a scheduled end |
+| [move-during-export-recovery](bug-move-during-export-recovery.md) | A day file that was moved while a killed export restarted lost rows, or was repeated |
+| [move-from-expired-roster-bypasses-holders](bug-move-from-expired-roster-bypasses-holders.md) | A move out of an expired roster bypassed the rule `holders` |
 | [move-while-cut-from-center](bug-move-while-cut-from-center.md) | Removed replicas that were cut off from the center were not merged |
 | [moved-meter-drops-readings](bug-moved-meter-drops-readings.md) | A moved meter deleted its readings as not enrolled |
 | [nat-diagnosis-omits-healthy](bug-nat-diagnosis-omits-healthy.md) | Behind a NAT, one failed decryption kept healthy meters out of later totals |
 | [nat-failover-forgets-failed-total](bug-nat-failover-forgets-failed-total.md) | A new leader cleared the meter that had spoiled a total, without probation |
 | [nat-follower-failure-after-failback](bug-nat-follower-failure-after-failback.md) | Behind a NAT, a follower's failure after a failback delayed a total by 12 s |
+| [nat-informed-leader-omits-meters](bug-nat-informed-leader-omits-meters.md) | Behind a NAT, a lone leader that no longer waited for receipts left out live meters |
 | [nat-intermittent-meter](bug-nat-intermittent-meter.md) | Behind a NAT, a meter with an intermittent fault was never found |
 | [nat-lone-leader-omits-receipted](bug-nat-lone-leader-omits-receipted.md) | Behind a NAT, a lone leader left out live meters that had receipts |
 | [nat-polls-after-outage](bug-nat-polls-after-outage.md) | Holders' polls kept a slow mesh behind a NAT collapsed |
@@ -282,6 +311,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [nat-retry-after-failover](bug-nat-retry-after-failover.md) | Behind a NAT, a failover added over 3 s |
 | [nat-retry-delay](bug-nat-retry-delay.md) | One meter's `retry_delay` delayed a mesh's late totals |
 | [new-certificate-erases-scheduled-key](bug-new-certificate-erases-scheduled-key.md) | Joining meters erased their scheduled epoch's key under a new certificate |
+| [new-register-drop-hidden](bug-new-register-drop-hidden.md) | A file's new export that failed to 0 gave wrong readings |
 | [odd-cluster-cold-start](bug-odd-cluster-cold-start.md) | After a cold start, 3 or 5 center nodes need every voter (K15, open) |
 | [offline-backup-lacks-applied-roster](bug-offline-backup-lacks-applied-roster.md) | An offline backup lacked a confirmed roster |
 | [offsets-table-size](bug-offsets-table-size.md) | One record of the wrong size blocked all share offsets of an epoch |
@@ -307,6 +337,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [probation-lost-at-rotation](bug-probation-lost-at-rotation.md) | Probation did not cross an epoch boundary when a total was late |
 | [provisional-incarnation-takeover](bug-provisional-incarnation-takeover.md) | A follower replaced a working leader because of an old provisional incarnation |
 | [queue-across-center-key-rotation](bug-queue-across-center-key-rotation.md) | Outstanding roster changes did not survive a rotation of the center's keys |
+| [queue-delay-disputes-clocks](bug-queue-delay-disputes-clocks.md) | A queue made the meters' clocks look wrong, and their samples slowed a backlog |
 | [queued-retirement-lost](bug-queued-retirement-lost.md) | The retirement of a meter with a queued move had no effect |
 | [random-roster-sequences](bug-random-roster-sequences.md) | Six ways to lose a meter, to enroll it twice, or to block a renewal |
 | [readded-fog-node-never-registers](bug-readded-fog-node-never-registers.md) | A running fog node that was added again after a restore never registered |
@@ -319,24 +350,37 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [refused-split-blocks-source](bug-refused-split-blocks-source.md) | A signed move into a new neighborhood could not be given up, and blocked its source |
 | [register-as-readings](bug-register-as-readings.md) | A register below 250 kWh was published as readings (K11) |
 | [register-backfill-silently-skipped](bug-register-backfill-silently-skipped.md) | Samples that filled a large gap were skipped without an event |
+| [register-offset-across-files](bug-register-offset-across-files.md) | A register that was 100 kWh too high until the next file gave a reading of 100 kWh |
 | [relay-address-lost-with-disks](bug-relay-address-lost-with-disks.md) | A relay was left out if every replica lost its new address |
+| [relay-address-stays-lost](bug-relay-address-stays-lost.md) | Totals lacked relays whose address the fog had lost |
 | [relay-announcements-collapse-collection](bug-relay-announcements-collapse-collection.md) | The announcements of restarted relays collapsed a collection |
 | [relay-late-ack](bug-relay-late-ack.md) | A relay that missed a total got its `too_late` over 15 minutes later |
+| [relay-misses-new-epoch](bug-relay-misses-new-epoch.md) | At a new epoch, the fog could not ask a relay that had not synced |
 | [relay-restart](bug-relay-restart.md) | A restarted relay did not hand over its report |
+| [relays-repeat-requested-reports](bug-relays-repeat-requested-reports.md) | After an outage, relays sent each report twice, and the next totals were late |
 | [remedy-blames-congested-meters](bug-remedy-blames-congested-meters.md) | On a congested link, the remedy was to retire healthy meters |
+| [renamed-holders-leave-early](bug-renamed-holders-leave-early.md) | A removal skipped the rules if its key was scheduled to join under another ID |
 | [renewal-after-long-expiry](bug-renewal-after-long-expiry.md) | A renewal over 7 days after the expiry lost the newest totals, or all |
 | [renewal-blocks-route-update](bug-renewal-blocks-route-update.md) | Meters fetched no route for a day after a renewal |
 | [repaired-meter-requarantined](bug-repaired-meter-requarantined.md) | A wrong report in a provisional total kept a repaired meter out |
 | [repeated-restore-keeps-cursors](bug-repeated-restore-keeps-cursors.md) | A repeated restore kept feed cursors valid |
 | [replaced-centers-strand-fog](bug-replaced-centers-strand-fog.md) | Replacing every center node cut the running fog nodes off |
 | [replaced-node-blocks-signed-file](bug-replaced-node-blocks-signed-file.md) | Replacing a substation's fog node made a signed file unusable |
+| [replacement-outlasts-holder-rule](bug-replacement-outlasts-holder-rule.md) | The replacement of an unapplied epoch kept its keys beyond the rule `holders` |
+| [requests-starve-sync-replies](bug-requests-starve-sync-replies.md) | Requests to meters without a roster starved the replies that bring it |
 | [resend-accepts-refused-registers](bug-resend-accepts-refused-registers.md) | A resend after a restart recorded the register readings that had been refused |
 | [reset-cancels-applied-split](bug-reset-cancels-applied-split.md) | A reset that cancelled a scheduled split later stopped both neighborhoods |
 | [reset-carries-one-side-of-a-move](bug-reset-carries-one-side-of-a-move.md) | A reset left a moved meter in two neighborhoods, or in none |
 | [reset-keeps-closure](bug-reset-keeps-closure.md) | A reset cancelled only the receiving side of a merge |
 | [reset-lacks-backfill](bug-reset-lacks-backfill.md) | Three kinds of reset had no backfill |
 | [reset-loses-its-interval](bug-reset-loses-its-interval.md) | A reset lost the total of the interval in which it was applied |
+| [reset-postpones-applied-closure](bug-reset-postpones-applied-closure.md) | A reset enrolled the meters of a merge twice |
+| [restart-before-first-ack](bug-restart-before-first-ack.md) | A restart before the first final ack still revived a dropped epoch |
+| [restart-erases-bundles](bug-restart-erases-bundles.md) | A restart of all relays after the burst erased the bundles |
+| [restart-restores-mislabelled-reading](bug-restart-restores-mislabelled-reading.md) | A restart restored readings that were rightly dropped |
+| [restart-revives-dropped-epoch](bug-restart-revives-dropped-epoch.md) | A restart after a round trip made a meter encrypt its backlog under a dropped epoch |
 | [restarted-fog-skips-copies](bug-restarted-fog-skips-copies.md) | A restarted fog node never fetched the outcome copies that it had missed |
+| [restore-after-two-replacements](bug-restore-after-two-replacements.md) | After a restore, `node replace` advised using `node replace` |
 | [restore-applies-abandoned-roster](bug-restore-applies-abandoned-roster.md) | A restore put an abandoned roster in force |
 | [restore-applies-superseded-merge](bug-restore-applies-superseded-merge.md) | A restore applied a merge that a reset had superseded |
 | [restore-as-root](bug-restore-as-root.md) | A restore as root left a node that could not start |
@@ -348,6 +392,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [restore-revives-old-cluster](bug-restore-revives-old-cluster.md) | The empty nodes of a restore gave the old cluster a quorum |
 | [restore-revives-split](bug-restore-revives-split.md) | A restore recreated a discarded split |
 | [restore-seals-second-set](bug-restore-seals-second-set.md) | A total that was being recovered when the center was lost was never published |
+| [restore-skips-copy-backfill](bug-restore-skips-copy-backfill.md) | A fog node that was cut off across a restore never fetched the copies that it had missed |
 | [restore-stop-time](bug-restore-stop-time.md) | Too early a `--stopped-at` gave a total a second outcome |
 | [restore-wrong-mesh-number](bug-restore-wrong-mesh-number.md) | A restore put a new neighborhood into another substation's mesh |
 | [resumed-fog-host-confirms-old-roster](bug-resumed-fog-host-confirms-old-roster.md) | A resumed fog host confirmed an outdated roster |
@@ -359,6 +404,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [roster-change-collapses-mesh](bug-roster-change-collapses-mesh.md) | A roster change that meters had not fetched by the close collapsed a multi-hop mesh |
 | [roster-stops-every-center-node](bug-roster-stops-every-center-node.md) | One `roster apply` stopped every center node for good |
 | [rotation-after-expiry](bug-rotation-after-expiry.md) | A rotation long after the roster's expiry left a gap that nothing reported |
+| [rotation-of-all-delays-silently](bug-rotation-of-all-delays-silently.md) | `roster rotate --all` delayed a neighborhood without saying so |
 | [rotation-stalls-congested-link](bug-rotation-stalls-congested-link.md) | A rotation stalled a congested link |
 | [round-trip-drops-late-readings](bug-round-trip-drops-late-readings.md) | After a round trip, a meter dropped a backlog that it got after its first sync |
 | [round-trip-drops-readings](bug-round-trip-drops-readings.md) | A meter that was moved away and back while dark deleted the readings in between |
@@ -367,6 +413,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [scheduled-move-stale-route](bug-scheduled-move-stale-route.md) | Meters with a scheduled move kept an outdated route of their destination |
 | [scheduled-move-uses-wrong-link](bug-scheduled-move-uses-wrong-link.md) | A meter with a scheduled move used its destination's link settings |
 | [seal-during-link-outage](bug-seal-during-link-outage.md) | A total was sealed during an outage of the meter link, without live meters |
+| [seal-omits-unasked-meters](bug-seal-omits-unasked-meters.md) | A total was sealed without live meters that a full link had yet to ask |
 | [seal-on-overloaded-link](bug-seal-on-overloaded-link.md) | A total was sealed while an overloaded link was still delivering its reports |
 | [second-header-ignored](bug-second-header-ignored.md) | Rows below a second header were read by the first |
 | [second-late-key-after-restore](bug-second-late-key-after-restore.md) | A restore could give a slot a second late key, which holders ignored |
@@ -374,8 +421,10 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [selective-holders-cause-probation](bug-selective-holders-cause-probation.md) | Selectively wrong holders put healthy meters on probation |
 | [setup-backoff-on-idle-link](bug-setup-backoff-on-idle-link.md) | A first key setup took 14 minutes on an idle link |
 | [share-retries-delay-sync](bug-share-retries-delay-sync.md) | Repeated share requests delayed the holders that were fetching late keys |
+| [shared-keys-outlast-holder-rule](bug-shared-keys-outlast-holder-rule.md) | The rule `holders` released a committee whose keys a later epoch kept |
 | [simulated-meters-lose-confirmation](bug-simulated-meters-lose-confirmation.md) | Simulated meters had no confirmed roster at their first close |
 | [slow-backhaul-config-livelock](bug-slow-backhaul-config-livelock.md) | On a slow backhaul, one roster change stopped all totals of a mesh |
+| [slow-clock-revives-dropped-epoch](bug-slow-clock-revives-dropped-epoch.md) | A sync under a slow clock revived a dropped epoch |
 | [slow-clock-sample-blocks-announcements](bug-slow-clock-sample-blocks-announcements.md) | An outdated sample of the meters' time stopped a mesh for good |
 | [slow-export-stale-feeder](bug-slow-export-stale-feeder.md) | A slow export wrote a final row with an old feeder |
 | [slow-follower-blocks-totals](bug-slow-follower-blocks-totals.md) | A follower that caught up over a slow backhaul blocked every total after a change of the mesh |
@@ -404,12 +453,14 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [timing-edit-diverges-replicas](bug-timing-edit-diverges-replicas.md) | An edited `timing.cutoff` gave one total two final outcomes |
 | [torn-meter-sector](bug-torn-meter-sector.md) | A torn sector cost a meter its identity (K16) |
 | [total-outlasts-probation](bug-total-outlasts-probation.md) | A wrong report spoiled a total that outlasted its meter's probation |
+| [true-report-called-premature](bug-true-report-called-premature.md) | Meters drop true reports while most clocks are behind |
 | [truncated-export-looks-complete](bug-truncated-export-looks-complete.md) | An HTTP/1.0 client took a cut-off export for a whole one |
 | [truncated-last-row](bug-truncated-last-row.md) | A last row that was cut inside its number was recorded |
 | [two-holders-pass-range-test](bug-two-holders-pass-range-test.md) | Two colluding holders passed a reading out of range |
 | [two-learners-cannot-be-drained](bug-two-learners-cannot-be-drained.md) | Two added center nodes that never started blocked each other's `node drain` |
 | [unchanged-register-confirms-jump](bug-unchanged-register-confirms-jump.md) | A bad register sample that occurred twice confirmed itself |
-| [unfetched-readings-after-faults](bug-unfetched-readings-after-faults.md) | A total stays unsealed after random faults, although meters have its readings |
+| [unchecked-middle-membership](bug-unchecked-middle-membership.md) | A change that preceded two others bypassed `size` and `peers` between them |
+| [unfetched-readings-after-faults](bug-unfetched-readings-after-faults.md) | Meters dropped true readings while their clocks and the center's were wrong |
 | [unnoticed-address-change](bug-unnoticed-address-change.md) | A meter with an unnoticed new address was left out of a final total |
 | [unpowered-meter-refuses-readings](bug-unpowered-meter-refuses-readings.md) | A meter that was off for a week refuses its readings long after an expiry (open) |
 | [unregistered-replica-not-merged](bug-unregistered-replica-not-merged.md) | A replica that restarted without the center was not merged |
