@@ -79,9 +79,6 @@ func (s *Service) Respond(
 		response.Results[index] = result
 		if result.State != nil {
 			group := state.GetGroup(operation.Neighborhood)
-			if len(group.Provisional) > 0 {
-				result.LastCountedInterval = group.Provisional[len(group.Provisional)-1]
-			}
 			result.HasInformedMajority = request.AssignmentVersion == record.AssignmentVersion &&
 				s.hasInformedMajority(state, group.Mesh, node)
 		}

@@ -16,6 +16,11 @@ const backlogTotalCount = 300
 func newBacklogHarness(t *testing.T) *harness {
 	t.Helper()
 	h := newHarness(t, meterCount, nil)
+	h.createBacklog()
+	return h
+}
+
+func (h *harness) createBacklog() {
 	h.state = &rpc.GroupState{Revision: 2, SettledBefore: interval}
 	for offset := range uint32(backlogTotalCount) {
 		h.state.Frozen = append(h.state.Frozen, interval+offset)
@@ -25,7 +30,6 @@ func newBacklogHarness(t *testing.T) *harness {
 		Authorizations: make([]byte, meterCount*keys.TagSize),
 	}
 	h.now += backlogTotalCount * h.timing.Interval
-	return h
 }
 
 func TestStepWithAClosedWindowTakesNoWorkForALongBacklog(t *testing.T) {
@@ -67,5 +71,35 @@ func TestBacklogFillsNoBackhaulForLongerThanTheCenterTimeout(t *testing.T) {
 			}
 			h.advanceTime(5 * time.Millisecond)
 		}
+	}
+}
+
+func TestBacklogWindowGrowsAfterTheRoundTripHasGrown(t *testing.T) {
+	const roundTrip, minBatchSize = 800 * time.Millisecond, 8
+	h := newHarness(t, meterCount, nil)
+	var queue []node.Exchange
+	h.queueExchange = func(exchange node.Exchange) { queue = append(queue, exchange) }
+	maxBatchSize := 0
+	for round := range 120 {
+		if round == 100 {
+			h.createBacklog()
+		}
+		h.advanceTime(roundTrip / 2)
+		batch, batchSize := queue, 0
+		queue = nil
+		h.now += roundTrip
+		h.SetTime(h.getWallTime(), h.now)
+		for _, exchange := range batch {
+			for _, operation := range exchange.Request.Operations {
+				if operation.GetGetFrozen() != nil {
+					batchSize++
+				}
+			}
+			h.answerExchange(h.Node, exchange)
+		}
+		maxBatchSize = max(maxBatchSize, batchSize)
+	}
+	if maxBatchSize < minBatchSize {
+		t.Errorf("at most %d sets are fetched per round trip, expected at least %d", maxBatchSize, minBatchSize)
 	}
 }

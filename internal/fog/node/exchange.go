@@ -113,6 +113,8 @@ type pendingExchange struct {
 	kind       exchangeKind
 	operations []queuedOperation
 	sentAt     time.Duration
+	// isIdlePoll marks a poll that was sent with no exchange in flight, and so measures the path alone.
+	isIdlePoll bool
 }
 
 // centerClient batches the operations of all groups and meshes.
@@ -127,7 +129,7 @@ type centerClient struct {
 	// failureCount is the number of consecutive failed exchanges.
 	failureCount int
 	roundTrip    time.Duration
-	// minRoundTrip excludes the queue that backlog causes, with which it would otherwise grow.
+	// minRoundTrip is the minimum since the last idle poll. It excludes the queue that backlog causes.
 	minRoundTrip time.Duration
 	// waitingSince is the time since which a response has been outstanding, or never.
 	waitingSince time.Duration
@@ -210,7 +212,10 @@ func (n *Node) sendExchange(kind exchangeKind, queue []queuedOperation, limit in
 		request.Operations = append(request.Operations, queued.operation)
 	}
 	c.lastID++
-	c.inFlight[c.lastID] = pendingExchange{kind: kind, operations: queue[:count:count], sentAt: n.now}
+	c.inFlight[c.lastID] = pendingExchange{
+		kind: kind, operations: queue[:count:count], sentAt: n.now,
+		isIdlePoll: kind == exchangePoll && len(c.inFlight) == 0,
+	}
 	c.inFlightCounts[kind]++
 	c.pollAt, c.waitingSince = n.now+n.tuning.idlePeriod, min(c.waitingSince, n.now)
 	n.output.Exchanges = append(n.output.Exchanges, Exchange{ID: c.lastID, Request: request})
@@ -256,7 +261,9 @@ func (n *Node) handleResponse(exchange pendingExchange, response *rpc.ExchangeRe
 	}
 	// The estimate falls at once and rises slowly, because work and queues only add delay.
 	sample := min(n.now-exchange.sentAt, maxCenterRoundTrip)
-	c.minRoundTrip = min(c.minRoundTrip, sample)
+	if exchange.isIdlePoll || sample < c.minRoundTrip {
+		c.minRoundTrip = sample
+	}
 	if n.incarnation == 0 || sample < c.roundTrip {
 		c.roundTrip = sample
 	} else if exchange.kind == exchangePoll {

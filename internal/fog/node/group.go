@@ -29,8 +29,6 @@ type group struct {
 	state                 *rpc.GroupState
 	// stateReadAt is the time of the center's last answer for this group.
 	stateReadAt time.Duration
-	// lastCountedInterval is that of the newest provisional total in that answer, or 0.
-	lastCountedInterval uint32
 	// polledTableCount is the lowest number of report tables since the last poll of pollSettledReports.
 	polledTableCount int
 	filterVersion    replication.FilterVersion
@@ -82,7 +80,6 @@ func (g *group) request(key operationKey, build func() *rpc.Operation, handle fu
 		return operation
 	}, func(result *rpc.Result) {
 		if g.node.groups[g.neighborhood] == g && result.State != nil {
-			g.lastCountedInterval = result.LastCountedInterval
 			if result.HasInformedMajority && g.mesh.state.Fence == fence {
 				g.mesh.informedAt = min(g.mesh.informedAt, g.node.now)
 			}

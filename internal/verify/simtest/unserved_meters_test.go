@@ -1,0 +1,82 @@
+package simtest
+
+import (
+	"fmt"
+	"testing"
+
+	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/verify/knownbug"
+)
+
+// checkTotalThroughGateway lets the meters reach only the fog node at gatewayIndex, which loses lostEndpoints.
+// It returns an error if the first total of that partition waits for its end.
+func checkTotalThroughGateway(t *testing.T, plan Plan, gatewayIndex int, lostEndpoints endpointSet) error {
+	t.Helper()
+	plan.Timing, plan.MeterCounts, plan.IntervalCount, plan.HasScriptedOutage = longTiming, []int{10}, 10, true
+	s := newTestSimulation(plan)
+	s.HasScriptedFailure = true
+	closeTime := s.getCloseTime(firstInterval + 1)
+	s.scheduleAt(closeTime-s.Timing.Cutoff, func() {
+		for index, f := range s.fogs {
+			if index == gatewayIndex {
+				f.disconnectFrom(lostEndpoints, s.getHealTime())
+			} else {
+				f.disconnectFrom(meterEndpoints, s.getHealTime())
+			}
+		}
+	})
+	requireAllPublished(t, s)
+	settledAt := s.history.totals[totalID{0, firstInterval + 1}].settledAt
+	if settledAt >= s.getHealTime() {
+		return fmt.Errorf("published only after the partition, %s after the close", settledAt-closeTime)
+	}
+	t.Logf("published %s after the close", settledAt-closeTime)
+	return nil
+}
+
+func TestReplicaWithTheMetersReplacesAMajorityWithoutThem(t *testing.T) {
+	for name, gatewayIndex := range map[string]int{"primary": 0, "follower": 2} {
+		runForSeeds(t, name, 3, func(t *testing.T, plan Plan) {
+			if err := checkTotalThroughGateway(t, plan, gatewayIndex, fogEndpoints); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestFollowerWithoutTheLeaderServesItsMeters(t *testing.T) {
+	const leaderEndpoints endpointSet = 1
+	knownbug.Expect(t, "gateway-without-leader-serves-nobody", "^published only after the partition", func() error {
+		return checkTotalThroughGateway(t, NewFaultFreePlan(0), 2, leaderEndpoints)
+	})
+}
+
+func TestFollowersWithoutTheCenterRelayForANewNeighborhood(t *testing.T) {
+	playCreation := func(connectedCount int) error {
+		plan := NewFaultFreePlan(0)
+		plan.MeterCounts, plan.MeshCount = []int{10}, 1
+		return playEpochScript(plan, func(s *simulation) {
+			for _, f := range s.fogs[connectedCount:] {
+				f.disconnectFrom(centerEndpoints, never/2)
+			}
+			s.fogs[0].disconnectFrom(meterEndpoints, never/2)
+			n := s.createNeighborhood(10)
+			s.commitRequest(&rpc.ApplyRequest{
+				Neighborhoods: []*rpc.Neighborhood{n.definition}, Rosters: [][]byte{s.signRoster(n.roster)},
+			})
+			for _, m := range s.meters[10:] {
+				s.installMeter(m)
+			}
+			s.advanceIntervals(20)
+			if id := (totalID{1, s.getOpenInterval() - 2}); !s.isPublished(id) {
+				s.failf(NoLostTotal, "%s is not published", id)
+			}
+		})
+	}
+	if err := playCreation(3); err != nil {
+		t.Fatalf("with every replica connected to the center: %v", err)
+	}
+	knownbug.Expect(t, "followers-ignore-new-neighborhood", "neighborhood 1, .* is not published", func() error {
+		return playCreation(1)
+	})
+}
