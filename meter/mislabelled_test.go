@@ -147,30 +147,39 @@ func TestSmallClockStepsAddUpAndDriftDoesNot(t *testing.T) {
 	}
 }
 
+type clockStep struct {
+	meterSkew, centerSkew time.Duration
+	// downtime, unless 0, precedes a restart with these clocks.
+	downtime time.Duration
+}
+
+func (g *group) runClockStep(d *device, step clockStep) {
+	if d.skew, g.skew = step.meterSkew, step.centerSkew; step.downtime > 0 {
+		d.restartAfter(step.downtime)
+	}
+	d.checkError(d.callMeter(d.Tick))
+	g.network.runFor(2 * time.Hour)
+}
+
 // The meter's and the center's clocks contradict a waiting reading, and then change again.
 func TestDroppedReadingIsRestoredOnlyIfBothClocksAgreeWithIt(t *testing.T) {
-	type step struct {
-		meterSkew, centerSkew time.Duration
-		// downtime, unless 0, precedes a restart with these clocks.
-		downtime time.Duration
-	}
 	const hour = time.Hour
 	for name, c := range map[string]struct {
 		labelSkew time.Duration
-		steps     []step
+		steps     []clockStep
 	}{
-		"both ahead":                      {0, []step{{hour, hour, 0}, {}}},
-		"both behind":                     {0, []step{{-hour, -hour, 0}, {}}},
-		"the center is corrected last":    {0, []step{{hour, -hour, 0}, {0, -hour, 0}, {}}},
-		"the meter is corrected last":     {0, []step{{hour, hour, 0}, {hour, 0, 0}, {}}},
-		"restart between the corrections": {0, []step{{-hour, -hour, 0}, {0, -hour, 0}, {0, 0, time.Minute}}},
-		"behind again until a restart":    {-hour, []step{{}, {-hour, 0, 0}, {0, 0, time.Minute}}},
-		"behind, then ahead at a start":   {-hour, []step{{}, {hour, 0, time.Minute}, {}}},
-		"wrong, and wrong again":          {hour, []step{{}, {hour, 0, 0}, {}}},
-		"wrong again until a restart":     {hour, []step{{}, {hour, 0, 0}, {0, 0, time.Minute}}},
-		"ahead, and off for as long":      {hour, []step{{}, {0, 0, hour}}},
-		"ahead, and stopped while off":    {hour, []step{{}, {-hour, 0, hour}, {}}},
-		"behind at each start":            {-hour, []step{{}, {-hour, 0, time.Minute}, {}}},
+		"both ahead":                      {0, []clockStep{{hour, hour, 0}, {}}},
+		"both behind":                     {0, []clockStep{{-hour, -hour, 0}, {}}},
+		"the center is corrected last":    {0, []clockStep{{hour, -hour, 0}, {0, -hour, 0}, {}}},
+		"the meter is corrected last":     {0, []clockStep{{hour, hour, 0}, {hour, 0, 0}, {}}},
+		"restart between the corrections": {0, []clockStep{{-hour, -hour, 0}, {0, -hour, 0}, {0, 0, time.Minute}}},
+		"behind again until a restart":    {-hour, []clockStep{{}, {-hour, 0, 0}, {0, 0, time.Minute}}},
+		"behind, then ahead at a start":   {-hour, []clockStep{{}, {hour, 0, time.Minute}, {}}},
+		"wrong, and wrong again":          {hour, []clockStep{{}, {hour, 0, 0}, {}}},
+		"wrong again until a restart":     {hour, []clockStep{{}, {hour, 0, 0}, {0, 0, time.Minute}}},
+		"ahead, and off for as long":      {hour, []clockStep{{}, {0, 0, hour}}},
+		"ahead, and stopped while off":    {hour, []clockStep{{}, {-hour, 0, hour}, {}}},
+		"behind at each start":            {-hour, []clockStep{{}, {-hour, 0, time.Minute}, {}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t)
@@ -181,11 +190,7 @@ func TestDroppedReadingIsRestoredOnlyIfBothClocksAgreeWithIt(t *testing.T) {
 			d.checkError(d.recordReading(d.makeReading(interval)))
 			d.isDark = false
 			for index, step := range c.steps {
-				if d.skew, g.skew = step.meterSkew, step.centerSkew; step.downtime > 0 {
-					d.restartAfter(step.downtime)
-				}
-				d.checkError(d.callMeter(d.Tick))
-				n.runFor(2 * hour)
+				g.runClockStep(d, step)
 				isExpected := c.labelSkew == 0 && index == len(c.steps)-1
 				if isReported := g.reports[messageID{d, interval}] != nil; isReported != isExpected {
 					t.Fatalf("after step %d, isReported is %t, expected %t", index, isReported, isExpected)
@@ -201,22 +206,28 @@ func TestDroppedReadingIsRestoredOnlyIfBothClocksAgreeWithIt(t *testing.T) {
 }
 
 func TestTrueReadingOutlastsARestartUnderTwoWrongClocks(t *testing.T) {
-	const interval = firstInterval + 10
-	n := newNetwork(t)
-	g, d := n.startGroup(scheme.ElGamal, 1), n.devices[0]
-	d.isDark = true
-	n.runUntil(interval, 0)
-	d.checkError(d.recordReading(d.makeReading(interval)))
-	d.isDark = false
-	for _, skew := range []time.Duration{-time.Hour, 0} {
-		d.skew, g.skew = skew, skew
-		d.startMeter()
-		n.runFor(2 * time.Hour)
+	const interval, hour = firstInterval + 10, time.Hour
+	for name, steps := range map[string][]clockStep{
+		"both behind":                      {{-hour, -hour, time.Second}, {0, 0, time.Second}},
+		"both ahead":                       {{hour, hour, 0}, {hour, hour, hour}, {}},
+		"downtime between the corrections": {{-hour, -hour, 0}, {0, -hour, 0}, {0, 0, hour}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t)
+			g, d := n.startGroup(scheme.ElGamal, 1), n.devices[0]
+			d.isDark = true
+			n.runUntil(interval, 0)
+			d.checkError(d.recordReading(d.makeReading(interval)))
+			d.isDark = false
+			for _, step := range steps {
+				g.runClockStep(d, step)
+			}
+			knownbug.Expect(t, "restart-under-wrong-clocks", "is lost", func() error {
+				if g.reports[messageID{d, interval}] == nil {
+					return errors.New("the reading is lost")
+				}
+				return nil
+			})
+		})
 	}
-	knownbug.Expect(t, "restart-under-wrong-clocks", "is lost", func() error {
-		if g.reports[messageID{d, interval}] == nil {
-			return errors.New("the reading is lost")
-		}
-		return nil
-	})
 }

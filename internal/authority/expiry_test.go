@@ -11,6 +11,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/identity"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
+	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 func TestNewEpochExtendsAnExpiredRosterWithinTheLifetimeOfItsKeys(t *testing.T) {
@@ -222,6 +223,21 @@ func TestLateClosureLosesNoTotalWithoutADecision(t *testing.T) {
 	f.requireBackfill(expired)
 }
 
+// See journal/bug-late-closure-lacks-backfill.md.
+func TestClosureWithoutAnExceptionBackfillsTheExpiredRoster(t *testing.T) {
+	f := newFixture(t)
+	expired := f.findRoster("small")
+	f.now = f.now.Add(53 * day)
+	knownbug.Expect(t, "late-closure-lacks-backfill", "gap:small", func() error {
+		signed, _, err := f.signProposal(f.proposeMerge("", "small"))
+		if err == nil {
+			f.applySigned(signed)
+			f.requireBackfill(expired)
+		}
+		return err
+	})
+}
+
 func TestResetSkipsItsBackfillWhileAForgedRosterIsValid(t *testing.T) {
 	f := newFixture(t)
 	forged := f.findRoster("small")
@@ -303,12 +319,13 @@ func TestExtensionPostponesNoErasureOnWhichARemovalRelies(t *testing.T) {
 			options := f.advanceOptions()
 			options.ExpiryInterval = options.EffectiveInterval + 10*96
 			f.applyProposal(f.getProposal(enrollment.PlanRotation(f.fleet, []string{"large"}, options)))
-			proposal := f.proposeMerge("", "large")
+			proposal, exception := f.proposeMerge("", "large"), "gap:large"
 			if retiredCount < 200 {
-				proposal = f.proposeChanges(repeatRow(retiredCount, "retire,large-%d")...)
+				proposal, exception = f.proposeChanges(repeatRow(retiredCount, "retire,large-%d")...), "holders:large"
 			}
 			proposal.EffectiveInterval = options.ExpiryInterval + 8*96
-			f.applyProposal(proposal, "gap:large", "holders:large")
+			f.requireRefusal(proposal, exception)
+			f.applyProposal(proposal, exception)
 			if r := f.findSchedule("large").FindRoster(options.EffectiveInterval); r.ExpiryInterval !=
 				options.ExpiryInterval {
 				t.Errorf("epoch %d expires at %d, expected %d", r.Epoch, r.ExpiryInterval, options.ExpiryInterval)

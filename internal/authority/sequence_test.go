@@ -23,6 +23,7 @@ import (
 	"fogsum.example/fogsum/internal/operator/enrollment"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
+	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 var sequenceSeedCount = flag.Int("sequence-seeds", 40, "random sequences of moves, splits, merges and resets")
@@ -36,6 +37,7 @@ type sequence struct {
 	queuePath string
 	// replacesCertificates means that each reset is signed under a new certificate.
 	replacesCertificates bool
+	hasReset             bool
 	// unappliedFiles may be too late.
 	unappliedFiles, appliedFiles []*enrollmentpb.SignedRosters
 }
@@ -58,6 +60,7 @@ func newSequence(t *testing.T, seed uint64) *sequence {
 
 // signWithExceptions grants each exception but overlap, which allows a meter in two neighborhoods.
 func (s *sequence) signWithExceptions(proposal *enrollmentpb.RosterProposal) (*enrollmentpb.SignedRosters, error) {
+	s.hasReset = s.hasReset || proposal.Rosters[0].IsReset
 	if s.replacesCertificates && proposal.Rosters[0].IsReset {
 		s.requireSuccess(s.installCertificate(s.requestCertificate(nil), "root-1", "root-2"))
 	}
@@ -316,7 +319,9 @@ func runSequences(t *testing.T, replacesCertificates bool) {
 				s.runStep(step)
 			}
 			s.requireRotation()
-			s.requireRestore(backup)
+			if s.requireRestore(backup) && !s.hasReset {
+				t.Error("the restore asks for the order of files without a reset")
+			}
 		})
 	}
 }
@@ -361,7 +366,13 @@ func TestRestoreSkipsAMissedMergeThatAResetSuperseded(t *testing.T) {
 func TestRestoreSkipsAScheduledMergeThatAResetSuperseded(t *testing.T) {
 	t.Parallel()
 	s := newSequence(t, 0)
-	s.requireRestore(s.supersedeMerge(0))
+	needsOrder := s.requireRestore(s.supersedeMerge(0))
+	knownbug.Expect(t, "restore-applies-superseded-merge", "asks for the order", func() error {
+		if needsOrder {
+			return errors.New("the restore asks for the order of the files")
+		}
+		return nil
+	})
 }
 
 // Under a new certificate the center accepts both orders, and ends with other rosters.

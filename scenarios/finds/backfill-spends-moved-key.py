@@ -14,7 +14,7 @@ def test_move(cluster):
     if not IS_CONTROL:
         operations.upgrade_servers(cluster, BINARY)
     rosters.expire_roster(cluster, "elm", has_missed_file=True)
-    rosters.apply_change_or_rotate(cluster, rosters.format_move(cluster, ["elm-1"], "oak"), "elm", lead_count=8)
+    rosters.apply_change_with_rotation(cluster, rosters.format_move(cluster, ["elm-1"], "oak"), "elm", lead_count=8)
     cluster.clock.sleep_intervals(18)
     rows = totals.list_totals(cluster, 0, cluster.clock.get_open_index() - 2)
     count = sum(row["status"] != "published" or bool(row.get("missing_meters")) for row in rows)

@@ -24,7 +24,7 @@ def test_merge(cluster):
         rosters.withdraw_proposals(cluster)
     split = rosters.format_move(cluster, cluster.members["elm"][:5], "ash,f1,s2")
     command = {"merge": MERGE, "split": split, "missed": "roster rotate --all"}[VARIANT]
-    rosters.apply_change_or_rotate(cluster, command, "elm", lead_count=6)
+    rosters.apply_change_with_rotation(cluster, command, "elm", lead_count=6)
     cluster.clock.sleep_intervals(18)
     return totals.check_all_published(cluster)
 

@@ -21,9 +21,18 @@ func TestRisingSpikeOfAnIdleExportDoesNotEndTheReadings(t *testing.T) {
 		rows := slices.Clone(truth)
 		rows[4].wh[1] += 300
 		rows[5].wh[1] += 500
-		if count, _ := feedRegisterRows(t, truth, rows, true); count < minCount {
+		count, _ := feedRegisterRows(t, truth, rows, true)
+		if count < minCount {
 			t.Errorf("export %d: %d readings, expected %d", exportWh, count, minCount)
 		}
+		t.Run(fmt.Sprint("full count with export ", exportWh), func(t *testing.T) {
+			knownbug.Expect(t, "ambiguous-rows-refused", "readings, expected", func() error {
+				if count < rowCount-4 {
+					return fmt.Errorf("%d readings, expected %d", count, rowCount-4)
+				}
+				return nil
+			})
+		})
 	}
 }
 

@@ -3,6 +3,8 @@ package simtest
 import (
 	"fmt"
 	"testing"
+
+	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 // In each seed, 30 meters that are all holders share 50 kbit/s behind a NAT, and have a backlog after an outage.
@@ -11,6 +13,26 @@ func TestSeedsOfASlowMeshBehindANAT(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			requireNoViolation(t, newTestSimulation(DrawPlan(seed)))
+		})
+	}
+}
+
+// Two of those plans pass only with some random draws.
+func TestPlansOfASlowMeshBehindANATPassWithOtherSeeds(t *testing.T) {
+	seeds := make([]uint64, 100)
+	for index := range seeds {
+		seeds[index] = uint64(index)
+	}
+	for _, planSeed := range []uint64{7402083, 7404694} {
+		t.Run(fmt.Sprint(planSeed), func(t *testing.T) {
+			t.Parallel()
+			knownbug.Expect(t, "key-setup-fills-slow-mesh", "^(freshness|inclusion|no_lost_total) ", func() error {
+				return findFirstViolation(seeds, func(seed uint64) *simulation {
+					plan := DrawPlan(planSeed)
+					plan.Seed = seed
+					return newTestSimulation(plan)
+				})
+			})
 		})
 	}
 }

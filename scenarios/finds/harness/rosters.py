@@ -79,12 +79,14 @@ def try_change(cluster, command, **sign_options):
     return None
 
 
-def apply_change_or_rotate(cluster, command, source, **sign_options):
-    """Applies command, or the rotation of source if the refusal of command asks for that."""
+def apply_change_with_rotation(cluster, command, source, **sign_options):
+    """Applies command. If its refusal asks for a rotation of source, it follows that rotation."""
     if error := try_change(cluster, command, **sign_options):
         if f'rotate "{source}" first' not in str(error):
             raise error
         apply_change(cluster, f"roster rotate {source}", **sign_options)
+        cluster.clock.sleep_intervals(18)
+        apply_change(cluster, command, **sign_options)
 
 
 def apply_short_epoch(cluster, neighborhood, lead_count, interval_count):
