@@ -10,3 +10,6 @@ The models that tested the fixes left these. [scenarios/finds](../scenarios/find
 - From the code: a partial import into a hold that the fourth release began may change a final roll-up. A center node that is paused with an unread command may apply it after a later one.
 - From the code: putting an export's day file back over a newer one with late rows loses those rows silently, although the index lists them.
 - In process, an import whose very first two samples are 4294967295 gives a reading of 0, as a vacant home's would.
+- With `paillier` and intervals of 1 s on busy cores, unpublished totals kept growing for 40 s after a backlog of 620. The pauses between a meter's batches of encryptions may be too short.
+- One campaign with relays omitted three readings, two of a meter that was briefly dark before its move. Another time, a restarted lone leader omitted two meters from an epoch's first total. Neither repeated.
+- From the code: a malicious fog node's manifest with the largest `servedFrom` is stored, and may disable the sync of `isBeforeEnrollment`.

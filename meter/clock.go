@@ -63,7 +63,7 @@ func (m *Meter) getClockTolerance() time.Duration {
 
 // observeClock adds a step since the last call to m.clock, and stores that if it is due.
 func (m *Meter) observeClock(now Time) error {
-	c := &m.clock
+	c, hadDropped := &m.clock, len(m.clock.dropped) > 0
 	step, maxDrift := now.Wall.Round(0).Sub(c.last.Wall), m.deployment.Timing.Cutoff
 	if c.isStarted {
 		elapsed := now.Monotonic - c.last.Monotonic
@@ -77,7 +77,7 @@ func (m *Meter) observeClock(now Time) error {
 	}
 	c.last, c.isStarted = now, true
 	needsRecord := slices.ContainsFunc(m.pending, func(report pendingReport) bool { return report.label != nil }) ||
-		m.mayRestoreReading() || len(c.dropped) > 0 && c.saveDueAt == 0
+		m.mayRestoreReading() || hadDropped && c.saveDueAt == 0
 	if !needsRecord || !m.expireOrArmTimer(now, c.saveDueAt) {
 		return nil
 	}

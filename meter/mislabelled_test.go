@@ -155,6 +155,7 @@ func TestDroppedReadingIsRestoredOnlyIfBothClocksAgreeWithIt(t *testing.T) {
 		downtime time.Duration
 	}
 	const hour = time.Hour
+	restart := step{downtime: time.Minute}
 	for name, c := range map[string]struct {
 		labelSkew time.Duration
 		steps     []step
@@ -168,6 +169,7 @@ func TestDroppedReadingIsRestoredOnlyIfBothClocksAgreeWithIt(t *testing.T) {
 		"behind, then ahead at a start":   {-hour, []step{{}, {hour, 0, time.Minute}, {}}},
 		"wrong, and wrong again":          {hour, []step{{}, {hour, 0, 0}, {}}},
 		"wrong again until a restart":     {hour, []step{{}, {hour, 0, 0}, {0, 0, time.Minute}}},
+		"wrong again, and two restarts":   {2 * hour, []step{{}, {2 * hour, 0, 0}, restart, restart}},
 		"ahead, and off for as long":      {hour, []step{{}, {0, 0, hour}}},
 		"ahead, and stopped while off":    {hour, []step{{}, {-hour, 0, hour}, {}}},
 		"behind at each start":            {-hour, []step{{}, {-hour, 0, time.Minute}, {}}},
