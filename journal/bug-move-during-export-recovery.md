@@ -11,5 +11,6 @@
 - **Rejected:** only an fsync in place. The kill may have hidden a failed one, after which [only new blocks are written](continuous-export.md#a-failed-fsync). That truncation frees the old blocks is reasoned, and was not tried on a failing device.
 - **Cost:** a second crash between the truncation and the write leaves that batch to be fetched again. A restart no longer copies gigabytes.
 - **Limit:** a move to another disk loses a row that is appended between its last read and its unlink. The export cannot see that, so the manual says to stop it if the file can still get rows. The same holds for a return of a file that stalls for the whole copy.
+  This is no known issue, because the promise covers crashes, failed fsyncs, failovers and restores. The row is durable in its day's file until `mv` deletes that file, as with any log that is being written.
 - **Test:** `TestRestartAfterAKillReplacesNoDayFile` and `TestCopyDoesNotRecreateAMovedFile` in `internal/center/api/export`, which fail without the fix. The full disk needs a mount, so only the variant `full` of the script covers it.
   Its variant `rename` waited for the copy, and now also accepts the index's temporary file. It still shows the bug on the earlier program.

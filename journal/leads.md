@@ -6,5 +6,4 @@ The models that tested the fixes left these. [scenarios/finds](../scenarios/find
 - Late totals lacked meters that had returned together with included ones, at a cutoff of 1 s on busy cores. At 4 s they did not.
 - With wrong holders and a failover behind a NAT, `undecodable` took 5.6 to 6.6 s, against 4.1 to 4.4 s at `ba3979d`, for a deadline of 6 s.
 - From the code: the center verifies returned outcome copies outside its worker pool. An import takes 95 µs per total of 500 meters in memory, and each fog node has one batch of 128 in flight, so the fleet has at most 15 core-seconds. [Unbounded decryptions](decryption-placement.md#bounding-the-workers) of that size caused no election. A restore of the whole fleet was not run.
-- From the code: a restore needs every node in `peers`, also one that never started. A new replica fetches no copy of an outcome that is over 672 intervals old, such as an expired dropout.
-- From the code: a partial import into a hold that the fourth release began may change a final roll-up. A center node that is paused with an unread command may apply it after a later one.
+- From the code: a new replica fetches no copy of a late total whose interval is over 672 intervals old, unless its neighborhood has a recent withheld outcome.

@@ -24,7 +24,8 @@ func newCenterRevokeKeysCommand() *cobra.Command {
 		Use: "revoke-keys", Short: "Make the center's previous signing keys invalid for later intervals",
 		Args: cobra.NoArgs,
 	}, func(call operatorCall, directory *provision.Directory) error {
-		now, err := call.client.CheckPreviousKeysUnused(call.Context())
+		// After an interrupted rotation, the operator's own deployment file has an earlier serial.
+		now, err := call.client.CheckPreviousKeysUnused(call.Context(), directory.Deployment.GetCenterKeys().Serial)
 		if err != nil {
 			return err
 		}

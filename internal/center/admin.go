@@ -49,6 +49,14 @@ func (s *adminServer) serveOperator(ctx context.Context, handle func() error) er
 	return s.convertError(handle())
 }
 
+func (s *adminServer) GetRevision(ctx context.Context, _ *rpc.GetRevisionRequest) (*rpc.GetRevisionResponse, error) {
+	response := &rpc.GetRevisionResponse{}
+	return response, s.serveOperator(ctx, func() error {
+		response.ChangeCount, response.MembershipIndex = s.getState().Metadata.ChangeCount, s.raft.GetMembershipIndex()
+		return nil
+	})
+}
+
 func (s *adminServer) ApplyStream(stream grpc.ClientStreamingServer[rpc.ApplyRequest, rpc.ApplyResponse]) error {
 	return s.serveOperator(stream.Context(), func() error {
 		change := &rpc.ApplyRequest{}
@@ -163,7 +171,7 @@ func (s *adminServer) AddCenterNode(
 		if _, _, err := config.SplitAddress(request.RpcAddress); err != nil {
 			return ledger.Rejectf("rpc_address: %v", err)
 		}
-		return s.raft.AddMember(ctx, request.Node, request.RpcAddress)
+		return s.raft.AddMember(ctx, request.Node, request.RpcAddress, request.ExpectedMembershipIndex)
 	})
 }
 
@@ -171,7 +179,7 @@ func (s *adminServer) RemoveCenterNode(
 	ctx context.Context, request *rpc.RemoveCenterNodeRequest,
 ) (*rpc.RemoveCenterNodeResponse, error) {
 	return &rpc.RemoveCenterNodeResponse{}, s.serveOperator(ctx, func() error {
-		return s.raft.RemoveMember(ctx, request.Node)
+		return s.raft.RemoveMember(ctx, request.Node, request.ExpectedMembershipIndex)
 	})
 }
 

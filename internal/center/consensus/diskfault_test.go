@@ -272,7 +272,7 @@ func TestSnapshotTransferOutlivesItsTerm(t *testing.T) {
 		return nil
 	})
 	for _, n := range []*testNode{slow, other} {
-		requireNoError(t, leader.AddMember(t.Context(), n.config.Node, c.peers[n.config.Node]))
+		requireNoError(t, leader.AddMember(t.Context(), n.config.Node, c.peers[n.config.Node], 0))
 	}
 	c.startNodes(slow)
 	waitUntil(t, "the transfer starts", func() bool { return tableCount.Load() > 0 })

@@ -14,6 +14,8 @@ import (
 // ErrInvalidChange means that a membership change was refused.
 var ErrInvalidChange = core.ErrInvalidChange
 
+var errStaleChange = errors.New("the members have changed since this change was submitted")
+
 // Status is a node's local view of the cluster.
 type Status struct {
 	core.Status
@@ -46,14 +48,17 @@ func (n *Node) Status() Status {
 	return status
 }
 
+// GetMembershipIndex returns the log index of the latest membership that the node has applied.
+func (n *Node) GetMembershipIndex() uint64 { return n.published.Load().membership.GetIndex() }
+
 // AddMember adds node as a learner, or updates a member's address. The node may
 // be started before or after, with an empty data directory. It becomes a voter
-// by itself once it has caught up.
-func (n *Node) AddMember(ctx context.Context, node uint32, address string) error {
+// by itself once it has caught up. Unless expectedIndex is 0, it changes only the membership with that index.
+func (n *Node) AddMember(ctx context.Context, node uint32, address string, expectedIndex uint64) error {
 	if _, _, err := net.SplitHostPort(address); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidChange, err)
 	}
-	return n.changeMembership(ctx, func(current *rpc.RaftMembership) (*rpc.RaftMemberChange, error) {
+	return n.changeMembership(ctx, expectedIndex, func(current *rpc.RaftMembership) (*rpc.RaftMemberChange, error) {
 		member := core.FindMember(current, node)
 		if member.GetAddress() == address {
 			return nil, nil
@@ -65,9 +70,9 @@ func (n *Node) AddMember(ctx context.Context, node uint32, address string) error
 }
 
 // RemoveMember removes node, if it is a member. It refuses if the remaining
-// voters that are connected would not be a majority.
-func (n *Node) RemoveMember(ctx context.Context, node uint32) error {
-	return n.changeMembership(ctx, func(current *rpc.RaftMembership) (*rpc.RaftMemberChange, error) {
+// voters that are connected would not be a majority. expectedIndex is as for AddMember.
+func (n *Node) RemoveMember(ctx context.Context, node uint32, expectedIndex uint64) error {
+	return n.changeMembership(ctx, expectedIndex, func(current *rpc.RaftMembership) (*rpc.RaftMemberChange, error) {
 		if core.FindMember(current, node) == nil {
 			return nil, nil
 		}
@@ -93,11 +98,11 @@ type changePlanner func(current *rpc.RaftMembership) (*rpc.RaftMemberChange, err
 
 // changeMembership retries, because a leader silently discards a change while
 // another is in progress.
-func (n *Node) changeMembership(ctx context.Context, plan changePlanner) error {
+func (n *Node) changeMembership(ctx context.Context, expectedIndex uint64, plan changePlanner) error {
 	const attemptCount, attemptTimeout = 5, 3 * time.Second
 	for range attemptCount {
 		attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
-		err := n.attemptChange(attemptCtx, plan)
+		err := n.attemptChange(attemptCtx, expectedIndex, plan)
 		cancel()
 		isRetryable := errors.Is(err, context.DeadlineExceeded) || errors.Is(err, core.ErrMembershipChanged) ||
 			errors.Is(err, ErrOutcomeUnknown)
@@ -108,7 +113,7 @@ func (n *Node) changeMembership(ctx context.Context, plan changePlanner) error {
 	return ErrOutcomeUnknown
 }
 
-func (n *Node) attemptChange(ctx context.Context, plan changePlanner) error {
+func (n *Node) attemptChange(ctx context.Context, expectedIndex uint64, plan changePlanner) error {
 	if err := n.ReadBarrier(ctx); err != nil {
 		return err
 	}
@@ -116,6 +121,9 @@ func (n *Node) attemptChange(ctx context.Context, plan changePlanner) error {
 	change, err := plan(current)
 	if change == nil {
 		return err
+	}
+	if expectedIndex != 0 && expectedIndex != current.Index {
+		return errStaleChange
 	}
 	change.BaseIndex = current.Index
 	r := newRequest(nil)

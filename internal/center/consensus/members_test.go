@@ -26,12 +26,12 @@ func TestReplaceEveryMember(t *testing.T) {
 		if i == 0 {
 			c.startNodes(added) // Before it is a member.
 		}
-		c.retryWhileUnavailable(func(ctx context.Context) error { return contact.AddMember(ctx, i+3, c.peers[i+3]) })
+		c.retryWhileUnavailable(func(ctx context.Context) error { return contact.AddMember(ctx, i+3, c.peers[i+3], 0) })
 		if i > 0 {
 			c.startNodes(added)
 		}
 		waitUntil(t, "the learner is promoted", func() bool { return len(listVoters(contact)) == 4 })
-		c.retryWhileUnavailable(func(ctx context.Context) error { return contact.RemoveMember(ctx, i) })
+		c.retryWhileUnavailable(func(ctx context.Context) error { return contact.RemoveMember(ctx, i, 0) })
 		c.stopNodes(retired)
 	}
 	c.requireKeys(150)
@@ -56,11 +56,11 @@ func TestUnsafeMembershipChangesAreRefused(t *testing.T) {
 			t.Errorf("%s returned %v, expected ErrInvalidChange", description, err)
 		}
 	}
-	requireRefusal("an address without a port", leader.AddMember(t.Context(), 7, "127.0.0.1"))
-	requireRefusal("removal of a node that the quorum needs", leader.RemoveMember(t.Context(), alive))
+	requireRefusal("an address without a port", leader.AddMember(t.Context(), 7, "127.0.0.1", 0))
+	requireRefusal("removal of a node that the quorum needs", leader.RemoveMember(t.Context(), alive, 0))
 	for _, node := range []uint32{dead, dead, alive} {
-		requireNoError(t, leader.RemoveMember(t.Context(), node))
+		requireNoError(t, leader.RemoveMember(t.Context(), node, 0))
 	}
-	requireRefusal("removal of the last voter", leader.RemoveMember(t.Context(), leader.config.Node))
+	requireRefusal("removal of the last voter", leader.RemoveMember(t.Context(), leader.config.Node, 0))
 	c.writeKeys(leader, 0, 1)
 }

@@ -151,3 +151,22 @@ func TestRestoreAsksForTheCopiesOfADismissedHold(t *testing.T) {
 		}
 	}
 }
+
+func TestEmptyFogDiskGetsTheCopyOfARecentlyExpiredOutcome(t *testing.T) {
+	const latestInterval = 103 + deployment.RetainedIntervals
+	c, _ := newBackedUpCenter()
+	for _, interval := range []uint32{100, 101, latestInterval} {
+		publishAtClose(c, interval)
+	}
+	c.SetClock(latestInterval, 2*time.Minute)
+	c.ExpireIntervals()
+	request := rpc.NewPollRequest()
+	request.CopyInventory = &rpc.CopyInventory{LatestInterval: latestInterval}
+	var intervals []uint32
+	for _, sealed := range schemetest.Must(c.Exchange(1, request)).GetMissingCopies().GetCopies() {
+		intervals = append(intervals, sealed.Interval)
+	}
+	if expected := []uint32{latestInterval, 103, 102}; !reflect.DeepEqual(intervals, expected) {
+		t.Errorf("the missing copies have the intervals %v, expected %v", intervals, expected)
+	}
+}

@@ -43,7 +43,8 @@ func (g *Group) HasOpenHold() bool { return g.CountHeld() > 0 && !g.IsHoldDismis
 // neighborhood to another feeder or substation there.
 func (s *State) FindHeldRange() (from, to uint32) {
 	return s.findHeldRange(func(group *Group) (uint32, bool) {
-		return group.HeldFrom, group.HasOpenHold() && group.HeldFrom != 0
+		// An earlier release stored no HeldFrom, so its hold may begin at any interval.
+		return max(group.HeldFrom, group.FirstInterval), group.HasOpenHold()
 	})
 }
 

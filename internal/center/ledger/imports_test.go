@@ -175,3 +175,18 @@ func TestImportChangesNoSiteOutsideAnOpenHold(t *testing.T) {
 		}
 	}
 }
+
+// Roll-ups are final outside the held range.
+func TestHeldRangeCoversAHoldOfAnEarlierRelease(t *testing.T) {
+	original, backup := newBackedUpCenter()
+	publishAtClose(original, 100)
+	c := restoreCenter(backup, original.Now)
+	c.GetGroup(0).HeldFrom = 0 // Format 3 lacks the field.
+	if from, to := c.Ledger().GetState().FindHeldRange(); from != 100 || to <= 100 {
+		t.Errorf("the held range is [%d, %d), expected one from interval 100", from, to)
+	}
+	schemetest.Must(c.CommitChange(&rpc.ApplyRequest{DismissedHolds: []uint32{0}}))
+	if from, to := c.Ledger().GetState().FindHeldRange(); from != to {
+		t.Errorf("the held range is [%d, %d) after the dismissal, expected an empty one", from, to)
+	}
+}

@@ -17,12 +17,16 @@ import (
 const partSize = 1 << 20
 
 // ApplyChange verifies an operator's change and commits it atomically. It returns
-// the number of new rosters. uploadID is as ledgerpb.Upload describes.
+// the number of new rosters. uploadID is as ledgerpb.Upload describes. It clears change.ExpectedChangeCount.
 func (s *Service) ApplyChange(
 	ctx context.Context, propose ProposeFunc, change *rpc.ApplyRequest, uploadID uint64,
 ) (int, error) {
 	upload := &ledgerpb.Upload{
 		Id: uploadID, ExpectedChangeCount: new(s.ledger.GetState().Metadata.ChangeCount), RecordsFormerReplicas: true,
+	}
+	if change.ExpectedChangeCount != nil {
+		// The ledger recognizes a retry by its encoding, so that must not have the count.
+		upload.ExpectedChangeCount, change.ExpectedChangeCount = change.ExpectedChangeCount, nil
 	}
 	if err := s.verifyRosters(change.Rosters); err != nil {
 		return 0, err

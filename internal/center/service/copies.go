@@ -88,20 +88,31 @@ func (s *Service) readMissingCopies(
 	reader keyvalue.Reader, state *ledger.State, node uint32, inventory *rpc.CopyInventory,
 ) (*rpc.OutcomeCopies, error) {
 	missing := &rpc.OutcomeCopies{}
+	retainedFrom := inventory.LatestInterval - min(inventory.LatestInterval, deployment.RetainedIntervals)
+	retainedUnixMs := s.config.Deployment.Timing.StartTime(retainedFrom).UnixMilli()
 	for _, group := range state.ListAssignedGroups(node) {
-		stored := slotset.Set(inventory.Stored[group.Number])
-		for age := range min(deployment.RetainedIntervals, inventory.LatestInterval) {
+		stored, intervalCount := slotset.Set(inventory.Stored[group.Number]), uint32(deployment.RetainedIntervals)
+		if group.LastWithheld.GetSettledUnixMs() > retainedUnixMs {
+			intervalCount = rpc.CopyInventoryIntervals // An older interval may have expired within the retention.
+		}
+		for age := range min(intervalCount, inventory.LatestInterval) {
 			interval := inventory.LatestInterval - age
 			if interval < group.FirstInterval || len(missing.Copies) == maxMissingCopies {
 				break
 			} else if stored.Contains(int(age)) {
 				continue
 			}
-			if sealed, err := s.sealCopy(reader, state, group, interval); err == nil {
-				missing.Copies = append(missing.Copies, sealed)
-			} else if !errors.Is(err, errNoOutcome) {
+			record, err := ledger.ReadRecord(reader, group.Number, interval)
+			if err != nil {
+				return nil, err
+			} else if record == nil || age >= deployment.RetainedIntervals && record.SettledUnixMs <= retainedUnixMs {
+				continue
+			}
+			sealed, err := s.sealCopy(reader, state, group, interval)
+			if err != nil {
 				return nil, err
 			}
+			missing.Copies = append(missing.Copies, sealed)
 		}
 	}
 	return missing, nil

@@ -9,7 +9,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 )
@@ -40,7 +39,7 @@ func (c *Client) readInventory() *rpc.CopyInventory {
 func addToInventory(inventory *rpc.CopyInventory, copies []*rpc.OutcomeCopy) {
 	for _, sealed := range copies {
 		if age := int64(inventory.LatestInterval) - int64(sealed.Interval); age >= 0 &&
-			age < deployment.RetainedIntervals {
+			age < rpc.CopyInventoryIntervals {
 			stored := slotset.Set(inventory.Stored[sealed.Neighborhood])
 			stored.Add(int(age))
 			inventory.Stored[sealed.Neighborhood] = stored

@@ -10,14 +10,14 @@ import (
 )
 
 // CheckPreviousKeysUnused fails while the center still signs any neighborhood's
-// outcomes with a previous key. Otherwise it returns the center's time.
-func (c *Client) CheckPreviousKeysUnused(ctx context.Context) (time.Time, error) {
+// outcomes with another key than that of currentSerial. Otherwise it returns the center's time.
+func (c *Client) CheckPreviousKeysUnused(ctx context.Context, currentSerial uint16) (time.Time, error) {
 	rosters, err := c.FetchRosters(ctx, nil)
 	if err != nil {
 		return time.Time{}, err
 	}
 	rosters = slices.DeleteFunc(rosters, func(r *roster.Roster) bool {
-		return r.Center.Serial == c.Deployment.GetCenterKeys().Serial
+		return r.Center.Serial == currentSerial
 	})
 	status, err := c.FetchStatus(ctx, 0)
 	if err != nil {
@@ -61,7 +61,7 @@ func (c *Client) CheckCenterKeys(ctx context.Context, rosters [][]byte) error {
 	if serial == 0 {
 		return nil
 	}
-	for _, probe := range c.probeCenters(ctx, c.Centers, 0) {
+	for _, probe := range c.probeCenters(ctx, c.Centers, 0, probeTimeout) {
 		if probe.err == nil && probe.status.CenterKeySerial < serial {
 			return fmt.Errorf("center-%d lacks the keys of serial %d; copy secrets.pem and deployment.yaml to it, "+
 				"and restart it", probe.status.Node, serial)

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
 
 	"fogsum.example/fogsum/internal/operator/provision"
@@ -27,20 +28,32 @@ type centerProbe struct {
 	err    error
 }
 
-// probeCenters asks each of addresses for its own status, in parallel.
-func (c *Client) probeCenters(ctx context.Context, addresses []string, findingLimit uint32) []centerProbe {
+// probeCenters asks each of addresses for its own status, in parallel. Once one is ready, it
+// omits those whose handshake takes handshakeTimeout longer than twice that node's answer.
+func (c *Client) probeCenters(
+	ctx context.Context, addresses []string, findingLimit uint32, handshakeTimeout time.Duration,
+) []centerProbe {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	probes := make([]centerProbe, len(addresses))
+	handshakeCtx, cancelHandshakes := context.WithCancel(ctx)
+	defer cancelHandshakes()
+	probes, startTime := make([]centerProbe, len(addresses)), time.Now()
 	var group sync.WaitGroup
 	for index, address := range addresses {
 		probe := &probes[index]
 		var node rpcgrpc.AdminClient
-		if node, probe.err = c.dialNode(address); probe.err == nil {
-			group.Go(func() {
-				probe.status, probe.err = node.GetStatus(ctx, &rpc.GetStatusRequest{FindingLimit: findingLimit})
-			})
+		if node, probe.err = c.dialNode(address); probe.err != nil {
+			continue
 		}
+		connection := c.connections[address]
+		group.Go(func() {
+			if probe.err = waitForHandshake(handshakeCtx, connection, probeTimeout); probe.err == nil {
+				probe.status, probe.err = node.GetStatus(ctx, &rpc.GetStatusRequest{FindingLimit: findingLimit})
+			}
+			if probe.status.GetReady() {
+				time.AfterFunc(time.Since(startTime)+handshakeTimeout, cancelHandshakes)
+			}
+		})
 	}
 	group.Wait()
 	return probes
@@ -51,7 +64,7 @@ func (c *Client) probeCenters(ctx context.Context, addresses []string, findingLi
 func (c *Client) FetchStatus(ctx context.Context, findingLimit uint32) (*rpc.GetStatusResponse, error) {
 	var best *rpc.GetStatusResponse
 	var failures string
-	probes := c.probeCenters(ctx, c.Centers, findingLimit)
+	probes := c.probeCenters(ctx, c.Centers, findingLimit, handshakeWait)
 	for index, probe := range probes {
 		switch candidate := probe.status; {
 		case probe.err != nil:
@@ -85,7 +98,7 @@ func (c *Client) probeMembers(ctx context.Context, members []*rpc.CenterNode) (s
 	for index, member := range members {
 		addresses[index] = member.RpcAddress
 	}
-	for index, probe := range c.probeCenters(ctx, addresses, 0) {
+	for index, probe := range c.probeCenters(ctx, addresses, 0, handshakeWait) {
 		state := centerStateReady
 		if probe.err != nil || probe.status.Node != members[index].Node {
 			state = "unreachable"
@@ -133,6 +146,23 @@ func describeUnreadyMember(members []*rpc.CenterNode, states []string, isRequire
 	return ""
 }
 
+// changeMembership is callUnary, and sets expectedIndex, a field of request, before each attempt.
+func changeMembership[Request, Response any](
+	ctx context.Context, c *Client, method unaryMethod[Request, Response], request *Request, expectedIndex *uint64,
+) error {
+	_, err := callUnary(ctx, c, func(
+		node rpcgrpc.AdminClient, ctx context.Context, request *Request, options ...grpc.CallOption,
+	) (*Response, error) {
+		revision, err := node.GetRevision(ctx, &rpc.GetRevisionRequest{})
+		if err != nil {
+			return nil, err
+		}
+		*expectedIndex = revision.MembershipIndex
+		return method(node, ctx, request, options...)
+	}, request)
+	return err
+}
+
 // AddCenterNode creates a center node at address, and adds it to the cluster.
 // It gets a vote once it has started and caught up.
 func (c *Client) AddCenterNode(
@@ -146,9 +176,9 @@ func (c *Client) AddCenterNode(
 	if err != nil {
 		return err
 	}
-	if _, err := callUnary(ctx, c, rpcgrpc.AdminClient.AddCenterNode, &rpc.AddCenterNodeRequest{
-		Node: node.Node, RpcAddress: node.RPCAddress,
-	}); err != nil {
+	request := &rpc.AddCenterNodeRequest{Node: node.Node, RpcAddress: node.RPCAddress}
+	err = changeMembership(ctx, c, rpcgrpc.AdminClient.AddCenterNode, request, &request.ExpectedMembershipIndex)
+	if err != nil {
 		return err
 	}
 	identity := newCenterIdentity(node.Node)
@@ -261,7 +291,8 @@ func (c *Client) DrainCenterNode(
 	if err != nil {
 		return err
 	}
-	_, err = callUnary(ctx, c, rpcgrpc.AdminClient.RemoveCenterNode, &rpc.RemoveCenterNodeRequest{Node: node})
+	request := &rpc.RemoveCenterNodeRequest{Node: node}
+	err = changeMembership(ctx, c, rpcgrpc.AdminClient.RemoveCenterNode, request, &request.ExpectedMembershipIndex)
 	if err != nil {
 		return err
 	}

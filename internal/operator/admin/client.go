@@ -72,10 +72,10 @@ func (c *Client) dialNode(address string) (rpcgrpc.AdminClient, error) {
 	return rpcgrpc.NewAdminClient(c.connections[address]), nil
 }
 
-// waitForHandshake fails if connection is neither established nor refused within handshakeWait, as with a
+// waitForHandshake fails if connection is neither established nor refused within timeout, as with a
 // paused node. The handshake continues, so a slow node serves a later attempt.
-func waitForHandshake(ctx context.Context, connection *grpc.ClientConn) error {
-	ctx, cancel := context.WithTimeout(ctx, handshakeWait)
+func waitForHandshake(ctx context.Context, connection *grpc.ClientConn, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for {
 		connection.Connect()
@@ -115,7 +115,7 @@ func (c *Client) callCenter(ctx context.Context, call func(rpcgrpc.AdminClient) 
 			address := c.Centers[c.preferredIndex]
 			node, err := c.dialNode(address)
 			if err == nil {
-				err = waitForHandshake(ctx, c.connections[address])
+				err = waitForHandshake(ctx, c.connections[address], handshakeWait)
 			}
 			if err == nil {
 				err = call(node)
@@ -134,11 +134,14 @@ func (c *Client) callCenter(ctx context.Context, call func(rpcgrpc.AdminClient) 
 	})
 }
 
-// callUnary is callCenter for a method expression such as rpcgrpc.AdminClient.ListTokens.
+// unaryMethod is the type of a method expression such as rpcgrpc.AdminClient.ListTokens.
+type unaryMethod[Request, Response any] func(
+	rpcgrpc.AdminClient, context.Context, *Request, ...grpc.CallOption,
+) (*Response, error)
+
+// callUnary is callCenter for method.
 func callUnary[Request, Response any](
-	ctx context.Context, c *Client,
-	method func(rpcgrpc.AdminClient, context.Context, *Request, ...grpc.CallOption) (*Response, error),
-	request *Request,
+	ctx context.Context, c *Client, method unaryMethod[Request, Response], request *Request,
 ) (response *Response, err error) {
 	err = c.callCenter(ctx, func(node rpcgrpc.AdminClient) (err error) {
 		ctx, cancel := context.WithTimeout(ctx, c.timeout/2)

@@ -47,27 +47,16 @@ func (c *Client) addFogNodes(
 	if err != nil {
 		return err
 	}
-	existing, err := directory.ListFogNodes()
-	if err != nil {
-		return err
-	}
-	nextNumber, err := directory.FindUnusedNumber(pki.RoleFog)
-	if err != nil {
-		return err
-	}
-	if topology.findFogNode(nextNumber) != nil {
-		return fmt.Errorf("the center has %s, which %s lacks; use the latest copy of the deployment directory",
-			newFogIdentity(nextNumber), directory.Path)
-	}
-	existing = slices.DeleteFunc(existing, func(node provision.FogNode) bool { return node.Node == replacedNode })
-	missing, err := numberFogNodes(nodes, existing, nextNumber)
-	if err != nil {
-		return err
-	}
-	for _, node := range missing {
-		if err := directory.AddFog(node); err != nil {
-			return err
+	err = directory.AddFogNodes(func(existing []provision.FogNode, nextNumber uint32) ([]provision.FogNode, error) {
+		if topology.findFogNode(nextNumber) != nil {
+			return nil, fmt.Errorf("the center has %s, which %s lacks; use the latest copy of the deployment directory",
+				newFogIdentity(nextNumber), directory.Path)
 		}
+		existing = slices.DeleteFunc(existing, func(node provision.FogNode) bool { return node.Node == replacedNode })
+		return numberFogNodes(nodes, existing, nextNumber)
+	})
+	if err != nil {
+		return err
 	}
 	definitions, err := DefineFogNodes(directory, nodes)
 	if err != nil {

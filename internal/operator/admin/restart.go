@@ -124,7 +124,7 @@ func (c *Client) restartCenter(ctx context.Context, restart RollingRestart, targ
 // waitForCenterStart returns once target answers from a process that started after earliestStart.
 func (c *Client) waitForCenterStart(ctx context.Context, target *rpc.CenterNode, earliestStart time.Time) error {
 	return c.waitUntil(ctx, func() (string, error) {
-		probe := c.probeCenters(ctx, []string{target.RpcAddress}, 0)[0]
+		probe := c.probeCenters(ctx, []string{target.RpcAddress}, 0, probeTimeout)[0]
 		if probe.err == nil && probe.status.UptimeMs != nil &&
 			*probe.status.UptimeMs <= time.Since(earliestStart).Milliseconds() {
 			return "", nil

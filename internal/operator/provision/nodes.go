@@ -13,9 +13,24 @@ import (
 	"fogsum.example/fogsum/internal/platform/yamlfile"
 )
 
-// AddFog creates the subdirectory of a fog node, with a new key and certificate.
-func (d *Directory) AddFog(node FogNode) error {
-	return d.runUpdate(func() error { return d.addFog(node) })
+// AddFogNodes creates the subdirectory of each node that plan returns, with a new key and certificate.
+// plan runs under the directory's lock, and gets its fog nodes and the first unused number.
+func (d *Directory) AddFogNodes(plan func(existing []FogNode, nextNumber uint32) ([]FogNode, error)) error {
+	return d.runUpdate(func() error {
+		existing, err := d.ListFogNodes()
+		if err != nil {
+			return err
+		}
+		nextNumber, err := d.FindUnusedNumber(pki.RoleFog)
+		if err != nil {
+			return err
+		}
+		nodes, err := plan(existing, nextNumber)
+		for index := 0; err == nil && index < len(nodes); index++ {
+			err = d.addFog(nodes[index])
+		}
+		return err
+	})
 }
 
 func (d *Directory) addFog(node FogNode) error {

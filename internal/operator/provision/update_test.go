@@ -18,7 +18,7 @@ func TestChangeKeepsThoseSinceTheDirectoryWasOpened(t *testing.T) {
 	for name, change := range map[string]func(*Directory) error{
 		"RemoveCenter":       func(d *Directory) error { return d.RemoveCenter(2) },
 		"AddCenter":          func(d *Directory) error { _, err := d.AddCenter("second.example"); return err },
-		"AddFog":             func(d *Directory) error { return d.AddFog(newSpec(t, 2).Fogs[1]) },
+		"AddFogNodes":        func(d *Directory) error { return addNextFog(d, newSpec(t, 2).Fogs[1]) },
 		"AddCA":              (*Directory).AddCA,
 		"DropOldCAs":         (*Directory).DropOldCAs,
 		"RotateCertificates": func(d *Directory) error { return d.RotateCertificates(time.Hour) },
@@ -70,5 +70,26 @@ func TestRevocationFailsAfterAConcurrentRotation(t *testing.T) {
 	requireSuccess(t, schemetest.Must(Open(d.Path)).RotateCenterKeys())
 	if err := d.RevokeCenterKeys(time.Now()); err == nil {
 		t.Error("the revocation succeeded, although nobody has checked that serial 0 is unused")
+	}
+}
+
+func addNextFog(d *Directory, node FogNode) error {
+	return d.AddFogNodes(func(_ []FogNode, nextNumber uint32) ([]FogNode, error) {
+		node.Node = nextNumber
+		return []FogNode{node}, nil
+	})
+}
+
+func TestConcurrentlyAddedFogNodesGetDistinctNumbers(t *testing.T) {
+	const addedCount = 8
+	d, node := createDirectory(t, 1), newSpec(t, 2).Fogs[1]
+	var group errgroup.Group
+	for range addedCount {
+		other := *d
+		group.Go(func() error { return addNextFog(&other, node) })
+	}
+	requireSuccess(t, group.Wait())
+	if nodes := schemetest.Must(d.ListFogNodes()); len(nodes) != 1+addedCount {
+		t.Errorf("the fog nodes are %v, expected %d", nodes, 1+addedCount)
 	}
 }

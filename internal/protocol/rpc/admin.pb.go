@@ -45,8 +45,10 @@ type ApplyRequest struct {
 	SiteChanges []*SiteChange `protobuf:"bytes,30,rep,name=site_changes,json=siteChanges,proto3" json:"site_changes,omitempty"`
 	// The numbers of neighborhoods whose restore_hold finding ends. The intervals stay held.
 	DismissedHolds []uint32 `protobuf:"varint,50,rep,packed,name=dismissed_holds,json=dismissedHolds,proto3" json:"dismissed_holds,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If set, the request fails with UNAVAILABLE unless this is still the change_count.
+	ExpectedChangeCount *uint64 `protobuf:"varint,60,opt,name=expected_change_count,json=expectedChangeCount,proto3,oneof" json:"expected_change_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ApplyRequest) Reset() {
@@ -142,6 +144,105 @@ func (x *ApplyRequest) GetDismissedHolds() []uint32 {
 	return nil
 }
 
+func (x *ApplyRequest) GetExpectedChangeCount() uint64 {
+	if x != nil && x.ExpectedChangeCount != nil {
+		return *x.ExpectedChangeCount
+	}
+	return 0
+}
+
+type GetRevisionRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetRevisionRequest) Reset() {
+	*x = GetRevisionRequest{}
+	mi := &file_admin_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetRevisionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetRevisionRequest) ProtoMessage() {}
+
+func (x *GetRevisionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetRevisionRequest.ProtoReflect.Descriptor instead.
+func (*GetRevisionRequest) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{1}
+}
+
+// A caller puts these values in its write. A node that reads the write late, as after a
+// pause, then cannot undo a later one.
+type GetRevisionResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Increases with every applied ApplyRequest that differs from the previous one.
+	ChangeCount uint64 `protobuf:"varint,1,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`
+	// The log index of the latest change of the center's members.
+	MembershipIndex uint64 `protobuf:"varint,2,opt,name=membership_index,json=membershipIndex,proto3" json:"membership_index,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *GetRevisionResponse) Reset() {
+	*x = GetRevisionResponse{}
+	mi := &file_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetRevisionResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetRevisionResponse) ProtoMessage() {}
+
+func (x *GetRevisionResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetRevisionResponse.ProtoReflect.Descriptor instead.
+func (*GetRevisionResponse) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *GetRevisionResponse) GetChangeCount() uint64 {
+	if x != nil {
+		return x.ChangeCount
+	}
+	return 0
+}
+
+func (x *GetRevisionResponse) GetMembershipIndex() uint64 {
+	if x != nil {
+		return x.MembershipIndex
+	}
+	return 0
+}
+
 // SiteChange sets a neighborhood's name, feeder or substation from an interval on.
 type SiteChange struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -160,7 +261,7 @@ type SiteChange struct {
 
 func (x *SiteChange) Reset() {
 	*x = SiteChange{}
-	mi := &file_admin_proto_msgTypes[1]
+	mi := &file_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -172,7 +273,7 @@ func (x *SiteChange) String() string {
 func (*SiteChange) ProtoMessage() {}
 
 func (x *SiteChange) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[1]
+	mi := &file_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -185,7 +286,7 @@ func (x *SiteChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteChange.ProtoReflect.Descriptor instead.
 func (*SiteChange) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{1}
+	return file_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SiteChange) GetNeighborhood() uint32 {
@@ -238,7 +339,7 @@ type ApplyResponse struct {
 
 func (x *ApplyResponse) Reset() {
 	*x = ApplyResponse{}
-	mi := &file_admin_proto_msgTypes[2]
+	mi := &file_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -250,7 +351,7 @@ func (x *ApplyResponse) String() string {
 func (*ApplyResponse) ProtoMessage() {}
 
 func (x *ApplyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[2]
+	mi := &file_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -263,7 +364,7 @@ func (x *ApplyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyResponse.ProtoReflect.Descriptor instead.
 func (*ApplyResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{2}
+	return file_admin_proto_rawDescGZIP(), []int{4}
 }
 
 type FogNode struct {
@@ -285,7 +386,7 @@ type FogNode struct {
 
 func (x *FogNode) Reset() {
 	*x = FogNode{}
-	mi := &file_admin_proto_msgTypes[3]
+	mi := &file_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -297,7 +398,7 @@ func (x *FogNode) String() string {
 func (*FogNode) ProtoMessage() {}
 
 func (x *FogNode) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[3]
+	mi := &file_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -310,7 +411,7 @@ func (x *FogNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FogNode.ProtoReflect.Descriptor instead.
 func (*FogNode) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{3}
+	return file_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FogNode) GetNode() uint32 {
@@ -380,7 +481,7 @@ type Neighborhood struct {
 
 func (x *Neighborhood) Reset() {
 	*x = Neighborhood{}
-	mi := &file_admin_proto_msgTypes[4]
+	mi := &file_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -392,7 +493,7 @@ func (x *Neighborhood) String() string {
 func (*Neighborhood) ProtoMessage() {}
 
 func (x *Neighborhood) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[4]
+	mi := &file_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -405,7 +506,7 @@ func (x *Neighborhood) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Neighborhood.ProtoReflect.Descriptor instead.
 func (*Neighborhood) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{4}
+	return file_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Neighborhood) GetNumber() uint32 {
@@ -458,7 +559,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_admin_proto_msgTypes[5]
+	mi := &file_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -470,7 +571,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[5]
+	mi := &file_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -483,7 +584,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{5}
+	return file_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Token) GetName() string {
@@ -522,7 +623,7 @@ type ListFogNodesRequest struct {
 
 func (x *ListFogNodesRequest) Reset() {
 	*x = ListFogNodesRequest{}
-	mi := &file_admin_proto_msgTypes[6]
+	mi := &file_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -534,7 +635,7 @@ func (x *ListFogNodesRequest) String() string {
 func (*ListFogNodesRequest) ProtoMessage() {}
 
 func (x *ListFogNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[6]
+	mi := &file_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -547,7 +648,7 @@ func (x *ListFogNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFogNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListFogNodesRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{6}
+	return file_admin_proto_rawDescGZIP(), []int{8}
 }
 
 type ListFogNodesResponse struct {
@@ -559,7 +660,7 @@ type ListFogNodesResponse struct {
 
 func (x *ListFogNodesResponse) Reset() {
 	*x = ListFogNodesResponse{}
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +672,7 @@ func (x *ListFogNodesResponse) String() string {
 func (*ListFogNodesResponse) ProtoMessage() {}
 
 func (x *ListFogNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +685,7 @@ func (x *ListFogNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFogNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListFogNodesResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{7}
+	return file_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListFogNodesResponse) GetNodes() []*FogNodeStatus {
@@ -616,7 +717,7 @@ type FogNodeStatus struct {
 
 func (x *FogNodeStatus) Reset() {
 	*x = FogNodeStatus{}
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +729,7 @@ func (x *FogNodeStatus) String() string {
 func (*FogNodeStatus) ProtoMessage() {}
 
 func (x *FogNodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +742,7 @@ func (x *FogNodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FogNodeStatus.ProtoReflect.Descriptor instead.
 func (*FogNodeStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{8}
+	return file_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FogNodeStatus) GetNode() *FogNode {
@@ -708,7 +809,7 @@ type ListMeshesRequest struct {
 
 func (x *ListMeshesRequest) Reset() {
 	*x = ListMeshesRequest{}
-	mi := &file_admin_proto_msgTypes[9]
+	mi := &file_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +821,7 @@ func (x *ListMeshesRequest) String() string {
 func (*ListMeshesRequest) ProtoMessage() {}
 
 func (x *ListMeshesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[9]
+	mi := &file_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +834,7 @@ func (x *ListMeshesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMeshesRequest.ProtoReflect.Descriptor instead.
 func (*ListMeshesRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{9}
+	return file_admin_proto_rawDescGZIP(), []int{11}
 }
 
 type ListMeshesResponse struct {
@@ -745,7 +846,7 @@ type ListMeshesResponse struct {
 
 func (x *ListMeshesResponse) Reset() {
 	*x = ListMeshesResponse{}
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +858,7 @@ func (x *ListMeshesResponse) String() string {
 func (*ListMeshesResponse) ProtoMessage() {}
 
 func (x *ListMeshesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +871,7 @@ func (x *ListMeshesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMeshesResponse.ProtoReflect.Descriptor instead.
 func (*ListMeshesResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{10}
+	return file_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListMeshesResponse) GetMeshes() []*MeshStatus {
@@ -797,7 +898,7 @@ type MeshStatus struct {
 
 func (x *MeshStatus) Reset() {
 	*x = MeshStatus{}
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +910,7 @@ func (x *MeshStatus) String() string {
 func (*MeshStatus) ProtoMessage() {}
 
 func (x *MeshStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,7 +923,7 @@ func (x *MeshStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeshStatus.ProtoReflect.Descriptor instead.
 func (*MeshStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{11}
+	return file_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MeshStatus) GetMesh() *Mesh {
@@ -894,7 +995,7 @@ type CollectorStatus struct {
 
 func (x *CollectorStatus) Reset() {
 	*x = CollectorStatus{}
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +1007,7 @@ func (x *CollectorStatus) String() string {
 func (*CollectorStatus) ProtoMessage() {}
 
 func (x *CollectorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +1020,7 @@ func (x *CollectorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectorStatus.ProtoReflect.Descriptor instead.
 func (*CollectorStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{12}
+	return file_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CollectorStatus) GetMesh() string {
@@ -1007,7 +1108,7 @@ type ListNeighborhoodsRequest struct {
 
 func (x *ListNeighborhoodsRequest) Reset() {
 	*x = ListNeighborhoodsRequest{}
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1120,7 @@ func (x *ListNeighborhoodsRequest) String() string {
 func (*ListNeighborhoodsRequest) ProtoMessage() {}
 
 func (x *ListNeighborhoodsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1133,7 @@ func (x *ListNeighborhoodsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNeighborhoodsRequest.ProtoReflect.Descriptor instead.
 func (*ListNeighborhoodsRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{13}
+	return file_admin_proto_rawDescGZIP(), []int{15}
 }
 
 type ListNeighborhoodsResponse struct {
@@ -1044,7 +1145,7 @@ type ListNeighborhoodsResponse struct {
 
 func (x *ListNeighborhoodsResponse) Reset() {
 	*x = ListNeighborhoodsResponse{}
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1056,7 +1157,7 @@ func (x *ListNeighborhoodsResponse) String() string {
 func (*ListNeighborhoodsResponse) ProtoMessage() {}
 
 func (x *ListNeighborhoodsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1069,7 +1170,7 @@ func (x *ListNeighborhoodsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNeighborhoodsResponse.ProtoReflect.Descriptor instead.
 func (*ListNeighborhoodsResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{14}
+	return file_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListNeighborhoodsResponse) GetNeighborhoods() []*NeighborhoodStatus {
@@ -1108,7 +1209,7 @@ type NeighborhoodStatus struct {
 
 func (x *NeighborhoodStatus) Reset() {
 	*x = NeighborhoodStatus{}
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1120,7 +1221,7 @@ func (x *NeighborhoodStatus) String() string {
 func (*NeighborhoodStatus) ProtoMessage() {}
 
 func (x *NeighborhoodStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1133,7 +1234,7 @@ func (x *NeighborhoodStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NeighborhoodStatus.ProtoReflect.Descriptor instead.
 func (*NeighborhoodStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{15}
+	return file_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NeighborhoodStatus) GetNeighborhood() *Neighborhood {
@@ -1223,7 +1324,7 @@ type ListRostersRequest struct {
 
 func (x *ListRostersRequest) Reset() {
 	*x = ListRostersRequest{}
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1336,7 @@ func (x *ListRostersRequest) String() string {
 func (*ListRostersRequest) ProtoMessage() {}
 
 func (x *ListRostersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1349,7 @@ func (x *ListRostersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRostersRequest.ProtoReflect.Descriptor instead.
 func (*ListRostersRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{16}
+	return file_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListRostersRequest) GetNeighborhoodIds() []string {
@@ -1267,7 +1368,7 @@ type ListRostersResponse struct {
 
 func (x *ListRostersResponse) Reset() {
 	*x = ListRostersResponse{}
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1380,7 @@ func (x *ListRostersResponse) String() string {
 func (*ListRostersResponse) ProtoMessage() {}
 
 func (x *ListRostersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1393,7 @@ func (x *ListRostersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRostersResponse.ProtoReflect.Descriptor instead.
 func (*ListRostersResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{17}
+	return file_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListRostersResponse) GetRosters() [][]byte {
@@ -1311,7 +1412,7 @@ type ListEpochKeysRequest struct {
 
 func (x *ListEpochKeysRequest) Reset() {
 	*x = ListEpochKeysRequest{}
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1424,7 @@ func (x *ListEpochKeysRequest) String() string {
 func (*ListEpochKeysRequest) ProtoMessage() {}
 
 func (x *ListEpochKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1437,7 @@ func (x *ListEpochKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEpochKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListEpochKeysRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{18}
+	return file_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListEpochKeysRequest) GetNeighborhoods() []uint32 {
@@ -1356,7 +1457,7 @@ type ListEpochKeysResponse struct {
 
 func (x *ListEpochKeysResponse) Reset() {
 	*x = ListEpochKeysResponse{}
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1368,7 +1469,7 @@ func (x *ListEpochKeysResponse) String() string {
 func (*ListEpochKeysResponse) ProtoMessage() {}
 
 func (x *ListEpochKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1381,7 +1482,7 @@ func (x *ListEpochKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEpochKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListEpochKeysResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{19}
+	return file_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListEpochKeysResponse) GetKeys() []*StoreEpochKey {
@@ -1399,7 +1500,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1512,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1424,7 +1525,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{20}
+	return file_admin_proto_rawDescGZIP(), []int{22}
 }
 
 type ListTokensResponse struct {
@@ -1436,7 +1537,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1549,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1562,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{21}
+	return file_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -1472,16 +1573,18 @@ func (x *ListTokensResponse) GetTokens() []*Token {
 }
 
 type AddCenterNodeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
-	RpcAddress    string                 `protobuf:"bytes,2,opt,name=rpc_address,json=rpcAddress,proto3" json:"rpc_address,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Node       uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	RpcAddress string                 `protobuf:"bytes,2,opt,name=rpc_address,json=rpcAddress,proto3" json:"rpc_address,omitempty"`
+	// If not zero, a change fails with UNAVAILABLE unless this is still the membership_index.
+	ExpectedMembershipIndex uint64 `protobuf:"varint,3,opt,name=expected_membership_index,json=expectedMembershipIndex,proto3" json:"expected_membership_index,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *AddCenterNodeRequest) Reset() {
 	*x = AddCenterNodeRequest{}
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1596,7 @@ func (x *AddCenterNodeRequest) String() string {
 func (*AddCenterNodeRequest) ProtoMessage() {}
 
 func (x *AddCenterNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1609,7 @@ func (x *AddCenterNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddCenterNodeRequest.ProtoReflect.Descriptor instead.
 func (*AddCenterNodeRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{22}
+	return file_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AddCenterNodeRequest) GetNode() uint32 {
@@ -1523,6 +1626,13 @@ func (x *AddCenterNodeRequest) GetRpcAddress() string {
 	return ""
 }
 
+func (x *AddCenterNodeRequest) GetExpectedMembershipIndex() uint64 {
+	if x != nil {
+		return x.ExpectedMembershipIndex
+	}
+	return 0
+}
+
 type AddCenterNodeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1531,7 +1641,7 @@ type AddCenterNodeResponse struct {
 
 func (x *AddCenterNodeResponse) Reset() {
 	*x = AddCenterNodeResponse{}
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1653,7 @@ func (x *AddCenterNodeResponse) String() string {
 func (*AddCenterNodeResponse) ProtoMessage() {}
 
 func (x *AddCenterNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,19 +1666,21 @@ func (x *AddCenterNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddCenterNodeResponse.ProtoReflect.Descriptor instead.
 func (*AddCenterNodeResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{23}
+	return file_admin_proto_rawDescGZIP(), []int{25}
 }
 
 type RemoveCenterNodeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	// As in AddCenterNodeRequest.
+	ExpectedMembershipIndex uint64 `protobuf:"varint,2,opt,name=expected_membership_index,json=expectedMembershipIndex,proto3" json:"expected_membership_index,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *RemoveCenterNodeRequest) Reset() {
 	*x = RemoveCenterNodeRequest{}
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1580,7 +1692,7 @@ func (x *RemoveCenterNodeRequest) String() string {
 func (*RemoveCenterNodeRequest) ProtoMessage() {}
 
 func (x *RemoveCenterNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1593,12 +1705,19 @@ func (x *RemoveCenterNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveCenterNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveCenterNodeRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{24}
+	return file_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RemoveCenterNodeRequest) GetNode() uint32 {
 	if x != nil {
 		return x.Node
+	}
+	return 0
+}
+
+func (x *RemoveCenterNodeRequest) GetExpectedMembershipIndex() uint64 {
+	if x != nil {
+		return x.ExpectedMembershipIndex
 	}
 	return 0
 }
@@ -1611,7 +1730,7 @@ type RemoveCenterNodeResponse struct {
 
 func (x *RemoveCenterNodeResponse) Reset() {
 	*x = RemoveCenterNodeResponse{}
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1623,7 +1742,7 @@ func (x *RemoveCenterNodeResponse) String() string {
 func (*RemoveCenterNodeResponse) ProtoMessage() {}
 
 func (x *RemoveCenterNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1636,7 +1755,7 @@ func (x *RemoveCenterNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveCenterNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveCenterNodeResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{25}
+	return file_admin_proto_rawDescGZIP(), []int{27}
 }
 
 type BackupRequest struct {
@@ -1647,7 +1766,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1659,7 +1778,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1672,7 +1791,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{26}
+	return file_admin_proto_rawDescGZIP(), []int{28}
 }
 
 type BackupResponse struct {
@@ -1684,7 +1803,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1696,7 +1815,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1709,7 +1828,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{27}
+	return file_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *BackupResponse) GetChunk() []byte {
@@ -1727,7 +1846,7 @@ type ConfirmBackupRequest struct {
 
 func (x *ConfirmBackupRequest) Reset() {
 	*x = ConfirmBackupRequest{}
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +1858,7 @@ func (x *ConfirmBackupRequest) String() string {
 func (*ConfirmBackupRequest) ProtoMessage() {}
 
 func (x *ConfirmBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +1871,7 @@ func (x *ConfirmBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmBackupRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmBackupRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{28}
+	return file_admin_proto_rawDescGZIP(), []int{30}
 }
 
 type ConfirmBackupResponse struct {
@@ -1763,7 +1882,7 @@ type ConfirmBackupResponse struct {
 
 func (x *ConfirmBackupResponse) Reset() {
 	*x = ConfirmBackupResponse{}
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1775,7 +1894,7 @@ func (x *ConfirmBackupResponse) String() string {
 func (*ConfirmBackupResponse) ProtoMessage() {}
 
 func (x *ConfirmBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1788,7 +1907,7 @@ func (x *ConfirmBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmBackupResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmBackupResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{29}
+	return file_admin_proto_rawDescGZIP(), []int{31}
 }
 
 type ImportOutcomesRequest struct {
@@ -1801,7 +1920,7 @@ type ImportOutcomesRequest struct {
 
 func (x *ImportOutcomesRequest) Reset() {
 	*x = ImportOutcomesRequest{}
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1813,7 +1932,7 @@ func (x *ImportOutcomesRequest) String() string {
 func (*ImportOutcomesRequest) ProtoMessage() {}
 
 func (x *ImportOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1826,7 +1945,7 @@ func (x *ImportOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*ImportOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{30}
+	return file_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ImportOutcomesRequest) GetOutcomes() [][]byte {
@@ -1846,7 +1965,7 @@ type ImportOutcomesResponse struct {
 
 func (x *ImportOutcomesResponse) Reset() {
 	*x = ImportOutcomesResponse{}
-	mi := &file_admin_proto_msgTypes[31]
+	mi := &file_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1858,7 +1977,7 @@ func (x *ImportOutcomesResponse) String() string {
 func (*ImportOutcomesResponse) ProtoMessage() {}
 
 func (x *ImportOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[31]
+	mi := &file_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1871,7 +1990,7 @@ func (x *ImportOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*ImportOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{31}
+	return file_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ImportOutcomesResponse) GetNewOutcomeCount() uint32 {
@@ -1891,7 +2010,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1903,7 +2022,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +2035,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{32}
+	return file_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetStatusRequest) GetFindingLimit() uint32 {
@@ -1978,7 +2097,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_admin_proto_msgTypes[33]
+	mi := &file_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1990,7 +2109,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[33]
+	mi := &file_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2003,7 +2122,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{33}
+	return file_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetStatusResponse) GetNode() uint32 {
@@ -2206,7 +2325,7 @@ type CenterNode struct {
 
 func (x *CenterNode) Reset() {
 	*x = CenterNode{}
-	mi := &file_admin_proto_msgTypes[34]
+	mi := &file_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2218,7 +2337,7 @@ func (x *CenterNode) String() string {
 func (*CenterNode) ProtoMessage() {}
 
 func (x *CenterNode) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[34]
+	mi := &file_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2231,7 +2350,7 @@ func (x *CenterNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CenterNode.ProtoReflect.Descriptor instead.
 func (*CenterNode) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{34}
+	return file_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CenterNode) GetNode() uint32 {
@@ -2297,7 +2416,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_admin_proto_msgTypes[35]
+	mi := &file_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2309,7 +2428,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[35]
+	mi := &file_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2322,7 +2441,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{35}
+	return file_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Finding) GetKind() string {
@@ -2384,7 +2503,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_admin_proto_msgTypes[36]
+	mi := &file_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2396,7 +2515,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[36]
+	mi := &file_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2409,7 +2528,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{36}
+	return file_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ExplainRequest) GetNeighborhoodId() string {
@@ -2455,7 +2574,7 @@ type ExplainResponse struct {
 
 func (x *ExplainResponse) Reset() {
 	*x = ExplainResponse{}
-	mi := &file_admin_proto_msgTypes[37]
+	mi := &file_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2467,7 +2586,7 @@ func (x *ExplainResponse) String() string {
 func (*ExplainResponse) ProtoMessage() {}
 
 func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[37]
+	mi := &file_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2480,7 +2599,7 @@ func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainResponse.ProtoReflect.Descriptor instead.
 func (*ExplainResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{37}
+	return file_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ExplainResponse) GetStatus() string {
@@ -2590,7 +2709,7 @@ type FindMeterRequest struct {
 
 func (x *FindMeterRequest) Reset() {
 	*x = FindMeterRequest{}
-	mi := &file_admin_proto_msgTypes[38]
+	mi := &file_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2602,7 +2721,7 @@ func (x *FindMeterRequest) String() string {
 func (*FindMeterRequest) ProtoMessage() {}
 
 func (x *FindMeterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[38]
+	mi := &file_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2615,7 +2734,7 @@ func (x *FindMeterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindMeterRequest.ProtoReflect.Descriptor instead.
 func (*FindMeterRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{38}
+	return file_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *FindMeterRequest) GetMeterId() string {
@@ -2647,7 +2766,7 @@ type FindMeterResponse struct {
 
 func (x *FindMeterResponse) Reset() {
 	*x = FindMeterResponse{}
-	mi := &file_admin_proto_msgTypes[39]
+	mi := &file_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2659,7 +2778,7 @@ func (x *FindMeterResponse) String() string {
 func (*FindMeterResponse) ProtoMessage() {}
 
 func (x *FindMeterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[39]
+	mi := &file_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2672,7 +2791,7 @@ func (x *FindMeterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindMeterResponse.ProtoReflect.Descriptor instead.
 func (*FindMeterResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{39}
+	return file_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *FindMeterResponse) GetEnrollments() []*EnrollmentPeriod {
@@ -2741,7 +2860,7 @@ type MeterTotal struct {
 
 func (x *MeterTotal) Reset() {
 	*x = MeterTotal{}
-	mi := &file_admin_proto_msgTypes[40]
+	mi := &file_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2753,7 +2872,7 @@ func (x *MeterTotal) String() string {
 func (*MeterTotal) ProtoMessage() {}
 
 func (x *MeterTotal) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[40]
+	mi := &file_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2766,7 +2885,7 @@ func (x *MeterTotal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterTotal.ProtoReflect.Descriptor instead.
 func (*MeterTotal) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{40}
+	return file_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *MeterTotal) GetNeighborhoodId() string {
@@ -2824,7 +2943,7 @@ type EnrollmentPeriod struct {
 
 func (x *EnrollmentPeriod) Reset() {
 	*x = EnrollmentPeriod{}
-	mi := &file_admin_proto_msgTypes[41]
+	mi := &file_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2836,7 +2955,7 @@ func (x *EnrollmentPeriod) String() string {
 func (*EnrollmentPeriod) ProtoMessage() {}
 
 func (x *EnrollmentPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[41]
+	mi := &file_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2849,7 +2968,7 @@ func (x *EnrollmentPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrollmentPeriod.ProtoReflect.Descriptor instead.
 func (*EnrollmentPeriod) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{41}
+	return file_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *EnrollmentPeriod) GetNeighborhoodId() string {
@@ -2884,7 +3003,7 @@ var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
 	"\n" +
-	"\vadmin.proto\x12\tfogsum.v1\x1a\fcenter.proto\"\xb0\x03\n" +
+	"\vadmin.proto\x12\tfogsum.v1\x1a\fcenter.proto\"\x83\x04\n" +
 	"\fApplyRequest\x12/\n" +
 	"\tfog_nodes\x18\x01 \x03(\v2\x12.fogsum.v1.FogNodeR\bfogNodes\x12=\n" +
 	"\rneighborhoods\x18\x02 \x03(\v2\x17.fogsum.v1.NeighborhoodR\rneighborhoods\x12\x18\n" +
@@ -2894,7 +3013,13 @@ const file_admin_proto_rawDesc = "" +
 	"\x13revoked_token_names\x18\a \x03(\tR\x11revokedTokenNames\x12'\n" +
 	"\x06meshes\x18\b \x03(\v2\x0f.fogsum.v1.MeshR\x06meshes\x128\n" +
 	"\fsite_changes\x18\x1e \x03(\v2\x15.fogsum.v1.SiteChangeR\vsiteChanges\x12'\n" +
-	"\x0fdismissed_holds\x182 \x03(\rR\x0edismissedHoldsJ\x04\b\x04\x10\x05\"\xc8\x01\n" +
+	"\x0fdismissed_holds\x182 \x03(\rR\x0edismissedHolds\x127\n" +
+	"\x15expected_change_count\x18< \x01(\x04H\x00R\x13expectedChangeCount\x88\x01\x01B\x18\n" +
+	"\x16_expected_change_countJ\x04\b\x04\x10\x05\"\x14\n" +
+	"\x12GetRevisionRequest\"c\n" +
+	"\x13GetRevisionResponse\x12!\n" +
+	"\fchange_count\x18\x01 \x01(\x04R\vchangeCount\x12)\n" +
+	"\x10membership_index\x18\x02 \x01(\x04R\x0fmembershipIndex\"\xc8\x01\n" +
 	"\n" +
 	"SiteChange\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12%\n" +
@@ -2993,14 +3118,16 @@ const file_admin_proto_rawDesc = "" +
 	"\x04keys\x18\x01 \x03(\v2\x18.fogsum.v1.StoreEpochKeyR\x04keys\"\x13\n" +
 	"\x11ListTokensRequest\">\n" +
 	"\x12ListTokensResponse\x12(\n" +
-	"\x06tokens\x18\x01 \x03(\v2\x10.fogsum.v1.TokenR\x06tokens\"K\n" +
+	"\x06tokens\x18\x01 \x03(\v2\x10.fogsum.v1.TokenR\x06tokens\"\x87\x01\n" +
 	"\x14AddCenterNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1f\n" +
 	"\vrpc_address\x18\x02 \x01(\tR\n" +
-	"rpcAddress\"\x17\n" +
-	"\x15AddCenterNodeResponse\"-\n" +
+	"rpcAddress\x12:\n" +
+	"\x19expected_membership_index\x18\x03 \x01(\x04R\x17expectedMembershipIndex\"\x17\n" +
+	"\x15AddCenterNodeResponse\"i\n" +
 	"\x17RemoveCenterNodeRequest\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\rR\x04node\"\x1a\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12:\n" +
+	"\x19expected_membership_index\x18\x02 \x01(\x04R\x17expectedMembershipIndex\"\x1a\n" +
 	"\x18RemoveCenterNodeResponse\"\x0f\n" +
 	"\rBackupRequest\"&\n" +
 	"\x0eBackupResponse\x12\x14\n" +
@@ -3124,82 +3251,84 @@ func file_admin_proto_rawDescGZIP() []byte {
 	return file_admin_proto_rawDescData
 }
 
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_admin_proto_goTypes = []any{
 	(*ApplyRequest)(nil),              // 0: fogsum.v1.ApplyRequest
-	(*SiteChange)(nil),                // 1: fogsum.v1.SiteChange
-	(*ApplyResponse)(nil),             // 2: fogsum.v1.ApplyResponse
-	(*FogNode)(nil),                   // 3: fogsum.v1.FogNode
-	(*Neighborhood)(nil),              // 4: fogsum.v1.Neighborhood
-	(*Token)(nil),                     // 5: fogsum.v1.Token
-	(*ListFogNodesRequest)(nil),       // 6: fogsum.v1.ListFogNodesRequest
-	(*ListFogNodesResponse)(nil),      // 7: fogsum.v1.ListFogNodesResponse
-	(*FogNodeStatus)(nil),             // 8: fogsum.v1.FogNodeStatus
-	(*ListMeshesRequest)(nil),         // 9: fogsum.v1.ListMeshesRequest
-	(*ListMeshesResponse)(nil),        // 10: fogsum.v1.ListMeshesResponse
-	(*MeshStatus)(nil),                // 11: fogsum.v1.MeshStatus
-	(*CollectorStatus)(nil),           // 12: fogsum.v1.CollectorStatus
-	(*ListNeighborhoodsRequest)(nil),  // 13: fogsum.v1.ListNeighborhoodsRequest
-	(*ListNeighborhoodsResponse)(nil), // 14: fogsum.v1.ListNeighborhoodsResponse
-	(*NeighborhoodStatus)(nil),        // 15: fogsum.v1.NeighborhoodStatus
-	(*ListRostersRequest)(nil),        // 16: fogsum.v1.ListRostersRequest
-	(*ListRostersResponse)(nil),       // 17: fogsum.v1.ListRostersResponse
-	(*ListEpochKeysRequest)(nil),      // 18: fogsum.v1.ListEpochKeysRequest
-	(*ListEpochKeysResponse)(nil),     // 19: fogsum.v1.ListEpochKeysResponse
-	(*ListTokensRequest)(nil),         // 20: fogsum.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),        // 21: fogsum.v1.ListTokensResponse
-	(*AddCenterNodeRequest)(nil),      // 22: fogsum.v1.AddCenterNodeRequest
-	(*AddCenterNodeResponse)(nil),     // 23: fogsum.v1.AddCenterNodeResponse
-	(*RemoveCenterNodeRequest)(nil),   // 24: fogsum.v1.RemoveCenterNodeRequest
-	(*RemoveCenterNodeResponse)(nil),  // 25: fogsum.v1.RemoveCenterNodeResponse
-	(*BackupRequest)(nil),             // 26: fogsum.v1.BackupRequest
-	(*BackupResponse)(nil),            // 27: fogsum.v1.BackupResponse
-	(*ConfirmBackupRequest)(nil),      // 28: fogsum.v1.ConfirmBackupRequest
-	(*ConfirmBackupResponse)(nil),     // 29: fogsum.v1.ConfirmBackupResponse
-	(*ImportOutcomesRequest)(nil),     // 30: fogsum.v1.ImportOutcomesRequest
-	(*ImportOutcomesResponse)(nil),    // 31: fogsum.v1.ImportOutcomesResponse
-	(*GetStatusRequest)(nil),          // 32: fogsum.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),         // 33: fogsum.v1.GetStatusResponse
-	(*CenterNode)(nil),                // 34: fogsum.v1.CenterNode
-	(*Finding)(nil),                   // 35: fogsum.v1.Finding
-	(*ExplainRequest)(nil),            // 36: fogsum.v1.ExplainRequest
-	(*ExplainResponse)(nil),           // 37: fogsum.v1.ExplainResponse
-	(*FindMeterRequest)(nil),          // 38: fogsum.v1.FindMeterRequest
-	(*FindMeterResponse)(nil),         // 39: fogsum.v1.FindMeterResponse
-	(*MeterTotal)(nil),                // 40: fogsum.v1.MeterTotal
-	(*EnrollmentPeriod)(nil),          // 41: fogsum.v1.EnrollmentPeriod
-	nil,                               // 42: fogsum.v1.GetStatusResponse.FindingCountsEntry
-	(*Mesh)(nil),                      // 43: fogsum.v1.Mesh
-	(*Radio)(nil),                     // 44: fogsum.v1.Radio
-	(*StoreEpochKey)(nil),             // 45: fogsum.v1.StoreEpochKey
-	(*GroupState)(nil),                // 46: fogsum.v1.GroupState
+	(*GetRevisionRequest)(nil),        // 1: fogsum.v1.GetRevisionRequest
+	(*GetRevisionResponse)(nil),       // 2: fogsum.v1.GetRevisionResponse
+	(*SiteChange)(nil),                // 3: fogsum.v1.SiteChange
+	(*ApplyResponse)(nil),             // 4: fogsum.v1.ApplyResponse
+	(*FogNode)(nil),                   // 5: fogsum.v1.FogNode
+	(*Neighborhood)(nil),              // 6: fogsum.v1.Neighborhood
+	(*Token)(nil),                     // 7: fogsum.v1.Token
+	(*ListFogNodesRequest)(nil),       // 8: fogsum.v1.ListFogNodesRequest
+	(*ListFogNodesResponse)(nil),      // 9: fogsum.v1.ListFogNodesResponse
+	(*FogNodeStatus)(nil),             // 10: fogsum.v1.FogNodeStatus
+	(*ListMeshesRequest)(nil),         // 11: fogsum.v1.ListMeshesRequest
+	(*ListMeshesResponse)(nil),        // 12: fogsum.v1.ListMeshesResponse
+	(*MeshStatus)(nil),                // 13: fogsum.v1.MeshStatus
+	(*CollectorStatus)(nil),           // 14: fogsum.v1.CollectorStatus
+	(*ListNeighborhoodsRequest)(nil),  // 15: fogsum.v1.ListNeighborhoodsRequest
+	(*ListNeighborhoodsResponse)(nil), // 16: fogsum.v1.ListNeighborhoodsResponse
+	(*NeighborhoodStatus)(nil),        // 17: fogsum.v1.NeighborhoodStatus
+	(*ListRostersRequest)(nil),        // 18: fogsum.v1.ListRostersRequest
+	(*ListRostersResponse)(nil),       // 19: fogsum.v1.ListRostersResponse
+	(*ListEpochKeysRequest)(nil),      // 20: fogsum.v1.ListEpochKeysRequest
+	(*ListEpochKeysResponse)(nil),     // 21: fogsum.v1.ListEpochKeysResponse
+	(*ListTokensRequest)(nil),         // 22: fogsum.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),        // 23: fogsum.v1.ListTokensResponse
+	(*AddCenterNodeRequest)(nil),      // 24: fogsum.v1.AddCenterNodeRequest
+	(*AddCenterNodeResponse)(nil),     // 25: fogsum.v1.AddCenterNodeResponse
+	(*RemoveCenterNodeRequest)(nil),   // 26: fogsum.v1.RemoveCenterNodeRequest
+	(*RemoveCenterNodeResponse)(nil),  // 27: fogsum.v1.RemoveCenterNodeResponse
+	(*BackupRequest)(nil),             // 28: fogsum.v1.BackupRequest
+	(*BackupResponse)(nil),            // 29: fogsum.v1.BackupResponse
+	(*ConfirmBackupRequest)(nil),      // 30: fogsum.v1.ConfirmBackupRequest
+	(*ConfirmBackupResponse)(nil),     // 31: fogsum.v1.ConfirmBackupResponse
+	(*ImportOutcomesRequest)(nil),     // 32: fogsum.v1.ImportOutcomesRequest
+	(*ImportOutcomesResponse)(nil),    // 33: fogsum.v1.ImportOutcomesResponse
+	(*GetStatusRequest)(nil),          // 34: fogsum.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),         // 35: fogsum.v1.GetStatusResponse
+	(*CenterNode)(nil),                // 36: fogsum.v1.CenterNode
+	(*Finding)(nil),                   // 37: fogsum.v1.Finding
+	(*ExplainRequest)(nil),            // 38: fogsum.v1.ExplainRequest
+	(*ExplainResponse)(nil),           // 39: fogsum.v1.ExplainResponse
+	(*FindMeterRequest)(nil),          // 40: fogsum.v1.FindMeterRequest
+	(*FindMeterResponse)(nil),         // 41: fogsum.v1.FindMeterResponse
+	(*MeterTotal)(nil),                // 42: fogsum.v1.MeterTotal
+	(*EnrollmentPeriod)(nil),          // 43: fogsum.v1.EnrollmentPeriod
+	nil,                               // 44: fogsum.v1.GetStatusResponse.FindingCountsEntry
+	(*Mesh)(nil),                      // 45: fogsum.v1.Mesh
+	(*Radio)(nil),                     // 46: fogsum.v1.Radio
+	(*StoreEpochKey)(nil),             // 47: fogsum.v1.StoreEpochKey
+	(*GroupState)(nil),                // 48: fogsum.v1.GroupState
 }
 var file_admin_proto_depIdxs = []int32{
-	3,  // 0: fogsum.v1.ApplyRequest.fog_nodes:type_name -> fogsum.v1.FogNode
-	4,  // 1: fogsum.v1.ApplyRequest.neighborhoods:type_name -> fogsum.v1.Neighborhood
-	5,  // 2: fogsum.v1.ApplyRequest.tokens:type_name -> fogsum.v1.Token
-	43, // 3: fogsum.v1.ApplyRequest.meshes:type_name -> fogsum.v1.Mesh
-	1,  // 4: fogsum.v1.ApplyRequest.site_changes:type_name -> fogsum.v1.SiteChange
-	44, // 5: fogsum.v1.FogNode.radio:type_name -> fogsum.v1.Radio
-	8,  // 6: fogsum.v1.ListFogNodesResponse.nodes:type_name -> fogsum.v1.FogNodeStatus
-	3,  // 7: fogsum.v1.FogNodeStatus.node:type_name -> fogsum.v1.FogNode
-	11, // 8: fogsum.v1.ListMeshesResponse.meshes:type_name -> fogsum.v1.MeshStatus
-	43, // 9: fogsum.v1.MeshStatus.mesh:type_name -> fogsum.v1.Mesh
-	12, // 10: fogsum.v1.MeshStatus.collectors:type_name -> fogsum.v1.CollectorStatus
-	15, // 11: fogsum.v1.ListNeighborhoodsResponse.neighborhoods:type_name -> fogsum.v1.NeighborhoodStatus
-	4,  // 12: fogsum.v1.NeighborhoodStatus.neighborhood:type_name -> fogsum.v1.Neighborhood
-	1,  // 13: fogsum.v1.NeighborhoodStatus.site_changes:type_name -> fogsum.v1.SiteChange
-	45, // 14: fogsum.v1.ListEpochKeysResponse.keys:type_name -> fogsum.v1.StoreEpochKey
-	5,  // 15: fogsum.v1.ListTokensResponse.tokens:type_name -> fogsum.v1.Token
-	34, // 16: fogsum.v1.GetStatusResponse.center_nodes:type_name -> fogsum.v1.CenterNode
-	42, // 17: fogsum.v1.GetStatusResponse.finding_counts:type_name -> fogsum.v1.GetStatusResponse.FindingCountsEntry
-	35, // 18: fogsum.v1.GetStatusResponse.findings:type_name -> fogsum.v1.Finding
-	12, // 19: fogsum.v1.GetStatusResponse.collectors:type_name -> fogsum.v1.CollectorStatus
-	46, // 20: fogsum.v1.ExplainResponse.state:type_name -> fogsum.v1.GroupState
-	11, // 21: fogsum.v1.ExplainResponse.mesh:type_name -> fogsum.v1.MeshStatus
-	35, // 22: fogsum.v1.ExplainResponse.quarantine:type_name -> fogsum.v1.Finding
-	41, // 23: fogsum.v1.FindMeterResponse.enrollments:type_name -> fogsum.v1.EnrollmentPeriod
-	40, // 24: fogsum.v1.FindMeterResponse.recent_totals:type_name -> fogsum.v1.MeterTotal
+	5,  // 0: fogsum.v1.ApplyRequest.fog_nodes:type_name -> fogsum.v1.FogNode
+	6,  // 1: fogsum.v1.ApplyRequest.neighborhoods:type_name -> fogsum.v1.Neighborhood
+	7,  // 2: fogsum.v1.ApplyRequest.tokens:type_name -> fogsum.v1.Token
+	45, // 3: fogsum.v1.ApplyRequest.meshes:type_name -> fogsum.v1.Mesh
+	3,  // 4: fogsum.v1.ApplyRequest.site_changes:type_name -> fogsum.v1.SiteChange
+	46, // 5: fogsum.v1.FogNode.radio:type_name -> fogsum.v1.Radio
+	10, // 6: fogsum.v1.ListFogNodesResponse.nodes:type_name -> fogsum.v1.FogNodeStatus
+	5,  // 7: fogsum.v1.FogNodeStatus.node:type_name -> fogsum.v1.FogNode
+	13, // 8: fogsum.v1.ListMeshesResponse.meshes:type_name -> fogsum.v1.MeshStatus
+	45, // 9: fogsum.v1.MeshStatus.mesh:type_name -> fogsum.v1.Mesh
+	14, // 10: fogsum.v1.MeshStatus.collectors:type_name -> fogsum.v1.CollectorStatus
+	17, // 11: fogsum.v1.ListNeighborhoodsResponse.neighborhoods:type_name -> fogsum.v1.NeighborhoodStatus
+	6,  // 12: fogsum.v1.NeighborhoodStatus.neighborhood:type_name -> fogsum.v1.Neighborhood
+	3,  // 13: fogsum.v1.NeighborhoodStatus.site_changes:type_name -> fogsum.v1.SiteChange
+	47, // 14: fogsum.v1.ListEpochKeysResponse.keys:type_name -> fogsum.v1.StoreEpochKey
+	7,  // 15: fogsum.v1.ListTokensResponse.tokens:type_name -> fogsum.v1.Token
+	36, // 16: fogsum.v1.GetStatusResponse.center_nodes:type_name -> fogsum.v1.CenterNode
+	44, // 17: fogsum.v1.GetStatusResponse.finding_counts:type_name -> fogsum.v1.GetStatusResponse.FindingCountsEntry
+	37, // 18: fogsum.v1.GetStatusResponse.findings:type_name -> fogsum.v1.Finding
+	14, // 19: fogsum.v1.GetStatusResponse.collectors:type_name -> fogsum.v1.CollectorStatus
+	48, // 20: fogsum.v1.ExplainResponse.state:type_name -> fogsum.v1.GroupState
+	13, // 21: fogsum.v1.ExplainResponse.mesh:type_name -> fogsum.v1.MeshStatus
+	37, // 22: fogsum.v1.ExplainResponse.quarantine:type_name -> fogsum.v1.Finding
+	43, // 23: fogsum.v1.FindMeterResponse.enrollments:type_name -> fogsum.v1.EnrollmentPeriod
+	42, // 24: fogsum.v1.FindMeterResponse.recent_totals:type_name -> fogsum.v1.MeterTotal
 	25, // [25:25] is the sub-list for method output_type
 	25, // [25:25] is the sub-list for method input_type
 	25, // [25:25] is the sub-list for extension type_name
@@ -3213,14 +3342,15 @@ func file_admin_proto_init() {
 		return
 	}
 	file_center_proto_init()
-	file_admin_proto_msgTypes[33].OneofWrappers = []any{}
+	file_admin_proto_msgTypes[0].OneofWrappers = []any{}
+	file_admin_proto_msgTypes[35].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   43,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

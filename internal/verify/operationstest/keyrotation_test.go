@@ -37,7 +37,11 @@ if fogsum verify --deployment before.yaml after.jsonl; then exit 1; fi
 
 	// Keys that no center node has can be neither used nor made the only valid ones.
 	t.Log(t.runOperatorScript(`
+cp deployment/deployment.yaml previous.yaml
 fogsum center rotate-keys
+cp previous.yaml deployment/operator-0/deployment.yaml # as after an interrupted rotation
+fogsum center revoke-keys 2>&1 | grep 'still use previous keys'
+cp deployment/deployment.yaml deployment/operator-0/
 fogsum center revoke-keys 2>&1 | grep 'still use previous keys'
 fogsum roster rotate --all --from 1h --output early.proposal
 fogsum authority sign authority early.proposal --output early.signed --yes

@@ -198,9 +198,11 @@ func (c *Core) evaluateRound() {
 			foreignCount++ // A restore has replaced its disk.
 		}
 	}
-	coldStartCount := voterCount
-	if g.ticks >= omitDelayTicks &&
-		canOmitVoter(c.GetMembership(), voterCount, emptyDiskCount+foreignCount, replies[1:]) {
+	coldStartCount, lostDiskCount := voterCount, emptyDiskCount+foreignCount
+	if foreignCount == 0 && isFirstStartOfRestore(replies) {
+		lostDiskCount = 0
+	}
+	if g.ticks >= omitDelayTicks && canOmitVoter(c.GetMembership(), voterCount, lostDiskCount, replies[1:]) {
 		coldStartCount--
 	}
 	switch {
@@ -224,6 +226,22 @@ func (c *Core) evaluateRound() {
 	}
 }
 
+// isFirstStartOfRestore reports whether replies have the checkpoint of a restore, and no entry.
+// Their empty disks have then lost nothing: within the tolerated faults, one reply would have any committed entry.
+func isFirstStartOfRestore(replies []*rpc.GateReply) bool {
+	last := findLastPosition(replies)
+	return last.Term == initialTerm && last.Index > 1 // A bootstrap has index 1.
+}
+
+func findLastPosition(replies []*rpc.GateReply) (last Position) {
+	for _, reply := range replies {
+		if position := (Position{reply.LastTerm, reply.LastIndex}); last.IsBehind(position) {
+			last = position
+		}
+	}
+	return last
+}
+
 // canOmitVoter reports whether a cold start is safe without one voter. A majority
 // of an even voterCount outnumbers that voter and the tolerated rollbacks together.
 //
@@ -242,12 +260,8 @@ func canOmitVoter(membership *rpc.RaftMembership, voterCount, lostDiskCount int,
 func (c *Core) completeRound(replies []*rpc.GateReply) {
 	g := &c.gate
 	lowestTerm, highestTerm := replies[0].Term, replies[0].Term
-	var floor Position
 	for _, reply := range replies {
 		lowestTerm, highestTerm = min(lowestTerm, reply.Term), max(highestTerm, reply.Term)
-		if last := (Position{reply.LastTerm, reply.LastIndex}); floor.IsBehind(last) {
-			floor = last
-		}
 	}
 	if g.phase == phaseObserve {
 		g.phase, g.fenceTerm = phaseFence, highestTerm+1
@@ -258,7 +272,7 @@ func (c *Core) completeRound(replies []*rpc.GateReply) {
 	case lowestTerm < g.fenceTerm:
 		c.startRound(g.fenceTerm)
 	default:
-		g.phase, g.floor = phaseCatchUp, floor
+		g.phase, g.floor = phaseCatchUp, findLastPosition(replies)
 		c.resetRound(g.fenceTerm)
 		c.openGateIfCaughtUp()
 	}

@@ -228,3 +228,36 @@ func TestEmptyNodesOfARestoreGiveTheOldClusterNoQuorum(t *testing.T) {
 		}
 	}
 }
+
+// startRestoredCluster restores the first of size nodes, and starts all but the last.
+func startRestoredCluster(seed uint64, size int) (c *cluster, running []int) {
+	c = newCluster(seed, size, 0)
+	c.disks = []*Disk{newRestoredDisk(size)}
+	for node := range size - 1 {
+		c.disks, running = append(c.disks, NewDisk()), append(running, node)
+	}
+	c.cutPower(running...)
+	return c, running
+}
+
+func TestRestoredClusterStartsWithOneVoterAbsent(t *testing.T) {
+	for _, size := range []int{4, 6} {
+		for seed := range uint64(50) {
+			c, _ := startRestoredCluster(seed, size)
+			c.delayProbability = 0.5
+			c.requireCommit(t, 0)
+			c.restartNode(size-1, NewDisk())
+			c.requireLiveness(t)
+		}
+	}
+}
+
+func TestRestoredClusterCountsEmptyDisksAfterItsFirstCommit(t *testing.T) {
+	c, running := startRestoredCluster(1, 4)
+	c.requireCommit(t, 0)
+	c.disks[1], c.disks[2] = NewDisk(), NewDisk()
+	c.cutPower(running...)
+	if c.exerciseNodes(running...); c.findLeader() >= 0 {
+		t.Errorf("node %d leads with two empty disks and an absent voter", c.findLeader())
+	}
+}

@@ -25,8 +25,9 @@ var File_rpcgrpc_admin_proto protoreflect.FileDescriptor
 
 const file_rpcgrpc_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x13rpcgrpc/admin.proto\x12\tfogsum.v1\x1a\vadmin.proto2\xa7\t\n" +
-	"\x05Admin\x12B\n" +
+	"\x13rpcgrpc/admin.proto\x12\tfogsum.v1\x1a\vadmin.proto2\xf5\t\n" +
+	"\x05Admin\x12L\n" +
+	"\vGetRevision\x12\x1d.fogsum.v1.GetRevisionRequest\x1a\x1e.fogsum.v1.GetRevisionResponse\x12B\n" +
 	"\vApplyStream\x12\x17.fogsum.v1.ApplyRequest\x1a\x18.fogsum.v1.ApplyResponse(\x01\x12O\n" +
 	"\fListFogNodes\x12\x1e.fogsum.v1.ListFogNodesRequest\x1a\x1f.fogsum.v1.ListFogNodesResponse\x12I\n" +
 	"\n" +
@@ -46,70 +47,74 @@ const file_rpcgrpc_admin_proto_rawDesc = "" +
 	"\tFindMeter\x12\x1b.fogsum.v1.FindMeterRequest\x1a\x1c.fogsum.v1.FindMeterResponseB5Z3fogsum.example/fogsum/internal/protocol/rpc/rpcgrpcb\x06proto3"
 
 var file_rpcgrpc_admin_proto_goTypes = []any{
-	(*rpc.ApplyRequest)(nil),              // 0: fogsum.v1.ApplyRequest
-	(*rpc.ListFogNodesRequest)(nil),       // 1: fogsum.v1.ListFogNodesRequest
-	(*rpc.ListMeshesRequest)(nil),         // 2: fogsum.v1.ListMeshesRequest
-	(*rpc.ListNeighborhoodsRequest)(nil),  // 3: fogsum.v1.ListNeighborhoodsRequest
-	(*rpc.ListRostersRequest)(nil),        // 4: fogsum.v1.ListRostersRequest
-	(*rpc.ListEpochKeysRequest)(nil),      // 5: fogsum.v1.ListEpochKeysRequest
-	(*rpc.ListTokensRequest)(nil),         // 6: fogsum.v1.ListTokensRequest
-	(*rpc.AddCenterNodeRequest)(nil),      // 7: fogsum.v1.AddCenterNodeRequest
-	(*rpc.RemoveCenterNodeRequest)(nil),   // 8: fogsum.v1.RemoveCenterNodeRequest
-	(*rpc.BackupRequest)(nil),             // 9: fogsum.v1.BackupRequest
-	(*rpc.ConfirmBackupRequest)(nil),      // 10: fogsum.v1.ConfirmBackupRequest
-	(*rpc.ImportOutcomesRequest)(nil),     // 11: fogsum.v1.ImportOutcomesRequest
-	(*rpc.GetStatusRequest)(nil),          // 12: fogsum.v1.GetStatusRequest
-	(*rpc.ExplainRequest)(nil),            // 13: fogsum.v1.ExplainRequest
-	(*rpc.FindMeterRequest)(nil),          // 14: fogsum.v1.FindMeterRequest
-	(*rpc.ApplyResponse)(nil),             // 15: fogsum.v1.ApplyResponse
-	(*rpc.ListFogNodesResponse)(nil),      // 16: fogsum.v1.ListFogNodesResponse
-	(*rpc.ListMeshesResponse)(nil),        // 17: fogsum.v1.ListMeshesResponse
-	(*rpc.ListNeighborhoodsResponse)(nil), // 18: fogsum.v1.ListNeighborhoodsResponse
-	(*rpc.ListRostersResponse)(nil),       // 19: fogsum.v1.ListRostersResponse
-	(*rpc.ListEpochKeysResponse)(nil),     // 20: fogsum.v1.ListEpochKeysResponse
-	(*rpc.ListTokensResponse)(nil),        // 21: fogsum.v1.ListTokensResponse
-	(*rpc.AddCenterNodeResponse)(nil),     // 22: fogsum.v1.AddCenterNodeResponse
-	(*rpc.RemoveCenterNodeResponse)(nil),  // 23: fogsum.v1.RemoveCenterNodeResponse
-	(*rpc.BackupResponse)(nil),            // 24: fogsum.v1.BackupResponse
-	(*rpc.ConfirmBackupResponse)(nil),     // 25: fogsum.v1.ConfirmBackupResponse
-	(*rpc.ImportOutcomesResponse)(nil),    // 26: fogsum.v1.ImportOutcomesResponse
-	(*rpc.GetStatusResponse)(nil),         // 27: fogsum.v1.GetStatusResponse
-	(*rpc.ExplainResponse)(nil),           // 28: fogsum.v1.ExplainResponse
-	(*rpc.FindMeterResponse)(nil),         // 29: fogsum.v1.FindMeterResponse
+	(*rpc.GetRevisionRequest)(nil),        // 0: fogsum.v1.GetRevisionRequest
+	(*rpc.ApplyRequest)(nil),              // 1: fogsum.v1.ApplyRequest
+	(*rpc.ListFogNodesRequest)(nil),       // 2: fogsum.v1.ListFogNodesRequest
+	(*rpc.ListMeshesRequest)(nil),         // 3: fogsum.v1.ListMeshesRequest
+	(*rpc.ListNeighborhoodsRequest)(nil),  // 4: fogsum.v1.ListNeighborhoodsRequest
+	(*rpc.ListRostersRequest)(nil),        // 5: fogsum.v1.ListRostersRequest
+	(*rpc.ListEpochKeysRequest)(nil),      // 6: fogsum.v1.ListEpochKeysRequest
+	(*rpc.ListTokensRequest)(nil),         // 7: fogsum.v1.ListTokensRequest
+	(*rpc.AddCenterNodeRequest)(nil),      // 8: fogsum.v1.AddCenterNodeRequest
+	(*rpc.RemoveCenterNodeRequest)(nil),   // 9: fogsum.v1.RemoveCenterNodeRequest
+	(*rpc.BackupRequest)(nil),             // 10: fogsum.v1.BackupRequest
+	(*rpc.ConfirmBackupRequest)(nil),      // 11: fogsum.v1.ConfirmBackupRequest
+	(*rpc.ImportOutcomesRequest)(nil),     // 12: fogsum.v1.ImportOutcomesRequest
+	(*rpc.GetStatusRequest)(nil),          // 13: fogsum.v1.GetStatusRequest
+	(*rpc.ExplainRequest)(nil),            // 14: fogsum.v1.ExplainRequest
+	(*rpc.FindMeterRequest)(nil),          // 15: fogsum.v1.FindMeterRequest
+	(*rpc.GetRevisionResponse)(nil),       // 16: fogsum.v1.GetRevisionResponse
+	(*rpc.ApplyResponse)(nil),             // 17: fogsum.v1.ApplyResponse
+	(*rpc.ListFogNodesResponse)(nil),      // 18: fogsum.v1.ListFogNodesResponse
+	(*rpc.ListMeshesResponse)(nil),        // 19: fogsum.v1.ListMeshesResponse
+	(*rpc.ListNeighborhoodsResponse)(nil), // 20: fogsum.v1.ListNeighborhoodsResponse
+	(*rpc.ListRostersResponse)(nil),       // 21: fogsum.v1.ListRostersResponse
+	(*rpc.ListEpochKeysResponse)(nil),     // 22: fogsum.v1.ListEpochKeysResponse
+	(*rpc.ListTokensResponse)(nil),        // 23: fogsum.v1.ListTokensResponse
+	(*rpc.AddCenterNodeResponse)(nil),     // 24: fogsum.v1.AddCenterNodeResponse
+	(*rpc.RemoveCenterNodeResponse)(nil),  // 25: fogsum.v1.RemoveCenterNodeResponse
+	(*rpc.BackupResponse)(nil),            // 26: fogsum.v1.BackupResponse
+	(*rpc.ConfirmBackupResponse)(nil),     // 27: fogsum.v1.ConfirmBackupResponse
+	(*rpc.ImportOutcomesResponse)(nil),    // 28: fogsum.v1.ImportOutcomesResponse
+	(*rpc.GetStatusResponse)(nil),         // 29: fogsum.v1.GetStatusResponse
+	(*rpc.ExplainResponse)(nil),           // 30: fogsum.v1.ExplainResponse
+	(*rpc.FindMeterResponse)(nil),         // 31: fogsum.v1.FindMeterResponse
 }
 var file_rpcgrpc_admin_proto_depIdxs = []int32{
-	0,  // 0: fogsum.v1.Admin.ApplyStream:input_type -> fogsum.v1.ApplyRequest
-	1,  // 1: fogsum.v1.Admin.ListFogNodes:input_type -> fogsum.v1.ListFogNodesRequest
-	2,  // 2: fogsum.v1.Admin.ListMeshes:input_type -> fogsum.v1.ListMeshesRequest
-	3,  // 3: fogsum.v1.Admin.ListNeighborhoods:input_type -> fogsum.v1.ListNeighborhoodsRequest
-	4,  // 4: fogsum.v1.Admin.ListRosters:input_type -> fogsum.v1.ListRostersRequest
-	5,  // 5: fogsum.v1.Admin.ListEpochKeys:input_type -> fogsum.v1.ListEpochKeysRequest
-	6,  // 6: fogsum.v1.Admin.ListTokens:input_type -> fogsum.v1.ListTokensRequest
-	7,  // 7: fogsum.v1.Admin.AddCenterNode:input_type -> fogsum.v1.AddCenterNodeRequest
-	8,  // 8: fogsum.v1.Admin.RemoveCenterNode:input_type -> fogsum.v1.RemoveCenterNodeRequest
-	9,  // 9: fogsum.v1.Admin.Backup:input_type -> fogsum.v1.BackupRequest
-	10, // 10: fogsum.v1.Admin.ConfirmBackup:input_type -> fogsum.v1.ConfirmBackupRequest
-	11, // 11: fogsum.v1.Admin.ImportOutcomes:input_type -> fogsum.v1.ImportOutcomesRequest
-	12, // 12: fogsum.v1.Admin.GetStatus:input_type -> fogsum.v1.GetStatusRequest
-	13, // 13: fogsum.v1.Admin.Explain:input_type -> fogsum.v1.ExplainRequest
-	14, // 14: fogsum.v1.Admin.FindMeter:input_type -> fogsum.v1.FindMeterRequest
-	15, // 15: fogsum.v1.Admin.ApplyStream:output_type -> fogsum.v1.ApplyResponse
-	16, // 16: fogsum.v1.Admin.ListFogNodes:output_type -> fogsum.v1.ListFogNodesResponse
-	17, // 17: fogsum.v1.Admin.ListMeshes:output_type -> fogsum.v1.ListMeshesResponse
-	18, // 18: fogsum.v1.Admin.ListNeighborhoods:output_type -> fogsum.v1.ListNeighborhoodsResponse
-	19, // 19: fogsum.v1.Admin.ListRosters:output_type -> fogsum.v1.ListRostersResponse
-	20, // 20: fogsum.v1.Admin.ListEpochKeys:output_type -> fogsum.v1.ListEpochKeysResponse
-	21, // 21: fogsum.v1.Admin.ListTokens:output_type -> fogsum.v1.ListTokensResponse
-	22, // 22: fogsum.v1.Admin.AddCenterNode:output_type -> fogsum.v1.AddCenterNodeResponse
-	23, // 23: fogsum.v1.Admin.RemoveCenterNode:output_type -> fogsum.v1.RemoveCenterNodeResponse
-	24, // 24: fogsum.v1.Admin.Backup:output_type -> fogsum.v1.BackupResponse
-	25, // 25: fogsum.v1.Admin.ConfirmBackup:output_type -> fogsum.v1.ConfirmBackupResponse
-	26, // 26: fogsum.v1.Admin.ImportOutcomes:output_type -> fogsum.v1.ImportOutcomesResponse
-	27, // 27: fogsum.v1.Admin.GetStatus:output_type -> fogsum.v1.GetStatusResponse
-	28, // 28: fogsum.v1.Admin.Explain:output_type -> fogsum.v1.ExplainResponse
-	29, // 29: fogsum.v1.Admin.FindMeter:output_type -> fogsum.v1.FindMeterResponse
-	15, // [15:30] is the sub-list for method output_type
-	0,  // [0:15] is the sub-list for method input_type
+	0,  // 0: fogsum.v1.Admin.GetRevision:input_type -> fogsum.v1.GetRevisionRequest
+	1,  // 1: fogsum.v1.Admin.ApplyStream:input_type -> fogsum.v1.ApplyRequest
+	2,  // 2: fogsum.v1.Admin.ListFogNodes:input_type -> fogsum.v1.ListFogNodesRequest
+	3,  // 3: fogsum.v1.Admin.ListMeshes:input_type -> fogsum.v1.ListMeshesRequest
+	4,  // 4: fogsum.v1.Admin.ListNeighborhoods:input_type -> fogsum.v1.ListNeighborhoodsRequest
+	5,  // 5: fogsum.v1.Admin.ListRosters:input_type -> fogsum.v1.ListRostersRequest
+	6,  // 6: fogsum.v1.Admin.ListEpochKeys:input_type -> fogsum.v1.ListEpochKeysRequest
+	7,  // 7: fogsum.v1.Admin.ListTokens:input_type -> fogsum.v1.ListTokensRequest
+	8,  // 8: fogsum.v1.Admin.AddCenterNode:input_type -> fogsum.v1.AddCenterNodeRequest
+	9,  // 9: fogsum.v1.Admin.RemoveCenterNode:input_type -> fogsum.v1.RemoveCenterNodeRequest
+	10, // 10: fogsum.v1.Admin.Backup:input_type -> fogsum.v1.BackupRequest
+	11, // 11: fogsum.v1.Admin.ConfirmBackup:input_type -> fogsum.v1.ConfirmBackupRequest
+	12, // 12: fogsum.v1.Admin.ImportOutcomes:input_type -> fogsum.v1.ImportOutcomesRequest
+	13, // 13: fogsum.v1.Admin.GetStatus:input_type -> fogsum.v1.GetStatusRequest
+	14, // 14: fogsum.v1.Admin.Explain:input_type -> fogsum.v1.ExplainRequest
+	15, // 15: fogsum.v1.Admin.FindMeter:input_type -> fogsum.v1.FindMeterRequest
+	16, // 16: fogsum.v1.Admin.GetRevision:output_type -> fogsum.v1.GetRevisionResponse
+	17, // 17: fogsum.v1.Admin.ApplyStream:output_type -> fogsum.v1.ApplyResponse
+	18, // 18: fogsum.v1.Admin.ListFogNodes:output_type -> fogsum.v1.ListFogNodesResponse
+	19, // 19: fogsum.v1.Admin.ListMeshes:output_type -> fogsum.v1.ListMeshesResponse
+	20, // 20: fogsum.v1.Admin.ListNeighborhoods:output_type -> fogsum.v1.ListNeighborhoodsResponse
+	21, // 21: fogsum.v1.Admin.ListRosters:output_type -> fogsum.v1.ListRostersResponse
+	22, // 22: fogsum.v1.Admin.ListEpochKeys:output_type -> fogsum.v1.ListEpochKeysResponse
+	23, // 23: fogsum.v1.Admin.ListTokens:output_type -> fogsum.v1.ListTokensResponse
+	24, // 24: fogsum.v1.Admin.AddCenterNode:output_type -> fogsum.v1.AddCenterNodeResponse
+	25, // 25: fogsum.v1.Admin.RemoveCenterNode:output_type -> fogsum.v1.RemoveCenterNodeResponse
+	26, // 26: fogsum.v1.Admin.Backup:output_type -> fogsum.v1.BackupResponse
+	27, // 27: fogsum.v1.Admin.ConfirmBackup:output_type -> fogsum.v1.ConfirmBackupResponse
+	28, // 28: fogsum.v1.Admin.ImportOutcomes:output_type -> fogsum.v1.ImportOutcomesResponse
+	29, // 29: fogsum.v1.Admin.GetStatus:output_type -> fogsum.v1.GetStatusResponse
+	30, // 30: fogsum.v1.Admin.Explain:output_type -> fogsum.v1.ExplainResponse
+	31, // 31: fogsum.v1.Admin.FindMeter:output_type -> fogsum.v1.FindMeterResponse
+	16, // [16:32] is the sub-list for method output_type
+	0,  // [0:16] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

@@ -20,6 +20,7 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
+	Admin_GetRevision_FullMethodName       = "/fogsum.v1.Admin/GetRevision"
 	Admin_ApplyStream_FullMethodName       = "/fogsum.v1.Admin/ApplyStream"
 	Admin_ListFogNodes_FullMethodName      = "/fogsum.v1.Admin/ListFogNodes"
 	Admin_ListMeshes_FullMethodName        = "/fogsum.v1.Admin/ListMeshes"
@@ -41,6 +42,8 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 type AdminClient interface {
+	// GetRevision precedes each attempt of ApplyStream, AddCenterNode and RemoveCenterNode.
+	GetRevision(ctx context.Context, in *rpc.GetRevisionRequest, opts ...grpc.CallOption) (*rpc.GetRevisionResponse, error)
 	// ApplyStream commits the union of its messages atomically. Keep each under 4 MiB.
 	ApplyStream(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[rpc.ApplyRequest, rpc.ApplyResponse], error)
 	ListFogNodes(ctx context.Context, in *rpc.ListFogNodesRequest, opts ...grpc.CallOption) (*rpc.ListFogNodesResponse, error)
@@ -72,6 +75,16 @@ type adminClient struct {
 
 func NewAdminClient(cc grpc.ClientConnInterface) AdminClient {
 	return &adminClient{cc}
+}
+
+func (c *adminClient) GetRevision(ctx context.Context, in *rpc.GetRevisionRequest, opts ...grpc.CallOption) (*rpc.GetRevisionResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(rpc.GetRevisionResponse)
+	err := c.cc.Invoke(ctx, Admin_GetRevision_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
 }
 
 func (c *adminClient) ApplyStream(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[rpc.ApplyRequest, rpc.ApplyResponse], error) {
@@ -258,6 +271,8 @@ func (c *adminClient) FindMeter(ctx context.Context, in *rpc.FindMeterRequest, o
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
 type AdminServer interface {
+	// GetRevision precedes each attempt of ApplyStream, AddCenterNode and RemoveCenterNode.
+	GetRevision(context.Context, *rpc.GetRevisionRequest) (*rpc.GetRevisionResponse, error)
 	// ApplyStream commits the union of its messages atomically. Keep each under 4 MiB.
 	ApplyStream(grpc.ClientStreamingServer[rpc.ApplyRequest, rpc.ApplyResponse]) error
 	ListFogNodes(context.Context, *rpc.ListFogNodesRequest) (*rpc.ListFogNodesResponse, error)
@@ -291,6 +306,9 @@ type AdminServer interface {
 // pointer dereference when methods are called.
 type UnimplementedAdminServer struct{}
 
+func (UnimplementedAdminServer) GetRevision(context.Context, *rpc.GetRevisionRequest) (*rpc.GetRevisionResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetRevision not implemented")
+}
 func (UnimplementedAdminServer) ApplyStream(grpc.ClientStreamingServer[rpc.ApplyRequest, rpc.ApplyResponse]) error {
 	return status.Error(codes.Unimplemented, "method ApplyStream not implemented")
 }
@@ -355,6 +373,24 @@ func RegisterAdminServer(s grpc.ServiceRegistrar, srv AdminServer) {
 		t.testEmbeddedByValue()
 	}
 	s.RegisterService(&Admin_ServiceDesc, srv)
+}
+
+func _Admin_GetRevision_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(rpc.GetRevisionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).GetRevision(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_GetRevision_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).GetRevision(ctx, req.(*rpc.GetRevisionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
 }
 
 func _Admin_ApplyStream_Handler(srv interface{}, stream grpc.ServerStream) error {
@@ -602,6 +638,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "fogsum.v1.Admin",
 	HandlerType: (*AdminServer)(nil),
 	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "GetRevision",
+			Handler:    _Admin_GetRevision_Handler,
+		},
 		{
 			MethodName: "ListFogNodes",
 			Handler:    _Admin_ListFogNodes_Handler,

@@ -8,8 +8,14 @@ import (
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
-// ApplyParts has node commit the union of parts as one change.
+// ApplyParts has node commit the union of parts as one change. If the call fails, the node
+// may still commit it, but not after a later change.
 func ApplyParts(ctx context.Context, node AdminClient, parts ...*rpc.ApplyRequest) (*rpc.ApplyResponse, error) {
+	revision, err := node.GetRevision(ctx, &rpc.GetRevisionRequest{})
+	if err != nil {
+		return nil, err
+	}
+	parts = append([]*rpc.ApplyRequest{{ExpectedChangeCount: &revision.ChangeCount}}, parts...)
 	stream, err := node.ApplyStream(ctx)
 	for index := 0; err == nil && index < len(parts); index++ {
 		err = stream.Send(parts[index])

@@ -43,6 +43,13 @@ pause_time=$EPOCHSECONDS
 fogsum token create paused --scopes totals >/dev/null
 kill -CONT "$(<run/center-0.pid)"
 ((EPOCHSECONDS - pause_time < 20))
+fogsum status --wait >/dev/null
+kill -STOP "$(<run/center-0.pid)"
+fogsum token list >/dev/null
+pause_time=$EPOCHSECONDS
+fogsum node list | grep 'center-0 .*unreachable'
+kill -CONT "$(<run/center-0.pid)"
+((EPOCHSECONDS - pause_time < 15))
 
 echo '# Each of two concurrent changes of a mesh takes effect.'
 for _ in {1..10}; do

@@ -1,0 +1,8 @@
+# A paused center node delayed `status` by 16 s, and its drain by 30 s
+
+- **Found by** the model that tested [the fix for other commands](bug-paused-center-delays-commands.md).
+- **Cause.** Each probe of all nodes waited 8 s for the paused one.
+- **Fix.** Once a node has answered as ready, the others get its time again, plus 1 s, to complete their handshakes. Center nodes share a fast network, so their round trips are similar.
+  A connected node keeps the 8 s. So does the check of `roster apply` for the center's keys, which must not overlook a slow node.
+- **Cost.** A node whose handshake is that much slower is listed as `unreachable`.
+- **Test.** `TestCenterGrowthColdStartAndRestoreFromTheContinuousExport` in `internal/verify/operationstest` bounds `node list` by 15 s. It took 17 s.
