@@ -5,4 +5,4 @@
 - **Cause.** The check took the current serial from the operator's file, and the revocation from the directory's, which a rotation writes first.
 - **Fix.** Both use the directory's, which the revocation compares again under the lock.
 - **Cost.** None.
-- **Test.** `TestKeyRotation` in `internal/verify/operationstest`.
+- **Test.** `TestKeyRotation` in `internal/verify/operationstest`. The script shows the bug on the earlier program.

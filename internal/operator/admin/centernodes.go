@@ -70,7 +70,9 @@ func (c *Client) FetchStatus(ctx context.Context, findingLimit uint32) (*rpc.Get
 		case probe.err != nil:
 			failures += fmt.Sprintf("\n  %s: %s", c.Centers[index], status.Convert(probe.err).Message())
 		case best == nil, isMoreCurrent(candidate, best):
-			best = candidate
+			if best = candidate; probes[c.preferredIndex].err != nil {
+				c.preferredIndex = index
+			}
 		}
 	}
 	if best == nil {

@@ -229,17 +229,9 @@ func (c *Core) evaluateRound() {
 // isFirstStartOfRestore reports whether replies have the checkpoint of a restore, and no entry.
 // Their empty disks have then lost nothing: within the tolerated faults, one reply would have any committed entry.
 func isFirstStartOfRestore(replies []*rpc.GateReply) bool {
-	last := findLastPosition(replies)
-	return last.Term == initialTerm && last.Index > 1 // A bootstrap has index 1.
-}
-
-func findLastPosition(replies []*rpc.GateReply) (last Position) {
-	for _, reply := range replies {
-		if position := (Position{reply.LastTerm, reply.LastIndex}); last.IsBehind(position) {
-			last = position
-		}
-	}
-	return last
+	hasEntry := func(reply *rpc.GateReply) bool { return reply.LastTerm > initialTerm }
+	isRestored := func(reply *rpc.GateReply) bool { return reply.LastIndex > 1 } // A bootstrap has index 1.
+	return !slices.ContainsFunc(replies, hasEntry) && slices.ContainsFunc(replies, isRestored)
 }
 
 // canOmitVoter reports whether a cold start is safe without one voter. A majority
@@ -260,8 +252,12 @@ func canOmitVoter(membership *rpc.RaftMembership, voterCount, lostDiskCount int,
 func (c *Core) completeRound(replies []*rpc.GateReply) {
 	g := &c.gate
 	lowestTerm, highestTerm := replies[0].Term, replies[0].Term
+	var floor Position
 	for _, reply := range replies {
 		lowestTerm, highestTerm = min(lowestTerm, reply.Term), max(highestTerm, reply.Term)
+		if last := (Position{reply.LastTerm, reply.LastIndex}); floor.IsBehind(last) {
+			floor = last
+		}
 	}
 	if g.phase == phaseObserve {
 		g.phase, g.fenceTerm = phaseFence, highestTerm+1
@@ -272,7 +268,7 @@ func (c *Core) completeRound(replies []*rpc.GateReply) {
 	case lowestTerm < g.fenceTerm:
 		c.startRound(g.fenceTerm)
 	default:
-		g.phase, g.floor = phaseCatchUp, findLastPosition(replies)
+		g.phase, g.floor = phaseCatchUp, floor
 		c.resetRound(g.fenceTerm)
 		c.openGateIfCaughtUp()
 	}
