@@ -164,6 +164,7 @@ func (g *group) runClockStep(d *device, step clockStep) {
 // The meter's and the center's clocks contradict a waiting reading, and then change again.
 func TestDroppedReadingIsRestoredOnlyIfBothClocksAgreeWithIt(t *testing.T) {
 	const hour = time.Hour
+	restart := clockStep{downtime: time.Minute}
 	for name, c := range map[string]struct {
 		labelSkew time.Duration
 		steps     []clockStep
@@ -177,6 +178,7 @@ func TestDroppedReadingIsRestoredOnlyIfBothClocksAgreeWithIt(t *testing.T) {
 		"behind, then ahead at a start":   {-hour, []clockStep{{}, {hour, 0, time.Minute}, {}}},
 		"wrong, and wrong again":          {hour, []clockStep{{}, {hour, 0, 0}, {}}},
 		"wrong again until a restart":     {hour, []clockStep{{}, {hour, 0, 0}, {0, 0, time.Minute}}},
+		"wrong again, and two restarts":   {2 * hour, []clockStep{{}, {2 * hour, 0, 0}, restart, restart}},
 		"ahead, and off for as long":      {hour, []clockStep{{}, {0, 0, hour}}},
 		"ahead, and stopped while off":    {hour, []clockStep{{}, {-hour, 0, hour}, {}}},
 		"behind at each start":            {-hour, []clockStep{{}, {-hour, 0, time.Minute}, {}}},
