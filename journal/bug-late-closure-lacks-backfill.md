@@ -6,7 +6,7 @@
 - **Fix:** that omission violates the new rule `gap`. The planner warns and the authority refuses, and both name the lost period and the exception that keeps it. The totals are lost only by the logged exception `gap`.
   A removal of nearly all meters is treated alike.
 - **Cost:** a closure of live meters always needs an exception. One of meters that have uploaded too few keys still needs none after 7 days: no backfill exists for it.
-- **Test:** `TestLateClosureLosesNoTotalWithoutADecision` in `internal/authority` replaces the expected failure, in which that closure was signed without an exception.
+- **Test:** `TestLateClosureLosesNoTotalWithoutADecision` in `internal/authority` requires the refusal. The loss itself remains, so `TestClosureWithoutAnExceptionBackfillsTheExpiredRoster` is still expected to fail.
 
 ## Why no default keeps both the totals and privacy
 

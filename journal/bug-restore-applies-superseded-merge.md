@@ -11,3 +11,4 @@
 - **Cost:** one more field in the signed file of version 4, and in this case the operator must know the order. `roster apply` reports the superseded file as already present.
 - **Tests,** in `internal/authority`: `TestRestoreSkipsAMissedMergeThatAResetSuperseded` failed without the first fix, and `TestRestoreSkipsAScheduledMergeThatAResetSuperseded` without the second. `TestRestoreFollowsTheOrderOfAMergeAndAReset` has both orders.
   The [random sequences](bug-random-roster-sequences.md) now also pass the files that added nothing, shuffle them, replace certificates, and compare every past epoch.
+- **Still open:** the refusal. `TestRestoreSkipsAScheduledMergeThatAResetSuperseded` expects that failure without the option.

@@ -68,3 +68,34 @@ A model that had not written a change judged it. None of the tests of meter inpu
 | docs/promises.md | An overloaded link may make a total late | Weaker where the link has the rate. **Restored.** The known issues have those cases, and `TestKnownFailingRadioCases` the restarts. |
 | `TestEveryChangeBackfillsAnExpiredRoster/merge` | A missed merge replaces it | As strict on lost totals. The merge is now refused, and `TestMergeOrSplitOfAnExpiredNeighborhoodFollowsItsRotation` requires it to succeed after a backfill. |
 | `TestBackfillKeepsTheMembersFromBeforeAChange` | The backfill has the moved meter's key, not the destination | As strict: still only one lists it. |
+
+## Since `81c6e4c`
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| Seeds 7404694 and 7402083 of `TestSeedsOfASlowMeshBehindANAT` | Both pass | Only through their random draws: each plan omits a healthy meter with 1 of 16 other seeds. **Expected failure:** `TestPlansOfASlowMeshBehindANATPassWithOtherSeeds`. |
+| `TestClosureWithoutAnExceptionBackfillsTheExpiredRoster` | Replaced by a test of the refusal | Weaker. **Restored** as an expected failure. |
+| `TestRestoreSkipsAScheduledMergeThatAResetSuperseded`, the random sequences | A restore may ask for the order of its files | Stricter on history, but any refusal passed. The first **expects that failure**, and the sequences allow it only after a reset. |
+| `TestDroppedReadingIsRestoredOnlyIfBothClocksAgreeWithIt` | One case deleted, one downtime shortened | Weaker, because their rule gave wrong totals. **Restored** as expected failures in `TestTrueReadingOutlastsARestartUnderTwoWrongClocks`. |
+| `TestRisingSpikeOfAnIdleExportDoesNotEndTheReadings` | 25 readings, not 122 | Weaker, because its rule let wrong readings pass. It gets 27. **Restored** as an expected failure. |
+| `backfill-spends-moved-key`, `merge-backfill-old-firmware` | A rotation replaces a refused change | Weaker: no meter moved. **Restored:** the change follows the rotation. The move, merge and split pass. |
+| Three tests in `expiry_test.go` | They grant `gap` or `holders` | As strict: the authority refuses more. `TestExtensionPostponesNoErasureOnWhichARemovalRelies` granted both, and is **narrowed** to the one that each case needs. |
+| `2,150` under `kwh,cost`; three seeds of a lost relay address | Now expected failures | Weaker, and listed as `ambiguous-rows-refused` and `relay-address-stays-lost`. |
+| `renamed-holders-leave-early` | An exception in the set-up; another refusal counts | As strict: the set-up now needs it, the removal gets none, and `f674837` still shows the bug. |
+| `TestMoveAfterAKilledExportRepeatsNoRow`, `move-during-export-recovery:rename` | The real append; another temporary file | As strict: the earlier states no longer occur. Read only. |
+| `held-totals-coverage-100` | It deletes the outcome copies | As strict: with them there is no hold to check. Read only. |
+| `TestHeadSendsSeveralBundlesAndNoNoticeWhileMoreAreLeft` | A request from cursor 0 comes first | As strict: a first cursor of 5 now means that the head has restarted. |
+| `TestLateTotalOnAFullLinkIsSealedOneIntervalAfterItsLastReport`, `TestResetDuringACollectionKeepsItsTotal` | No excuse for a link that counts as down; a later reset | Stricter. Both are still expected to fail. |
+| simtest's meter and center clock, other harnesses, the Python relay | Optional faults; the service gets the clock; new signatures and protocol | As strict. |
+| The authority's privacy oracle | No meter leaves by a backfill, amended or not | Stays: a backfill lacks missed changes. It therefore checks no double enrollment in one. |
+| docs/promises.md | A later run, and one miss | No promise changed. |
+
+These rows had left the known issues since `ea56f9d`:
+
+| Row | Verdict |
+| --- | --- |
+| `late-closure-lacks-backfill` | Only refused: the totals are still lost or exposed. **Restored.** |
+| `restore-applies-superseded-merge` | The wrong rosters are fixed, but the restore still fails without an option. **Restored.** |
+| `nat-retries-avoid-leader`, `slow-follower-blocks-totals`, `backlog-behind-late-reports` | Fixed at the cause, with scripted tests. |
+| `unfetched-readings-after-faults` | Traced and fixed, except for `restart-under-wrong-clocks`. Its plan also passes with 16 other seeds. |
+| `killed-export-then-move` | Fixed on a file system with hard links. docs/deployment.md states that limit. |
