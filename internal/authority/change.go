@@ -48,7 +48,7 @@ type change struct {
 	added, removed []roster.Member
 	// joining lists the members that the registry does not have in this neighborhood.
 	joining []roster.Member
-	// isLeaving has the keys that previous lists and spec does not.
+	// isLeaving has the keys whose enrollment the change ends.
 	isLeaving map[keys.Public]bool
 	// linked has the other sides of its moves, also of abandoned ones.
 	linked []*change
@@ -104,7 +104,7 @@ func (c *change) compareMembers() (err error) {
 	if err := c.rebaseOnSchedule(); err != nil {
 		return err
 	}
-	c.isLeaving, c.joining = map[keys.Public]bool{}, nil
+	c.isLeaving, c.joining = c.findSupersededRemovals(), nil
 	for _, member := range c.removed {
 		c.isLeaving[member.Key] = true
 	}

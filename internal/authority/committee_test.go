@@ -99,11 +99,7 @@ func TestNewcomersGetFewSeatsForAYear(t *testing.T) {
 
 func TestHoldersCountWhileALaterEpochCanShareTheirKeys(t *testing.T) {
 	f := newFixture(t)
-	f.now = f.now.Add(40 * day)
-	rotation := f.proposeRotation("large")
-	rotation.ExpiryInterval = rotation.EffectiveInterval + 10*96
-	f.applyProposal(rotation)
-	short := f.findRoster("large")
+	short := f.applyShortEpoch()
 	f.darkIDs = repeatRow(200, "large-%d")
 	signed, _ := f.requireSignature(f.proposeReset("large"))
 	f.applySigned(signed)
@@ -143,4 +139,28 @@ func TestHoldersOfAnUnappliedEpochCountWhileItsReplacementHasTheirKeys(t *testin
 	unapplied, err := roster.Parse(missed.Rosters[0].Roster)
 	f.requireSuccess(err)
 	f.requireRefusal(f.proposeChanges(f.listOutgoingHolders(unapplied)[:7]...), "holders:large")
+}
+
+func TestHoldersCountWhenAClosureIsCancelledAtItsOwnInterval(t *testing.T) {
+	f := newFixture(t)
+	short := f.applyShortEpoch()
+	rows := f.listRetirements(short, 45)
+	f.extraLead, f.darkIDs = 18*day, repeatRow(200, "large-%d") // The cancellation shares the keys of short.
+	f.standingExceptions = []string{"gap:large"}
+	closure := f.proposeMerge("", "large")
+	f.applyProposal(closure)
+	f.extraLead, f.options.CancelsScheduled = 0, true
+	cancellation := f.proposeChanges(rows...)
+	cancellation.EffectiveInterval = closure.EffectiveInterval
+	_, _, err := f.signProposal(cancellation)
+	f.requireText(err, "45 of the 64 share holders")
+}
+
+// applyShortEpoch starts an epoch of "large" that is valid for 10 days, 40 days after the first.
+func (f *fixture) applyShortEpoch() *roster.Roster {
+	f.now = f.now.Add(40 * day)
+	rotation := f.proposeRotation("large")
+	rotation.ExpiryInterval = rotation.EffectiveInterval + 10*96
+	f.applyProposal(rotation)
+	return f.findRoster("large")
 }

@@ -159,6 +159,15 @@ func (r *Review) isDiscarded(number uint32) bool {
 	return latest != nil && latest.IsClosing() && r.getCenterVersion(number) == 0
 }
 
+// canPrecedeDiscard reports whether c may enroll a meter before the end of former, because that is in a discarded
+// neighborhood, which no proposal can name. It may not if that closure passed RuleClosure only by its later time.
+func (c *change) canPrecedeDiscard(former *enrollmentpb.MeterEnrollment) bool {
+	erasure := c.review.findErasureInterval(former.LiveUntilInterval)
+	return c.review.isDiscarded(former.Neighborhood) &&
+		(c.review.authority.signed[former.Neighborhood].GetLatest().FirstInterval < erasure ||
+			erasure <= c.firstInterval)
+}
+
 // isLinkDiscarded reports whether step has discarded the neighborhood of link, which may have been created again.
 func (c *change) isLinkDiscarded(step *enrollmentpb.SigningStep, link *enrollmentpb.StepLink) bool {
 	version := c.findCreationVersion(step, link)

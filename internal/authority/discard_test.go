@@ -266,3 +266,33 @@ func TestMergeCannotPrecedeTheStartOfItsSource(t *testing.T) {
 	_, err := enrollment.PlanClosure(f.fleet, []string{"split"}, "third", f.advanceOptions())
 	f.requireText(err, "has no meters to merge before")
 }
+
+func TestChangeCanPrecedeTheDiscardingOfASplit(t *testing.T) {
+	for name, propose := range map[string]func(*fixture, ...string) *enrollmentpb.RosterProposal{
+		"rotation": (*fixture).proposeRotation, "reset": (*fixture).proposeReset,
+	} {
+		for _, dayCount := range []uint32{2, 60} {
+			t.Run(fmt.Sprintf("%s days=%d", name, dayCount), func(t *testing.T) {
+				f, _ := newSplitFixture(t)
+				f.now = f.now.Add(2 * day)
+				join := f.proposeChanges("add,a,large")
+				join.EffectiveInterval += dayCount * 96
+				join.ExpiryInterval += dayCount * 96
+				f.applyProposal(join, discardExceptions...)
+				f.options.CancelsScheduled = true
+				proposal := propose(f, "large")
+				var exceptions []string
+				if dayCount == 60 { // A closure after the erasure has needed no exception.
+					exceptions = []string{"overlap:large"}
+					f.requireRefusal(proposal, exceptions...)
+				}
+				signed, _ := f.requireSignature(proposal, exceptions...)
+				f.applySigned(signed)
+				f.requireNoSplit()
+				if first := f.findRoster("large").FirstInterval; first != proposal.EffectiveInterval {
+					t.Errorf("the change starts at interval %d, expected %d", first, proposal.EffectiveInterval)
+				}
+			})
+		}
+	}
+}

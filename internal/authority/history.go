@@ -17,6 +17,7 @@ import (
 func (r *Review) advanceHistory(number, baseVersion uint32) *enrollmentpb.NeighborhoodHistory {
 	history := &enrollmentpb.NeighborhoodHistory{}
 	proto.Merge(history, r.authority.Histories[number])
+	r.migrateCommittees(history)
 	isOld := func(draw *enrollmentpb.CommitteeDraw) bool {
 		return r.authority.now.Sub(time.Unix(draw.UnixTime, 0)) >= drawWindow
 	}

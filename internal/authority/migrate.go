@@ -25,6 +25,20 @@ func (a *Authority) migrateRoot() error {
 	return atomicfile.Write(filepath.Join(a.path, RootName), a.root.EncodeFile(), 0o644)
 }
 
+// migrateCommittees extends each recent committee to the lifetime of its keys. An archive of version 3 has only its
+// roster's expiry, and may lack that roster. The epoch begins with its step or, if that is abandoned, with the next.
+func (r *Review) migrateCommittees(history *enrollmentpb.NeighborhoodHistory) {
+	for _, draw := range history.Draws {
+		steps := listStepsAfter(history, draw.Version-1)
+		for _, committee := range history.Committees {
+			if committee.Epoch == draw.Epoch && len(steps) > 0 {
+				committee.ExpiryInterval = max(committee.ExpiryInterval,
+					r.addDuration(steps[0].FirstInterval, roster.MaxEpochLength))
+			}
+		}
+	}
+}
+
 // deriveHistories derives the enrollments and the histories from the rosters, which
 // are all that an archive of version 1 holds. Their members become established
 // peers, and the meters that they removed are retired.

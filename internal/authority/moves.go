@@ -94,11 +94,12 @@ func (c *change) linkResetMoves() error {
 	for _, step := range c.history.Steps {
 		for _, link := range step.Links {
 			switch other := r.changeByNumber[link.Neighborhood]; {
+			case other == nil && r.isDiscarded(link.Neighborhood):
 			case other == nil && cancelsChanges && step.FirstInterval >= r.proposal.EffectiveInterval:
 				return fmt.Errorf("it would cancel one side of a signed move with %q; reset both",
 					r.authority.signed[link.Neighborhood].GetLatest().NeighborhoodID)
-			case other == nil && !c.isAbandoning && !r.isDiscarded(link.Neighborhood) &&
-				step.Version > c.claimedVersion && !c.isMissed(step) && step.FirstInterval < firstInterval:
+			case other == nil && !c.isAbandoning && step.Version > c.claimedVersion && !c.isMissed(step) &&
+				step.FirstInterval < firstInterval:
 				return fmt.Errorf("it would start after its unapplied move with %q; apply that first",
 					r.authority.signed[link.Neighborhood].GetLatest().NeighborhoodID)
 			case other != nil && c.history.CenterVersion < step.Version && other.history.CenterVersion < link.Version:

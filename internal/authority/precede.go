@@ -47,6 +47,37 @@ func (c *change) listLaterRemovals() (members []roster.Member) {
 	return members
 }
 
+// indexPendingRemovals returns, by neighborhood, the keys whose enrollment ends at currentInterval or later.
+func (r *Review) indexPendingRemovals() map[uint32][]keys.Public {
+	index := map[uint32][]keys.Public{}
+	for _, meter := range r.authority.Identities {
+		for _, enrollment := range []*enrollmentpb.MeterEnrollment{meter.Current, meter.Former} {
+			if enrollment.GetUntilInterval() >= max(r.currentInterval, 1) {
+				index[enrollment.Neighborhood] = append(index[enrollment.Neighborhood], keys.Public(meter.Key))
+			}
+		}
+	}
+	return index
+}
+
+// findSupersededRemovals returns the keys whose signed removal the change replaces: a later one, or a closure at
+// firstInterval, which has not passed RuleHolders. The registry has them even if no step does, as in an archive of
+// version 3, but it has no meter IDs.
+func (c *change) findSupersededRemovals() map[keys.Public]bool {
+	isSuperseded := map[keys.Public]bool{}
+	if c.isPreceding || c.previous == nil {
+		return isSuperseded
+	}
+	replacesClosure := c.previous.IsClosing() && !c.isClosing()
+	for _, key := range c.review.getPendingRemovals()[c.spec.Neighborhood] {
+		until := c.findLocalEnrollment(key).GetUntilInterval()
+		if until > c.firstInterval || until == c.firstInterval && replacesClosure {
+			isSuperseded[key] = true
+		}
+	}
+	return isSuperseded
+}
+
 // findLocalEnrollment returns the last enrollment of a registered key in this neighborhood, or nil.
 func (c *change) findLocalEnrollment(key keys.Public) *enrollmentpb.MeterEnrollment {
 	meter := c.review.authority.registry[key]

@@ -73,6 +73,8 @@ func TestCancellationBringsNoRemovalForwardPastTheRuleHolders(t *testing.T) {
 	f.applySigned(signed)
 	f.options.CancelsScheduled = true
 	f.requireRefusal(f.proposeChanges(rows...), "holders:large")
+	f.downgradeSteps()
+	f.requireRefusal(f.proposeChanges(rows...), "holders:large")
 }
 
 func TestMeterThatRetiresInPlaceOfItsMoveCannotReturn(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/protocol/deployment"
@@ -45,6 +46,8 @@ type Review struct {
 	changeByNumber map[uint32]*change
 	// getLeavingMeters reads every signed roster, so only a doubtful removal calls it.
 	getLeavingMeters func() map[string]*leavingMeter
+	// getPendingRemovals reads the whole registry at its first call.
+	getPendingRemovals func() map[uint32][]keys.Public
 }
 
 // Review reads and checks the proposal in the file at path. It changes nothing.
@@ -142,6 +145,7 @@ func (r *Review) addChange(proposed *enrollmentpb.ProposedRoster) *change {
 // pairRosters pairs each proposed roster with the last signed one.
 func (r *Review) pairRosters() error {
 	r.changeByNumber, r.getLeavingMeters = map[uint32]*change{}, r.indexLeavingMeters()
+	r.getPendingRemovals = sync.OnceValue(r.indexPendingRemovals)
 	isProposed := map[string]bool{}
 	for _, proposed := range r.proposal.Rosters {
 		if r.changeByNumber[proposed.Neighborhood] != nil || isProposed[proposed.NeighborhoodId] {

@@ -147,7 +147,8 @@ func (c *change) listEarlyArrivals() (members []roster.Member) {
 		}
 		source := c.review.changeByNumber[meter.Former.Neighborhood]
 		overlapUntil := meter.Current.OverlapUntilInterval
-		if source == nil || source.firstInterval > c.firstInterval || source.listsKey(member.Key) ||
+		isOneSided := source == nil || source.firstInterval > c.firstInterval || source.listsKey(member.Key)
+		if isOneSided && !c.canPrecedeDiscard(meter.Former) ||
 			c.firstInterval < overlapUntil && overlapUntil <= meter.Current.FromInterval {
 			members = append(members, member)
 		}
