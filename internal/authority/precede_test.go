@@ -117,3 +117,14 @@ func TestCancellationBringsNoSecondMoveBeforeTheExpiryOfTheFirstSource(t *testin
 	f.options.CancelsScheduled = true
 	f.requireRefusal(f.proposeChanges("move,third-1,small"), "overlap:small")
 }
+
+func TestCancellationBringsNoSecondMoveBeforeTheFirst(t *testing.T) {
+	f := newMoveFixture(t)
+	f.standingExceptions = []string{"move:large", "move:small"}
+	f.extraLead = 10 * day
+	f.applyChanges("move,third-1,large")
+	f.extraLead = 20 * day
+	f.applyProposal(f.proposeChanges("move,third-1,small"), "overlap:small")
+	f.extraLead, f.options.CancelsScheduled, f.omittedIDs = 0, true, []string{"third"}
+	f.requireRefusal(f.proposeChanges("move,third-1,small"), "overlap:small")
+}

@@ -148,8 +148,9 @@ func (c *change) listEarlyArrivals() (members []roster.Member) {
 		source := c.review.changeByNumber[meter.Former.Neighborhood]
 		overlapUntil := meter.Current.OverlapUntilInterval
 		isOneSided := source == nil || source.firstInterval > c.firstInterval || source.listsKey(member.Key)
-		if isOneSided && !c.canPrecedeDiscard(meter.Former) ||
-			c.firstInterval < overlapUntil && overlapUntil <= meter.Current.FromInterval {
+		// Before the meter arrives in its source, the third neighborhood still enrolls it.
+		isNewOverlap := overlapUntil <= meter.Current.FromInterval || c.firstInterval < meter.Former.FromInterval
+		if isOneSided && !c.canPrecedeDiscard(meter.Former) || c.firstInterval < overlapUntil && isNewOverlap {
 			members = append(members, member)
 		}
 	}
