@@ -147,8 +147,10 @@ func (c *change) listEarlyArrivals() (members []roster.Member) {
 		}
 		source := c.review.changeByNumber[meter.Former.Neighborhood]
 		overlapUntil := meter.Current.OverlapUntilInterval
-		if source == nil || source.firstInterval > c.firstInterval || source.listsKey(member.Key) ||
-			c.firstInterval < overlapUntil && overlapUntil <= meter.Current.FromInterval {
+		isOneSided := source == nil || source.firstInterval > c.firstInterval || source.listsKey(member.Key)
+		// Before the meter arrives in its source, the third neighborhood still enrolls it.
+		isNewOverlap := overlapUntil <= meter.Current.FromInterval || c.firstInterval < meter.Former.FromInterval
+		if isOneSided && !c.canPrecedeDiscard(meter.Former) || c.firstInterval < overlapUntil && isNewOverlap {
 			members = append(members, member)
 		}
 	}
