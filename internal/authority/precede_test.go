@@ -73,6 +73,8 @@ func TestCancellationBringsNoRemovalForwardPastTheRuleHolders(t *testing.T) {
 	f.applySigned(signed)
 	f.options.CancelsScheduled = true
 	f.requireRefusal(f.proposeChanges(rows...), "holders:large")
+	f.downgradeSteps()
+	f.requireRefusal(f.proposeChanges(rows...), "holders:large")
 }
 
 func TestMeterThatRetiresInPlaceOfItsMoveCannotReturn(t *testing.T) {
@@ -113,5 +115,16 @@ func TestCancellationBringsNoSecondMoveBeforeTheExpiryOfTheFirstSource(t *testin
 	f.applyProposal(f.proposeRotation("large", "small"))
 	f.applyProposal(f.scheduleLater(f.proposeChanges, "move,third-1,small"), "move:small")
 	f.options.CancelsScheduled = true
+	f.requireRefusal(f.proposeChanges("move,third-1,small"), "overlap:small")
+}
+
+func TestCancellationBringsNoSecondMoveBeforeTheFirst(t *testing.T) {
+	f := newMoveFixture(t)
+	f.standingExceptions = []string{"move:large", "move:small"}
+	f.extraLead = 10 * day
+	f.applyChanges("move,third-1,large")
+	f.extraLead = 20 * day
+	f.applyProposal(f.proposeChanges("move,third-1,small"), "overlap:small")
+	f.extraLead, f.options.CancelsScheduled, f.omittedIDs = 0, true, []string{"third"}
 	f.requireRefusal(f.proposeChanges("move,third-1,small"), "overlap:small")
 }

@@ -198,9 +198,11 @@ func (c *Core) evaluateRound() {
 			foreignCount++ // A restore has replaced its disk.
 		}
 	}
-	coldStartCount := voterCount
-	if g.ticks >= omitDelayTicks &&
-		canOmitVoter(c.GetMembership(), voterCount, emptyDiskCount+foreignCount, replies[1:]) {
+	coldStartCount, lostDiskCount := voterCount, emptyDiskCount+foreignCount
+	if foreignCount == 0 && isFirstStartOfRestore(replies) {
+		lostDiskCount = 0
+	}
+	if g.ticks >= omitDelayTicks && canOmitVoter(c.GetMembership(), voterCount, lostDiskCount, replies[1:]) {
 		coldStartCount--
 	}
 	switch {
@@ -222,6 +224,14 @@ func (c *Core) evaluateRound() {
 		maps.Copy(g.sessions, sessions)
 		c.startRound(g.poll.MinTerm)
 	}
+}
+
+// isFirstStartOfRestore reports whether replies have the checkpoint of a restore, and no entry.
+// Their empty disks have then lost nothing: within the tolerated faults, one reply would have any committed entry.
+func isFirstStartOfRestore(replies []*rpc.GateReply) bool {
+	hasEntry := func(reply *rpc.GateReply) bool { return reply.LastTerm > initialTerm }
+	isRestored := func(reply *rpc.GateReply) bool { return reply.LastIndex > 1 } // A bootstrap has index 1.
+	return !slices.ContainsFunc(replies, hasEntry) && slices.ContainsFunc(replies, isRestored)
 }
 
 // canOmitVoter reports whether a cold start is safe without one voter. A majority
