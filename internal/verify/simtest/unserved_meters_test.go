@@ -44,6 +44,14 @@ func TestReplicaWithTheMetersReplacesAMajorityWithoutThem(t *testing.T) {
 	}
 }
 
+func TestReplicaBehindANATReplacesAMajorityWithoutMeters(t *testing.T) {
+	plan := NewFaultFreePlan(0)
+	plan.Mesh.NATTimeout = longTiming.Cutoff * 2 / 3
+	knownbug.Expect(t, "majority-without-meters-keeps-mesh", "^published only after the partition", func() error {
+		return checkTotalThroughGateway(t, plan, 0, fogEndpoints)
+	})
+}
+
 func TestFollowerWithoutTheLeaderServesItsMeters(t *testing.T) {
 	const leaderEndpoints endpointSet = 1
 	knownbug.Expect(t, "gateway-without-leader-serves-nobody", "^published only after the partition", func() error {
@@ -64,9 +72,7 @@ func TestFollowersWithoutTheCenterRelayForANewNeighborhood(t *testing.T) {
 			s.commitRequest(&rpc.ApplyRequest{
 				Neighborhoods: []*rpc.Neighborhood{n.definition}, Rosters: [][]byte{s.signRoster(n.roster)},
 			})
-			for _, m := range s.meters[10:] {
-				s.installMeter(m)
-			}
+			s.installNewMeters(n)
 			s.advanceIntervals(20)
 			if id := (totalID{1, s.getOpenInterval() - 2}); !s.isPublished(id) {
 				s.failf(NoLostTotal, "%s is not published", id)
