@@ -1763,8 +1763,6 @@ type Result struct {
 	Route []byte `protobuf:"bytes,6,opt,name=route,proto3" json:"route,omitempty"`
 	// For CheckDiagnostic.
 	IsZero bool `protobuf:"varint,20,opt,name=is_zero,json=isZero,proto3" json:"is_zero,omitempty"`
-	// Accompanies state: the newest interval that has a Count and no outcome, or 0.
-	LastCountedInterval uint32 `protobuf:"varint,21,opt,name=last_counted_interval,json=lastCountedInterval,proto3" json:"last_counted_interval,omitempty"`
 	// Accompanies state: a majority of the replicas knows the mesh's fence in the request's assignment_version.
 	HasInformedMajority bool `protobuf:"varint,22,opt,name=has_informed_majority,json=hasInformedMajority,proto3" json:"has_informed_majority,omitempty"`
 	unknownFields       protoimpl.UnknownFields
@@ -1848,13 +1846,6 @@ func (x *Result) GetIsZero() bool {
 		return x.IsZero
 	}
 	return false
-}
-
-func (x *Result) GetLastCountedInterval() uint32 {
-	if x != nil {
-		return x.LastCountedInterval
-	}
-	return 0
 }
 
 func (x *Result) GetHasInformedMajority() bool {
@@ -2366,7 +2357,7 @@ const file_center_proto_rawDesc = "" +
 	"conclusive\x18\x03 \x01(\bR\n" +
 	"conclusive\x12%\n" +
 	"\x0efaulty_holders\x18\x04 \x03(\rR\rfaultyHolders\x12\x14\n" +
-	"\x05fence\x18\x05 \x01(\x04R\x05fence\"\xeb\x02\n" +
+	"\x05fence\x18\x05 \x01(\x04R\x05fence\"\xb7\x02\n" +
 	"\x06Result\x12#\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x0f.fogsum.v1.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12+\n" +
@@ -2375,7 +2366,6 @@ const file_center_proto_rawDesc = "" +
 	"\x06frozen\x18\x05 \x01(\v2\x11.fogsum.v1.FrozenR\x06frozen\x12\x14\n" +
 	"\x05route\x18\x06 \x01(\fR\x05route\x12\x17\n" +
 	"\ais_zero\x18\x14 \x01(\bR\x06isZero\x122\n" +
-	"\x15last_counted_interval\x18\x15 \x01(\rR\x13lastCountedInterval\x122\n" +
 	"\x15has_informed_majority\x18\x16 \x01(\bR\x13hasInformedMajority\">\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +

@@ -69,10 +69,13 @@ func TestFollowersWithoutTheCenterRelayForANewNeighborhood(t *testing.T) {
 			}
 			s.fogs[0].disconnectFrom(meterEndpoints, never/2)
 			n := s.createNeighborhood(10)
+			n.roster.FirstInterval = s.getOpenInterval() + 4
+			for slot := range n.roster.Members {
+				n.roster.Members[slot].From = n.roster.FirstInterval
+			}
 			s.commitRequest(&rpc.ApplyRequest{
 				Neighborhoods: []*rpc.Neighborhood{n.definition}, Rosters: [][]byte{s.signRoster(n.roster)},
 			})
-			s.installNewMeters(n)
 			s.advanceIntervals(20)
 			if id := (totalID{1, s.getOpenInterval() - 2}); !s.isPublished(id) {
 				s.failf(NoLostTotal, "%s is not published", id)
