@@ -6,4 +6,4 @@
 
 **Not fixed, and not attempted.** A follower would have to learn from its leaders which mesh has an unknown neighborhood.
 
-**Tests.** `TestFollowersWithoutTheCenterRelayForANewNeighborhood` in `internal/verify/simtest` is an expected failure. It enrolls new meters; `scenarios/finds/run.py followers-ignore-new-neighborhood` shows the split on real processes.
+**Tests.** None in CI; `scenarios/finds/run.py followers-ignore-new-neighborhood` shows the split on real processes.

@@ -10,6 +10,6 @@
 
 **Cost.** That bug is a known issue again. The two sides take turns: in `scenarios/finds/run.py majority-without-meters-keeps-mesh`, 10 of 12 totals are published, nearly all late (one run of each variant without a NAT).
 
-**Open behind a NAT.** The variant `primary-nat` still publishes none of 12. The cause was not traced. Probably the majority takes the mesh back while the lone leader [waits for meters](bug-nat-lone-leader-omits-receipted.md).
+**Open behind a NAT.** The variant `primary-nat` still publishes none of 12, as at `f674837`. `TestReplicaBehindANATReplacesAMajorityWithoutMeters` is an expected failure. The cause was not traced. Probably the majority takes the mesh back while the lone leader [waits for meters](bug-nat-lone-leader-omits-receipted.md).
 
 **Test.** `TestReplicaWithTheMetersReplacesAMajorityWithoutThem` in `internal/verify/simtest`. Its follower case was seen to fail with the attempt in place of the fix.

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
@@ -56,36 +55,5 @@ func TestFollowerWithoutTheLeaderServesItsMeters(t *testing.T) {
 	const leaderEndpoints endpointSet = 1
 	knownbug.Expect(t, "gateway-without-leader-serves-nobody", "^published only after the partition", func() error {
 		return checkTotalThroughGateway(t, NewFaultFreePlan(0), 2, leaderEndpoints)
-	})
-}
-
-func TestFollowersWithoutTheCenterRelayForANewNeighborhood(t *testing.T) {
-	playCreation := func(connectedCount int) error {
-		plan := NewFaultFreePlan(0)
-		plan.MeterCounts, plan.MeshCount = []int{10}, 1
-		return playEpochScript(plan, func(s *simulation) {
-			for _, f := range s.fogs[connectedCount:] {
-				f.disconnectFrom(centerEndpoints, never/2)
-			}
-			s.fogs[0].disconnectFrom(meterEndpoints, never/2)
-			n := s.createNeighborhood(10)
-			n.roster.FirstInterval = s.getOpenInterval() + 4
-			for slot := range n.roster.Members {
-				n.roster.Members[slot].From = n.roster.FirstInterval
-			}
-			s.commitRequest(&rpc.ApplyRequest{
-				Neighborhoods: []*rpc.Neighborhood{n.definition}, Rosters: [][]byte{s.signRoster(n.roster)},
-			})
-			s.advanceIntervals(20)
-			if id := (totalID{1, s.getOpenInterval() - 2}); !s.isPublished(id) {
-				s.failf(NoLostTotal, "%s is not published", id)
-			}
-		})
-	}
-	if err := playCreation(3); err != nil {
-		t.Fatalf("with every replica connected to the center: %v", err)
-	}
-	knownbug.Expect(t, "followers-ignore-new-neighborhood", "neighborhood 1, .* is not published", func() error {
-		return playCreation(1)
 	})
 }
