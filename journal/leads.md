@@ -14,5 +14,5 @@ The models that tested the fixes left these. [scenarios/finds](../scenarios/find
 - One campaign with relays omitted three readings, two of a meter that was briefly dark before its move. Another time, a restarted lone leader omitted two meters from an epoch's first total. Neither repeated.
 - From the code: a malicious fog node's manifest with the largest `servedFrom` is stored, and may disable the sync of `isBeforeEnrollment`.
 - Seen once: `roster cancel` of an epoch that carries a missed retirement needs the exception `retired`. That may be right, because the authority cannot know that the meter stayed.
-- From the code: keys that the fourth release marked as used after a missed reset still need `stale-key`, and [some of its committees](bug-previous-archive-hides-removal.md) keep their short protection.
+- From the code: keys that the fourth release marked as used after a missed reset still need `stale-key`.
 - Untested: whether `planExtension` or `reuseUnappliedKey` keeps a committee's keys beyond the rule `holders`, as [a replacement did](bug-replacement-outlasts-holder-rule.md).

@@ -1,11 +1,14 @@
 package authority_test
 
 import (
+	"errors"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
+	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 // Package compatibilitytest opens a directory that a release stored.
@@ -41,8 +44,9 @@ func (f *fixture) downgradeSteps() {
 	})
 }
 
-func TestCommitteeOfAnArchiveOfVersionThreeOutlastsItsRoster(t *testing.T) {
-	f := newFixture(t)
+// proposeRetirementAfterUpgrade retires 7 holders of a short epoch whose keys a reset still lists.
+// Version 3 stored the roster's expiry as the committee's. If isDeleted, it has also deleted that committee.
+func (f *fixture) proposeRetirementAfterUpgrade(isDeleted bool) *enrollmentpb.RosterProposal {
 	short := f.applyShortEpoch()
 	f.darkIDs = repeatRow(200, "large-%d")
 	signed, _ := f.requireSignature(f.proposeReset("large"))
@@ -50,8 +54,26 @@ func TestCommitteeOfAnArchiveOfVersionThreeOutlastsItsRoster(t *testing.T) {
 	f.applyChanges("add,a,large") // The archive drops short.
 	f.downgradeSteps()
 	f.editArchive(func(archive *enrollmentpb.AuthorityArchive) {
-		archive.Histories[short.Neighborhood].Committees[1].ExpiryInterval = short.ExpiryInterval
+		history := archive.Histories[short.Neighborhood]
+		if history.Committees[1].ExpiryInterval = short.ExpiryInterval; isDeleted {
+			history.Committees = slices.Delete(history.Committees, 1, 2)
+		}
 	})
 	f.now = f.now.Add(31 * day)
-	f.requireRefusal(f.proposeChanges(f.listOutgoingHolders(short)[:7]...), "holders:large")
+	return f.proposeChanges(f.listOutgoingHolders(short)[:7]...)
+}
+
+func TestCommitteeOfAnArchiveOfVersionThreeOutlastsItsRoster(t *testing.T) {
+	f := newFixture(t)
+	f.requireRefusal(f.proposeRetirementAfterUpgrade(false), "holders:large")
+}
+
+func TestCommitteeThatVersionThreeHasDeletedIsProtected(t *testing.T) {
+	f := newFixture(t)
+	knownbug.Expect(t, "previous-archive-hides-removal", "without an exception", func() error {
+		if _, _, err := f.signProposal(f.proposeRetirementAfterUpgrade(true)); err == nil {
+			return errors.New("7 holders retire without an exception")
+		}
+		return nil
+	})
 }
