@@ -144,6 +144,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [authority-holder-limit-bypass](bug-authority-holder-limit-bypass.md) | The authority signed the removal of 12 of 64 holders without an exception |
 | [backfill-enrolls-twice](bug-backfill-enrolls-twice.md) | A backfill enrolled a meter in two neighborhoods |
 | [backfill-holders-outlast-rule](bug-backfill-holders-outlast-rule.md) | A backfill's holders kept their keys after the rule `holders` had released them |
+| [backfill-omits-expired-dropouts](bug-backfill-omits-expired-dropouts.md) | A new fog disk got no copy of a dropout that had just expired |
 | [backfill-seats-carried-removals](bug-backfill-seats-carried-removals.md) | Up to 12 holders of a backfill could retire without an exception |
 | [backfill-spends-moved-key](bug-backfill-spends-moved-key.md) | A meter with earlier firmware never arrived from an expired neighborhood |
 | [backlog-behind-late-reports](bug-backlog-behind-late-reports.md) | Withheld totals waited until a meter had sent every newer report |
@@ -172,6 +173,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [collector-cut-from-two-of-five](bug-collector-cut-from-two-of-five.md) | With five replicas, a collector that reached three was left out |
 | [collector-on-time-in-outage](bug-collector-on-time-in-outage.md) | A mesh whose fog nodes were down read "on time" |
 | [concurrent-center-changes](bug-concurrent-center-changes.md) | Overlapping changes of center nodes left a wrong list in every `config.yaml` |
+| [concurrent-fog-replacements](bug-concurrent-fog-replacements.md) | Overlapping `node replace` commands chose the same fog number |
 | [concurrent-mesh-changes](bug-concurrent-mesh-changes.md) | Of two concurrent `mesh set` commands, one confirmed change could be lost |
 | [confirmation-waits-behind-pass](bug-confirmation-waits-behind-pass.md) | A total with wrong holders waited for the tests of all meters |
 | [copy-backlog-repeats-pages](bug-copy-backlog-repeats-pages.md) | A backlog of outcome copies crossed the backhaul once for each exchange |
@@ -183,6 +185,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [dark-through-two-epochs](bug-dark-through-two-epochs.md) | A meter that was dark through two epochs or a reset never synced |
 | [dashboard-proxy-drops-filter](bug-dashboard-proxy-drops-filter.md) | The dashboard's proxy dropped a malformed filter |
 | [dead-collector-keeps-acks](bug-dead-collector-keeps-acks.md) | A collector that failed with queued acks blocked them, and the primary's return |
+| [discarded-split-blocks-earlier-change](bug-discarded-split-blocks-earlier-change.md) | A discarded split blocked an earlier reset or rotation of its source |
 | [dismissed-hold-skips-copies](bug-dismissed-hold-skips-copies.md) | A restore lost the late totals of a dismissed hold |
 | [distant-reset-leaves-gap](bug-distant-reset-leaves-gap.md) | A reset long after the roster's expiry left a gap |
 | [drain-after-restore-fails](bug-drain-after-restore-fails.md) | A drain that a restore had undone could not be repeated |
@@ -227,6 +230,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [follower-report-injection](bug-follower-report-injection.md) | A follower could make later totals undecodable with invented reports |
 | [follower-trusts-leader-without-center](bug-follower-trusts-leader-without-center.md) | The only replica with the center never took over while a peer reached the leader |
 | [followers-ignore-moved-meter](bug-followers-ignore-moved-meter.md) | Followers ignored a meter that was dark during its move |
+| [followers-ignore-new-neighborhood](bug-followers-ignore-new-neighborhood.md) | Followers without the center relay nothing for a new neighborhood (open) |
 | [forged-epoch-after-short-absence](bug-forged-epoch-after-short-absence.md) | A meter that returned soon after a reset reported under the forged epoch |
 | [forged-epoch-report-undecodable](bug-forged-epoch-report-undecodable.md) | A meter that missed a reset made totals of the genuine epoch undecodable |
 | [forward-route-delays-revocation](bug-forward-route-delays-revocation.md) | A forward route delayed a meter's revocation of a certificate |
@@ -238,6 +242,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [future-counts-read-withheld](bug-future-counts-read-withheld.md) | After center clocks were ahead, healthy totals read `withheld` from their close on |
 | [gap-confirms-offset](bug-gap-confirms-offset.md) | The energy of a whole gap confirmed a register's jump |
 | [gap-outlasts-spike](bug-gap-outlasts-spike.md) | After a gap of over a day, a register that fell was accepted at once |
+| [gateway-without-leader-serves-nobody](bug-gateway-without-leader-serves-nobody.md) | Meters that reach only a follower without the leader are not served (open) |
 | [gmt-suffix-in-london](bug-gmt-suffix-in-london.md) | Times that end in `GMT` were refused on a device in London |
 | [header-without-wh](bug-header-without-wh.md) | Lines under a header in W, kW or `[kWh]` were read as Wh |
 | [held-totals-coverage-100](bug-held-totals-coverage-100.md) | A held total had `enrolled_count` 0 |
@@ -279,6 +284,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [long-query-aborted](bug-long-query-aborted.md) | A query that computed for 90 s was aborted over HTTP/2 |
 | [long-row-accepted](bug-long-row-accepted.md) | A number with an unquoted comma was cut at the comma |
 | [lost-disks-recover-late](bug-lost-disks-recover-late.md) | Totals recovered too late after the loss of every fog disk |
+| [majority-without-meters-keeps-mesh](bug-majority-without-meters-keeps-mesh.md) | A majority that heard no meter kept the mesh from the replica that heard them all |
 | [malformed-report-finalizes](bug-malformed-report-finalizes.md) | A malformed report made an earlier, correct total undecodable |
 | [merge-after-renewal](bug-merge-after-renewal.md) | A merge waits for keys after a renewal (open) |
 | [merge-backfill-old-firmware](bug-merge-backfill-old-firmware.md) | A merge of an expired neighborhood stopped the totals of its destination |
@@ -316,6 +322,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [offline-backup-lacks-applied-roster](bug-offline-backup-lacks-applied-roster.md) | An offline backup lacked a confirmed roster |
 | [offsets-table-size](bug-offsets-table-size.md) | One record of the wrong size blocked all share offsets of an epoch |
 | [old-epoch-quarantine](bug-old-epoch-quarantine.md) | A repaired meter stayed out of the late totals of the previous epoch |
+| [old-hold-has-final-rollups](bug-old-hold-has-final-rollups.md) | Roll-ups were final inside a hold that an earlier release had begun |
 | [old-rows-evict-current-readings](bug-old-rows-evict-current-readings.md) | Old rows evicted the newest readings |
 | [one-bad-line-ends-meter](bug-one-bad-line-ends-meter.md) | One bad line or stray quote ended the meter |
 | [one-sided-move](bug-one-sided-move.md) | A later signed file carried one side of a move |
@@ -329,9 +336,12 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [parquet-int96](bug-parquet-int96.md) | `fogsum verify` refused a true export with Spark's timestamps |
 | [pause-lost-at-new-epoch](bug-pause-lost-at-new-epoch.md) | The totals of an epoch that began during a center outage omitted paused meters |
 | [paused-center-delays-commands](bug-paused-center-delays-commands.md) | A paused center node delayed each operator command by 30 s |
+| [paused-center-delays-status](bug-paused-center-delays-status.md) | A paused center node delayed `status` by 16 s, and its drain by 30 s |
+| [paused-center-replays-change](bug-paused-center-replays-change.md) | A paused center node applied an abandoned change, and revived a revoked token |
 | [paused-meter-stale-manifest](bug-paused-meter-stale-manifest.md) | A paused meter took a stale manifest as current, and lost its readings since a rotation |
 | [planner-passes-refused-proposal](bug-planner-passes-refused-proposal.md) | The authority can refuse a proposal that the planner has passed (K18, open) |
 | [planner-refuses-missed-merge-remedy](bug-planner-refuses-missed-merge-remedy.md) | After a missed merge, the planner refused the prescribed rotation |
+| [previous-archive-hides-removal](bug-previous-archive-hides-removal.md) | Two fixes of the rule `holders` missed what the fourth release had signed |
 | [price-column-read-as-energy](bug-price-column-read-as-energy.md) | `Export (€/kWh)` was read as energy |
 | [probation-backlog](bug-probation-backlog.md) | A quarantined meter's untested reports spoiled provisional totals |
 | [probation-lost-at-rotation](bug-probation-lost-at-rotation.md) | Probation did not cross an epoch boundary when a total was late |
@@ -386,6 +396,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [restore-as-root](bug-restore-as-root.md) | A restore as root left a node that could not start |
 | [restore-keeps-generation](bug-restore-keeps-generation.md) | After 1 restore in 256, no meter synced |
 | [restore-loses-unexported-totals](bug-restore-loses-unexported-totals.md) | A restore lost the totals that were published after the last export |
+| [restore-needs-every-center](bug-restore-needs-every-center.md) | A restored center of six had no quorum with one machine gone |
 | [restore-orders-reset-by-version](bug-restore-orders-reset-by-version.md) | A restore refused the files from before and after a reset |
 | [restore-refuses-newer-replica](bug-restore-refuses-newer-replica.md) | A restore refused a newer fog node, and one row ended the import |
 | [restore-refuses-superseded-roster](bug-restore-refuses-superseded-roster.md) | A restore refused a file with a superseded roster |
@@ -399,6 +410,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [retry-period-forgotten-at-close](bug-retry-period-forgotten-at-close.md) | Behind a NAT, a close ended a late total's wait for retries |
 | [return-after-certificate-rotation](bug-return-after-certificate-rotation.md) | A meter that moved back after a new certificate never arrived |
 | [returned-follower-delays-total](bug-returned-follower-delays-total.md) | Behind a NAT, a follower's own outage delayed a total by an interval |
+| [revocation-after-interrupted-rotation](bug-revocation-after-interrupted-rotation.md) | After an interrupted `rotate-keys`, `revoke-keys` revoked the keys in use |
 | [revoke-keys-blocked-by-closure](bug-revoke-keys-blocked-by-closure.md) | `center revoke-keys` demanded the rotation of a closed neighborhood |
 | [rollup-final-before-import](bug-rollup-final-before-import.md) | A feeder's roll-up was final before the import had moved a neighborhood to it |
 | [roster-change-collapses-mesh](bug-roster-change-collapses-mesh.md) | A roster change that meters had not fetched by the close collapsed a multi-hop mesh |
@@ -417,6 +429,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [seal-on-overloaded-link](bug-seal-on-overloaded-link.md) | A total was sealed while an overloaded link was still delivering its reports |
 | [second-header-ignored](bug-second-header-ignored.md) | Rows below a second header were read by the first |
 | [second-late-key-after-restore](bug-second-late-key-after-restore.md) | A restore could give a slot a second late key, which holders ignored |
+| [second-restart-restores-reading](bug-second-restart-restores-reading.md) | A second restart restored readings that the first had forgotten |
 | [secret-cache-stale-center-key](bug-secret-cache-stale-center-key.md) | The secret cache returned secrets of the previous center key |
 | [selective-holders-cause-probation](bug-selective-holders-cause-probation.md) | Selectively wrong holders put healthy meters on probation |
 | [setup-backoff-on-idle-link](bug-setup-backoff-on-idle-link.md) | A first key setup took 14 minutes on an idle link |
@@ -485,4 +498,5 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [verify-trusts-parquet-statistics](bug-verify-trusts-parquet-statistics.md) | `fogsum verify` accepted a Parquet file whose statistics were altered |
 | [volatile-total-ignores-merge](bug-volatile-total-ignores-merge.md) | A total beyond the memory cap ignored the reports of other replicas |
 | [whole-cost-refuses-file](bug-whole-cost-refuses-file.md) | Two true rows of `2,150` cost a whole file |
+| [window-ignores-longer-round-trip](bug-window-ignores-longer-round-trip.md) | A backlog drained ten times slower after the backhaul's round trip had grown |
 | [wrong-responses-never-requested-again](bug-wrong-responses-never-requested-again.md) | A total stayed pending after its wrong holders were correct again |
