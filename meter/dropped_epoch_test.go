@@ -1,12 +1,16 @@
 package meter_test
 
 import (
+	"encoding/binary"
+	"fmt"
+	"math"
 	"testing"
 	"time"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rostersync"
 	"fogsum.example/fogsum/internal/protocol/wire"
 	"fogsum.example/fogsum/meter"
 )
@@ -77,5 +81,36 @@ func TestMeterThatFollowsARoundTripReportsNoLackOfEnrollment(t *testing.T) {
 	n.runIntervals(awayInterval+6, awayInterval+8)
 	if count := len(n.devices[0].listEvents(meter.EventNotEnrolled)); count > 0 {
 		t.Errorf("%d not_enrolled events, expected none", count)
+	}
+}
+
+// See journal/bug-forged-manifest-silences-meter.md.
+func TestMeterRecoversFromAManifestWithAFalseFirstInterval(t *testing.T) {
+	const addressSize, prefixSize = 7, 11
+	for _, servedFrom := range []uint32{math.MaxUint32 - 1, math.MaxUint32} {
+		t.Run(fmt.Sprint(servedFrom), func(t *testing.T) {
+			t.Parallel()
+			n := newNetwork(t)
+			g, d := n.startGroup(scheme.ElGamal, 1), n.devices[0]
+			g.schedule.RoundTime = 400 // On a busy link, the meter lets a request confirm its roster.
+			n.runInterval(firstInterval)
+			g.alterBody = func(_ *device, body []byte) []byte {
+				manifest, err := rostersync.ParseManifest(body[min(len(body), prefixSize):])
+				if err != nil || body[0] != byte(rostersync.SectionManifest) {
+					return body
+				}
+				manifest.Epochs[0].FirstInterval, g.alterBody = servedFrom, nil
+				manifest.Epochs = append(manifest.Epochs, manifest.Epochs[0])
+				section := manifest.Append(nil)
+				return append(binary.BigEndian.AppendUint32(body[:addressSize], uint32(len(section))), section...)
+			}
+			g.setRoute(0, 1, 2) // The new generation starts a sync.
+			if n.runIntervals(firstInterval+1, firstInterval+4); g.alterBody != nil {
+				t.Fatal("the meter has requested no manifest")
+			}
+			if g.reports[messageID{d, firstInterval + 4}] == nil || len(d.listEvents(meter.EventNotEnrolled)) > 0 {
+				t.Errorf("the meter has stopped reporting; events: %v", d.events)
+			}
+		})
 	}
 }

@@ -173,7 +173,9 @@ func (m *Meter) hasOpenEnrollment() bool {
 // isBeforeEnrollment reports whether a known enrollment starts after interval.
 func (m *Meter) isBeforeEnrollment(interval uint32) bool {
 	for e := range m.iterateEpochs {
-		if from := max(e.from, e.neighborhood.servedFrom); e.hasSlot() && interval < from && from < e.getEnd() {
+		// The unsigned servedFrom ends no open enrollment.
+		from := max(e.from, min(e.neighborhood.servedFrom, noEnd-1))
+		if e.hasSlot() && interval < from && from < e.getEnd() {
 			return true
 		}
 	}
