@@ -1,7 +1,7 @@
-# Removals after an erasure make an earlier one need an exception (open)
+# Removals after an erasure made an earlier one need an exception
 
 - **Found by** the model that tested the fixes of the authority. The fourth release has it.
-- **How it shows:** 7 holders are scheduled to retire on day 53. The retirement of one more today is refused under `holders`.
-- **Cause:** the rule counts the final members, and not those at the committee's erasure. It errs towards privacy.
-- **Not attempted.** A fix must count again whenever a removal moves forward or a committee's time is extended.
-- **Test:** `TestRemovalsAfterAnErasureBlockNoEarlierOne` in `internal/authority` is expected to fail.
+- **How it showed:** 7 holders were scheduled to retire on day 53. The retirement of one more today was refused under `holders`.
+- **Cause:** the rule counted the final members, and not those at the committee's erasure.
+- **Fix:** a holder counts if it leaves before the erasure. The rule counts again when a removal moves forward, or a new epoch postpones the erasure beyond a scheduled removal.
+- **Test:** `TestRemovalsAfterAnErasureBlockNoEarlierOne` in `internal/authority` fails without the fix. `TestRemovalCountsOnceItIsBroughtForwardBeforeTheErasure` and `TestReplacementPostponesNoErasureBeyondAScheduledRemoval` check the limit.

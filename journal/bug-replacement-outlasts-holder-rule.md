@@ -5,5 +5,4 @@
 - **Cause:** the 52 days assumed that the holders install the epoch. The operator can give it to other homes only. The random test's oracle makes the same assumption.
 - **Fix:** the committees of unapplied epochs count for as long as their replacement.
 - **Cost:** after a missed file, one more committee stays protected for that time.
-- **Not checked:** a replacement that follows removals which were signed for after the 52 days.
 - **Test:** `TestHoldersOfAnUnappliedEpochCountWhileItsReplacementHasTheirKeys` in `internal/authority` failed without the fix.

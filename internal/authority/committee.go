@@ -4,6 +4,7 @@ package authority
 // keys of both, so neither kind may hold many seats of a committee that is in use.
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -28,6 +29,9 @@ func (r *Review) recordCommittees(history *enrollmentpb.NeighborhoodHistory, ros
 		if index >= 0 {
 			committee := history.Committees[index]
 			committee.ExpiryInterval = max(committee.ExpiryInterval, r.findCommitteeExpiry(signed))
+			if len(committee.EpochKeys) == 0 { // An archive of version 3 lacks them.
+				committee.EpochKeys = r.newCommittee(signed).EpochKeys
+			}
 		} else if !signed.IsClosing() {
 			history.Committees = append(history.Committees, r.newCommittee(signed))
 		}
@@ -44,6 +48,7 @@ func (r *Review) newCommittee(signed *roster.Roster) *enrollmentpb.Committee {
 	committee := &enrollmentpb.Committee{Epoch: uint32(signed.Epoch), ExpiryInterval: r.findCommitteeExpiry(signed)}
 	for _, slot := range signed.Committee {
 		committee.HolderKeys = append(committee.HolderKeys, signed.Members[slot].Key[:]...)
+		committee.EpochKeys = append(committee.EpochKeys, signed.Members[slot].EpochKey[:]...)
 	}
 	return committee
 }
@@ -100,9 +105,40 @@ func (c *change) extendAbandonedCommittees() {
 	expiry := c.review.addDuration(c.firstInterval, roster.MaxEpochLength)
 	for _, committee := range c.history.Committees {
 		if c.isAbandoning && !c.isClosing() && committee.Epoch > c.history.UsedEpoch {
-			committee.ExpiryInterval = max(committee.ExpiryInterval, expiry)
+			c.extendCommittee(committee, expiry)
 		}
 	}
+}
+
+// extendRelistedCommittees keeps each committee for the lifetime of a new epoch that lists one of its keys. A holder
+// that gets its roster only after the expiry signs the unused key again. It follows every limitKeyLifetime.
+func (c *change) extendRelistedCommittees() {
+	if c.epochReason == "" {
+		return
+	}
+	isListed := map[keys.Public]bool{}
+	for _, member := range c.spec.Members {
+		isListed[member.EpochKey] = member.HasEpochKey()
+	}
+	expiry := c.review.addDuration(cmp.Or(c.keyOrigin, c.firstInterval), roster.MaxEpochLength)
+	c.review.recordCommittees(c.history, c.schedule) // An unused key outlasts the erasure that advanceHistory assumes.
+	for _, committee := range c.history.Committees {
+		if slices.ContainsFunc(roster.ParseKeys(committee.EpochKeys), func(k keys.Public) bool { return isListed[k] }) {
+			c.extendCommittee(committee, expiry)
+		}
+	}
+}
+
+// extendCommittee raises the expiry of committee, and checks the scheduled removals that relied on the earlier one.
+func (c *change) extendCommittee(committee *enrollmentpb.Committee, expiry uint32) {
+	if expiry <= committee.ExpiryInterval {
+		return
+	}
+	firstUnchecked := max(c.review.findErasureInterval(committee.ExpiryInterval), c.firstInterval+1)
+	committee.ExpiryInterval = expiry
+	c.checkCommittee(committee, c.finalMembers, func(key keys.Public) bool {
+		return c.findRemovalInterval(key) >= firstUnchecked
+	})
 }
 
 // checkHolders counts the holders that a committee has lost over all proposals. A new epoch
@@ -111,24 +147,37 @@ func (c *change) checkHolders(staying []roster.Member) {
 	if len(c.isLeaving) == 0 {
 		return
 	}
+	for _, committee := range c.history.Committees {
+		c.checkCommittee(committee, staying, func(key keys.Public) bool { return c.isLeaving[key] })
+	}
+}
+
+// checkCommittee reports too many holders that leave before the erasure of committee, if isAffected holds for one.
+func (c *change) checkCommittee(
+	committee *enrollmentpb.Committee, staying []roster.Member, isAffected func(keys.Public) bool,
+) {
 	isStaying := map[keys.Public]bool{}
 	for _, member := range staying {
 		isStaying[member.Key] = true
 	}
-	for _, committee := range c.history.Committees {
-		holders := roster.ParseKeys(committee.HolderKeys)
-		size, erasure := len(holders), c.review.findErasureInterval(committee.ExpiryInterval)
-		returned := roster.ParseKeys(committee.ReturnedKeys)
-		removed := slices.DeleteFunc(holders, func(key keys.Public) bool {
-			return isStaying[key] && !slices.Contains(returned, key)
-		})
-		if limit := roster.ComputeExposureLimit(size); len(removed) >= limit && c.firstInterval < erasure &&
-			slices.ContainsFunc(removed, func(key keys.Public) bool { return c.isLeaving[key] }) {
-			c.report(RuleHolders, "%d of the %d share holders of %s would have left, expected under %d until %s",
-				len(removed), size, describeEpoch(committee), limit, c.review.formatInterval(erasure))
-			return
-		}
+	holders, returned := roster.ParseKeys(committee.HolderKeys), roster.ParseKeys(committee.ReturnedKeys)
+	size, erasure := len(holders), c.review.findErasureInterval(committee.ExpiryInterval)
+	removed := slices.DeleteFunc(holders, func(key keys.Public) bool {
+		return (isStaying[key] || c.findRemovalInterval(key) >= erasure) && !slices.Contains(returned, key)
+	})
+	if limit := roster.ComputeExposureLimit(size); len(removed) >= limit && c.firstInterval < erasure &&
+		slices.ContainsFunc(removed, isAffected) && !c.violatesRule(RuleHolders) {
+		c.report(RuleHolders, "%d of the %d share holders of %s would have left, expected under %d until %s",
+			len(removed), size, describeEpoch(committee), limit, c.review.formatInterval(erasure))
 	}
+}
+
+// findRemovalInterval returns the interval at which a registered key leaves this neighborhood, or 0 if none is known.
+func (c *change) findRemovalInterval(key keys.Public) uint32 {
+	if c.isLeaving[key] {
+		return c.firstInterval
+	}
+	return c.findLocalEnrollment(key).GetUntilInterval()
 }
 
 // checkClosure stands in for the rules for peers and holders, which a closure breaks for every

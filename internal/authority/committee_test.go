@@ -1,6 +1,7 @@
 package authority_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/protocol/identity"
 	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
 
 func TestRetiredHoldersAreCountedUntilTheirRosterIsErased(t *testing.T) {
@@ -163,4 +165,75 @@ func (f *fixture) applyShortEpoch() *roster.Roster {
 	rotation.ExpiryInterval = rotation.EffectiveInterval + 10*96
 	f.applyProposal(rotation)
 	return f.findRoster("large")
+}
+
+// proposeRotationWithKeysOf returns a rotation for which the holders of r have signed their unused keys in r again,
+// as they do if they get the latest roster only after its expiry.
+func (f *fixture) proposeRotationWithKeysOf(r *roster.Roster) *enrollmentpb.RosterProposal {
+	rotation := f.proposeRotation("large")
+	proposed, epoch := rotation.Rosters[0], f.findRoster("large").Epoch+1
+	for _, slot := range r.Committee {
+		holder := r.Members[slot]
+		proposed.EpochKeys[slices.Index(proposed.MeterIds, holder.ID)] = identity.SignEpochKey(f.meterKeys[holder.Key],
+			f.fleet.Deployment, r.Neighborhood, epoch, holder.EpochKey, keys.SignatureRandomness{}).Append(nil)
+	}
+	return rotation
+}
+
+// See journal/bug-relisted-key-outlasts-holder-rule.md.
+func TestHoldersCountWhileALaterEpochListsTheirUnusedKeys(t *testing.T) {
+	for _, pauseDayCounts := range [][]int{{20}, {46}, {11, 35}} {
+		t.Run(fmt.Sprint("pauses=", pauseDayCounts), func(t *testing.T) {
+			f := newFixture(t)
+			short := f.applyShortEpoch()
+			start := f.now
+			for _, dayCount := range pauseDayCounts {
+				f.now = f.now.AddDate(0, 0, dayCount)
+				f.applyProposal(f.proposeRotationWithKeysOf(short))
+			}
+			rows := f.listOutgoingHolders(short)[:7]
+			f.now = start.Add(53 * day)
+			_, _, err := f.signProposal(f.proposeChanges(rows...))
+			f.requireText(err, "7 of the 64 share holders of epoch 2 ")
+		})
+	}
+}
+
+// See journal/bug-later-removals-block-swap.md.
+func TestRemovalsAfterAnErasureBlockNoEarlierOne(t *testing.T) {
+	f := newFixture(t)
+	first := f.findRoster("large")
+	f.applyProposal(f.scheduleLater(f.proposeRotation, "large"))
+	rows := f.listOutgoingHolders(first)
+	f.extraLead = 53 * day
+	f.applyChanges(rows[:7]...)
+	f.extraLead = 0
+	f.applyChanges(rows[7])
+}
+
+func TestRemovalCountsOnceItIsBroughtForwardBeforeTheErasure(t *testing.T) {
+	f := newFixture(t)
+	first := f.findRoster("large")
+	f.applyProposal(f.proposeRotation("large"))
+	rows := f.listOutgoingHolders(first)
+	f.extraLead = 53 * day
+	f.applyChanges(rows[:11]...) // They start an epoch, so the limit of amendments allows the others.
+	f.extraLead = 0
+	f.applyChanges(rows[1:4]...)
+	f.applyChanges(rows[11:14]...)
+	f.requireRefusal(f.proposeChanges(rows[14]), "holders:large")
+	f.requireRefusal(f.proposeChanges(rows[0]), "holders:large")
+}
+
+func TestReplacementPostponesNoErasureBeyondAScheduledRemoval(t *testing.T) {
+	f := newFixture(t)
+	short := f.applyShortEpoch()
+	rows := f.listRetirements(short, 7)
+	f.extraLead = day
+	f.requireSignature(f.proposeChanges(rows[:6]...))
+	f.extraLead = 53 * day
+	f.requireSignature(f.proposeChanges(rows[6]))
+	f.now, f.extraLead = f.now.Add(20*day), 0
+	f.requireRefusal(f.proposeRotationWithKeysOf(short), "holders:large")
+	f.requireSignature(f.proposeRotation("large"))
 }

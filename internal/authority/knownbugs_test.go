@@ -67,18 +67,3 @@ func TestMissedMergeOfAnExpiredNeighborhoodSharesNoKey(t *testing.T) {
 		return nil
 	})
 }
-
-// See journal/bug-later-removals-block-swap.md.
-func TestRemovalsAfterAnErasureBlockNoEarlierOne(t *testing.T) {
-	f := newFixture(t)
-	first := f.findRoster("large")
-	f.applyProposal(f.scheduleLater(f.proposeRotation, "large"))
-	rows := f.listOutgoingHolders(first)
-	f.extraLead = 53 * day
-	f.applyChanges(rows[:7]...)
-	f.extraLead = 0
-	knownbug.Expect(t, "later-removals-block-swap", "8 of the 64 share holders", func() error {
-		_, _, err := f.signProposal(f.proposeChanges(rows[7]))
-		return err
-	})
-}

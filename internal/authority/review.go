@@ -211,6 +211,7 @@ func (r *Review) buildRosters() error {
 		if err := c.adoptBackfillKeys(); err != nil {
 			return err
 		}
+		c.extendRelistedCommittees()
 		if c.rosters, err = c.buildRosters(); err != nil {
 			return err
 		}

@@ -403,7 +403,9 @@ type Committee struct {
 	// keys.Size bytes for each holder's long-term key.
 	HolderKeys []byte `protobuf:"bytes,3,opt,name=holder_keys,json=holderKeys,proto3" json:"holder_keys,omitempty"`
 	// Those of holder_keys that have been enrolled again after a time outside the neighborhood.
-	ReturnedKeys  []byte `protobuf:"bytes,4,opt,name=returned_keys,json=returnedKeys,proto3" json:"returned_keys,omitempty"`
+	ReturnedKeys []byte `protobuf:"bytes,4,opt,name=returned_keys,json=returnedKeys,proto3" json:"returned_keys,omitempty"`
+	// keys.Size bytes for each holder's epoch key. Empty if an archive of version 3 had dropped the roster.
+	EpochKeys     []byte `protobuf:"bytes,5,opt,name=epoch_keys,json=epochKeys,proto3" json:"epoch_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -462,6 +464,13 @@ func (x *Committee) GetHolderKeys() []byte {
 func (x *Committee) GetReturnedKeys() []byte {
 	if x != nil {
 		return x.ReturnedKeys
+	}
+	return nil
+}
+
+func (x *Committee) GetEpochKeys() []byte {
+	if x != nil {
+		return x.EpochKeys
 	}
 	return nil
 }
@@ -905,13 +914,15 @@ const file_enrollmentpb_archive_proto_rawDesc = "" +
 	"\x13key_origin_interval\x18\b \x01(\rR\x11keyOriginInterval\x12%\n" +
 	"\x0ecenter_version\x18\t \x01(\rR\rcenterVersion\x12'\n" +
 	"\x0fcenter_interval\x18\n" +
-	" \x01(\rR\x0ecenterInterval\"\x90\x01\n" +
+	" \x01(\rR\x0ecenterInterval\"\xaf\x01\n" +
 	"\tCommittee\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12'\n" +
 	"\x0fexpiry_interval\x18\x02 \x01(\rR\x0eexpiryInterval\x12\x1f\n" +
 	"\vholder_keys\x18\x03 \x01(\fR\n" +
 	"holderKeys\x12#\n" +
-	"\rreturned_keys\x18\x04 \x01(\fR\freturnedKeys\"\xf1\x02\n" +
+	"\rreturned_keys\x18\x04 \x01(\fR\freturnedKeys\x12\x1d\n" +
+	"\n" +
+	"epoch_keys\x18\x05 \x01(\fR\tepochKeys\"\xf1\x02\n" +
 	"\vSigningStep\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\rR\vbaseVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12%\n" +
