@@ -2,7 +2,8 @@ package fleet
 
 // Key setup runs hours before the first interval, and then all clocks step forward. A meter
 // trusts its roster only for one interval after it has heard from the fog, which a real one
-// would have done during those hours. This file keeps the step from costing a sync at the first close.
+// would have done after each reading, last in the first interval. This file stands in for that contact.
+// See journal/bug-simulated-confirmation-ends-early.md.
 
 import (
 	"cmp"
@@ -18,7 +19,7 @@ func (m *simulatedMeter) receiveFromFog(now meter.Time, datagram []byte, output 
 	f := m.shard.fleet
 	timing := f.Deployment.Timing
 	header, _, _ := wire.Split(datagram)
-	skippedCount := int64(f.FirstInterval) - 1 - int64(timing.IntervalAt(now.Wall))
+	skippedCount := int64(f.FirstInterval) - int64(timing.IntervalAt(now.Wall))
 	if skippedCount <= 0 || header.Type != wire.TypeSyncReply && header.Type != wire.TypeReportRequest {
 		return m.machine.Receive(now, datagram, output)
 	}
