@@ -54,6 +54,8 @@ func (s *shard) startReadings() {
 		for _, c := range s.collectors {
 			c.SetLimited()
 		}
+		s.advanceRadio()
+		s.usesEventTime = s.fleet.Scenario.Radio.Multihop != nil
 	})
 	s.scheduleInterval(0)
 }

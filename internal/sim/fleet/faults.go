@@ -78,7 +78,7 @@ func (f *Fleet) SetUnreachableNodes(nodes map[uint32]bool) { f.unreachableNodes.
 func (f *Fleet) isNodeReachable(node uint32) bool { return !(*f.unreachableNodes.Load())[node] }
 
 func (m *simulatedMeter) isDark() bool {
-	return m.shard.fleet.readClock() < m.silentUntil || slices.ContainsFunc(m.faults, func(fault *activeFault) bool {
+	return m.shard.readClock() < m.silentUntil || slices.ContainsFunc(m.faults, func(fault *activeFault) bool {
 		return !fault.awaitsDelivery && (fault.Action == scenario.MetersDark || fault.Action == scenario.MetersReboot)
 	})
 }

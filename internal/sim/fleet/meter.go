@@ -73,7 +73,7 @@ func (m *simulatedMeter) stepMachine(input meterInput) {
 		return
 	}
 	s, f := m.shard, m.shard.fleet
-	monotonic := f.readClock()
+	monotonic := s.readClock()
 	now := meter.Time{Wall: f.convertToWall(monotonic + f.Scenario.DrawMeterSkew(m.drawIndex)), Monotonic: monotonic}
 	s.output.Reset()
 	if err := input(m.machine, now, &s.output); err != nil {

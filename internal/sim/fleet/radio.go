@@ -3,6 +3,7 @@ package fleet
 // This file carries datagrams between the meters and their shard's socket, over package radio.
 
 import (
+	"bytes"
 	"fmt"
 	"net/netip"
 	"time"
@@ -14,7 +15,37 @@ import (
 
 // advanceRadio runs the links up to the present. Each of their events has its exact time, so a
 // shard that lags delays deliveries, and does not change what happens on the air.
-func (s *shard) advanceRadio() { s.radio.RunUntil(s.fleet.readClock()) }
+func (s *shard) advanceRadio() { s.radio.RunUntil(s.readClock()) }
+
+// readClock returns the monotonic time of the shard's meters.
+func (s *shard) readClock() time.Duration {
+	if s.usesEventTime {
+		return s.radio.Now()
+	}
+	return s.fleet.readClock()
+}
+
+// advanceToNextEvent is advanceRadio between two events. With usesEventTime it stops at the next one's due time.
+func (s *shard) advanceToNextEvent() {
+	end := s.fleet.readClock()
+	for s.usesEventTime {
+		if end = min(end, s.events.GetNextDue()); s.radio.GetNextDue() >= end {
+			break
+		}
+		s.radio.RunUntil(s.radio.GetNextDue())
+	}
+	s.radio.RunUntil(end)
+}
+
+// receiveInbound delays routeInbound, with usesEventTime, until the meters' time has reached the present.
+func (s *shard) receiveInbound(source netip.AddrPort, buffer []byte) {
+	datagram := bytes.Clone(buffer)
+	if s.usesEventTime {
+		s.events.Push(s.fleet.readClock(), func() { s.routeInbound(source, datagram) })
+	} else {
+		s.routeInbound(source, datagram)
+	}
+}
 
 // scheduleNow lets a link's event call a meter, which may itself be sending at that moment.
 func (s *shard) scheduleNow(run func()) { s.events.Push(s.radio.Now(), run) }

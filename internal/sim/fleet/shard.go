@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"bytes"
 	"context"
 	"net/netip"
 	"sync"
@@ -39,6 +38,9 @@ type shard struct {
 	// earlier input had computed, though real meters compute in parallel.
 	radio      events.Loop
 	collectors []*collector
+	// usesEventTime means that a meter acts at the due time of its event, however late the shard runs it. Otherwise a
+	// stall of the process would make all meters that it has delayed send at once, and collapse a multi-hop mesh.
+	usesEventTime bool
 	// rateFactor is the part of the links' rate that radio_degraded faults leave.
 	rateFactor float64
 	// hasDelayedFaults is set by the first after_ack fault.
@@ -95,19 +97,13 @@ func (s *shard) runLoop(ctx context.Context) {
 		s.commands = nil
 		s.mutex.Unlock()
 		for _, command := range commands {
+			s.advanceToNextEvent()
 			command()
 		}
 		// Datagrams only become events here, so the kernel's buffer drains between
 		// slices of computation.
-		receivedCount, drained := s.socket.Receive(func(source netip.AddrPort, datagram []byte) {
-			s.routeInbound(source, bytes.Clone(datagram))
-		})
-		s.advanceRadio()
-		sliceEnd := s.fleet.readClock() + timeSlice
-		for now := s.fleet.readClock(); s.events.GetNextDue() <= now && now < sliceEnd; now = s.fleet.readClock() {
-			s.events.Pop()()
-		}
-		s.advanceRadio()
+		receivedCount, drained := s.socket.Receive(s.receiveInbound)
+		s.runTimeSlice()
 		s.socket.Flush()
 		<-s.fleet.computingShards
 		if delay := min(s.events.GetNextDue(), s.radio.GetNextDue()) - s.fleet.readClock(); delay > 0 && drained {
@@ -132,6 +128,19 @@ func (s *shard) runLoop(ctx context.Context) {
 		}
 	}
 	s.fleet.Readings.Write(s.finished...)
+}
+
+// runTimeSlice runs the events that are due, for up to timeSlice.
+func (s *shard) runTimeSlice() {
+	s.advanceToNextEvent()
+	sliceEnd := s.fleet.readClock() + timeSlice
+	for now := s.fleet.readClock(); s.events.GetNextDue() <= now && now < sliceEnd; now = s.fleet.readClock() {
+		if s.usesEventTime {
+			s.advanceToNextEvent()
+		}
+		s.events.Pop()()
+	}
+	s.advanceToNextEvent()
 }
 
 func (s *shard) recordReading(reading record.Reading) {
