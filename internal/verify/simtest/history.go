@@ -24,6 +24,8 @@ type history struct {
 	// neighborhood, in version order.
 	signedRosters    map[string]*roster.Roster
 	committedRosters map[uint32][]*roster.Roster
+	// firstIntervals holds the first interval of each neighborhood that was created after the provisioning.
+	firstIntervals map[uint32]uint32
 	// entries is the center's log, and state the ledger after lastIndex.
 	entries      map[uint64][]byte
 	lastIndex    uint64
@@ -60,6 +62,7 @@ func newHistory() history {
 	return history{
 		metersByID: map[string]*meterNode{}, signedRosters: map[string]*roster.Roster{},
 		committedRosters: map[uint32][]*roster.Roster{},
+		firstIntervals:   map[uint32]uint32{},
 		entries:          map[uint64][]byte{}, proposals: map[totalID][]proposal{},
 		totals: map[totalID]*total{}, withholdings: map[totalID]*withholding{},
 		linkUsage: map[*meterNode]linkUsage{}, payloadSizes: map[*roster.Roster]int{},
@@ -118,7 +121,8 @@ func (s *simulation) observeLogEntry(
 		for _, interval := range slices.Concat(group.State.Frozen, group.State.Settled) {
 			s.observeTotal(reader, result.State, group, interval)
 		}
-		for interval := s.getFirstRosterInterval(); interval < group.State.SettledBefore; interval++ {
+		first := max(s.getFirstRosterInterval(), h.firstIntervals[group.Number])
+		for interval := first; interval < group.State.SettledBefore; interval++ {
 			s.observeTotal(reader, result.State, group, interval)
 		}
 	}
@@ -142,6 +146,10 @@ func (s *simulation) observeGroup(group *ledger.Group) {
 		}
 	}
 	if h.state == nil {
+		return
+	}
+	if h.state.GetGroup(number) == nil {
+		h.firstIntervals[number] = h.committedRosters[number][0].FirstInterval
 		return
 	}
 	previous := h.state.GetGroup(number).State
