@@ -149,6 +149,9 @@ func (m *Meter) eraseReadings(erased intervalRange, out *Output) error {
 }
 
 func (m *Meter) dropReports(isErased func(pendingReport) bool, out *Output) error {
+	m.refusals.reports = slices.DeleteFunc(m.refusals.reports, func(report refusedReport) bool {
+		return isErased(report.pendingReport)
+	})
 	for index := slices.IndexFunc(m.pending, isErased); index >= 0; index = slices.IndexFunc(m.pending, isErased) {
 		if err := m.settleReport(index, EventDropped, ErrEvicted, out); err != nil {
 			return err

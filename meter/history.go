@@ -5,8 +5,8 @@ package meter
 // Invariants:
 //   - An interval enters the history at most once, ever, in the same commit as
 //     its kindReport record. Only restoreDroppedReadings creates that record again,
-//     for a reading that was never encrypted, so a meter produces one report per
-//     interval across all epochs and neighborhoods.
+//     for a reading that was never encrypted, and restoreRefusedReports, with the same
+//     bytes. So a meter produces one report per interval across all epochs and neighborhoods.
 //   - An evicted interval is refused for ever: see eviction.go.
 
 import (

@@ -119,6 +119,7 @@ type Meter struct {
 	// clockOrigin is the wall time of monotonic time 0, as of the last Tick.
 	clockOrigin time.Time
 	clock       clockState
+	refusals    refusalState
 
 	connection      connection
 	droppedCount    uint64

@@ -58,8 +58,8 @@ const (
 	EventTooLate
 	// EventDropped means that the meter has stopped trying to deliver the
 	// reading: it was not enrolled for the interval, or the reading was evicted.
-	// One that is dropped after a clock step is still delivered, and ends with a second
-	// event, if that step is undone and the fog's time agrees.
+	// One that is dropped after a step of the meter's clock, or of most others, is still delivered,
+	// and ends with a second event, if that step is undone and the fog's time agrees.
 	EventDropped
 	// EventSetUp means that IsSetUp is true, after a start or a new roster.
 	EventSetUp

@@ -242,7 +242,7 @@ func (m *Meter) handleAck(now Time, e *epoch, replica int, ack wire.Ack, out *Ou
 		if !found { // Such an ack confirms nothing else.
 			return nil
 		}
-		return m.settleReport(index, EventDropped, errPremature, out)
+		return m.dropPrematureReport(now, index, out)
 	}
 	// Any other ack is a duplicate or a replay.
 	isCurrent := found || ack.Interval+1 >= m.getOpenInterval(now) && (n.poll.isActive || n.announcement != nil)
@@ -280,7 +280,9 @@ func (m *Meter) handleAck(now Time, e *epoch, replica int, ack wire.Ack, out *Ou
 		if found && ack.Generation == n.generation {
 			m.storeConfirmation(n, ack.Interval)
 		}
-		err = m.settleReports(e, ack, out)
+		if err = m.settleReports(e, ack, out); found && err == nil {
+			err = m.restoreRefusedReports(now, ack.Interval)
+		}
 	case !found:
 	case ack.Status == wire.StatusWrongEpoch:
 		n.confirmedThrough = 0
