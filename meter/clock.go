@@ -124,17 +124,23 @@ func (m *Meter) needsFogTime(now Time) bool {
 }
 
 // handleFogTime drops the readings that both the wall clock and the fog's time contradict, releases
-// those that only the wall clock does, and restores the dropped ones that neither does.
+// those that only the wall clock does, and restores the dropped ones that neither does. If the two also
+// contradict each other, the other meters' time can release a reading.
 func (m *Meter) handleFogTime(now Time, section []byte, out *Output) error {
-	fogTime, err := rostersync.ParseTime(section)
+	times, err := rostersync.ParseTime(section)
 	if err == nil {
 		err = m.observeClock(now)
 	}
-	c, skew, droppedCount := &m.clock, fogTime.Sub(now.Wall), len(m.clock.dropped)
+	c, skew, droppedCount := &m.clock, times.Center.Sub(now.Wall), len(m.clock.dropped)
+	// isOutvoted needs an exact lag. That of a reading from before the start includes the downtime.
+	isOutvoted := func(report *pendingReport) bool {
+		return skew.Abs() > m.getClockTolerance() && !times.Meters.IsZero() && !report.label.precedesStart &&
+			!m.isMislabelled(report, times.Meters.Sub(now.Wall))
+	}
 	for index := len(m.pending) - 1; index >= 0 && err == nil; index-- {
 		switch report := &m.pending[index]; {
 		case !m.isMislabelled(report, 0):
-		case m.isMislabelled(report, skew):
+		case m.isMislabelled(report, skew) && !isOutvoted(report):
 			c.dropped = append(c.dropped, *report)
 			err = m.settleReport(index, EventDropped, errMislabelled, out)
 		default:

@@ -40,6 +40,8 @@ type group struct {
 	forwards map[keys.Public][]byte
 	// skew is the error of the time section.
 	skew time.Duration
+	// medianSkew, if set, is the error of the meters' time in that section.
+	medianSkew *time.Duration
 	// alterBody, if set, replaces each body before it is authenticated.
 	alterBody func(d *device, body []byte) []byte
 	// status, if set, is the reply to every report and poll. The stub then sends no request.
@@ -283,7 +285,11 @@ func (g *group) makeReplies(d *device, node uint32, datagram []byte) (replies []
 			g.storeEpochKey(d, key)
 			body = g.server.RespondToUpload(d.key, body, true)
 		} else if rostersync.IsTimeRequest(body) {
-			body = rostersync.MakeTimeReply(body, g.network.getWallTime().Add(g.skew))
+			times := rostersync.Times{Center: g.network.getWallTime().Add(g.skew)}
+			if g.medianSkew != nil {
+				times.Meters = g.network.getWallTime().Add(*g.medianSkew)
+			}
+			body = rostersync.MakeTimeReply(body, times)
 		} else {
 			body = requireValue(g.server.Respond(requireValue(rostersync.RequestKey(body)), body))
 		}

@@ -233,3 +233,33 @@ func TestTrueReadingOutlastsARestartUnderTwoWrongClocks(t *testing.T) {
 		})
 	}
 }
+
+// The meter's and the center's clocks contradict a waiting reading, and are right from a restart on.
+func TestOtherMetersReleaseAReadingOnlyIfTheTwoClocksDisagree(t *testing.T) {
+	const hour = time.Hour
+	for name, c := range map[string]struct {
+		labelSkew, medianSkew time.Duration
+		step                  clockStep
+	}{
+		"behind, and the center ahead":      {0, 0, clockStep{-hour, hour, 0}},
+		"ahead, and the center further":     {0, 0, clockStep{hour, 2 * hour, 0}},
+		"corrected before the other meters": {-hour, -hour, clockStep{}},
+		"behind, and then further":          {-hour, 0, clockStep{-2 * hour, 0, 0}},
+		"ahead, and off for as long":        {hour, 0, clockStep{-hour, -2 * hour, hour}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t)
+			g, d := n.startGroup(scheme.ElGamal, 1), n.devices[0]
+			d.isDark, d.skew, g.medianSkew = true, c.labelSkew, &c.medianSkew
+			n.runUntil(firstInterval+10, 0)
+			interval := n.timing.IntervalAt(n.getWallTime().Add(d.skew)) - 1
+			d.checkError(d.recordReading(d.makeReading(interval)))
+			d.isDark = false
+			g.runClockStep(d, c.step)
+			g.runClockStep(d, clockStep{downtime: hour})
+			if isReported := g.reports[messageID{d, interval}] != nil; isReported != (c.labelSkew == 0) {
+				t.Errorf("isReported is %t with a labelSkew of %s", isReported, c.labelSkew)
+			}
+		})
+	}
+}

@@ -22,6 +22,7 @@ type MeterClock struct {
 type clockSample struct {
 	meter  Meter
 	origin time.Time
+	at     time.Duration
 }
 
 // Meter names a meter of the mesh.
@@ -34,7 +35,7 @@ type Meter struct {
 // that meter's earlier sample, so that one wrong clock cannot become the median.
 func (c *MeterClock) AddSample(meter Meter, at time.Duration, stated time.Time) {
 	c.samples = slices.DeleteFunc(c.samples, func(sample clockSample) bool { return sample.meter == meter })
-	c.samples = append(c.samples[max(len(c.samples)+1-ClockSampleCount, 0):], clockSample{meter, stated.Add(-at)})
+	c.samples = append(c.samples[max(len(c.samples)+1-ClockSampleCount, 0):], clockSample{meter, stated.Add(-at), at})
 	sorted := slices.SortedFunc(slices.Values(c.samples), func(a, b clockSample) int {
 		return a.origin.Compare(b.origin)
 	})
@@ -48,6 +49,11 @@ func (c *MeterClock) GetSampleTime() (at time.Duration, found bool) {
 
 // HasAllSamples reports whether the median is that of ClockSampleCount meters.
 func (c *MeterClock) HasAllSamples() bool { return len(c.samples) == ClockSampleCount }
+
+// HasAllSamplesSince reports whether the median is that of ClockSampleCount samples, none of them before since.
+func (c *MeterClock) HasAllSamplesSince(since time.Duration) bool {
+	return c.HasAllSamples() && c.samples[0].at >= since
+}
 
 // GetTime returns the meters' time at the monotonic time now.
 func (c *MeterClock) GetTime(now time.Duration) (stated time.Time, found bool) {

@@ -15,7 +15,12 @@ const minPrematureLead = 10 * time.Second
 
 // isPremature reports whether interval has over half of its length to come, at the time that origin gives.
 func (l *leader) isPremature(interval uint32, origin time.Time) bool {
-	return l.timing.CloseTime(interval).Sub(origin.Add(l.node.now)) > max(l.timing.Interval/2, minPrematureLead)
+	return l.timing.CloseTime(interval).Sub(origin.Add(l.node.now)) > l.getClockTolerance()
+}
+
+// getClockTolerance returns the error from which most of a reading belongs to another interval.
+func (l *leader) getClockTolerance() time.Duration {
+	return max(l.timing.Interval/2, minPrematureLead)
 }
 
 // isTooEarly reports whether a report of interval cannot be stored yet.

@@ -132,9 +132,27 @@ func (g *group) respondToSync(key keys.Public, body []byte) ([]byte, error) {
 		return rostersync.MakeEmptyReply(body), nil
 	}
 	if rostersync.IsTimeRequest(body) {
-		return rostersync.MakeTimeReply(body, g.node.clock.origin.Add(g.node.now)), nil
+		return g.makeTimeReply(body), nil
 	}
 	return g.config.syncServer.Respond(key, body)
+}
+
+// makeTimeReply adds the meters' time if its sample is complete and recent. While the first samples of a new leader
+// contradict the center's time, the reply is empty, so that the meter asks again.
+func (g *group) makeTimeReply(body []byte) []byte {
+	now := g.node.now
+	times := rostersync.Times{Center: g.node.clock.origin.Add(now)}
+	if l := g.mesh.leader; l != nil {
+		clock := &l.collection.Clock
+		switch median, found := clock.GetTime(now); {
+		case clock.HasAllSamplesSince(now - l.timing.Interval):
+			times.Meters = median
+		case found && !clock.HasAllSamples() && now < l.since+l.timing.Deadline &&
+			median.Sub(times.Center).Abs() > l.getClockTolerance():
+			return rostersync.MakeEmptyReply(body)
+		}
+	}
+	return rostersync.MakeTimeReply(body, times)
 }
 
 // mayBeEnrolledElsewhere reports whether the meter with key lacks an enrollment for any interval of the epochs of g,

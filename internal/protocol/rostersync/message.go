@@ -44,7 +44,7 @@ const (
 	// SectionForwards concatenates the signed routes of the meter's next neighborhood, and of
 	// each former one with unsettled totals.
 	SectionForwards
-	// SectionTime is the time on the center's clock, as the fog node follows it.
+	// SectionTime is the time on the center's clock, as the fog node follows it, and that of the meters.
 	SectionTime
 )
 

@@ -15,16 +15,30 @@ func IsTimeRequest(body []byte) bool {
 	return len(body) == RequestSize && Section(body[keys.Size]) == SectionTime
 }
 
+// Times is the content of SectionTime.
+type Times struct {
+	Center time.Time
+	// Meters is the median of the meters' clocks, or zero if the fog node has no recent sample.
+	Meters time.Time
+}
+
 // MakeTimeReply returns the reply body to a request for SectionTime.
-func MakeTimeReply(requestBody []byte, now time.Time) []byte {
-	section := binary.BigEndian.AppendUint64(nil, uint64(now.UnixMilli()))
+func MakeTimeReply(requestBody []byte, times Times) []byte {
+	section := binary.BigEndian.AppendUint64(nil, uint64(times.Center.UnixMilli()))
+	if !times.Meters.IsZero() {
+		section = binary.BigEndian.AppendUint64(section, uint64(times.Meters.UnixMilli()))
+	}
 	return makeReply(parseChunkAddress(requestBody[keys.Size:]), section)
 }
 
 // ParseTime decodes SectionTime.
-func ParseTime(section []byte) (time.Time, error) {
-	if len(section) != timeSize {
-		return time.Time{}, fmt.Errorf("time section has %d bytes, expected %d", len(section), timeSize)
+func ParseTime(section []byte) (Times, error) {
+	if len(section) != timeSize && len(section) != 2*timeSize {
+		return Times{}, fmt.Errorf("time section has %d bytes, expected %d or %d", len(section), timeSize, 2*timeSize)
 	}
-	return time.UnixMilli(int64(binary.BigEndian.Uint64(section))), nil
+	times := Times{Center: time.UnixMilli(int64(binary.BigEndian.Uint64(section)))}
+	if len(section) > timeSize {
+		times.Meters = time.UnixMilli(int64(binary.BigEndian.Uint64(section[timeSize:])))
+	}
+	return times, nil
 }

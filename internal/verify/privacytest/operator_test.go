@@ -121,7 +121,7 @@ func (e *epoch) answerSyncRequests(d *device, substitutes map[rostersync.Section
 			continue
 		}
 		if rostersync.IsTimeRequest(request) {
-			reply := rostersync.MakeTimeReply(request, e.now.Wall.Add(e.fogSkew))
+			reply := rostersync.MakeTimeReply(request, rostersync.Times{Center: e.now.Wall.Add(e.fogSkew)})
 			e.sendDatagram(d, e.makeHeader(wire.TypeSyncReply), reply)
 			continue
 		}

@@ -7,3 +7,9 @@ func TestReadingsAreFetchedSoonAfterRandomFaultsHaveHealed(t *testing.T) {
 	t.Parallel()
 	requireNoViolation(t, newTestSimulation(DrawPlan(8331043)))
 }
+
+// Two meters step back while the center is ahead, and then restart. See journal/bug-two-wrong-clocks-drop-reading.md.
+func TestOtherMetersOutvoteTwoWrongClocksBeforeARestart(t *testing.T) {
+	t.Parallel()
+	requireNoViolation(t, newTestSimulation(DrawPlan(9500147)))
+}
