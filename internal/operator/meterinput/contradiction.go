@@ -14,8 +14,8 @@ var errContradicted = fmt.Errorf("%w: the rows around this one contradict it", e
 
 // markContradictedSamples sets the error of each sample in the shortest run that explains a decrease: the
 // samples before it that are too high, or those after it that are too low. It leaves a single bad sample
-// to advanceRegister. It returns the number of samples with a decrease.
-func (r *registerSubtractor) markContradictedSamples(samples []fileSample) int {
+// to advanceRegister. It returns the number of samples with a decrease, from firstRowIndex on.
+func (r *registerSubtractor) markContradictedSamples(samples []fileSample, firstRowIndex int) int {
 	decreases := map[int]bool{}
 	for index := 1; index < len(samples); index++ {
 		for channel := range samples[index].channels {
@@ -24,7 +24,9 @@ func (r *registerSubtractor) markContradictedSamples(samples []fileSample) int {
 			if lowWh != 0 && r.computeChange(peakWh, lowWh) >= 0 || peakWh == lowWh {
 				continue
 			}
-			decreases[index] = true
+			if index >= firstRowIndex {
+				decreases[index] = true
+			}
 			before := slices.Clone(samples[max(0, index-1-maxFaultyRunLength):index])
 			slices.Reverse(before)
 			highCount := slices.IndexFunc(before, func(s fileSample) bool {
@@ -53,24 +55,59 @@ func (r *registerSubtractor) markContradictedSamples(samples []fileSample) int {
 	return len(decreases)
 }
 
-// listPrecedingSamples returns the stored sample and its registers before their latest rises, if it is
-// sound and precedes samples.
-func (r *registerSubtractor) listPrecedingSamples(samples []fileSample) []fileSample {
+// listPrecedingSamples returns what the stored sample shows of the rows before samples: its registers before their
+// latest rises, those before its jump if it has one, and itself unless samples repeat its time. It returns nil after
+// any other fault, or if samples begin earlier.
+func (r *registerSubtractor) listPrecedingSamples(samples []fileSample) (preceding []fileSample) {
 	b := &r.latest
+	hasJump := b.FaultInterval == b.Interval && slices.ContainsFunc(b.registers, hasOpenJump)
 	if len(samples) == 0 || len(samples[0].channels) != len(b.registers) ||
-		samples[0].Interval <= b.Interval || b.FaultInterval >= b.Interval {
+		samples[0].Interval < b.Interval || b.FaultInterval >= b.Interval && !hasJump {
 		return nil
 	}
-	var base, latest fileSample
-	base.Interval, base.channels = b.Interval-1, slices.Clone(samples[0].channels)
-	latest.Interval, latest.channels = b.Interval, slices.Clone(samples[0].channels)
-	for index, state := range b.registers {
-		base.channels[index].Wh, latest.channels[index].Wh = float64(state.Wh), float64(state.Wh)
-		if state.BaseWh != unknownWh {
-			base.channels[index].Wh = float64(min(state.BaseWh, state.Wh))
-		}
+	isRepeated := samples[0].Interval == b.Interval
+	hasRise := slices.ContainsFunc(b.registers, func(state register) bool { return state.BaseWh != unknownWh })
+	if isRepeated && !hasRise {
+		return nil // It may be the very first sample, which nothing confirms.
 	}
-	return []fileSample{base, latest}
+	addSample := func(interval uint32, getWh func(register) int64) {
+		var s fileSample
+		s.Interval, s.channels = interval, slices.Clone(samples[0].channels)
+		for index, state := range b.registers {
+			s.channels[index].Wh = float64(getWh(state))
+		}
+		preceding = append(preceding, s)
+	}
+	soundInterval := b.Interval
+	if hasJump {
+		soundInterval--
+	}
+	addSample(soundInterval-1, func(state register) int64 {
+		if state.BaseWh == unknownWh {
+			return getWhBeforeJump(state)
+		}
+		return min(state.BaseWh, getWhBeforeJump(state))
+	})
+	if hasJump {
+		addSample(soundInterval, getWhBeforeJump)
+	}
+	if !isRepeated {
+		addSample(b.Interval, func(state register) int64 { return state.Wh })
+	}
+	return preceding
+}
+
+// hasOpenJump reports whether a register that had risen is suspect after a large step in either direction.
+func hasOpenJump(state register) bool {
+	return state.isSuspect() && state.BaseWh != unknownWh &&
+		max(state.Wh-state.PeakWh, state.PeakWh-state.Wh) > maxUnconfirmedWh
+}
+
+func getWhBeforeJump(state register) int64 {
+	if hasOpenJump(state) {
+		return state.PeakWh
+	}
+	return state.Wh
 }
 
 // isJump reports whether channel rises into the last of samples by more than the rise before it makes plausible.

@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 // drawSolarRows returns the registers of a home that imports and exports in each interval.
@@ -103,4 +105,33 @@ func TestBadRunAtTheStartOfASecondFileGivesNoWrongReading(t *testing.T) {
 			}
 		}
 	}
+}
+
+// checkRunAtBoundary feeds two files that share sharedCount rows. The first ends with badCount of 5 scaled rows.
+func checkRunAtBoundary(t *testing.T, factor float64, badCount, sharedCount int) error {
+	const rowCount, firstBadIndex, runLength = 18, 6, 5
+	truth := listSteadyRows(rowCount, 412, 0)
+	rows, end := slices.Clone(truth), firstBadIndex+badCount
+	for index := firstBadIndex; index < firstBadIndex+runLength; index++ {
+		rows[index].wh[0] = int64(factor * float64(rows[index].wh[0]))
+	}
+	client, _ := recordAcrossRestarts(t, true, rows[:end], rows[end-sharedCount:])
+	if len(client.readings) < rowCount-runLength-faultReadingCount {
+		t.Errorf("too few readings: %s", client.formatReadings())
+	}
+	return checkReadings(truth, client.readings)
+}
+
+func TestBadRunAtTheBoundaryOfTwoFilesGivesNoWrongReading(t *testing.T) {
+	for _, factor := range []float64{0.1, 10} {
+		for _, c := range []struct{ badCount, sharedCount int }{{0, 1}, {1, 0}, {1, 1}} {
+			if err := checkRunAtBoundary(t, factor, c.badCount, c.sharedCount); err != nil {
+				t.Errorf("factor %g, %+v: %v", factor, c, err)
+			}
+		}
+	}
+}
+
+func TestBadRunThatRisesAtTheEndOfAFileGivesNoWrongReading(t *testing.T) {
+	knownbug.Expect(t, "bad-run-at-file-boundary", "is wrong", func() error { return checkRunAtBoundary(t, 10, 2, 0) })
 }

@@ -37,8 +37,9 @@ func (f *feeder) feedFile(ctx context.Context, path string) error {
 	decreaseCount := 0
 	if subtractor, isRegister := f.converter.(*registerSubtractor); isRegister {
 		allSamples := append(subtractor.listPrecedingSamples(samples), samples...)
-		decreaseCount = subtractor.markContradictedSamples(allSamples)
-		samples = allSamples[len(allSamples)-len(samples):]
+		firstRowIndex := len(allSamples) - len(samples)
+		decreaseCount = subtractor.markContradictedSamples(allSamples, firstRowIndex)
+		samples = allSamples[firstRowIndex:]
 	}
 	steps := make([]fileStep, len(samples))
 	detector := cumulativeDetector{minRiseCount: 1, minStepRatio: maxJumpFactor}
