@@ -44,6 +44,17 @@ type clockLabel struct {
 	stepSum time.Duration
 	// precedesStart means that the reading was recorded before this start.
 	precedesStart bool
+	// mayBeAhead is false if an earlier final ack showed that the clock was not ahead.
+	mayBeAhead bool
+}
+
+// makeRecord returns the kindReport record of an unencrypted reading: stepSum, then a 1 unless mayBeAhead.
+func (l *clockLabel) makeRecord(interval uint32) Entry {
+	value := binary.BigEndian.AppendUint64(make([]byte, reportPrefixSize), uint64(l.stepSum))
+	if !l.mayBeAhead {
+		value = append(value, 1)
+	}
+	return Entry{Key: kindReport.makeKey(uint64(interval)), Value: value}
 }
 
 // makeClockLabel returns nil unless the wall clock shows about the close of interval. Any other
@@ -53,7 +64,7 @@ func (m *Meter) makeClockLabel(now Time, reading Reading) *clockLabel {
 	if reading.HasOwnTimestamp || age.Abs() > m.getClockTolerance()/2 {
 		return nil
 	}
-	return &clockLabel{stepSum: m.clock.stepSum}
+	return &clockLabel{stepSum: m.clock.stepSum, mayBeAhead: m.mayBePremature(now, reading.Interval)}
 }
 
 // getClockTolerance returns the error from which most of a reading belongs to another interval.
@@ -69,8 +80,12 @@ func (m *Meter) observeClock(now Time) error {
 		elapsed := now.Monotonic - c.last.Monotonic
 		step, maxDrift = step-elapsed, min(maxDrift, maxClockJitter+elapsed/timerDriftDivisor)
 	}
+	var labels []Entry
 	if !c.last.Wall.IsZero() && step.Abs() > maxDrift {
 		c.stepSum, c.saveDueAt = c.stepSum+step, 0
+		if !c.isStarted && step > 0 && step <= maxRetention {
+			labels = m.discountDowntime(step)
+		}
 		if !c.isStarted && (step < 0 || step > m.getClockTolerance()) {
 			c.dropped = nil // An unknown part of this step is downtime.
 		}
@@ -81,7 +96,19 @@ func (m *Meter) observeClock(now Time) error {
 	if !needsRecord || !m.expireOrArmTimer(now, c.saveDueAt) {
 		return nil
 	}
-	return m.commitChanges(m.makeClockRecord())
+	return m.commitChanges(append(labels, m.makeClockRecord())...)
+}
+
+// discountDowntime keeps downtime from cancelling the correction of a clock that was ahead, before or after it.
+// It returns the changed records.
+func (m *Meter) discountDowntime(downtime time.Duration) (records []Entry) {
+	for _, report := range m.pending {
+		if label := report.label; label != nil && label.mayBeAhead {
+			label.stepSum += downtime
+			records = append(records, label.makeRecord(report.interval))
+		}
+	}
+	return records
 }
 
 // makeClockRecord returns the record that the caller must commit.

@@ -263,3 +263,57 @@ func TestOtherMetersReleaseAReadingOnlyIfTheTwoClocksDisagree(t *testing.T) {
 		})
 	}
 }
+
+// See journal/bug-downtime-hides-correction.md. The meter is dark during all steps.
+func TestDowntimeDoesNotCancelTheCorrectionOfAFastClock(t *testing.T) {
+	const hour, year = time.Hour, 365 * 24 * time.Hour
+	off := clockStep{downtime: hour}
+	for name, c := range map[string]struct {
+		hasFinalAck bool
+		labelSkew   time.Duration
+		steps       []clockStep
+	}{
+		"corrected, then off":           {true, hour, []clockStep{{}, off}},
+		"corrected, then off twice":     {false, hour, []clockStep{{}, off, off}},
+		"off, then corrected":           {true, hour, []clockStep{{hour, 0, hour}, {}}},
+		"right, and off":                {false, 0, []clockStep{off, off}},
+		"right, behind until a restart": {true, 0, []clockStep{{-hour, 0, 0}, off}},
+		"right, ahead from a restart":   {true, 0, []clockStep{{hour, 0, hour}, {}}},
+		"right, behind across one":      {false, 0, []clockStep{{-hour, 0, 0}, {-hour, 0, hour}, {}}},
+		"right, reset until a restart":  {false, 0, []clockStep{{-20 * year, 0, hour}, off}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if isReported := runDarkSteps(t, c.hasFinalAck, c.labelSkew, c.steps...); isReported != (c.labelSkew == 0) {
+				t.Errorf("isReported is %t with a labelSkew of %s", isReported, c.labelSkew)
+			}
+		})
+	}
+}
+
+// runDarkSteps records a reading under labelSkew, and keeps the meter dark until the end of steps.
+func runDarkSteps(t *testing.T, hasFinalAck bool, labelSkew time.Duration, steps ...clockStep) (isReported bool) {
+	n := newNetwork(t)
+	g, d := n.startGroup(scheme.ElGamal, 1), n.devices[0]
+	if hasFinalAck {
+		n.runInterval(firstInterval)
+	}
+	d.isDark, d.skew = true, labelSkew
+	n.runUntil(firstInterval+10, 0)
+	interval := n.timing.IntervalAt(n.getWallTime().Add(d.skew)) - 1
+	d.checkError(d.recordReading(d.makeReading(interval)))
+	for _, step := range steps {
+		g.runClockStep(d, step)
+	}
+	d.isDark = false
+	n.runFor(2 * time.Hour)
+	return g.reports[messageID{d, interval}] != nil
+}
+
+func TestTrueReadingWithoutAnEarlierAckOutlastsACorrectionWithoutPower(t *testing.T) {
+	knownbug.Expect(t, "restart-under-wrong-clocks", "is lost", func() error {
+		if !runDarkSteps(t, false, 0, clockStep{meterSkew: -time.Hour}, clockStep{downtime: time.Hour}) {
+			return errors.New("the reading is lost")
+		}
+		return nil
+	})
+}

@@ -29,9 +29,15 @@ type refusedReport struct {
 	openInterval uint32
 }
 
-// isPremature applies the fog's rule to the refusal of report, with origin as the time at monotonic time 0.
-func (m *Meter) isPremature(report refusedReport, origin time.Time) bool {
-	return m.getTiming().CloseTime(report.interval).Sub(origin.Add(report.refusedAt)) > m.getClockTolerance()
+// isPremature applies the fog's rule to a report of interval that arrives at instant.
+func (m *Meter) isPremature(interval uint32, instant time.Time) bool {
+	return m.getTiming().CloseTime(interval).Sub(instant) > m.getClockTolerance()
+}
+
+// mayBePremature reports whether the final acks so far allow a report of interval to be premature now.
+func (m *Meter) mayBePremature(now Time, interval uint32) bool {
+	origin := m.refusals.ackedOrigin
+	return origin.IsZero() || m.isPremature(interval, origin.Add(now.Monotonic))
 }
 
 // dropPrematureReport settles m.pending[index], and keeps a copy if the final acks contradict the refusal.
@@ -40,7 +46,7 @@ func (m *Meter) dropPrematureReport(now Time, index int, out *Output) error {
 	report := refusedReport{
 		pendingReport: pendingReport{interval: interval, epoch: m.pending[index].epoch}, refusedAt: now.Monotonic,
 	}
-	if !r.ackedOrigin.IsZero() && !m.isPremature(report, r.ackedOrigin) {
+	if !m.mayBePremature(now, interval) {
 		key := kindReport.makeKey(uint64(interval))
 		report.record = Entry{Key: key, Value: slices.Clone(m.storage.Get(key))}
 		report.openInterval = max(m.getOpenInterval(now), m.getTiming().IntervalAt(r.ackedOrigin.Add(now.Monotonic)))
@@ -66,7 +72,7 @@ func (m *Meter) restoreRefusedReports(now Time, interval uint32) error {
 	}
 	r.ackedAt = now.Monotonic
 	for index, report := range slices.Backward(r.reports) {
-		if interval < report.openInterval || m.isPremature(report, origin) {
+		if interval < report.openInterval || m.isPremature(report.interval, origin.Add(report.refusedAt)) {
 			continue
 		}
 		if err := m.commitChanges(report.record); err != nil {

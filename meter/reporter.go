@@ -20,7 +20,7 @@ import (
 )
 
 // A kindReport record is the epoch's record ID followed by the payload, or
-// reportPrefixSize zeros and any clockLabel.stepSum while the reading waits for its epoch.
+// reportPrefixSize zeros and any clockLabel while the reading waits for its epoch.
 const reportPrefixSize = 8
 
 var (
@@ -67,7 +67,7 @@ func (m *Meter) addPendingReport(now Time, reading Reading, history ...Entry) er
 		return err
 	}
 	if label := m.makeClockLabel(now, reading); label != nil && report.epoch == nil {
-		record.Value = binary.BigEndian.AppendUint64(record.Value, uint64(label.stepSum))
+		record = label.makeRecord(reading.Interval)
 		report.label, history = label, append(history, m.makeClockRecord())
 	}
 	if err := m.commitChanges(append(history, record)...); err != nil {
@@ -357,8 +357,9 @@ func (m *Meter) loadPendingReports() error {
 			if report.epoch = m.findEpochByID(epochID); report.epoch == nil {
 				return describeCorruption(kindReport, id, errors.New("report has an unknown epoch"))
 			}
-		} else if label := value[reportPrefixSize:]; len(label) == 8 {
-			report.label = &clockLabel{stepSum: time.Duration(binary.BigEndian.Uint64(label)), precedesStart: true}
+		} else if label := value[reportPrefixSize:]; len(label) >= 8 {
+			stepSum := time.Duration(binary.BigEndian.Uint64(label))
+			report.label = &clockLabel{stepSum: stepSum, precedesStart: true, mayBeAhead: len(label) == 8}
 		}
 		m.pending = append(m.pending, report)
 	}
