@@ -152,6 +152,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [backlog-encryption-blocks-meter](bug-backlog-encryption-blocks-meter.md) | A meter encrypted its whole backlog before it sent or answered anything |
 | [backlog-window-never-grows](bug-backlog-window-never-grows.md) | A backlog drained at whatever window it began with |
 | [bad-line-ends-meter](bug-bad-line-ends-meter.md) | A line such as `null,null,null,null` ended the meter |
+| [bad-run-at-file-boundary](bug-bad-run-at-file-boundary.md) | A bad run at the boundary of two register files gave wrong readings |
 | [bad-run-at-file-start](bug-bad-run-at-file-start.md) | A bad run in the first rows of a register file gave wrong readings |
 | [burst-collapses-mesh](bug-burst-collapses-mesh.md) | The unasked reports collapsed a multi-hop mesh in every interval |
 | [cached-missing-forward-route](bug-cached-missing-forward-route.md) | A fog node cached that a leaving meter had no destination |
@@ -188,6 +189,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [discarded-split-blocks-earlier-change](bug-discarded-split-blocks-earlier-change.md) | A discarded split blocked an earlier reset or rotation of its source |
 | [dismissed-hold-skips-copies](bug-dismissed-hold-skips-copies.md) | A restore lost the late totals of a dismissed hold |
 | [distant-reset-leaves-gap](bug-distant-reset-leaves-gap.md) | A reset long after the roster's expiry left a gap |
+| [downtime-hides-correction](bug-downtime-hides-correction.md) | A downtime cancelled the correction of a fast clock |
 | [drain-after-restore-fails](bug-drain-after-restore-fails.md) | A drain that a restore had undone could not be repeated |
 | [drain-counts-dead-node](bug-drain-counts-dead-node.md) | `node drain` counted a voter without power as connected, and destroyed the quorum |
 | [drain-keeps-only-dead-replica](bug-drain-keeps-only-dead-replica.md) | `node drain` left a mesh with only a dead replica that its meters knew |
@@ -466,11 +468,12 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [timing-edit-diverges-replicas](bug-timing-edit-diverges-replicas.md) | An edited `timing.cutoff` gave one total two final outcomes |
 | [torn-meter-sector](bug-torn-meter-sector.md) | A torn sector cost a meter its identity (K16) |
 | [total-outlasts-probation](bug-total-outlasts-probation.md) | A wrong report spoiled a total that outlasted its meter's probation |
-| [true-report-called-premature](bug-true-report-called-premature.md) | Meters drop true reports while most clocks are behind |
+| [true-report-called-premature](bug-true-report-called-premature.md) | Meters dropped true reports while most clocks were behind |
 | [truncated-export-looks-complete](bug-truncated-export-looks-complete.md) | An HTTP/1.0 client took a cut-off export for a whole one |
 | [truncated-last-row](bug-truncated-last-row.md) | A last row that was cut inside its number was recorded |
 | [two-holders-pass-range-test](bug-two-holders-pass-range-test.md) | Two colluding holders passed a reading out of range |
 | [two-learners-cannot-be-drained](bug-two-learners-cannot-be-drained.md) | Two added center nodes that never started blocked each other's `node drain` |
+| [two-wrong-clocks-drop-reading](bug-two-wrong-clocks-drop-reading.md) | Two clocks that contradicted each other made a meter drop a true reading |
 | [unchanged-register-confirms-jump](bug-unchanged-register-confirms-jump.md) | A bad register sample that occurred twice confirmed itself |
 | [unchecked-middle-membership](bug-unchecked-middle-membership.md) | A change that preceded two others bypassed `size` and `peers` between them |
 | [unfetched-readings-after-faults](bug-unfetched-readings-after-faults.md) | Meters dropped true readings while their clocks and the center's were wrong |

@@ -16,6 +16,6 @@ The models that tested the fixes left these. [scenarios/finds](../scenarios/find
 - Seen once: `roster cancel` of an epoch that carries a missed retirement needs the exception `retired`. That may be right, because the authority cannot know that the meter stayed.
 - From the code: keys that the fourth release marked as used after a missed reset still need `stale-key`.
 - Untested: whether `planExtension` or `reuseUnappliedKey` keeps a committee's keys beyond the rule `holders`, as [a replacement did](bug-replacement-outlasts-holder-rule.md).
-- Seed 9500147 of `TestSeeds` leaves a total below its floor, after every server's clock was years ahead for 2 s. Seed 9301370 has a late total with relays on 50 kbit/s.
+- Seed 9301370 of `TestSeeds` has a late total with relays on 50 kbit/s.
 - In one run each of `links/channel-after-outage.yaml` on stalled cores, the backhaul carried 2.63 MB, against 1.22 MB at `ea56f9d`.
 - With about 60% of the CPU time stolen by the host, `TestStepOfTheLeadersClockIsOutvotedAndReported`, `TestDashboardAndMetersExplainAnOutage`, `TestGridManual` and `TestLinks/relays` failed.
