@@ -7,4 +7,4 @@
   This alone did not fix the seed: the leader was 3 s old, and its sample incomplete. So in its first deadline, a leader has the meter ask again while its partial sample contradicts the center.
 - **Rejected.** Releasing a reading that lies between both times: a clock that is behind, and falls further behind, gives a wrong total. Always following the median: so does a meter that is corrected before the others.
 - **Cost.** 8 bytes in a section that no release has had. After a failover, the sync of a meter with a reading in doubt can take a deadline longer. If most meters share the error of a reading, and its meter steps to another wrong time, it is reported like theirs.
-- **Tests.** `TestOtherMetersOutvoteTwoWrongClocksBeforeARestart` in `internal/verify/simtest` and `TestOtherMetersReleaseAReadingOnlyIfTheTwoClocksDisagree` in `meter` fail without the fix.
+- **Tests.** `TestOtherMetersOutvoteTwoWrongClocksBeforeARestart` and `TestWaitingReadingOutlastsOppositeClockStepsAndARestart` in `internal/verify/simtest`, and `TestOtherMetersReleaseAReadingOnlyIfTheTwoClocksDisagree` in `meter` fail without the fix.
