@@ -4,7 +4,7 @@
 Every clock except that of elm-1 is an hour behind for six intervals. The control leaves the clocks alone.
 """
 
-from harness import meters, totals
+from harness import totals
 from harness.cluster import Cluster
 from harness.processclock import set_clock_offset
 from harness.script import IS_CONTROL, run_test
