@@ -8,7 +8,7 @@ Both failed three of three runs in which signals stopped the simulator, the node
 **Cause.** The simulator skips the hours after key setup, and [stands in for their contacts](bug-simulated-meters-lose-confirmation.md). It put the last one before the first interval, which confirms only that interval.
 A real meter syncs after each reading that it cannot encrypt, so its last contact is within the first interval, and confirms the second too.
 A simulated meter could therefore encrypt its second reading only after the ack of its first. On idle cores those acks end about at the second close.
-Stalls for a tenth of the time left 313 of 1,000 relays without one, and [their syncs collapsed the mesh](bug-relay-syncs-collapse-short-intervals.md).
+Stalls for a tenth of the time left 313 of 1,000 relays without one, and their syncs collapsed the mesh.
 
 **Fix.** The contact is within the first interval. No scenario has changed, but in each the second interval now starts as it does in a deployment.
 
