@@ -44,6 +44,17 @@ type clockLabel struct {
 	stepSum time.Duration
 	// precedesStart means that the reading was recorded before this start.
 	precedesStart bool
+	// mayBeAhead is false if an earlier final ack showed that the clock was not ahead.
+	mayBeAhead bool
+}
+
+// makeRecord returns the kindReport record of an unencrypted reading: stepSum, then a 1 unless mayBeAhead.
+func (l *clockLabel) makeRecord(interval uint32) Entry {
+	value := binary.BigEndian.AppendUint64(make([]byte, reportPrefixSize), uint64(l.stepSum))
+	if !l.mayBeAhead {
+		value = append(value, 1)
+	}
+	return Entry{Key: kindReport.makeKey(uint64(interval)), Value: value}
 }
 
 // makeClockLabel returns nil unless the wall clock shows about the close of interval. Any other
@@ -53,7 +64,7 @@ func (m *Meter) makeClockLabel(now Time, reading Reading) *clockLabel {
 	if reading.HasOwnTimestamp || age.Abs() > m.getClockTolerance()/2 {
 		return nil
 	}
-	return &clockLabel{stepSum: m.clock.stepSum}
+	return &clockLabel{stepSum: m.clock.stepSum, mayBeAhead: m.mayBePremature(now, reading.Interval)}
 }
 
 // getClockTolerance returns the error from which most of a reading belongs to another interval.
@@ -69,8 +80,12 @@ func (m *Meter) observeClock(now Time) error {
 		elapsed := now.Monotonic - c.last.Monotonic
 		step, maxDrift = step-elapsed, min(maxDrift, maxClockJitter+elapsed/timerDriftDivisor)
 	}
+	var labels []Entry
 	if !c.last.Wall.IsZero() && step.Abs() > maxDrift {
 		c.stepSum, c.saveDueAt = c.stepSum+step, 0
+		if !c.isStarted && step > 0 && step <= maxRetention {
+			labels = m.discountDowntime(step)
+		}
 		if !c.isStarted && (step < 0 || step > m.getClockTolerance()) {
 			c.dropped = nil // An unknown part of this step is downtime.
 		}
@@ -81,7 +96,19 @@ func (m *Meter) observeClock(now Time) error {
 	if !needsRecord || !m.expireOrArmTimer(now, c.saveDueAt) {
 		return nil
 	}
-	return m.commitChanges(m.makeClockRecord())
+	return m.commitChanges(append(labels, m.makeClockRecord())...)
+}
+
+// discountDowntime keeps downtime from cancelling the correction of a clock that was ahead, before or after it.
+// It returns the changed records.
+func (m *Meter) discountDowntime(downtime time.Duration) (records []Entry) {
+	for _, report := range m.pending {
+		if label := report.label; label != nil && label.mayBeAhead {
+			label.stepSum += downtime
+			records = append(records, label.makeRecord(report.interval))
+		}
+	}
+	return records
 }
 
 // makeClockRecord returns the record that the caller must commit.
@@ -124,17 +151,23 @@ func (m *Meter) needsFogTime(now Time) bool {
 }
 
 // handleFogTime drops the readings that both the wall clock and the fog's time contradict, releases
-// those that only the wall clock does, and restores the dropped ones that neither does.
+// those that only the wall clock does, and restores the dropped ones that neither does. If the two also
+// contradict each other, the other meters' time can release a reading.
 func (m *Meter) handleFogTime(now Time, section []byte, out *Output) error {
-	fogTime, err := rostersync.ParseTime(section)
+	times, err := rostersync.ParseTime(section)
 	if err == nil {
 		err = m.observeClock(now)
 	}
-	c, skew, droppedCount := &m.clock, fogTime.Sub(now.Wall), len(m.clock.dropped)
+	c, skew, droppedCount := &m.clock, times.Center.Sub(now.Wall), len(m.clock.dropped)
+	// isOutvoted needs an exact lag. That of a reading from before the start includes the downtime.
+	isOutvoted := func(report *pendingReport) bool {
+		return skew.Abs() > m.getClockTolerance() && !times.Meters.IsZero() && !report.label.precedesStart &&
+			!m.isMislabelled(report, times.Meters.Sub(now.Wall))
+	}
 	for index := len(m.pending) - 1; index >= 0 && err == nil; index-- {
 		switch report := &m.pending[index]; {
 		case !m.isMislabelled(report, 0):
-		case m.isMislabelled(report, skew):
+		case m.isMislabelled(report, skew) && !isOutvoted(report):
 			c.dropped = append(c.dropped, *report)
 			err = m.settleReport(index, EventDropped, errMislabelled, out)
 		default:
