@@ -45,6 +45,7 @@ func (f *fixture) listRetirements(first *roster.Roster, count int) (rows []strin
 
 // A change after the erasure needs no exception, and must not hide one that takes effect before it.
 func TestLaterChangeHidesNoRetiredHolder(t *testing.T) {
+	t.Parallel()
 	t.Run("removal brought forward", func(t *testing.T) {
 		f := newFixture(t)
 		rows := f.listRetirements(f.findRoster("large"), 7)

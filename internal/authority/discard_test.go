@@ -39,6 +39,7 @@ func (f *fixture) requireNoSplit() {
 }
 
 func TestRenewalDiscardsAMissedSplit(t *testing.T) {
+	t.Parallel()
 	for missedCount := range 2 {
 		t.Run(fmt.Sprint("missed renewals=", missedCount), func(t *testing.T) {
 			f, _ := newSplitFixture(t)
@@ -61,6 +62,7 @@ func TestRenewalDiscardsAMissedSplit(t *testing.T) {
 }
 
 func TestMissedSplitCanBePlannedUnderAnotherName(t *testing.T) {
+	t.Parallel()
 	for _, isMissedAgain := range []bool{false, true} {
 		t.Run(fmt.Sprint("missed again=", isMissedAgain), func(t *testing.T) {
 			f, _ := newSplitFixture(t)
@@ -123,6 +125,7 @@ func TestSplitFileChangesNothingAfterItsCancellation(t *testing.T) {
 }
 
 func TestResetDiscardsAMissedSplit(t *testing.T) {
+	t.Parallel()
 	for _, names := range [][]string{nil, {"large"}} {
 		for missedCount := range 2 {
 			t.Run(fmt.Sprint("names=", names, " missed resets=", missedCount), func(t *testing.T) {
@@ -162,6 +165,7 @@ func TestResetDiscardsAMissedSplitOfTwoSources(t *testing.T) {
 }
 
 func TestResetKeepsAnAppliedOrPendingSplit(t *testing.T) {
+	t.Parallel()
 	for _, isApplied := range []bool{false, true} {
 		t.Run(fmt.Sprint("applied=", isApplied), func(t *testing.T) {
 			f, split := newSplitFixture(t)
@@ -203,6 +207,7 @@ func TestQueueReservesTheNameOfANewNeighborhood(t *testing.T) {
 }
 
 func TestResetCancelsAnAppliedSplit(t *testing.T) {
+	t.Parallel()
 	for _, darkCount := range []int{0, 200} {
 		t.Run(fmt.Sprint("meters without a next key=", darkCount), func(t *testing.T) {
 			f, split := newSplitFixture(t)
@@ -223,6 +228,7 @@ func TestResetCancelsAnAppliedSplit(t *testing.T) {
 
 // The merge is then in force, and its source is closed for good.
 func TestMissedCancellationOfAMergeBlocksNoLaterChange(t *testing.T) {
+	t.Parallel()
 	for name, propose := range map[string]func(*fixture, ...string) *enrollmentpb.RosterProposal{
 		"rotation": (*fixture).proposeRotation, "reset": (*fixture).proposeReset,
 	} {
@@ -268,6 +274,7 @@ func TestMergeCannotPrecedeTheStartOfItsSource(t *testing.T) {
 }
 
 func TestChangeCanPrecedeTheDiscardingOfASplit(t *testing.T) {
+	t.Parallel()
 	for name, propose := range map[string]func(*fixture, ...string) *enrollmentpb.RosterProposal{
 		"rotation": (*fixture).proposeRotation, "reset": (*fixture).proposeReset,
 	} {

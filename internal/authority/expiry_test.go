@@ -55,6 +55,7 @@ func (f *fixture) requireBackfill(expired *roster.Roster) {
 }
 
 func TestRenewalAfterTheDefaultValidityLeavesNoIntervalWithoutARoster(t *testing.T) {
+	t.Parallel()
 	for _, dayCount := range []int{44, 50, 100} {
 		t.Run("", func(t *testing.T) {
 			f := newFixture(t)
@@ -85,6 +86,7 @@ func TestBackfillKeepsTheMembersFromBeforeAChange(t *testing.T) {
 }
 
 func TestBackfillFollowsAMissedFile(t *testing.T) {
+	t.Parallel()
 	for _, dayCount := range []int{30, 46} {
 		t.Run("", func(t *testing.T) {
 			f := newFixture(t)
@@ -102,6 +104,7 @@ func TestBackfillFollowsAMissedFile(t *testing.T) {
 
 // Each missed file replaces the center's version of the roster in the archive.
 func TestBackfillFollowsMissedAmendmentsAndReplacements(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		validDayCount uint32
 		missedDays    []int
@@ -139,6 +142,7 @@ func TestBackfillListsNoMeterOfAMissedMove(t *testing.T) {
 }
 
 func TestBackfillKeepsTheMeterOfAMissedMoveInItsSource(t *testing.T) {
+	t.Parallel()
 	for _, missedDays := range [][]int{nil, {30}, {30, 46}} {
 		t.Run(fmt.Sprint("missed rotations=", missedDays), func(t *testing.T) {
 			f := newMoveFixture(t)
@@ -158,6 +162,7 @@ func TestBackfillKeepsTheMeterOfAMissedMoveInItsSource(t *testing.T) {
 }
 
 func TestEveryChangeBackfillsAnExpiredRoster(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		propose   func(*fixture, ...string) *enrollmentpb.RosterProposal
 		arguments []string
@@ -263,6 +268,7 @@ func TestNewEpochLeavesNoFutureIntervalWithoutARoster(t *testing.T) {
 
 // A meter that returns after the expiry signs the key of the expired roster for the next epoch.
 func TestExtensionSpendsNoKeyThatTheNextEpochOutlasts(t *testing.T) {
+	t.Parallel()
 	for _, validDayCount := range []uint32{2, 40} {
 		t.Run(fmt.Sprint("valid days=", validDayCount), func(t *testing.T) {
 			f := newFixture(t)
@@ -312,6 +318,7 @@ func TestMergeOrSplitOfAnExpiredNeighborhoodFollowsItsRotation(t *testing.T) {
 }
 
 func TestExtensionPostponesNoErasureOnWhichARemovalRelies(t *testing.T) {
+	t.Parallel()
 	for name, retiredCount := range map[string]int{"closure": 200, "holders": 90} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
@@ -357,6 +364,7 @@ func TestCancellationOfAClosureBackfillsTheExpiredRoster(t *testing.T) {
 }
 
 func TestResetBackfillsTheSourceOfAMissedMerge(t *testing.T) {
+	t.Parallel()
 	for _, mergeDay := range []int{44, 47} {
 		t.Run(fmt.Sprint("day=", mergeDay), func(t *testing.T) {
 			f := newMoveFixture(t)
@@ -388,6 +396,7 @@ func TestResetBackfillsBeforeAnUnappliedRemoval(t *testing.T) {
 }
 
 func TestRepeatedResetKeepsItsBackfill(t *testing.T) {
+	t.Parallel()
 	for name, retiredCount := range map[string]int{"amendment": 1, "epoch": 30} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
@@ -415,6 +424,7 @@ func (f *fixture) requireCoverage(neighborhoodID string, first uint32) {
 
 // The holders of a backfill keep its keys for as long as the epoch that shares them, here or in their destination.
 func TestBackfillHoldersCountForTheLifetimeOfTheirKeys(t *testing.T) {
+	t.Parallel()
 	for neighborhoodID, expected := range map[string]string{
 		"third": "share holders of another neighborhood's backfill would have left",
 		"large": "share holders of epoch 2 would have left",

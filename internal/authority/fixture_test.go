@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -98,9 +99,16 @@ func (f *fixture) requireText(actual any, expected string) {
 	}
 }
 
+// derivedKeys caches the results of deriveKey by seed, because all fixtures have the same meters.
+var derivedKeys sync.Map
+
 func deriveKey(parts ...any) *keys.Private {
 	seed := sha256.Sum256(fmt.Appendln(nil, parts...))
-	return schemetest.Must(keys.NewPrivate(seed[:]))
+	key, isCached := derivedKeys.Load(seed)
+	if !isCached {
+		key, _ = derivedKeys.LoadOrStore(seed, schemetest.Must(keys.NewPrivate(seed[:])))
+	}
+	return key.(*keys.Private)
 }
 
 func makeRecord(key *keys.Private, root trust.RootID) identity.Record {

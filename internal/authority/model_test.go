@@ -184,6 +184,7 @@ func (m *model) runStep(step int) {
 }
 
 func TestRandomQueuesKeepEveryChangeAndListUsableKeys(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(*modelSeedCount) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -45,6 +45,7 @@ func (f *fixture) requireOneNeighborhood(meterID, expectedID string) {
 }
 
 func TestLaterFileCarriesBothSidesOfAMove(t *testing.T) {
+	t.Parallel()
 	for _, laterRow := range []string{"retire,large-9", "retire,third-9"} {
 		t.Run(laterRow, func(t *testing.T) {
 			f := newMoveFixture(t)
@@ -67,6 +68,7 @@ func TestLaterFileCarriesBothSidesOfAMove(t *testing.T) {
 }
 
 func TestMissedMoveIsCarriedOnlyWithBothSides(t *testing.T) {
+	t.Parallel()
 	for _, isMerge := range []bool{false, true} {
 		t.Run(fmt.Sprint("merge=", isMerge), func(t *testing.T) {
 			f := newMoveFixture(t)
@@ -116,6 +118,7 @@ func TestOneSideOfAnUnappliedMoveCannotBeCancelled(t *testing.T) {
 }
 
 func TestRetirementAndMoveOfOneMeterContradictEachOther(t *testing.T) {
+	t.Parallel()
 	for first := range 4 {
 		t.Run(fmt.Sprint(first), func(t *testing.T) {
 			f, rows := newMoveFixture(t), []string{"move,third-1,large", "retire,third-1"}
@@ -146,6 +149,7 @@ func TestPlannerPassesTheRotationThatCarriesAMissedMerge(t *testing.T) {
 }
 
 func TestMergeRetiresNoMeterOfAnUnappliedJoin(t *testing.T) {
+	t.Parallel()
 	for index, expected := range []string{`the merge lacks meter "new"`, `meter "new" cannot join`} {
 		t.Run(expected, func(t *testing.T) {
 			f := newMoveFixture(t)

@@ -20,6 +20,7 @@ func TestNoKeyLeavesUntilItsScheduledJoinUnderAnotherID(t *testing.T) {
 }
 
 func TestPrecedingChangePassesSizeAndPeersBetweenScheduledChanges(t *testing.T) {
+	t.Parallel()
 	for rule, c := range map[string]struct{ middle, last, preceding []string }{
 		"size":  {repeatRow(9, "retire,third-%d"), repeatRow(3, "add,new-%d,third"), repeatRow(2, "retire,third-5%d")},
 		"peers": {repeatRow(59, "add,new-%d,third"), repeatRow(59, "retire,new-%d"), repeatRow(3, "add,more-%d,third")},

@@ -40,6 +40,7 @@ func (f *fixture) requireMembers(neighborhoodID string, expectedCount int, expec
 
 // In "large" the changes are amendments, and in "small" each needs an epoch.
 func TestOutstandingChangesApplyInAnyOrder(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			f, random := newFixture(t), rand.New(rand.NewPCG(seed, 0))

@@ -72,6 +72,7 @@ func TestResetListsNoExpiredKey(t *testing.T) {
 }
 
 func TestResetFollowsOrCancelsAScheduledChange(t *testing.T) {
+	t.Parallel()
 	for cancelsScheduled, expectedCount := range map[bool]int{false: 201, true: 200} {
 		t.Run("", func(t *testing.T) {
 			f := newFixture(t)
@@ -108,6 +109,7 @@ func TestResetClosesANeighborhoodThatTheArchiveLacks(t *testing.T) {
 }
 
 func TestResetOfOneNeighborhoodCarriesBothSidesOfAMove(t *testing.T) {
+	t.Parallel()
 	for _, id := range []string{"third", "large"} {
 		t.Run(id, func(t *testing.T) {
 			f := newMoveFixture(t)
@@ -120,6 +122,7 @@ func TestResetOfOneNeighborhoodCarriesBothSidesOfAMove(t *testing.T) {
 }
 
 func TestResetCarriesAMissedMoveOnlyWithBothSides(t *testing.T) {
+	t.Parallel()
 	for _, id := range []string{"third", "large"} {
 		t.Run(id, func(t *testing.T) {
 			f := newMoveFixture(t)
@@ -144,6 +147,7 @@ func TestResetPostponesBothSidesOfAnUnappliedMove(t *testing.T) {
 }
 
 func TestResetCancelsBothSidesOfAMove(t *testing.T) {
+	t.Parallel()
 	for id, otherID := range map[string]string{"third": "large", "large": "third"} {
 		t.Run(id, func(t *testing.T) {
 			f := newMoveFixture(t)

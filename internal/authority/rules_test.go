@@ -47,6 +47,7 @@ func TestRetiredMeterStaysRetired(t *testing.T) {
 }
 
 func TestMeterThatIsMovedAndThenRemovedIsRetired(t *testing.T) {
+	t.Parallel()
 	for _, destination := range []string{"large", "small"} {
 		t.Run(destination, func(t *testing.T) {
 			f := newFixture(t)
@@ -114,6 +115,7 @@ func TestSize(t *testing.T) {
 }
 
 func TestPeersAreCountedAcrossProposals(t *testing.T) {
+	t.Parallel()
 	// Each home has 199 established peers.
 	for name, c := range map[string]struct {
 		format       string

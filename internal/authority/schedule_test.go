@@ -52,6 +52,7 @@ func (f *fixture) requireSchedule(expected string) {
 }
 
 func TestUrgentChangePrecedesScheduledOne(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		rows     []string
 		expected string
@@ -157,6 +158,7 @@ func TestClosedNeighborhoodStaysClosed(t *testing.T) {
 }
 
 func TestClosureThatSupersedesARenewalCanBeCancelled(t *testing.T) {
+	t.Parallel()
 	for _, isRenewalInstalled := range []bool{false, true} {
 		t.Run(fmt.Sprint(isRenewalInstalled), func(t *testing.T) {
 			f := newFixture(t)

@@ -302,9 +302,13 @@ func (s *sequence) requireSameRosters(restored *centertest.Center) {
 	}
 }
 
-func TestRandomSequencesKeepEachMeterInOneNeighborhood(t *testing.T) { runSequences(t, false) }
+func TestRandomSequencesKeepEachMeterInOneNeighborhood(t *testing.T) {
+	t.Parallel()
+	runSequences(t, false)
+}
 
 func TestRandomSequencesWithNewCertificatesKeepEachMeterInOneNeighborhood(t *testing.T) {
+	t.Parallel()
 	runSequences(t, true)
 }
 
@@ -377,6 +381,7 @@ func TestRestoreSkipsAScheduledMergeThatAResetSuperseded(t *testing.T) {
 
 // Under a new certificate the center accepts both orders, and ends with other rosters.
 func TestRestoreFollowsTheOrderOfAMergeAndAReset(t *testing.T) {
+	t.Parallel()
 	for firstIndex := range 2 {
 		t.Run(fmt.Sprint("first=", firstIndex), func(t *testing.T) {
 			t.Parallel()
