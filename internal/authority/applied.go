@@ -77,11 +77,16 @@ func (c *change) listBaseMembers() []roster.Member {
 
 // recordBase stores in step what findRosterEnd needs to undo it.
 func (c *change) recordBase(step *enrollmentpb.SigningStep) {
-	if base, members := c.findRosterEnd(step.BaseVersion), c.next.ListRemainingMembers(); base.expiryInterval != 0 {
-		step.BaseExpiryInterval = base.expiryInterval
-		step.Added = encodeMembers(roster.SubtractMembers(members, base.members))
-		step.Removed = encodeMembers(roster.SubtractMembers(base.members, members))
+	if base := c.findRosterEnd(step.BaseVersion); base.expiryInterval != 0 {
+		storeBase(step, base, c.next.ListRemainingMembers())
 	}
+}
+
+// storeBase stores in step the expiry of base, and how members differ from those of base.
+func storeBase(step *enrollmentpb.SigningStep, base rosterEnd, members []roster.Member) {
+	step.BaseExpiryInterval = base.expiryInterval
+	step.Added = encodeMembers(roster.SubtractMembers(members, base.members))
+	step.Removed = encodeMembers(roster.SubtractMembers(base.members, members))
 }
 
 func encodeMembers(members []roster.Member) (encoded []*enrollmentpb.StepMember) {

@@ -48,6 +48,7 @@ func readArchive(path string) (*archive, error) {
 	if a.Histories == nil {
 		a.deriveHistories()
 	}
+	a.migrateSteps()
 	return a, nil
 }
 

@@ -39,6 +39,100 @@ func (r *Review) migrateCommittees(history *enrollmentpb.NeighborhoodHistory) {
 	}
 }
 
+// migrateSteps derives the links and bases that the steps of an archive of version 3 lack. It does nothing if any
+// step has one.
+func (a *archive) migrateSteps() {
+	for _, history := range a.Histories {
+		if slices.ContainsFunc(history.Steps, func(step *enrollmentpb.SigningStep) bool {
+			return len(step.Links) > 0 || step.BaseExpiryInterval != 0
+		}) {
+			return
+		}
+	}
+	for _, meter := range a.Identities {
+		if meter.Current != nil && meter.Former != nil {
+			a.deriveLinks(meter.Former, meter.Current)
+		}
+	}
+	for number, schedule := range a.signed {
+		a.deriveBases(a.Histories[number].GetSteps(), schedule)
+	}
+}
+
+// deriveLinks links the steps that have ended former and begun current, if they share their first interval. Of several
+// such steps in the source it takes the last, which the center lacks whenever it lacks the move.
+func (a *archive) deriveLinks(former, current *enrollmentpb.MeterEnrollment) {
+	steps := a.Histories[current.Neighborhood].GetSteps()
+	index := slices.IndexFunc(steps, func(step *enrollmentpb.SigningStep) bool {
+		return step.BaseVersion < current.JoinVersion && current.JoinVersion <= step.Version
+	})
+	if index < 0 {
+		return
+	}
+	join := steps[index]
+	var candidates []*enrollmentpb.SigningStep
+	for _, step := range a.Histories[former.Neighborhood].GetSteps() {
+		if step.FirstInterval == join.FirstInterval && step.Version > former.JoinVersion &&
+			(step.FirstInterval == former.UntilInterval || step.IsReplacement && join.IsReplacement) {
+			candidates = append(candidates, step)
+		}
+	}
+	// A link from the wrong step to a creation would discard a neighborhood that the center has.
+	if len(candidates) == 0 || len(candidates) > 1 && join.BaseVersion == 0 {
+		return
+	}
+	removal := candidates[len(candidates)-1]
+	addLink(removal, current.Neighborhood, join.Version)
+	addLink(join, former.Neighborhood, removal.Version)
+}
+
+func addLink(step *enrollmentpb.SigningStep, neighborhood, version uint32) {
+	if !slices.ContainsFunc(step.Links, func(link *enrollmentpb.StepLink) bool {
+		return link.Neighborhood == neighborhood && link.Version == version
+	}) {
+		step.Links = append(step.Links, &enrollmentpb.StepLink{Neighborhood: neighborhood, Version: version})
+	}
+}
+
+// deriveBases stores what recordBase would have, back to the last step that replaces or precedes an earlier one.
+// Of the steps that share a first interval, only the first gets a base, with the joins and removals of all.
+func (a *archive) deriveBases(steps []*enrollmentpb.SigningStep, schedule roster.Schedule) {
+	members := schedule.GetLatest().ListRemainingMembers()
+	for index, step := range slices.Backward(steps) {
+		var previousInterval uint32
+		for _, earlier := range steps[:index] {
+			previousInterval = max(previousInterval, earlier.FirstInterval)
+		}
+		base := schedule.FindRoster(step.FirstInterval - 1)
+		if base == nil || step.BaseVersion == 0 || step.IsReplacement || step.FirstInterval < previousInterval {
+			return
+		}
+		if step.FirstInterval > previousInterval {
+			end := rosterEnd{a.findMaxExpiry(base, step.FirstInterval), schedule.ListMembers(step.FirstInterval - 1)}
+			storeBase(step, end, members)
+			members = end.members
+		}
+	}
+}
+
+// findMaxExpiry returns an upper bound of the expiry that amended had before its amendments from firstInterval on.
+// Those may have extended it, which only a removal records. The center refuses a backfill that starts too early.
+func (a *archive) findMaxExpiry(amended *roster.Roster, firstInterval uint32) uint32 {
+	expiry := amended.ExpiryInterval
+	for _, member := range amended.Members {
+		if member.Until < firstInterval {
+			continue
+		}
+		meter := a.registry[member.Key]
+		for _, enrollment := range []*enrollmentpb.MeterEnrollment{meter.GetCurrent(), meter.GetFormer()} {
+			if enrollment.GetUntilInterval() == member.Until && enrollment.GetNeighborhood() == amended.Neighborhood {
+				expiry = min(expiry, enrollment.GetLiveUntilInterval())
+			}
+		}
+	}
+	return expiry
+}
+
 // deriveHistories derives the enrollments and the histories from the rosters, which
 // are all that an archive of version 1 holds. Their members become established
 // peers, and the meters that they removed are retired.
