@@ -90,13 +90,14 @@ Use it when the center has lost its quorum permanently. For a running center, us
 "fogsum backup create".
 
 The backup has every command that the node has received. A node can lag, so back up
-each remaining one, and restore the backup with the highest term, and then index.`,
+each remaining one, and restore the backup with the highest history, then term, then index.`,
 		Args: cobra.ExactArgs(1),
 	}, func(command *cobra.Command, c *config.Center, arguments []string) error {
+		var history uint64
 		var last core.Position
 		var incompleteErr error
 		if err := atomicfile.Stream(arguments[0], 0o600, func(output io.Writer) (err error) {
-			last, err = center.BackUpOffline(c, host.System(), output)
+			history, last, err = center.BackUpOffline(c, host.System(), output)
 			if errors.Is(err, consensus.ErrIncompleteBackup) {
 				incompleteErr, err = err, nil
 			}
@@ -104,7 +105,8 @@ each remaining one, and restore the backup with the highest term, and then index
 		}); err != nil {
 			return err
 		}
-		fmt.Fprintf(command.OutOrStdout(), "Wrote %s, up to term %d, index %d.\n", arguments[0], last.Term, last.Index)
+		fmt.Fprintf(command.OutOrStdout(), "Wrote %s, up to history %d, term %d, index %d.\n",
+			arguments[0], history, last.Term, last.Index)
 		return incompleteErr
 	})
 }

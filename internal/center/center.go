@@ -78,8 +78,11 @@ func Restore(
 }
 
 // BackUpOffline writes a backup from the data directory of a stopped node, and returns its position in the log.
-func BackUpOffline(c *config.Center, h host.Host, output io.Writer) (core.Position, error) {
-	return consensus.BackupOffline(newConsensusConfig(c, h, nil), service.New(newServiceConfig(c)).Ledger(), output)
+// A restore restarts the terms, so positions are comparable only within one history.
+func BackUpOffline(c *config.Center, h host.Host, output io.Writer) (history uint64, last core.Position, err error) {
+	machine := service.New(newServiceConfig(c)).Ledger()
+	last, err = consensus.BackupOffline(newConsensusConfig(c, h, nil), machine, output)
+	return machine.GetState().Metadata.GetHistory(), last, err
 }
 
 // Run serves until ctx is done, and then returns nil, or until a part of the node fails.

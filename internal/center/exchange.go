@@ -45,7 +45,7 @@ func (s *exchangeServer) Exchange(ctx context.Context, request *rpc.ExchangeRequ
 		s.metrics.exchangeErrors.WithLabelValues(status.Code(err).String()).Inc()
 		return nil, err
 	}
-	response.NowUnixMs = s.now().UnixMilli()
+	response.NowUnixMs, response.History = s.now().UnixMilli(), s.getState().Metadata.History
 	for _, member := range s.raft.Status().Members {
 		response.CenterAddresses = append(response.CenterAddresses, member.Address)
 	}
@@ -64,6 +64,9 @@ func (s *exchangeServer) serveExchange(
 			fogNode, maxExchangesPerFogNode)
 	}
 	if err := s.checkReady(); err != nil {
+		return nil, err
+	}
+	if err := s.checkHistory(ctx, fogNode, request.History); err != nil {
 		return nil, err
 	}
 	if request.ReturnedCopies != nil {
@@ -91,6 +94,19 @@ func (s *exchangeServer) serveExchange(
 		}
 	}
 	return s.service.Respond(s.raft.Reader(), fogNode, request, applied)
+}
+
+// checkHistory refuses a fog node that knows a later restore: the nodes that it left out may have formed this
+// center again, whose outcomes would be lost. A fog node is not trusted, so its claim affects only its own requests.
+func (s *exchangeServer) checkHistory(ctx context.Context, fogNode uint32, history uint64) error {
+	if !s.getState().IsSupersededBy(history, s.now()) {
+		return nil
+	}
+	if err := s.raft.ReadBarrier(ctx); err != nil || !s.getState().IsSupersededBy(history, s.now()) {
+		return err
+	}
+	return status.Errorf(codes.FailedPrecondition, "fog node %d has used a center that was restored later than this "+
+		"one; stop this center node, and erase its data directory or restore a backup of it", fogNode)
 }
 
 func (s *exchangeServer) importCopies(

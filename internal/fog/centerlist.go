@@ -39,6 +39,8 @@ type centersFile struct {
 	// Configured is the value of centers at the time. A new value, as after a restore, replaces Members.
 	Configured []string `yaml:"configured"`
 	Members    []string `yaml:"members"`
+	// History is ExchangeResponse.History.
+	History uint64 `yaml:"history,omitempty"`
 }
 
 type centerConn struct {
@@ -61,6 +63,7 @@ type centerList struct {
 	// conns has the members and the addresses of listFallbacks.
 	conns                  map[string]centerConn
 	members, storedMembers []string
+	history, storedHistory uint64
 	// preferredIndex locates in members the node that is asked first.
 	preferredIndex int
 	// peerMembers maps a fog node to its listedMembers.
@@ -89,9 +92,12 @@ func (l *centerList) loadMembers() error {
 	if err := yamlfile.Read(l.getPath(), &file); err != nil {
 		return err
 	}
-	err := yamlfile.CheckVersion(file.FormatVersion, centersFormatVersion)
-	if err != nil || !slices.Equal(file.Configured, l.config.Centers) || len(file.Members) == 0 {
+	if err := yamlfile.CheckVersion(file.FormatVersion, centersFormatVersion); err != nil {
 		return err
+	}
+	l.history, l.storedHistory = file.History, file.History
+	if !slices.Equal(file.Configured, l.config.Centers) || len(file.Members) == 0 {
+		return nil
 	}
 	l.storedMembers = file.Members
 	return l.setMembers(file.Members)
@@ -139,16 +145,41 @@ func (l *centerList) updateMembers(source string, members []string) {
 	if !slices.Equal(members, l.members) {
 		l.logger.Info("the center's nodes have changed", "addresses", members)
 	}
-	err := l.setMembers(members)
-	if err == nil {
-		file := centersFile{centersFormatVersion, l.config.Centers, members}
-		err = atomicfile.Write(l.getPath(), yamlfile.Encode(file), 0o600)
+	if err := l.setMembers(members); err != nil {
+		l.failureLog.Do(func() { l.logger.Error("cannot use the center's nodes", "error", err) })
+		return
 	}
-	if err != nil {
+	l.storeFile()
+}
+
+// storeFile logs a failure, and the next response repeats it. The caller holds the mutex.
+func (l *centerList) storeFile() {
+	file := centersFile{centersFormatVersion, l.config.Centers, l.members, l.history}
+	if err := atomicfile.Write(l.getPath(), yamlfile.Encode(file), 0o600); err != nil {
 		l.failureLog.Do(func() { l.logger.Error("cannot store the center's nodes", "error", err) })
 		return
 	}
-	l.storedMembers = members
+	l.storedMembers, l.storedHistory = l.members, l.history
+}
+
+func (l *centerList) getHistory() uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.history
+}
+
+// updateHistory follows the center that has accepted a request. It reports false if a later
+// history has become known since the request, so that the response may be of a superseded center.
+func (l *centerList) updateHistory(requestHistory, responseHistory uint64) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if max(requestHistory, responseHistory) < l.history {
+		return false
+	}
+	if l.history = responseHistory; l.history != l.storedHistory {
+		l.storeFile()
+	}
+	return true
 }
 
 func (l *centerList) getListedMembers() []string {

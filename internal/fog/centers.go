@@ -78,6 +78,7 @@ func (p *centerPool) exchange(ctx context.Context, request *rpc.ExchangeRequest)
 	if request.Incarnation == 0 {
 		request.RegistrationNonce = rand.Uint64()
 	}
+	request.History = p.getHistory()
 	conns, uploadTime := p.listInOrder(), time.Duration(proto.Size(request)/uploadSizePerSecond)*time.Second
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -97,6 +98,9 @@ func (p *centerPool) exchange(ctx context.Context, request *rpc.ExchangeRequest)
 		go func() {
 			start := time.Now()
 			response, err := rpcgrpc.NewCenterClient(conn).Exchange(ctx, request)
+			if err == nil && !p.updateHistory(request.History, response.History) {
+				err = errors.New("a restore has superseded this center")
+			}
 			if err != nil {
 				failure.Do(func() { reportFailure(err) })
 				return

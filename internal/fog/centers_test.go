@@ -32,6 +32,7 @@ type scriptedCenter struct {
 	err                     error
 	members                 []string
 	results                 []*rpc.Result
+	history                 uint64
 
 	incarnation uint64
 	// nonces receives the nonce of each request that is not a poll.
@@ -44,11 +45,16 @@ func (c *scriptedCenter) Exchange(ctx context.Context, request *rpc.ExchangeRequ
 		delay = c.requestDelay
 		c.nonces <- request.RegistrationNonce
 	}
+	if request.History > c.history {
+		return nil, status.Error(codes.FailedPrecondition, "superseded")
+	}
 	select {
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	case <-time.After(delay):
-		return &rpc.ExchangeResponse{Incarnation: c.incarnation, CenterAddresses: c.members, Results: c.results}, c.err
+		return &rpc.ExchangeResponse{
+			Incarnation: c.incarnation, CenterAddresses: c.members, Results: c.results, History: c.history,
+		}, c.err
 	}
 }
 
@@ -263,6 +269,20 @@ func TestPoolKeepsAddressesThatTheCenterDoesNotUse(t *testing.T) {
 		pool.measureExchange(t, center)
 		if conns := pool.listInOrder(); len(conns) != 1 {
 			t.Errorf("the pool has %d addresses, expected only the configured one", len(conns))
+		}
+	})
+}
+
+func TestPoolNeverReturnsToASupersededCenter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		superseded, restored := newFailedCenter(), &scriptedCenter{history: 1}
+		pool := startCenterPool(t, superseded, restored)
+		pool.measureExchange(t, restored)
+		superseded.err = nil
+		pool.startPool(t, *pool.config, pool.config.Centers...)
+		pool.measureExchange(t, restored)
+		if pool.updateHistory(0, 0) {
+			t.Error("accepted the superseded center's response to a request from before the restore")
 		}
 	})
 }

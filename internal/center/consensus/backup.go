@@ -72,14 +72,11 @@ func BackupOffline(config Config, machine StateMachine, destination io.Writer) (
 	return last, fmt.Errorf("%w: %w", ErrIncompleteBackup, replayErr)
 }
 
-// replayLog applies the unapplied entries of state to tx, and advances state.Applied, until one fails.
+// replayLog loads machine, applies the unapplied entries of state to tx, and advances state.Applied, until one fails.
 func replayLog(machine StateMachine, tx Transaction, state core.State) error {
 	entries := slices.DeleteFunc(state.Entries, func(entry *raftpb.Entry) bool {
 		return entry.GetIndex() <= state.Applied.Index
 	})
-	if len(entries) == 0 {
-		return nil
-	}
 	if err := machine.Reload(tx); err != nil {
 		return err
 	}

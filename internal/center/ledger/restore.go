@@ -32,6 +32,11 @@ const resyncTotalCount = 2
 // GetRestoreUnixMs returns the time of the latest restore, or 0.
 func (s *State) GetRestoreUnixMs() int64 { return 1000 * int64(s.Metadata.History>>historyShift) }
 
+// IsSupersededBy reports whether history is that of a later restore. One after now was made under wrong clocks.
+func (s *State) IsSupersededBy(history uint64, now time.Time) bool {
+	return history > s.Metadata.History && int64(history>>historyShift) <= now.Unix()
+}
+
 // GetLatestRoster returns the latest roster of neighborhood, or nil.
 func (s *State) GetLatestRoster(neighborhood uint32) *roster.Roster {
 	if group := s.GetGroup(neighborhood); group != nil {

@@ -110,8 +110,10 @@ type ExchangeRequest struct {
 	// If present, the center imports the outcomes that it lacks, applies nothing else, and returns held_range.
 	ReturnedCopies *OutcomeCopies `protobuf:"bytes,21,opt,name=returned_copies,json=returnedCopies,proto3" json:"returned_copies,omitempty"`
 	CopyInventory  *CopyInventory `protobuf:"bytes,22,opt,name=copy_inventory,json=copyInventory,proto3" json:"copy_inventory,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The history of the node's last response. A center that this restore has superseded refuses the request.
+	History       uint64 `protobuf:"varint,23,opt,name=history,proto3" json:"history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExchangeRequest) Reset() {
@@ -214,6 +216,13 @@ func (x *ExchangeRequest) GetCopyInventory() *CopyInventory {
 	return nil
 }
 
+func (x *ExchangeRequest) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
 type ExchangeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The new incarnation, if the request registered the node.
@@ -234,6 +243,8 @@ type ExchangeResponse struct {
 	HeldRange *HeldRange `protobuf:"bytes,22,opt,name=held_range,json=heldRange,proto3" json:"held_range,omitempty"`
 	// Some of the copies that the request's copy_inventory lacks, and none if it is complete.
 	MissingCopies *OutcomeCopies `protobuf:"bytes,23,opt,name=missing_copies,json=missingCopies,proto3" json:"missing_copies,omitempty"`
+	// Rises with each restore of the center, and is 0 before the first.
+	History       uint64 `protobuf:"varint,24,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -329,6 +340,13 @@ func (x *ExchangeResponse) GetMissingCopies() *OutcomeCopies {
 		return x.MissingCopies
 	}
 	return nil
+}
+
+func (x *ExchangeResponse) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
 }
 
 // Assignment lists the meshes of which a node is a replica, and their neighborhoods.
@@ -2225,7 +2243,7 @@ var File_center_proto protoreflect.FileDescriptor
 const file_center_proto_rawDesc = "" +
 	"\n" +
 	"\fcenter.proto\x12\tfogsum.v1\x1a\x0fdiagnosis.proto\x1a\n" +
-	"link.proto\x1a\x13outcomecopies.proto\"\x83\x04\n" +
+	"link.proto\x1a\x13outcomecopies.proto\"\x9d\x04\n" +
 	"\x0fExchangeRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12-\n" +
 	"\x12assignment_version\x18\x02 \x01(\x04R\x11assignmentVersion\x124\n" +
@@ -2239,7 +2257,8 @@ const file_center_proto_rawDesc = "" +
 	"\vcopy_cursor\x18\x14 \x01(\v2\x15.fogsum.v1.CopyCursorR\n" +
 	"copyCursor\x12A\n" +
 	"\x0freturned_copies\x18\x15 \x01(\v2\x18.fogsum.v1.OutcomeCopiesR\x0ereturnedCopies\x12?\n" +
-	"\x0ecopy_inventory\x18\x16 \x01(\v2\x18.fogsum.v1.CopyInventoryR\rcopyInventoryJ\x04\b\x05\x10\x06\"\xb8\x03\n" +
+	"\x0ecopy_inventory\x18\x16 \x01(\v2\x18.fogsum.v1.CopyInventoryR\rcopyInventory\x12\x18\n" +
+	"\ahistory\x18\x17 \x01(\x04R\ahistoryJ\x04\b\x05\x10\x06\"\xd2\x03\n" +
 	"\x10ExchangeResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12+\n" +
 	"\x11stale_incarnation\x18\x02 \x01(\bR\x10staleIncarnation\x125\n" +
@@ -2252,7 +2271,8 @@ const file_center_proto_rawDesc = "" +
 	"\tcopy_page\x18\x15 \x01(\v2\x13.fogsum.v1.CopyPageR\bcopyPage\x123\n" +
 	"\n" +
 	"held_range\x18\x16 \x01(\v2\x14.fogsum.v1.HeldRangeR\theldRange\x12?\n" +
-	"\x0emissing_copies\x18\x17 \x01(\v2\x18.fogsum.v1.OutcomeCopiesR\rmissingCopies\"\xc2\x02\n" +
+	"\x0emissing_copies\x18\x17 \x01(\v2\x18.fogsum.v1.OutcomeCopiesR\rmissingCopies\x12\x18\n" +
+	"\ahistory\x18\x18 \x01(\x04R\ahistory\"\xc2\x02\n" +
 	"\n" +
 	"Assignment\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12E\n" +

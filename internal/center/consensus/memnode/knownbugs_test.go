@@ -21,3 +21,16 @@ func TestOddClusterStartsWithOneVoterAbsent(t *testing.T) {
 		})
 	}
 }
+
+// See journal/bug-old-majority-returns.md.
+func TestMajorityThatARestoreLeftOutElectsNoLeader(t *testing.T) {
+	knownbug.Expect(t, "old-majority-returns", "superseded cluster has a leader", func() error {
+		c, _ := startCluster(t, 1, 4)
+		c.disks[0] = newRestoredDisk(1)
+		c.cutPower(1, 2, 3)
+		if c.exerciseNodes(1, 2, 3); c.findLeader() > 0 {
+			return errors.New("the superseded cluster has a leader, so it answers queries")
+		}
+		return nil
+	})
+}

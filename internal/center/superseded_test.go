@@ -1,0 +1,63 @@
+package center
+
+import (
+	"bytes"
+	"io"
+	"math"
+	"testing"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+// restoreElsewhere restores into new data directories, and returns the old ones and their history.
+func (c *cluster) restoreElsewhere(t *testing.T) (directories []string, history uint64) {
+	t.Helper()
+	c.stopNodes()
+	var backup bytes.Buffer
+	history, _, err := BackUpOffline(c.configs[0], c.newHost(), &backup)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, nodeConfig := range c.configs {
+		directories, nodeConfig.DataDirectory = append(directories, nodeConfig.DataDirectory), t.TempDir()
+	}
+	t.Cleanup(c.stopNodes)
+	schemetest.Must(Restore(c.configs[0], c.newHost(), &backup, nil, c.newHost().Now()))
+	return directories, history
+}
+
+func TestOfflineBackupOfARestoredNodeHasAHigherHistory(t *testing.T) {
+	c := newPublishingCluster(t)
+	_, oldHistory := c.restoreElsewhere(t)
+	if history, _, err := BackUpOffline(c.configs[0], c.newHost(), io.Discard); err != nil || history <= oldHistory {
+		t.Errorf("history is %d, expected over %d: %v", history, oldHistory, err)
+	}
+}
+
+func TestSupersededCenterRefusesAFogNodeOfTheRestoredOne(t *testing.T) {
+	c := newPublishingCluster(t)
+	register := func(history uint64) (*rpc.ExchangeResponse, error) {
+		return c.newRotatingExchange()(0, &rpc.ExchangeRequest{History: history})
+	}
+	directories, _ := c.restoreElsewhere(t)
+	c.startNodes(0, 1, 2)
+	history := schemetest.Must(register(0)).History
+	schemetest.Must(register(history))
+
+	c.stopNodes()
+	for node, directory := range directories {
+		c.configs[node].DataDirectory = directory
+	}
+	c.setClock(102, 0)
+	c.startNodes(0, 1, 2)
+	if _, err := register(history); status.Code(err) != codes.FailedPrecondition {
+		t.Errorf("history %d returned %v, expected FailedPrecondition", history, err)
+	}
+	if _, err := register(math.MaxUint64); err != nil {
+		t.Errorf("a history from the future returned %v, expected a registration", err)
+	}
+}
