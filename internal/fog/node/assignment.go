@@ -46,6 +46,7 @@ func (n *Node) applyAssignment(assignment *rpc.Assignment) {
 	}
 	slices.SortFunc(meshes, func(a, b *mesh) int { return cmp.Compare(a.getNumber(), b.getNumber()) })
 	n.meshes, n.groups = meshes, groups
+	clear(n.relayGroups)
 	n.formerNeighborhoods = map[uint32]*rpc.FormerNeighborhood{}
 	for _, former := range assignment.FormerNeighborhoods {
 		n.formerNeighborhoods[former.Neighborhood] = former

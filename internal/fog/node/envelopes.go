@@ -46,6 +46,9 @@ func (n *Node) handleMessage(p *peer.Peer, message *rpc.GroupMessage) {
 		return
 	}
 	g := n.groups[message.Neighborhood]
+	if g == nil && n.serveRelayGroup(p, message) {
+		return
+	}
 	if g != nil && message.GetSync() != nil && !g.mesh.hasReplica(p.Node) {
 		n.unassignedAt = n.now
 		n.center.requestPoll()

@@ -104,7 +104,7 @@ func (s *servedEpoch) CanStore(interval uint32) bool {
 
 // GetDetour implements collection.Source.
 func (s *servedEpoch) GetDetour(state *collection.Meter) time.Duration {
-	return s.leader.node.findPeer(s.leader.selectPath(s.getMeter(int(state.Slot))).gateway).GetRoundTrip()
+	return s.leader.mesh.estimateRoundTrip(s.leader.selectPath(s.getMeter(int(state.Slot))).gateway)
 }
 
 // SendRequest implements collection.Source.

@@ -294,6 +294,7 @@ func (n *Node) resetRegistration() {
 	}
 	n.incarnation, n.assignmentVersion = 0, 0
 	n.meshes, n.groups, n.peers = nil, nil, nil
+	clear(n.relayGroups)
 	lastID := n.center.lastID
 	n.center = newCenterClient()
 	n.center.lastID, n.center.retryAt = lastID, n.now+n.tuning.centerRetry

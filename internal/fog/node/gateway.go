@@ -4,6 +4,7 @@ package node
 // its own to those that it sends, and relays both for the leader.
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 
@@ -66,8 +67,8 @@ func (n *Node) routeDatagram(source netip.AddrPort, datagram []byte) Disposition
 	g := n.groups[header.Neighborhood]
 	sender, found := g.findSender(header, body)
 	if !found {
-		switch {
-		case g != nil && g.relayWithLeaderKeys(source, datagram):
+		switch relayGroup := cmp.Or(g, n.findRelayGroup(header.Neighborhood)); {
+		case relayGroup != nil && relayGroup.relayWithLeaderKeys(source, datagram):
 			return Relayed
 		case header.Type != wire.TypeSyncRequest:
 		case g == nil:
@@ -89,7 +90,7 @@ func (n *Node) routeDatagram(source netip.AddrPort, datagram []byte) Disposition
 		u.recordPause()
 		return l.handleUplink(u)
 	}
-	if p := g.findLeader(); p.IsReachable() {
+	if p := g.findUplinkPeer(); p.IsReachable() {
 		g.relayUplink(p, source, header, body)
 		return Relayed
 	}
@@ -154,10 +155,15 @@ func (g *group) relayUplink(p *peer.Peer, source netip.AddrPort, header wire.Hea
 
 func (g *group) handleRelayedUplink(p *peer.Peer, relay *rpc.Relay) {
 	address, header, body, ok := parseRelay(relay)
-	if sender, found := g.findSender(header, body); ok && found && g.mesh.leader != nil {
-		u := uplink{meter: sender, from: path{address, p.Node}, header: header, body: body}
+	if !ok {
+		return
+	}
+	if l := g.mesh.leader; l == nil || l.isReplaced() {
+		g.forwardUplink(p, relay)
+	} else if sender, found := g.findSender(header, body); found {
+		u := uplink{meter: sender, from: path{address, g.mesh.getUplinkGateway(p, relay)}, header: header, body: body}
 		u.recordPause()
-		g.mesh.leader.handleUplink(u)
+		l.handleUplink(u)
 	}
 }
 
@@ -165,6 +171,10 @@ func (g *group) handleRelayedDownlink(relay *rpc.Relay) {
 	n := g.node
 	address, header, body, ok := parseRelay(relay)
 	if !ok || header.Type.IsFromMeter() || header.Neighborhood != g.neighborhood {
+		return
+	}
+	if relay.Gateway != nil {
+		g.forwardDownlink(relay)
 		return
 	}
 	if header.Type != wire.TypeAck && header.Type != wire.TypeSyncReply { // The others are timed requests.
@@ -177,12 +187,15 @@ func (g *group) handleRelayedDownlink(relay *rpc.Relay) {
 	}
 }
 
-// send sends a datagram through the gateway of to or, if that is not reachable, directly.
+// send sends a datagram through the gateway of to or, without a route to that, directly.
 func (m meter) send(to path, header wire.Header, body []byte) {
 	n := m.group.node
-	if p := n.findPeer(to.gateway); p.IsReachable() {
+	if p := m.group.mesh.findDownlinkPeer(to.gateway); p.IsReachable() {
 		relay := newRelay(to.address, header, body)
 		relay.Epoch, relay.Slot = uint32(m.epoch.roster.Epoch), uint32(m.slot)
+		if p.Node != to.gateway {
+			relay.Gateway = new(to.gateway)
+		}
 		m.group.relay(p, &rpc.GroupMessage{Kind: &rpc.GroupMessage_Downlink{Downlink: relay}})
 	} else if linkKey := n.getLinkKey(m.epoch, m.slot); linkKey != nil {
 		if cap(n.datagramBuffer) < wire.MaxDatagramSize {

@@ -34,12 +34,12 @@ func (l *leader) getRouteAge(replica uint32) uint32 {
 	return l.openInterval - min(since, l.openInterval)
 }
 
-// findGateway returns the replica with the given index in the cycle of the reachable ones that begins at l.gateway.
+// findGateway returns the replica with the given index in the cycle of those with a route that begins at l.gateway.
 func (l *leader) findGateway(index int) uint32 {
 	replicas, gateway := l.mesh.state.Mesh.Replicas, l.gateway
 	for position := slices.Index(replicas, gateway) + 1; index > 0; position++ {
 		if gateway = replicas[position%len(replicas)]; gateway == l.gateway || gateway == l.node.Node ||
-			l.node.findPeer(gateway).IsReachable() {
+			l.mesh.findDownlinkPeer(gateway).IsReachable() {
 			index--
 		}
 	}

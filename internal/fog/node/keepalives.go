@@ -24,7 +24,7 @@ func (n *Node) recordKeepalive(u uplink) (isKeepalive bool) {
 	u.epoch.keepalives[u.slot] = u.epoch.keepalives[u.slot].add(contact{u.from, n.now}, mesh.timing.BindingTime())
 	if l := mesh.leader; l != nil && !l.areTotalsStale { // Otherwise updateTotals applies it.
 		l.applyKeepalive(u.meter)
-	} else if p := u.group.findLeader(); l == nil && p.IsReachable() {
+	} else if p := u.group.findUplinkPeer(); l == nil && p.IsReachable() {
 		relay := newRelay(u.from.address, u.header, u.body)
 		p.Send(&rpc.GroupMessage{Neighborhood: u.group.neighborhood, Kind: &rpc.GroupMessage_Uplink{Uplink: relay}})
 	}

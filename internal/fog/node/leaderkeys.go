@@ -1,7 +1,7 @@
 package node
 
-// A follower without the center may lack a roster. It then fetches the members' identity keys from its leader, so that
-// it stays a gateway for them. It uses those keys for nothing else.
+// A follower without the center may lack a roster. It then fetches the members' identity keys from the next hop
+// to its leader, so that it stays a gateway for them. It uses those keys for nothing else.
 
 import (
 	"net/netip"
@@ -19,9 +19,17 @@ type leaderKeys struct {
 	config *neighborhoodConfig
 }
 
+// getVersion returns 0 if c is nil.
+func (c *neighborhoodConfig) getVersion() uint64 {
+	if c == nil {
+		return 0
+	}
+	return c.version
+}
+
 // getGatewayConfig returns the config of g.leaderKeys if it is newer than g.config, and otherwise that one.
 func (g *group) getGatewayConfig() *neighborhoodConfig {
-	if k := g.leaderKeys; k.config != nil && k.config.version > g.config.version && k.sender == g.findLeader() {
+	if k := g.leaderKeys; k.config.getVersion() > g.config.getVersion() && k.sender == g.findUplinkPeer() {
 		return k.config
 	}
 	return g.config
@@ -29,13 +37,12 @@ func (g *group) getGatewayConfig() *neighborhoodConfig {
 
 // requestMemberKeys follows a datagram from or to an unknown meter.
 func (g *group) requestMemberKeys() {
-	n, p := g.node, g.findLeader()
-	if g.config == nil || !n.isCenterUnreachable() || !p.IsReachable() || p.Heartbeat.CenterUnreachable ||
-		n.now < g.keyRequestDueAt {
+	n, p := g.node, g.findUplinkPeer()
+	if !n.isCenterUnreachable() || !p.IsReachable() || p.Heartbeat.CenterUnreachable || n.now < g.keyRequestDueAt {
 		return
 	}
 	g.keyRequestDueAt = n.now + g.mesh.timing.MaxBackoff()
-	request := &rpc.MemberKeysRequest{ConfigVersion: g.getGatewayConfig().version}
+	request := &rpc.MemberKeysRequest{ConfigVersion: g.getGatewayConfig().getVersion()}
 	g.relay(p, &rpc.GroupMessage{Kind: &rpc.GroupMessage_MemberKeysRequest{MemberKeysRequest: request}})
 }
 
@@ -55,7 +62,7 @@ func (g *group) sendMemberKeys(p *peer.Peer, request *rpc.MemberKeysRequest) {
 }
 
 func (g *group) handleMemberKeys(p *peer.Peer, message *rpc.MemberKeys) {
-	if g.config == nil || p != g.findLeader() {
+	if p != g.findUplinkPeer() {
 		return
 	}
 	config := &neighborhoodConfig{version: message.GetConfigVersion()}
@@ -78,7 +85,7 @@ func (g *group) relayWithLeaderKeys(source netip.AddrPort, datagram []byte) bool
 		g.requestMemberKeys()
 		return false
 	}
-	linkKey, p := g.node.getLinkKey(sender.epoch, sender.slot), g.findLeader()
+	linkKey, p := g.node.getLinkKey(sender.epoch, sender.slot), g.findUplinkPeer()
 	if linkKey == nil || !wire.Verify(datagram, linkKey) || !p.IsReachable() {
 		return false
 	}

@@ -86,6 +86,9 @@ type Node struct {
 	meshes []*mesh
 	peers  []*peer.Peer
 	groups map[uint32]*group
+	// relayGroups holds the neighborhoods that only a leader has announced. They have no records and no config, and
+	// the mesh of each only names that leader.
+	relayGroups map[uint32]*group
 	// formerNeighborhoods holds those of which this node is a former replica.
 	formerNeighborhoods map[uint32]*rpc.FormerNeighborhood
 	certificateKeys     [][]byte
@@ -118,7 +121,7 @@ func New(config Config, state *store.State) *Node {
 	n := &Node{
 		Config: config, tuning: newTuning(config.Deployment.Timing),
 		log: replication.NewLog(config.Node, state), center: newCenterClient(), flushAt: never,
-		unassignedSenders: map[uint32]bool{},
+		unassignedSenders: map[uint32]bool{}, relayGroups: map[uint32]*group{},
 	}
 	n.loadCertificateKeys()
 	return n

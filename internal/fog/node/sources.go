@@ -68,7 +68,7 @@ func (l *leader) selectNATPath(m meter) (_ path, found bool) {
 			return keepalive.path, true
 		}
 	}
-	if selected.gateway != l.node.Node && !l.node.findPeer(selected.gateway).IsReachable() {
+	if selected.gateway != l.node.Node && !l.mesh.findDownlinkPeer(selected.gateway).IsReachable() {
 		for _, keepalive := range []contact{m.epoch.keepalives[m.slot].primary, m.epoch.keepalives[m.slot].alternate} {
 			if keepalive.gateway == l.node.Node && keepalive.isOpen(now, bindingTime) {
 				return keepalive.path, true

@@ -1169,8 +1169,11 @@ type Relay struct {
 	Address  []byte                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	Datagram []byte                 `protobuf:"bytes,2,opt,name=datagram,proto3" json:"datagram,omitempty"`
 	// The receiver of a unicast datagram. The header of a sync reply does not name it.
-	Epoch         uint32 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Slot          uint32 `protobuf:"varint,4,opt,name=slot,proto3" json:"slot,omitempty"`
+	Epoch uint32 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Slot  uint32 `protobuf:"varint,4,opt,name=slot,proto3" json:"slot,omitempty"`
+	// The replica that exchanges the datagram with the meter. It is set only between the leader and a third replica,
+	// which forwards for a gateway that has no connection to the leader.
+	Gateway       *uint32 `protobuf:"varint,5,opt,name=gateway,proto3,oneof" json:"gateway,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1229,6 +1232,13 @@ func (x *Relay) GetEpoch() uint32 {
 func (x *Relay) GetSlot() uint32 {
 	if x != nil {
 		return x.Slot
+	}
+	return 0
+}
+
+func (x *Relay) GetGateway() uint32 {
+	if x != nil && x.Gateway != nil {
+		return *x.Gateway
 	}
 	return 0
 }
@@ -1390,12 +1400,15 @@ const file_fog_proto_rawDesc = "" +
 	"\bchecksum\x18\x05 \x01(\aR\bchecksum\"I\n" +
 	"\x06Append\x12\x18\n" +
 	"\arecords\x18\x01 \x01(\fR\arecords\x12%\n" +
-	"\x0esettled_before\x18\x02 \x01(\rR\rsettledBefore\"g\n" +
+	"\x0esettled_before\x18\x02 \x01(\rR\rsettledBefore\"\x92\x01\n" +
 	"\x05Relay\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\fR\aaddress\x12\x1a\n" +
 	"\bdatagram\x18\x02 \x01(\fR\bdatagram\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12\x12\n" +
-	"\x04slot\x18\x04 \x01(\rR\x04slotB-Z+fogsum.example/fogsum/internal/protocol/rpcb\x06proto3"
+	"\x04slot\x18\x04 \x01(\rR\x04slot\x12\x1d\n" +
+	"\agateway\x18\x05 \x01(\rH\x00R\agateway\x88\x01\x01B\n" +
+	"\n" +
+	"\b_gatewayB-Z+fogsum.example/fogsum/internal/protocol/rpcb\x06proto3"
 
 var (
 	file_fog_proto_rawDescOnce sync.Once
@@ -1470,6 +1483,7 @@ func file_fog_proto_init() {
 		(*GroupMessage_MemberKeysRequest)(nil),
 		(*GroupMessage_MemberKeys)(nil),
 	}
+	file_fog_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

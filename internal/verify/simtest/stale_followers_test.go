@@ -2,10 +2,10 @@ package simtest
 
 import (
 	"testing"
+	"time"
 
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
-	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 // With 12% loss, a meter needs the followers to pass on its retries. See journal/bug-nat-retries-avoid-leader.md.
@@ -61,25 +61,69 @@ func (s *simulation) requireCompleteSplit(first uint32) {
 	}
 }
 
-// playSplit splits a neighborhood whose meters do not reach the leader. The first connectedCount fog nodes keep the center.
-func playSplit(plan Plan, connectedCount int) error {
-	plan.MeterCounts, plan.MeshCount = []int{20}, 1
-	return playEpochScript(plan, func(s *simulation) {
-		for _, f := range s.fogs[connectedCount:] {
-			f.disconnectFrom(centerEndpoints, s.getHealTime())
-		}
-		s.fogs[0].disconnectFrom(meterEndpoints, s.getHealTime())
-		first := s.commitSplit()
-		s.advanceIntervals(10)
-		s.requireCompleteSplit(first)
+// runWithAndWithoutNAT is runForSeeds for both kinds of link, under longTiming.
+func runWithAndWithoutNAT(t *testing.T, name string, test func(*testing.T, Plan)) {
+	for link, natTimeout := range map[string]time.Duration{"direct": 0, "nat": longTiming.Cutoff * 2 / 3} {
+		runForSeeds(t, name+"/"+link, 1, func(t *testing.T, plan Plan) {
+			plan.Timing, plan.Mesh.NATTimeout = longTiming, natTimeout
+			test(t, plan)
+		})
+	}
+}
+
+// The first connectedCount replicas reach the center, and only the others reach the meters.
+func TestFollowersWithoutTheCenterRelayForANewNeighborhood(t *testing.T) {
+	for name, test := range map[string]struct{ replicaCount, connectedCount int }{
+		"one leader": {3, 1}, "failover": {5, 2},
+	} {
+		runWithAndWithoutNAT(t, name, func(t *testing.T, plan Plan) {
+			plan.MeterCounts, plan.MeshCount = []int{20}, 1
+			plan.ReplicaCount, plan.FogCount = test.replicaCount, test.replicaCount
+			runEpochScript(t, plan, func(s *simulation) {
+				for index, f := range s.fogs {
+					if index < test.connectedCount {
+						f.disconnectFrom(meterEndpoints, s.getHealTime())
+					} else {
+						f.disconnectFrom(centerEndpoints, s.getDeadlineAfter(11))
+					}
+				}
+				first := s.commitSplit()
+				s.advanceIntervals(8)
+				if test.connectedCount > 1 {
+					s.fogs[0].crashFor(never / 2)
+				}
+				for range 2 { // The second check follows the return of the center.
+					s.advanceIntervals(2)
+					s.requireCompleteSplit(first)
+				}
+			})
+		})
+	}
+}
+
+func TestFollowerWithoutTheCenterAndTheLeaderRelaysForANewEpoch(t *testing.T) {
+	runWithAndWithoutNAT(t, "rotation", func(t *testing.T, plan Plan) {
+		runEpochScript(t, plan, func(s *simulation) {
+			s.fogs[2].disconnectFrom(centerEndpoints|primaryEndpoints, s.getHealTime())
+			for _, f := range s.fogs[:2] {
+				f.disconnectFrom(meterEndpoints, s.getHealTime())
+			}
+			s.commitRequest(s.buildChange(RotateEpoch))
+			s.advanceIntervals(8)
+			s.requireCompleteTotals(firstInterval)
+		})
 	})
 }
 
-func TestFollowersWithoutTheCenterRelayForANewNeighborhood(t *testing.T) {
-	if err := playSplit(NewFaultFreePlan(0), 3); err != nil {
-		t.Fatalf("with every replica connected to the center: %v", err)
-	}
-	knownbug.Expect(t, "followers-ignore-new-neighborhood", "neighborhood 1, .* is not published", func() error {
-		return playSplit(NewFaultFreePlan(0), 1)
+// Only fog1 has the center, and only fog2 the meters. fog2 does not reach fog1, so it takes fog0 for the leader.
+func TestReplacedLeaderWithoutTheCenterForwardsToItsSuccessor(t *testing.T) {
+	runWithAndWithoutNAT(t, "partition", func(t *testing.T, plan Plan) {
+		runEpochScript(t, plan, func(s *simulation) {
+			s.fogs[0].disconnectFrom(centerEndpoints|meterEndpoints, s.getHealTime())
+			s.fogs[1].disconnectFrom(meterEndpoints, s.getHealTime())
+			s.fogs[2].disconnectFrom(centerEndpoints|1<<s.fogs[1].endpoint, s.getHealTime())
+			s.advanceIntervals(6)
+			s.requireCompleteTotals(firstInterval)
+		})
 	})
 }

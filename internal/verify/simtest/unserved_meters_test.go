@@ -51,9 +51,14 @@ func TestReplicaBehindANATReplacesAMajorityWithoutMeters(t *testing.T) {
 	})
 }
 
+const primaryEndpoints endpointSet = 1
+
 func TestFollowerWithoutTheLeaderServesItsMeters(t *testing.T) {
-	const leaderEndpoints endpointSet = 1
-	knownbug.Expect(t, "gateway-without-leader-serves-nobody", "^published only after the partition", func() error {
-		return checkTotalThroughGateway(t, NewFaultFreePlan(0), 2, leaderEndpoints)
-	})
+	for _, gatewayIndex := range []int{1, 2} {
+		runWithAndWithoutNAT(t, fmt.Sprint("fog", gatewayIndex), func(t *testing.T, plan Plan) {
+			if err := checkTotalThroughGateway(t, plan, gatewayIndex, primaryEndpoints); err != nil {
+				t.Error(err)
+			}
+		})
+	}
 }
