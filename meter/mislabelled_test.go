@@ -233,3 +233,87 @@ func TestTrueReadingOutlastsARestartUnderTwoWrongClocks(t *testing.T) {
 		})
 	}
 }
+
+// The meter's and the center's clocks contradict a waiting reading, and are right from a restart on.
+func TestOtherMetersReleaseAReadingOnlyIfTheTwoClocksDisagree(t *testing.T) {
+	const hour = time.Hour
+	for name, c := range map[string]struct {
+		labelSkew, medianSkew time.Duration
+		step                  clockStep
+	}{
+		"behind, and the center ahead":      {0, 0, clockStep{-hour, hour, 0}},
+		"ahead, and the center further":     {0, 0, clockStep{hour, 2 * hour, 0}},
+		"corrected before the other meters": {-hour, -hour, clockStep{}},
+		"behind, and then further":          {-hour, 0, clockStep{-2 * hour, 0, 0}},
+		"ahead, and off for as long":        {hour, 0, clockStep{-hour, -2 * hour, hour}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t)
+			g, d := n.startGroup(scheme.ElGamal, 1), n.devices[0]
+			d.isDark, d.skew, g.medianSkew = true, c.labelSkew, &c.medianSkew
+			n.runUntil(firstInterval+10, 0)
+			interval := n.timing.IntervalAt(n.getWallTime().Add(d.skew)) - 1
+			d.checkError(d.recordReading(d.makeReading(interval)))
+			d.isDark = false
+			g.runClockStep(d, c.step)
+			g.runClockStep(d, clockStep{downtime: hour})
+			if isReported := g.reports[messageID{d, interval}] != nil; isReported != (c.labelSkew == 0) {
+				t.Errorf("isReported is %t with a labelSkew of %s", isReported, c.labelSkew)
+			}
+		})
+	}
+}
+
+// See journal/bug-downtime-hides-correction.md. The meter is dark during all steps.
+func TestDowntimeDoesNotCancelTheCorrectionOfAFastClock(t *testing.T) {
+	const hour, year = time.Hour, 365 * 24 * time.Hour
+	off := clockStep{downtime: hour}
+	for name, c := range map[string]struct {
+		hasFinalAck bool
+		labelSkew   time.Duration
+		steps       []clockStep
+	}{
+		"corrected, then off":           {true, hour, []clockStep{{}, off}},
+		"corrected, then off twice":     {false, hour, []clockStep{{}, off, off}},
+		"off, then corrected":           {true, hour, []clockStep{{hour, 0, hour}, {}}},
+		"right, and off":                {false, 0, []clockStep{off, off}},
+		"right, behind until a restart": {true, 0, []clockStep{{-hour, 0, 0}, off}},
+		"right, ahead from a restart":   {true, 0, []clockStep{{hour, 0, hour}, {}}},
+		"right, behind across one":      {false, 0, []clockStep{{-hour, 0, 0}, {-hour, 0, hour}, {}}},
+		"right, reset until a restart":  {false, 0, []clockStep{{-20 * year, 0, hour}, off}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if isReported := runDarkSteps(t, c.hasFinalAck, c.labelSkew, c.steps...); isReported != (c.labelSkew == 0) {
+				t.Errorf("isReported is %t with a labelSkew of %s", isReported, c.labelSkew)
+			}
+		})
+	}
+}
+
+// runDarkSteps records a reading under labelSkew, and keeps the meter dark until the end of steps.
+func runDarkSteps(t *testing.T, hasFinalAck bool, labelSkew time.Duration, steps ...clockStep) (isReported bool) {
+	n := newNetwork(t)
+	g, d := n.startGroup(scheme.ElGamal, 1), n.devices[0]
+	if hasFinalAck {
+		n.runInterval(firstInterval)
+	}
+	d.isDark, d.skew = true, labelSkew
+	n.runUntil(firstInterval+10, 0)
+	interval := n.timing.IntervalAt(n.getWallTime().Add(d.skew)) - 1
+	d.checkError(d.recordReading(d.makeReading(interval)))
+	for _, step := range steps {
+		g.runClockStep(d, step)
+	}
+	d.isDark = false
+	n.runFor(2 * time.Hour)
+	return g.reports[messageID{d, interval}] != nil
+}
+
+func TestTrueReadingWithoutAnEarlierAckOutlastsACorrectionWithoutPower(t *testing.T) {
+	knownbug.Expect(t, "restart-under-wrong-clocks", "is lost", func() error {
+		if !runDarkSteps(t, false, 0, clockStep{meterSkew: -time.Hour}, clockStep{downtime: time.Hour}) {
+			return errors.New("the reading is lost")
+		}
+		return nil
+	})
+}
