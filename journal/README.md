@@ -232,7 +232,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [follower-report-injection](bug-follower-report-injection.md) | A follower could make later totals undecodable with invented reports |
 | [follower-trusts-leader-without-center](bug-follower-trusts-leader-without-center.md) | The only replica with the center never took over while a peer reached the leader |
 | [followers-ignore-moved-meter](bug-followers-ignore-moved-meter.md) | Followers ignored a meter that was dark during its move |
-| [followers-ignore-new-neighborhood](bug-followers-ignore-new-neighborhood.md) | Followers without the center relay nothing for a new neighborhood (open) |
+| [followers-ignore-new-neighborhood](bug-followers-ignore-new-neighborhood.md) | Followers without the center relayed nothing for a new neighborhood |
 | [forged-epoch-after-short-absence](bug-forged-epoch-after-short-absence.md) | A meter that returned soon after a reset reported under the forged epoch |
 | [forged-epoch-report-undecodable](bug-forged-epoch-report-undecodable.md) | A meter that missed a reset made totals of the genuine epoch undecodable |
 | [forward-route-delays-revocation](bug-forward-route-delays-revocation.md) | A forward route delayed a meter's revocation of a certificate |
@@ -244,7 +244,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [future-counts-read-withheld](bug-future-counts-read-withheld.md) | After center clocks were ahead, healthy totals read `withheld` from their close on |
 | [gap-confirms-offset](bug-gap-confirms-offset.md) | The energy of a whole gap confirmed a register's jump |
 | [gap-outlasts-spike](bug-gap-outlasts-spike.md) | After a gap of over a day, a register that fell was accepted at once |
-| [gateway-without-leader-serves-nobody](bug-gateway-without-leader-serves-nobody.md) | Meters that reach only a follower without the leader are not served (open) |
+| [gateway-without-leader-serves-nobody](bug-gateway-without-leader-serves-nobody.md) | Meters that reached only a follower without the leader were not served |
 | [gmt-suffix-in-london](bug-gmt-suffix-in-london.md) | Times that end in `GMT` were refused on a device in London |
 | [header-without-wh](bug-header-without-wh.md) | Lines under a header in W, kW or `[kWh]` were read as Wh |
 | [held-totals-coverage-100](bug-held-totals-coverage-100.md) | A held total had `enrolled_count` 0 |
