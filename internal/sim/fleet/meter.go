@@ -48,7 +48,7 @@ type meterInput func(*meter.Meter, meter.Time, *meter.Output) error
 
 func (m *simulatedMeter) bootMeter() {
 	hook := m.neighborhood.hook
-	hook.SyncSlot, hook.MinRequestHorizon = m.syncID, m.shard.fleet.FirstInterval
+	hook.SyncSlot, hook.MinRequestHorizon = m.syncID, m.shard.fleet.FirstInterval+1
 	config := meter.Config{
 		Deployment: m.shard.fleet.Deployment, Route: m.route, Storage: &m.storage,
 		Cache: m.neighborhood.cache, Hook: hook, MaxReadingWh: m.shard.fleet.Scenario.GetMaxReadingWh(),
@@ -73,7 +73,7 @@ func (m *simulatedMeter) stepMachine(input meterInput) {
 		return
 	}
 	s, f := m.shard, m.shard.fleet
-	monotonic := f.readClock()
+	monotonic := s.readClock()
 	now := meter.Time{Wall: f.convertToWall(monotonic + f.Scenario.DrawMeterSkew(m.drawIndex)), Monotonic: monotonic}
 	s.output.Reset()
 	if err := input(m.machine, now, &s.output); err != nil {
