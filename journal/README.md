@@ -117,6 +117,7 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 | [deterministic-simulation](deterministic-simulation.md) | Seeded runs use the real state machines and real cryptography. |
 | [radio-simulation](radio-simulation.md) | Full-size radio runs start from a copy of one key setup. |
 | [unreachable-meters](unreachable-meters.md) | Silence counts only for meters that the fog could reach, or that have retried. Its probes and final dropouts are superseded by late totals. |
+| [test-stages](test-stages.md) | Tests with real-time deadlines do not run beside the simulations. |
 | [fault-scenarios](fault-scenarios.md) | What the checkers count as a violation on real processes. |
 | [link-models](link-models.md) | The multi-hop model, what a border router can receive, protocol version 2 on it, and the check against the Linux kernel. |
 | [outcome-times](outcome-times.md) | The checkers compare every outcome in the feed with real time. |
@@ -322,9 +323,11 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [new-register-drop-hidden](bug-new-register-drop-hidden.md) | A file's new export that failed to 0 gave wrong readings |
 | [odd-cluster-cold-start](bug-odd-cluster-cold-start.md) | After a cold start, 3 or 5 center nodes need every voter (K15, open) |
 | [offline-backup-lacks-applied-roster](bug-offline-backup-lacks-applied-roster.md) | An offline backup lacked a confirmed roster |
+| [offline-backup-prefers-stale-node](bug-offline-backup-prefers-stale-node.md) | The rule for choosing an offline backup selected a disk from before a restore |
 | [offsets-table-size](bug-offsets-table-size.md) | One record of the wrong size blocked all share offsets of an epoch |
 | [old-epoch-quarantine](bug-old-epoch-quarantine.md) | A repaired meter stayed out of the late totals of the previous epoch |
 | [old-hold-has-final-rollups](bug-old-hold-has-final-rollups.md) | Roll-ups were final inside a hold that an earlier release had begun |
+| [old-majority-returns](bug-old-majority-returns.md) | Machines that a restore had left out formed a second center |
 | [old-rows-evict-current-readings](bug-old-rows-evict-current-readings.md) | Old rows evicted the newest readings |
 | [one-bad-line-ends-meter](bug-one-bad-line-ends-meter.md) | One bad line or stray quote ended the meter |
 | [one-sided-move](bug-one-sided-move.md) | A later signed file carried one side of a move |

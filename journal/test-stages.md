@@ -1,0 +1,15 @@
+# Real-time tests run apart from the simulations
+
+`TestLinks` failed in four full CI runs in a row, and passed alone. Its scenarios run 5 to 30 times as fast as real time, so a pause of 100 ms costs them up to 3 s.
+The simulations ran beside them at `nice 19`, but kept all 32 virtual cores busy, and the host then took up to 66% of each core's time, whatever the priority.
+
+To rule out a regression, we paused every process of `links/nat.yaml` for half of the time after its key setup, at random, for 40 ms on average.
+
+| Build | Runs that added over 3 s | Added latency of the slowest total (s) | Without pauses (s) |
+| --- | --- | --- | --- |
+| `ea56f9d`, which had passed CI | 7 of 16 | 2.0 to 5.1 | 0.8 |
+| `e760521` | 5 of 14 | 1.4 to 5.0 | 0.7, 0.8 |
+
+Two more runs of `e760521` ended early together with their shell. No run repeated the 11 s of the CI run, which remains untraced.
+
+[.ci/test](../.ci/test) now runs the packages in three stages. No limit, timing, workload or seed has changed.
