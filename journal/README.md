@@ -347,6 +347,8 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [planner-passes-refused-proposal](bug-planner-passes-refused-proposal.md) | The authority can refuse a proposal that the planner has passed (K18, open) |
 | [planner-refuses-missed-merge-remedy](bug-planner-refuses-missed-merge-remedy.md) | After a missed merge, the planner refused the prescribed rotation |
 | [previous-archive-hides-removal](bug-previous-archive-hides-removal.md) | Two fixes of the rule `holders` missed what the fourth release had signed |
+| [previous-missed-file-lacks-backfill](bug-previous-missed-file-lacks-backfill.md) | A missed amendment of the fourth release prevented the backfill |
+| [previous-missed-move-one-sided](bug-previous-missed-move-one-sided.md) | A missed move of the fourth release stayed one-sided after the upgrade |
 | [price-column-read-as-energy](bug-price-column-read-as-energy.md) | `Export (€/kWh)` was read as energy |
 | [probation-backlog](bug-probation-backlog.md) | A quarantined meter's untested reports spoiled provisional totals |
 | [probation-lost-at-rotation](bug-probation-lost-at-rotation.md) | Probation did not cross an epoch boundary when a total was late |

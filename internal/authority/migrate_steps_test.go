@@ -122,7 +122,8 @@ func TestMissedSplitOfVersionThreeWithASimultaneousFileIsDiscarded(t *testing.T)
 	f.signSimultaneousChanges("move,large-2,split,,f,s0", "retire,large-9")
 	f.rotateAfterUpgrade("large")
 	knownbug.Expect(t, "previous-missed-move-one-sided", "in no neighborhood", func() error {
-		if !slices.ContainsFunc(f.findRoster("large").Members, func(m roster.Member) bool { return m.ID == "large-2" }) {
+		members := f.findRoster("large").Members
+		if !slices.ContainsFunc(members, func(m roster.Member) bool { return m.ID == "large-2" }) {
 			return errors.New("large-2 is in no neighborhood")
 		}
 		return nil
