@@ -16,10 +16,14 @@ VARIANT = get_variant("source", "destination", "merge", "renewal")
 def test_upgrade(cluster: Cluster) -> tuple[bool, str]:
     clock = cluster.clock
     cluster.binary = BINARY if IS_CONTROL else PREVIOUS_BINARY
-    cluster.start_deployment({"elm": 56 if VARIANT == "merge" else 20, "oak": 6 if VARIANT == "merge" else 12}, center_count=1)
+    cluster.start_deployment(
+        {"elm": 56 if VARIANT == "merge" else 20, "oak": 6 if VARIANT == "merge" else 12}, center_count=1
+    )
     clock.sleep_intervals(4)
     is_merge = VARIANT in ("merge", "renewal")
-    command = "neighborhood merge oak --into elm" if is_merge else rosters.format_move(cluster, ["oak-1", "oak-2"], "elm")
+    command = (
+        "neighborhood merge oak --into elm" if is_merge else rosters.format_move(cluster, ["oak-1", "oak-2"], "elm")
+    )
     path = rosters.sign_change(cluster, command)
     clock.sleep_intervals(6)
     assert cluster.run_command(f"roster apply {path}", check=False).returncode  # Step 1 of the upgrade.
@@ -36,7 +40,7 @@ def test_upgrade(cluster: Cluster) -> tuple[bool, str]:
     enrolled_count = sum(row["enrolled_count"] for row in rows)
     if VARIANT == "renewal" and error:
         print("NOTE merge again:", rosters.try_change(cluster, "neighborhood merge oak --into elm"))
-    has_bug = enrolled_count != len(cluster.meters) or VARIANT == "renewal" and error is not None
+    has_bug = enrolled_count != len(cluster.meters) or (VARIANT == "renewal" and error is not None)
     return has_bug, f"{enrolled_count} enrollments of {len(cluster.meters)} meters: {outcomes}; refusal: {error}"
 
 
