@@ -30,13 +30,15 @@ def test_restore(cluster):
     cluster.kill_processes(*cluster.centers)
     backups = []
     for node in "center-2", "center-3":
-        result = cluster.run_command(f"center backup-offline {node}.backup --config deployment/{node}/config.yaml", False)
+        result = cluster.run_command(
+            f"center backup-offline {node}.backup --config deployment/{node}/config.yaml", False
+        )
         if position := re.search(r"history (\d+), term (\d+), index (\d+)", result.stdout):
             backups.append((*map(int, position.groups()), f"{node}.backup"))
     cluster.centers.append("center-3")
     for node in cluster.centers:
         shutil.rmtree(f"deployment/{node}/data", ignore_errors=True)
-    operations.restore_center(cluster, max(backups)[2])
+    operations.restore_center(cluster, max(backups)[-1])
     cluster.clock.sleep_intervals(15)
     lost_count = totals.count_unpublished(totals.list_totals(cluster, 0, end))
     unpublished_count, summary = totals.check_all_published(cluster)
