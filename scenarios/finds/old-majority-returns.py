@@ -66,7 +66,7 @@ def test_return(cluster):
     unpublished = {row["interval"] for row in rows if not totals.is_published(row)}
     return statuses or unpublished, (
         f"with the revoked token, the old nodes call a published total {statuses}; they publish {len(old_intervals)}; "
-        f"30 s after their stop, the center lacks {len(unpublished)} totals, {len(unpublished & old_intervals)} of those"
+        f"30 s after their stop the center lacks {len(unpublished)} totals, {len(unpublished & old_intervals)} of those"
     )
 
 
