@@ -369,9 +369,7 @@ func (m *Meter) expireOrSpreadIdleTimer(now Time, due *time.Duration, spread tim
 }
 
 // deferWhileRelaying confines a relay's routed datagram that is due at *due to Timing.IdlePeriod. A few of them
-// per second collapse a mesh while the fog fetches its bundles. A short idle period would only concentrate them.
+// per second collapse a mesh while the fog fetches its bundles.
 func (m *Meter) deferWhileRelaying(now Time, due *time.Duration) (isDeferred bool) {
-	timing := m.getTiming()
-	return m.relay != nil && m.getFallbackSpread() > 0 && timing.Interval >= 2*timing.Deadline &&
-		!m.expireOrArmIdleTimer(now, due)
+	return m.relay != nil && m.getFallbackSpread() > 0 && !m.expireOrArmIdleTimer(now, due)
 }

@@ -1,0 +1,30 @@
+package simtest
+
+import (
+	"testing"
+	"time"
+)
+
+// After two intervals without the fog, every relay has overdue reports and an unconfirmed roster.
+func TestRelaysWithShortIntervalsRecoverFromAnOutage(t *testing.T) {
+	disconnectMeters := func(s *simulation, _ time.Duration) {
+		s.scheduleAt(s.getCloseTime(firstInterval+1)-3*time.Second, func() {
+			for _, f := range s.fogs {
+				f.disconnectFrom(meterEndpoints, s.now+2*s.Timing.Interval)
+			}
+		})
+	}
+	for _, interval := range []time.Duration{150 * time.Second, 200 * time.Second} {
+		c := radioCase{
+			plan:   newMultihopPlan(150, 1000, useRelays, useQuadrants),
+			faults: []radioFault{disconnectMeters}, lateIntervalCount: 3, liveBy: permanent,
+		}
+		c.plan.Timing.Interval, c.plan.IntervalCount = interval, 6
+		runForSeeds(t, interval.String(), 1, func(t *testing.T, seeded Plan) {
+			m := c.reportSeed(t, seeded.Seed)
+			if passedCount := c.countPassed(m.current); passedCount != len(m.current) {
+				t.Errorf("%d of %d totals after the outage pass, expected all", passedCount, len(m.current))
+			}
+		})
+	}
+}
