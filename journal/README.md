@@ -117,6 +117,7 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 | [deterministic-simulation](deterministic-simulation.md) | Seeded runs use the real state machines and real cryptography. |
 | [radio-simulation](radio-simulation.md) | Full-size radio runs start from a copy of one key setup. |
 | [unreachable-meters](unreachable-meters.md) | Silence counts only for meters that the fog could reach, or that have retried. Its probes and final dropouts are superseded by late totals. |
+| [test-stages](test-stages.md) | Tests with real-time deadlines do not run beside the simulations. |
 | [fault-scenarios](fault-scenarios.md) | What the checkers count as a violation on real processes. |
 | [link-models](link-models.md) | The multi-hop model, what a border router can receive, protocol version 2 on it, and the check against the Linux kernel. |
 | [outcome-times](outcome-times.md) | The checkers compare every outcome in the feed with real time. |
@@ -232,7 +233,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [follower-report-injection](bug-follower-report-injection.md) | A follower could make later totals undecodable with invented reports |
 | [follower-trusts-leader-without-center](bug-follower-trusts-leader-without-center.md) | The only replica with the center never took over while a peer reached the leader |
 | [followers-ignore-moved-meter](bug-followers-ignore-moved-meter.md) | Followers ignored a meter that was dark during its move |
-| [followers-ignore-new-neighborhood](bug-followers-ignore-new-neighborhood.md) | Followers without the center relay nothing for a new neighborhood (open) |
+| [followers-ignore-new-neighborhood](bug-followers-ignore-new-neighborhood.md) | Followers without the center relayed nothing for a new neighborhood |
 | [forged-epoch-after-short-absence](bug-forged-epoch-after-short-absence.md) | A meter that returned soon after a reset reported under the forged epoch |
 | [forged-epoch-report-undecodable](bug-forged-epoch-report-undecodable.md) | A meter that missed a reset made totals of the genuine epoch undecodable |
 | [forward-route-delays-revocation](bug-forward-route-delays-revocation.md) | A forward route delayed a meter's revocation of a certificate |
@@ -244,7 +245,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [future-counts-read-withheld](bug-future-counts-read-withheld.md) | After center clocks were ahead, healthy totals read `withheld` from their close on |
 | [gap-confirms-offset](bug-gap-confirms-offset.md) | The energy of a whole gap confirmed a register's jump |
 | [gap-outlasts-spike](bug-gap-outlasts-spike.md) | After a gap of over a day, a register that fell was accepted at once |
-| [gateway-without-leader-serves-nobody](bug-gateway-without-leader-serves-nobody.md) | Meters that reach only a follower without the leader are not served (open) |
+| [gateway-without-leader-serves-nobody](bug-gateway-without-leader-serves-nobody.md) | Meters that reached only a follower without the leader were not served |
 | [gmt-suffix-in-london](bug-gmt-suffix-in-london.md) | Times that end in `GMT` were refused on a device in London |
 | [header-without-wh](bug-header-without-wh.md) | Lines under a header in W, kW or `[kWh]` were read as Wh |
 | [held-totals-coverage-100](bug-held-totals-coverage-100.md) | A held total had `enrolled_count` 0 |
@@ -322,9 +323,11 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [new-register-drop-hidden](bug-new-register-drop-hidden.md) | A file's new export that failed to 0 gave wrong readings |
 | [odd-cluster-cold-start](bug-odd-cluster-cold-start.md) | After a cold start, 3 or 5 center nodes need every voter (K15, open) |
 | [offline-backup-lacks-applied-roster](bug-offline-backup-lacks-applied-roster.md) | An offline backup lacked a confirmed roster |
+| [offline-backup-prefers-stale-node](bug-offline-backup-prefers-stale-node.md) | The rule for choosing an offline backup selected a disk from before a restore |
 | [offsets-table-size](bug-offsets-table-size.md) | One record of the wrong size blocked all share offsets of an epoch |
 | [old-epoch-quarantine](bug-old-epoch-quarantine.md) | A repaired meter stayed out of the late totals of the previous epoch |
 | [old-hold-has-final-rollups](bug-old-hold-has-final-rollups.md) | Roll-ups were final inside a hold that an earlier release had begun |
+| [old-majority-returns](bug-old-majority-returns.md) | Machines that a restore had left out formed a second center |
 | [old-rows-evict-current-readings](bug-old-rows-evict-current-readings.md) | Old rows evicted the newest readings |
 | [one-bad-line-ends-meter](bug-one-bad-line-ends-meter.md) | One bad line or stray quote ended the meter |
 | [one-sided-move](bug-one-sided-move.md) | A later signed file carried one side of a move |
@@ -344,6 +347,8 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [planner-passes-refused-proposal](bug-planner-passes-refused-proposal.md) | The authority can refuse a proposal that the planner has passed (K18, open) |
 | [planner-refuses-missed-merge-remedy](bug-planner-refuses-missed-merge-remedy.md) | After a missed merge, the planner refused the prescribed rotation |
 | [previous-archive-hides-removal](bug-previous-archive-hides-removal.md) | Two fixes of the rule `holders` missed what the fourth release had signed |
+| [previous-missed-file-lacks-backfill](bug-previous-missed-file-lacks-backfill.md) | A missed amendment of the fourth release prevented the backfill |
+| [previous-missed-move-one-sided](bug-previous-missed-move-one-sided.md) | A missed move of the fourth release stayed one-sided after the upgrade |
 | [price-column-read-as-energy](bug-price-column-read-as-energy.md) | `Export (€/kWh)` was read as energy |
 | [probation-backlog](bug-probation-backlog.md) | A quarantined meter's untested reports spoiled provisional totals |
 | [probation-lost-at-rotation](bug-probation-lost-at-rotation.md) | Probation did not cross an epoch boundary when a total was late |
