@@ -374,6 +374,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [relay-late-ack](bug-relay-late-ack.md) | A relay that missed a total got its `too_late` over 15 minutes later |
 | [relay-misses-new-epoch](bug-relay-misses-new-epoch.md) | At a new epoch, the fog could not ask a relay that had not synced |
 | [relay-restart](bug-relay-restart.md) | A restarted relay did not hand over its report |
+| [relay-syncs-collapse-short-intervals](bug-relay-syncs-collapse-short-intervals.md) | With short intervals, an outage collapsed a mesh of relays for good |
 | [relays-repeat-requested-reports](bug-relays-repeat-requested-reports.md) | After an outage, relays sent each report twice, and the next totals were late |
 | [remedy-blames-congested-meters](bug-remedy-blames-congested-meters.md) | On a congested link, the remedy was to retire healthy meters |
 | [renamed-holders-leave-early](bug-renamed-holders-leave-early.md) | A removal skipped the rules if its key was scheduled to join under another ID |

@@ -18,6 +18,8 @@ Totals published of 20, in each of two seeds, with a deadline of 120 s:
 
 An interval below the deadline leaves this mesh too little time for its backlog.
 
+Of the 1,500 seeds with relays from 12000000 on, 5 fail before and 5 now, 4 of them the same. In the new one, 12006712, a meter restarts under a wrong clock and drops two readings, which an earlier contact had let it encrypt.
+
 **Cost.** With intervals of under two deadlines, a relay's overdue retry, confirmation or announcement now waits for the next idle period, as it does with the default timing. Earlier firmware keeps the bug.
 
 **Test.** `TestRelaysWithShortIntervalsRecoverFromAnOutage` in `internal/verify/simtest`, which fails without the fix.

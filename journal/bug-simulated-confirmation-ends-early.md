@@ -8,7 +8,7 @@ Both failed three of three runs in which signals stopped the simulator, the node
 **Cause.** The simulator skips the hours after key setup, and [stands in for their contacts](bug-simulated-meters-lose-confirmation.md). It put the last one before the first interval, which confirms only that interval.
 A real meter syncs after each reading that it cannot encrypt, so its last contact is within the first interval, and confirms the second too.
 A simulated meter could therefore encrypt its second reading only after the ack of its first. On idle cores those acks end about at the second close.
-Stalls for a tenth of the time left 313 of 1,000 relays without one, and their syncs collapsed the mesh.
+Stalls for a tenth of the time left 313 of 1,000 relays without one, and [their syncs collapsed the mesh](bug-relay-syncs-collapse-short-intervals.md).
 
 **Fix.** The contact is within the first interval. No scenario has changed, but in each the second interval now starts as it does in a deployment.
 
@@ -18,6 +18,7 @@ Stalls for a tenth of the time left 313 of 1,000 relays without one, and their s
 | --- | --- | --- | --- |
 | 10%, 20%, 30% | All fail | All pass | All pass |
 | 45% | | Late, after 34 s | Passes, after 22.9 s of 24 |
+| 60% | Fails | | Fails |
 
 **What remains.** The scenarios run in real time, so the fog loses whatever time the host takes. `channel-rotation`, whose deadline is 4 s, passed with 15% and failed with 30% before these fixes, and failed with both at `ea56f9d`.
 
