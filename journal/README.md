@@ -402,7 +402,9 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [restore-applies-abandoned-roster](bug-restore-applies-abandoned-roster.md) | A restore put an abandoned roster in force |
 | [restore-applies-superseded-merge](bug-restore-applies-superseded-merge.md) | A restore applied a merge that a reset had superseded |
 | [restore-as-root](bug-restore-as-root.md) | A restore as root left a node that could not start |
+| [restore-forgets-quarantine](bug-restore-forgets-quarantine.md) | A restore forgot a quarantine |
 | [restore-keeps-generation](bug-restore-keeps-generation.md) | After 1 restore in 256, no meter synced |
+| [restore-loses-late-key](bug-restore-loses-late-key.md) | A restore lost a late key |
 | [restore-loses-unexported-totals](bug-restore-loses-unexported-totals.md) | A restore lost the totals that were published after the last export |
 | [restore-needs-every-center](bug-restore-needs-every-center.md) | A restored center of six had no quorum with one machine gone |
 | [restore-orders-reset-by-version](bug-restore-orders-reset-by-version.md) | A restore refused the files from before and after a reset |
