@@ -236,6 +236,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [followers-ignore-new-neighborhood](bug-followers-ignore-new-neighborhood.md) | Followers without the center relayed nothing for a new neighborhood |
 | [forged-epoch-after-short-absence](bug-forged-epoch-after-short-absence.md) | A meter that returned soon after a reset reported under the forged epoch |
 | [forged-epoch-report-undecodable](bug-forged-epoch-report-undecodable.md) | A meter that missed a reset made totals of the genuine epoch undecodable |
+| [forged-manifest-silences-meter](bug-forged-manifest-silences-meter.md) | One forged manifest silenced a meter for several intervals |
 | [forward-route-delays-revocation](bug-forward-route-delays-revocation.md) | A forward route delayed a meter's revocation of a certificate |
 | [freezes-fill-slow-backhaul](bug-freezes-fill-slow-backhaul.md) | On a slow backhaul, a backlog stopped all totals of a mesh |
 | [frozen-set-breaks-old-followers](bug-frozen-set-breaks-old-followers.md) | During the fog's upgrade, one frozen total stopped a mesh's receipts |
@@ -275,7 +276,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [late-total-omits-unasked-meters](bug-late-total-omits-unasked-meters.md) | A late total was sealed without live meters that an overloaded link had no room to ask |
 | [later-fault-lifts-gap-bounds](bug-later-fault-lifts-gap-bounds.md) | A fault after a gap removed the lower bound of its late samples |
 | [later-file-lacks-extension](bug-later-file-lacks-extension.md) | A later signed file lacked an unapplied extension |
-| [later-removals-block-swap](bug-later-removals-block-swap.md) | Removals after an erasure make an earlier one need an exception (open) |
+| [later-removals-block-swap](bug-later-removals-block-swap.md) | Removals after an erasure made an earlier one need an exception |
 | [learner-gives-time-to-fog](bug-learner-gives-time-to-fog.md) | Fog clocks set the center's time while a dead center node's successor was not started |
 | [learners-block-readiness](bug-learners-block-readiness.md) | Center nodes that were added and not started kept every restarted voter unready |
 | [line-without-outage](bug-line-without-outage.md) | A line without `outage_s` passed from a mean of 40 W (K22) |
@@ -376,6 +377,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [relay-restart](bug-relay-restart.md) | A restarted relay did not hand over its report |
 | [relay-syncs-collapse-short-intervals](bug-relay-syncs-collapse-short-intervals.md) | With short intervals, an outage collapsed a mesh of relays for good |
 | [relays-repeat-requested-reports](bug-relays-repeat-requested-reports.md) | After an outage, relays sent each report twice, and the next totals were late |
+| [relisted-key-outlasts-holder-rule](bug-relisted-key-outlasts-holder-rule.md) | An epoch after an expiry kept a committee's keys beyond the rule `holders` |
 | [remedy-blames-congested-meters](bug-remedy-blames-congested-meters.md) | On a congested link, the remedy was to retire healthy meters |
 | [renamed-holders-leave-early](bug-renamed-holders-leave-early.md) | A removal skipped the rules if its key was scheduled to join under another ID |
 | [renewal-after-long-expiry](bug-renewal-after-long-expiry.md) | A renewal over 7 days after the expiry lost the newest totals, or all |

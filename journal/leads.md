@@ -12,10 +12,8 @@ The models that tested the fixes left these. [scenarios/finds](../scenarios/find
 - In process, an import whose very first two samples are 4294967295 gives a reading of 0, as a vacant home's would.
 - With `paillier` and intervals of 1 s on busy cores, unpublished totals kept growing for 40 s after a backlog of 620. The pauses between a meter's batches of encryptions may be too short.
 - One campaign with relays omitted three readings, two of a meter that was briefly dark before its move. Another time, a restarted lone leader omitted two meters from an epoch's first total. Neither repeated.
-- From the code: a malicious fog node's manifest with the largest `servedFrom` is stored, and may disable the sync of `isBeforeEnrollment`.
 - Seen once: `roster cancel` of an epoch that carries a missed retirement needs the exception `retired`. That may be right, because the authority cannot know that the meter stayed.
 - From the code: keys that the fourth release marked as used after a missed reset still need `stale-key`.
-- Untested: whether `planExtension` or `reuseUnappliedKey` keeps a committee's keys beyond the rule `holders`, as [a replacement did](bug-replacement-outlasts-holder-rule.md).
 - Seed 9301370 of `TestSeeds` has a late total with relays on 50 kbit/s.
 - In one run each of `links/channel-after-outage.yaml` on stalled cores, the backhaul carried 2.63 MB, against 1.22 MB at `ea56f9d`.
 - With about 60% of the CPU time stolen by the host, `TestStepOfTheLeadersClockIsOutvotedAndReported`, `TestDashboardAndMetersExplainAnOutage`, `TestGridManual` and `TestLinks/relays` failed.

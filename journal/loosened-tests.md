@@ -99,3 +99,14 @@ These rows had left the known issues since `ea56f9d`:
 | `nat-retries-avoid-leader`, `slow-follower-blocks-totals`, `backlog-behind-late-reports` | Fixed at the cause, with scripted tests. |
 | `unfetched-readings-after-faults` | Traced and fixed, except for `restart-under-wrong-clocks`. Its plan also passes with 16 other seeds. |
 | `killed-export-then-move` | Fixed on a file system with hard links. docs/deployment.md states that limit. |
+
+## The restored tests
+
+These were read, not run.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| The two slow-follower tests of `takeover_test.go` | Expected failures again, after an undone fix | Honestly marked, and listed as `slow-follower-blocks-totals`. They still require every total, and have more cases than at `ea56f9d`. |
+| `migrate_test.go`, `unserved_meters_test.go` | A shared set-up; new tests | As strict. Each of the three expected failures names its symptom, and has a known issue. |
+| `TestPlansOfASlowMeshBehindANATPassWithOtherSeeds` | New expected failure | Honestly marked, and the original seeds must still pass. It stops at the first violation in 100 seeds, so it would not show a higher rate. |
+| `backfill-spends-moved-key`, `merge-backfill-old-firmware` | The refused change follows its rotation | Stricter: only that refusal is accepted, the change must then succeed, and the totals' checks are unchanged. |
