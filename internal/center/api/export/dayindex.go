@@ -4,6 +4,7 @@ package export
 // so that reading the feed again repeats none of the file's rows.
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -59,7 +60,8 @@ func (a *archive) writeIndex(name string, index *dayIndex) error {
 	return writeJSONFile(a.getIndexPath(name), index)
 }
 
-// recoverDays recovers each day whose file differs in size from its entry in the checkpoint or from its index.
+// recoverDays recovers each day whose file differs in size from its entry in the checkpoint or from its index,
+// or has rows that followed a move: the moved file may have overwritten it, and have the same size.
 func (a *archive) recoverDays() error {
 	if err := a.recoverInterruptedAppends(); err != nil {
 		return err
@@ -76,7 +78,8 @@ func (a *archive) recoverDays() error {
 			return err
 		}
 		info, err := os.Stat(a.getPath(name))
-		if err != nil || info.Size() != a.SyncedSizes[name] || info.Size() != index.Size {
+		hasLateRows := len(index.MovedRows) > 0 && !index.MovedRows.containsAll(index.Rows)
+		if err != nil || info.Size() != a.SyncedSizes[name] || info.Size() != index.Size || hasLateRows {
 			if _, err := a.recoverDay(name); err != nil {
 				return err
 			}
@@ -98,11 +101,7 @@ func (a *archive) recoverDay(name string) (*dayIndex, error) {
 		if info.Size() == index.Size {
 			a.SyncedSizes[name] = index.Size // The index is written after the fsync, and before the checkpoint.
 		}
-		if index.Rows, err = a.recoverFile(name); err != nil {
-			return nil, err
-		}
-		index.Rows.addAll(index.MovedRows)
-		return index, a.writeIndex(name, index)
+		return index, a.rebuildIndex(name, index)
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return nil, err
 	}
@@ -132,4 +131,23 @@ func (a *archive) recoverDay(name string) (*dayIndex, error) {
 		return nil, err
 	}
 	return index, a.writeCursor(a.Cursor)
+}
+
+// rebuildIndex gives index the rows of the day file name and those that were moved away, and stores it.
+func (a *archive) rebuildIndex(name string, index *dayIndex) error {
+	rows, err := a.recoverFile(name)
+	if err != nil {
+		return err
+	}
+	rows.addAll(index.MovedRows)
+	var lossErr error
+	if a.Cursor != "" && !rows.containsAll(index.Rows) {
+		// The cursor comes first, because the stored index is the only evidence of the loss.
+		if err := a.rewindCursor(); err != nil {
+			return err
+		}
+		lossErr = fmt.Errorf("%s: %w", a.getPath(name), errLostRows)
+	}
+	index.Rows = rows
+	return cmp.Or(a.writeIndex(name, index), lossErr)
 }

@@ -159,6 +159,28 @@ func TestContinuousExportRefillsAShortFile(t *testing.T) {
 	}
 }
 
+func TestContinuousExportRefillsAnOverwrittenFile(t *testing.T) {
+	const name = "2027-01-04.jsonl"
+	for caseName, movedCount := range map[string]uint32{"shorter": 1, "of equal size": 2, "longer": 3} {
+		t.Run(caseName, func(t *testing.T) {
+			a := newThreeDayArchive(t)
+			for offset := range movedCount - 1 {
+				a.publishTotal(0, a.midnight+1+offset)
+			}
+			followFeed(t, a.cluster, ".")
+			apitest.RequireNoError(t, os.Rename(name, "old"))
+			a.publishTotal(0, a.midnight+4)
+			a.publishTotal(0, a.midnight+5)
+			followFeed(t, a.cluster, ".")
+			if oldSize, size := len(readFile(t, "old")), len(readFile(t, name)); movedCount == 2 && oldSize != size {
+				t.Fatalf("the files have %d and %d bytes, expected equal sizes", oldSize, size)
+			}
+			apitest.RequireNoError(t, os.Rename("old", name))
+			a.checkRows()
+		})
+	}
+}
+
 // killExport publishes two totals of interval, which an export appends to their day file before it is killed.
 func (a *threeDayArchive) killExport(interval uint32) {
 	info, err := a.cluster.Client.GetInfo(a.t.Context())

@@ -24,6 +24,15 @@ func (s rowSet) contains(neighborhood string, interval uint32) bool {
 	return s[rowSetKey{neighborhood, interval / 64}]&(1<<(interval%64)) != 0
 }
 
+func (s rowSet) containsAll(other rowSet) bool {
+	for key, word := range other {
+		if word&^s[key] != 0 {
+			return false
+		}
+	}
+	return true
+}
+
 func (s rowSet) addAll(other rowSet) {
 	for key, word := range other {
 		s[key] |= word
