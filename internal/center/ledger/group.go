@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -74,6 +75,11 @@ func (g *Group) GetClosingInterval() uint32 {
 		return latest.FirstInterval
 	}
 	return 0
+}
+
+// HasIntervals reports whether g has a roster, and no closure that precedes all its intervals.
+func (g *Group) HasIntervals() bool {
+	return len(g.Rosters) > 0 && g.FirstInterval < g.LimitToOpen(math.MaxUint32)
 }
 
 // LimitToOpen returns end, or the closing interval if that is lower.

@@ -28,7 +28,9 @@ func (u *update) revokeEpochs(group *Group, next *roster.Roster) error {
 		return Rejectf("neighborhood %q: %v", group.Id, err)
 	}
 	firstRevoked := next.Epoch
-	if latest.IsClosing() && latest.FirstInterval < next.FirstInterval {
+	// The closure of a neighborhood that never opened blocks nothing, and its removal would revive the cancelled epoch.
+	if latest.IsClosing() && latest.FirstInterval < next.FirstInterval &&
+		(group.HasIntervals() || u.Metadata.FormatVersion <= 3) {
 		firstRevoked = min(firstRevoked, latest.Epoch)
 	}
 	generationStep := uint16(1)

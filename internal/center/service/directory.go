@@ -93,7 +93,7 @@ func (s *Service) ListNeighborhoods(now time.Time) ([]*rpc.NeighborhoodStatus, e
 		if latest := group.GetLatestRoster(); latest != nil {
 			interval := max(timing.IntervalAt(now), group.Rosters[0].FirstInterval)
 			status.Epoch, status.RosterVersion = uint32(latest.Epoch), uint32(latest.Version)
-			status.ExpiryInterval = latest.ExpiryInterval
+			status.ExpiryInterval, status.HasIntervals = latest.ExpiryInterval, group.HasIntervals()
 			status.EnrolledCount = uint32(group.FindEnrolled(group.FindRoster(interval), interval).Count())
 		}
 		list = append(list, status)

@@ -94,6 +94,29 @@ func (r signedRoster) checkNeeded(currentVersion uint32) (bool, error) {
 		"holds version %d", r.parsed.Version, r.parsed.NeighborhoodID, r.BaseVersion, currentVersion)
 }
 
+// checkClosures refuses an entry that starts after the closure of its neighborhood, unless entries reset that one.
+// The center does so only under one certificate, because it cannot tell a roster under the next from a reset.
+func checkClosures(entries []signedRoster, statusByNumber map[uint32]*rpc.NeighborhoodStatus) error {
+	isReset, closingByNumber := map[uint32]bool{}, map[uint32]uint32{}
+	for _, entry := range entries {
+		number := entry.parsed.Neighborhood
+		isReset[number] = isReset[number] || entry.IsReset
+		closingByNumber[number] = statusByNumber[number].GetClosingInterval()
+	}
+	for _, entry := range entries {
+		r, number := entry.parsed, entry.parsed.Neighborhood
+		if closing := closingByNumber[number]; closing != 0 && closing < r.FirstInterval && !isReset[number] &&
+			statusByNumber[number].GetHasIntervals() {
+			return fmt.Errorf("neighborhood %q is closed from interval %d, and its intervals can have no gap",
+				r.NeighborhoodID, closing)
+		}
+		if delete(closingByNumber, number); r.IsClosing() {
+			closingByNumber[number] = r.FirstInterval
+		}
+	}
+	return nil
+}
+
 // decodeSigned returns the rosters of signed, and the Plan.Placement that the authority passed on.
 // The authority may have omitted a new neighborhood, or given it another number.
 func decodeSigned(signed *enrollmentpb.SignedRosters) (rosters []signedRoster, placement *rpc.ApplyRequest, err error) {
@@ -148,6 +171,7 @@ func BuildRequest(topology admin.Topology, signed *enrollmentpb.SignedRosters) (
 		request.FogNodes = placement.FogNodes
 	}
 	isDiscarded := map[uint32]bool{}
+	var needed []signedRoster
 	for _, entry := range rosters {
 		currentVersion := statusByNumber[entry.parsed.Neighborhood].GetRosterVersion()
 		if currentVersion == 0 && slices.ContainsFunc(entry.splits, func(split *enrollmentpb.Split) bool {
@@ -165,7 +189,11 @@ func BuildRequest(topology admin.Topology, signed *enrollmentpb.SignedRosters) (
 		}
 		if number := entry.parsed.Neighborhood; isNeeded && !entry.isNeedlessBackfill(expiryByNumber[number]) {
 			request.Rosters, expiryByNumber[number] = append(request.Rosters, entry.Roster), entry.parsed.ExpiryInterval
+			needed = append(needed, entry)
 		}
+	}
+	if err := checkClosures(needed, statusByNumber); err != nil {
+		return nil, err
 	}
 	for _, n := range placement.Neighborhoods {
 		if statusByNumber[n.Number] == nil && !isDiscarded[n.Number] {

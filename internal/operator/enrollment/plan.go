@@ -78,8 +78,9 @@ type neighborhood struct {
 	replacedIDs map[string]string
 	// nextChange is the interval of the next scheduled join or removal, or 0.
 	nextChange uint32
-	// earliestChange is as in rpc.NeighborhoodStatus.
+	// earliestChange and hasIntervals are as in rpc.NeighborhoodStatus.
 	earliestChange uint32
+	hasIntervals   bool
 	// isNew means that the center does not know the neighborhood.
 	isNew, isChanged, isRotated bool
 	// delayIntervalCount is added to the effective and the expiry interval.
@@ -112,7 +113,7 @@ func newPlanner(fleet *Fleet, options Options) *planner {
 		n := &neighborhood{
 			Neighborhood: status.Neighborhood, schedule: schedules[id], previous: schedules[id].GetLatest(),
 			nextChange: schedules[id].FindNextChange(p.getBaseInterval()), earliestChange: status.EarliestChange,
-			replacedIDs: map[string]string{},
+			hasIntervals: status.HasIntervals, replacedIDs: map[string]string{},
 		}
 		n.members, p.neighborhoods[id], p.nextNumber = p.listBaseMembers(n), n, max(p.nextNumber, n.Number+1)
 		for _, s := range site.BuildHistory(status.SiteChanges) {

@@ -95,7 +95,7 @@ func (p *planner) checkSchedule(n *neighborhood, scheduledJoins map[string]*neig
 	}
 	switch current := n.schedule.FindRoster(p.EffectiveInterval); {
 	case current == nil || n.isRotated:
-	case current.IsClosing() && current != n.schedule[0]:
+	case current.IsClosing() && (n.hasIntervals || current != n.schedule[0]):
 		return fmt.Errorf("it is closed from %s", p.formatInterval(current.FirstInterval))
 	case !current.IsClosing() && n.earliestChange != 0 && n.earliestChange <= current.ExpiryInterval &&
 		current.ExpiryInterval < p.EffectiveInterval:

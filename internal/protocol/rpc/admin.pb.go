@@ -1203,8 +1203,10 @@ type NeighborhoodStatus struct {
 	PassedBefore uint32 `protobuf:"varint,40,opt,name=passed_before,json=passedBefore,proto3" json:"passed_before,omitempty"`
 	// Of the latest roster.
 	ExpiryInterval uint32 `protobuf:"varint,41,opt,name=expiry_interval,json=expiryInterval,proto3" json:"expiry_interval,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// False without a roster, or if the closure does not follow the first interval.
+	HasIntervals  bool `protobuf:"varint,42,opt,name=has_intervals,json=hasIntervals,proto3" json:"has_intervals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NeighborhoodStatus) Reset() {
@@ -1312,6 +1314,13 @@ func (x *NeighborhoodStatus) GetExpiryInterval() uint32 {
 		return x.ExpiryInterval
 	}
 	return 0
+}
+
+func (x *NeighborhoodStatus) GetHasIntervals() bool {
+	if x != nil {
+		return x.HasIntervals
+	}
+	return false
 }
 
 type ListRostersRequest struct {
@@ -3095,7 +3104,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x05state\x18\v \x01(\tR\x05state\"\x1a\n" +
 	"\x18ListNeighborhoodsRequest\"`\n" +
 	"\x19ListNeighborhoodsResponse\x12C\n" +
-	"\rneighborhoods\x18\x01 \x03(\v2\x1d.fogsum.v1.NeighborhoodStatusR\rneighborhoods\"\xd2\x03\n" +
+	"\rneighborhoods\x18\x01 \x03(\v2\x1d.fogsum.v1.NeighborhoodStatusR\rneighborhoods\"\xf7\x03\n" +
 	"\x12NeighborhoodStatus\x12;\n" +
 	"\fneighborhood\x18\x01 \x01(\v2\x17.fogsum.v1.NeighborhoodR\fneighborhood\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12%\n" +
@@ -3107,7 +3116,8 @@ const file_admin_proto_rawDesc = "" +
 	"\fsite_changes\x18\x1e \x03(\v2\x15.fogsum.v1.SiteChangeR\vsiteChanges\x12)\n" +
 	"\x10closing_interval\x18\x1f \x01(\rR\x0fclosingInterval\x12#\n" +
 	"\rpassed_before\x18( \x01(\rR\fpassedBefore\x12'\n" +
-	"\x0fexpiry_interval\x18) \x01(\rR\x0eexpiryIntervalJ\x04\b\x02\x10\x03\"?\n" +
+	"\x0fexpiry_interval\x18) \x01(\rR\x0eexpiryInterval\x12#\n" +
+	"\rhas_intervals\x18* \x01(\bR\fhasIntervalsJ\x04\b\x02\x10\x03\"?\n" +
 	"\x12ListRostersRequest\x12)\n" +
 	"\x10neighborhood_ids\x18\x01 \x03(\tR\x0fneighborhoodIds\"/\n" +
 	"\x13ListRostersResponse\x12\x18\n" +

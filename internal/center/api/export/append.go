@@ -23,10 +23,10 @@ func (a *archive) getLinkPath(name string) string { return a.getPath(linkPrefix 
 
 func (a *archive) removeLink(name string) error { return os.RemoveAll(a.getLinkPath(name)) }
 
-// freeLinkedSpace removes the link of the day file name, unless another name keeps its space in use.
+// freeLinkedSpace removes the link of the day file name, unless another name or a reader keeps its space in use.
 func (a *archive) freeLinkedSpace(name string) error {
 	var status syscall.Stat_t
-	if syscall.Stat(a.getLinkPath(name), &status) == nil && status.Nlink > 1 {
+	if syscall.Stat(a.getLinkPath(name), &status) == nil && (status.Nlink > 1 || isFileOpen(a.getLinkPath(name))) {
 		return nil
 	}
 	return a.removeLink(name)

@@ -3,6 +3,7 @@ package export
 import (
 	"errors"
 	"os"
+	"runtime"
 	"testing"
 )
 
@@ -19,7 +20,17 @@ func TestLinkIsRemovedOnlyIfThatFreesSpace(t *testing.T) {
 	if _, statErr := os.Stat(linkPath); err != nil || statErr != nil {
 		t.Fatalf("expected the link of a moved file to stay: %v, %v", err, statErr)
 	}
-	err = errors.Join(os.Remove(movedPath), a.freeLinkedSpace(name))
+	if err := os.Remove(movedPath); err != nil {
+		t.Fatal(err)
+	}
+	if runtime.GOOS == "linux" {
+		reader, err := os.Open(linkPath)
+		err = errors.Join(err, a.freeLinkedSpace(name), reader.Close())
+		if _, statErr := os.Stat(linkPath); err != nil || statErr != nil {
+			t.Fatalf("expected the link of an open file to stay: %v, %v", err, statErr)
+		}
+	}
+	err = a.freeLinkedSpace(name)
 	if _, statErr := os.Stat(linkPath); err != nil || statErr == nil {
 		t.Errorf("expected the link of a deleted file to be removed: %v", err)
 	}

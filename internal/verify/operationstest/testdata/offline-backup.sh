@@ -28,6 +28,11 @@ export_published() {
   echo 'no total is published after 60 s'
   exit 1
 }
+
+# compare_rows requires that after.jsonl has each row of before.jsonl once, unchanged and in order.
+# A late total may have been published between two of them since.
+compare_rows() { grep -Fxf before.jsonl after.jsonl | diff - before.jsonl; }
+
 export_published before.jsonl
 
 echo '# The disk of a running node is refused, and no file is left.'
@@ -51,7 +56,7 @@ new_token=$(fogsum token create test --scopes totals,meters)
 fogsum totals 2>&1 | grep unauthenticated
 FOGSUM_TOKEN=$new_token
 export_published after.jsonl
-head -n "$(wc -l <before.jsonl)" after.jsonl | cmp - before.jsonl
+compare_rows
 
 echo '# The fog nodes return the totals since the backup, which nobody has exported.'
 fogsum-trial start fog-{0..2}
@@ -67,8 +72,8 @@ fogsum-trial start center-0 fog-{0..2}
 FOGSUM_TOKEN=$(fogsum token create test --scopes totals,meters)
 for _ in {1..40}; do
   export_published after.jsonl
-  if head -n "$(wc -l <before.jsonl)" after.jsonl | cmp -s - before.jsonl; then break; fi
+  if compare_rows >/dev/null; then break; fi
   sleep 0.5
 done
-head -n "$(wc -l <before.jsonl)" after.jsonl | diff - before.jsonl
+compare_rows
 fogsum-trial stop

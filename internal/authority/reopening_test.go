@@ -1,0 +1,41 @@
+package authority_test
+
+import (
+	"testing"
+	"time"
+
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+)
+
+func TestNextCertificateReopensNoNeighborhood(t *testing.T) {
+	s := newSequence(t, 0)
+	s.requireSuccess(s.applyFile(schemetest.Must(s.signWithExceptions(s.proposeMerge("n0", "n1")))))
+	s.requireSuccess(s.installCertificate(s.requestCertificate(nil), "root-1", "root-2"))
+	// Once its last total has settled, the center lists only the closure of n1.
+	closure := s.findRoster("n1")
+	s.fleet.Rosters = append(append(s.findSchedule("n0"), closure), s.findSchedule("n2")...)
+	s.now = s.now.Add(day)
+	rows := repeatRow(12, "add,new-%d,n1")
+	_, err := s.planChanges(rows...)
+	s.requireText(err, "it is closed")
+
+	// The planner of an earlier release passes the change.
+	status := s.fleet.Topology.Neighborhoods[closure.Neighborhood]
+	status.HasIntervals = false
+	signed := schemetest.Must(s.signWithExceptions(s.proposeChanges(rows...)))
+	status.HasIntervals = true
+	s.requireText(s.applyFile(signed), `"n1" is closed`)
+}
+
+func TestNextCertificateRevivesNoEpochOfACancelledNeighborhood(t *testing.T) {
+	s, rows := newSequence(t, 0), repeatRow(12, "move,m%d,n3,,f,s0")
+	s.requireSuccess(s.applyFile(schemetest.Must(s.signWithExceptions(s.scheduleLater(s.proposeChanges, rows...)))))
+	s.requireSuccess(s.applyFile(schemetest.Must(s.signWithExceptions(s.proposeCancellation("n3")))))
+	s.requireSuccess(s.installCertificate(s.requestCertificate(nil), "root-1", "root-2"))
+	s.extraLead = 30*day + 12*time.Hour
+	s.requireSuccess(s.applyFile(schemetest.Must(s.signWithExceptions(s.proposeChanges(rows...)))))
+	opening := s.findRoster("n3")
+	if group := s.center.Ledger().GetState().GetGroup(opening.Neighborhood); group.FirstInterval != opening.FirstInterval {
+		t.Errorf("the first interval is %d, expected %d", group.FirstInterval, opening.FirstInterval)
+	}
+}

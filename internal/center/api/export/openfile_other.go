@@ -1,0 +1,5 @@
+//go:build !linux
+
+package export
+
+func isFileOpen(string) bool { return false }
