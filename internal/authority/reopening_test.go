@@ -35,7 +35,8 @@ func TestNextCertificateRevivesNoEpochOfACancelledNeighborhood(t *testing.T) {
 	s.extraLead = 30*day + 12*time.Hour
 	s.requireSuccess(s.applyFile(schemetest.Must(s.signWithExceptions(s.proposeChanges(rows...)))))
 	opening := s.findRoster("n3")
-	if group := s.center.Ledger().GetState().GetGroup(opening.Neighborhood); group.FirstInterval != opening.FirstInterval {
+	group := s.center.Ledger().GetState().GetGroup(opening.Neighborhood)
+	if group.FirstInterval != opening.FirstInterval {
 		t.Errorf("the first interval is %d, expected %d", group.FirstInterval, opening.FirstInterval)
 	}
 }

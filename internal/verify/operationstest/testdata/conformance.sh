@@ -25,7 +25,7 @@ start_go_meter() {
 has_passed() { ((EPOCHSECONDS >= $1)); }
 
 export_final_total() {
-  fogsum totals --to "$(format_start $(($1 + 1)))" --included --output "$2" && ! grep -q pending "$2"
+  fogsum totals --to "$(format_start $(($1 + 1)))" --included --output "$2" && grep -q '"final":true' "$2"
 }
 
 # run_interval INTERVAL PYTHON_READING_WH OUTPUT_FILE

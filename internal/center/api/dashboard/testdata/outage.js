@@ -29,7 +29,7 @@ describe("outage", () => {
   }
 
   testPage("keeps count of overdue totals, and follows the recovery", urls[0], async (page) => {
-    await waitForText(page, ".notice.overdue", /elm [3-9] totals since/);
+    await waitForText(page, ".notice.overdue", /elm ([3-9]|\d\d) totals since/);
     await waitForText(page, "#fog-failures", /fog-0 \(north\) is down.*Last contact.*elm no replica left/);
     await saveScreenshot(page, "outage");
     await page.setViewportSize({ width: 390, height: 800 });
