@@ -86,6 +86,9 @@ type Node struct {
 	meshes []*mesh
 	peers  []*peer.Peer
 	groups map[uint32]*group
+	// relayGroups holds the neighborhoods that only a leader has announced. They have no records and no config, and
+	// the mesh of each only names that leader.
+	relayGroups map[uint32]*group
 	// formerNeighborhoods holds those of which this node is a former replica.
 	formerNeighborhoods map[uint32]*rpc.FormerNeighborhood
 	certificateKeys     [][]byte
@@ -108,6 +111,8 @@ type Node struct {
 	hasUnderivedLinkKeys bool
 	// datagramBuffer is the unused end of the array behind output.Datagrams.
 	datagramBuffer []byte
+	// retainedEpochs is nil until the center has refused an incarnation.
+	retainedEpochs map[epochID]*retainedEpoch
 }
 
 // New returns an unregistered node. All of state must be durable.
@@ -118,7 +123,7 @@ func New(config Config, state *store.State) *Node {
 	n := &Node{
 		Config: config, tuning: newTuning(config.Deployment.Timing),
 		log: replication.NewLog(config.Node, state), center: newCenterClient(), flushAt: never,
-		unassignedSenders: map[uint32]bool{},
+		unassignedSenders: map[uint32]bool{}, relayGroups: map[uint32]*group{},
 	}
 	n.loadCertificateKeys()
 	return n
