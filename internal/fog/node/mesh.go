@@ -29,6 +29,8 @@ type mesh struct {
 	fenceChangedAt time.Duration
 	// informedAt is the time at which the center first said that a majority knows the fence, or never.
 	informedAt time.Duration
+	// minorityLeaderSince is the time since which hasMinorityLeader has held, or never.
+	minorityLeaderSince time.Duration
 	// unlistedDueAt limits the rate of serveUnlisted, and lookupDueAt that of its calls to the center.
 	unlistedDueAt, lookupDueAt time.Duration
 
@@ -42,7 +44,10 @@ type mesh struct {
 }
 
 func newMesh(n *Node, number uint32) *mesh {
-	return &mesh{node: n, logger: n.Logger.With("mesh", number), operations: newOperations(n), leaderStatusAt: n.now}
+	return &mesh{
+		node: n, logger: n.Logger.With("mesh", number), operations: newOperations(n), leaderStatusAt: n.now,
+		minorityLeaderSince: never,
+	}
 }
 
 func (m *mesh) getNumber() uint32 { return m.state.Mesh.GetNumber() }
@@ -181,12 +186,16 @@ func (m *mesh) monitorLeader() {
 	n := m.node
 	if n.isCenterUnreachable() {
 		m.elector.HandleNewLeader()
+		m.minorityLeaderSince = never
 		return
 	}
 	observation := leadership.Observation{
 		Leader: m.classifyLeader(), HasMajority: m.reachesMajority(), Rank: m.getRank(),
 	}
-	observation.IsReadyPrimary = m.state.Mesh.Replicas[0] == n.Node && m.isJoined()
+	observation.IsReadyPrimary = m.state.Mesh.Replicas[0] == n.Node && m.isJoined() && !m.isFailbackToMinority()
+	if m.confirmMinorityLeader() {
+		observation.Leader = leadership.LeaderFailed
+	}
 	if observation.Leader == leadership.LeaderWorking && m.isLeaderUnmonitored() {
 		// It may have the center, so only an overdue total justifies a takeover.
 		observation.Leader, observation.HasMajority = leadership.LeaderFailed, false
@@ -241,10 +250,13 @@ func (m *mesh) getRank() (rank int) {
 	return rank
 }
 
-func (m *mesh) reachesMajority() bool {
+func (m *mesh) reachesMajority() bool { return m.isMajority((*peer.Peer).IsReachable) }
+
+// isMajority reports whether this node and the peers for which isCounted holds are a majority of the replicas.
+func (m *mesh) isMajority(isCounted func(*peer.Peer) bool) bool {
 	count := 1
 	for _, p := range m.peers {
-		if p.IsReachable() {
+		if isCounted(p) {
 			count++
 		}
 	}

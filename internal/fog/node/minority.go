@@ -3,6 +3,8 @@ package node
 // Behind a NAT, a leader that has merged no majority waits for the meters that may have an earlier leader's receipt.
 // No such receipt is given once a majority knows the fence, which replicas also learn from the center.
 
+import "fogsum.example/fogsum/internal/fog/peer"
+
 // HasFencedMajority implements collection.Source.
 func (s *servedEpoch) HasFencedMajority() bool { return s.group.HasFencedMajority() }
 
@@ -26,9 +28,41 @@ func (l *leader) pollInformedMajority() {
 	}
 }
 
-// isLoneLeaderWaiting reports whether another replica has taken over alone behind a NAT after interval closed, and
-// can publish the next total on time. A further takeover would only restart its wait.
+// isLoneLeaderWaiting reports whether another replica has taken over in a minority behind a NAT after interval closed,
+// and can publish the next total on time. A further takeover would only restart its wait.
 func (m *mesh) isLoneLeaderWaiting(interval uint32) bool {
-	return m.state.Mesh.GetRadio().GetNat() && len(m.state.Members) == 1 && m.informedAt != never &&
-		m.fenceChangedAt > max(m.timing.CloseTime(interval).Sub(m.node.clock.origin), 0)
+	return m.state.Mesh.GetRadio().GetNat() && 2*len(m.state.Members) <= len(m.state.Mesh.Replicas) &&
+		m.informedAt != never && m.fenceChangedAt > max(m.timing.CloseTime(interval).Sub(m.node.clock.origin), 0)
+}
+
+// hasMinorityLeader reports whether this follower behind a NAT reaches a majority, and a leader that does not.
+// That needs over three replicas.
+func (m *mesh) hasMinorityLeader() bool {
+	p := m.findLeader()
+	return m.state.Mesh.GetRadio().GetNat() && p.IsReachable() && m.reachesMajority() && !m.isMajorityReachedBy(p)
+}
+
+// confirmMinorityLeader reports whether a majority has been heard while hasMinorityLeader held. Otherwise the leader
+// may only have been the first to notice their failure.
+func (m *mesh) confirmMinorityLeader() bool {
+	n := m.node
+	if !m.hasMinorityLeader() {
+		m.minorityLeaderSince = never
+		return false
+	}
+	m.minorityLeaderSince = max(min(m.minorityLeaderSince, n.now), m.fenceChangedAt)
+	return m.isMajority(func(p *peer.Peer) bool {
+		return p.IsReachable() && p.GetReceiveTime() > m.minorityLeaderSince+n.tuning.heartbeat+p.GetRoundTrip()
+	})
+}
+
+// isFailbackToMinority reports whether confirmMinorityLeader would make the leader undo a takeover by this node.
+func (m *mesh) isFailbackToMinority() bool {
+	p := m.findLeader()
+	return m.state.Mesh.GetRadio().GetNat() && !m.reachesMajority() && p.IsReachable() && m.isMajorityReachedBy(p)
+}
+
+// isMajorityReachedBy requires that p is reachable.
+func (m *mesh) isMajorityReachedBy(p *peer.Peer) bool {
+	return m.isMajority(func(other *peer.Peer) bool { return other == p || p.Reaches(other.Node) })
 }

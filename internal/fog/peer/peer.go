@@ -87,6 +87,9 @@ func (p *Peer) GetRoundTrip() time.Duration {
 	return p.roundTrip
 }
 
+// GetReceiveTime returns the time at which Heartbeat arrived.
+func (p *Peer) GetReceiveTime() time.Duration { return p.receivedAt }
+
 // GetExpiry returns the time at which a reachable peer counts as failed.
 func (p *Peer) GetExpiry() time.Duration { return p.expiresAt }
 
