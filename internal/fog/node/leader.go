@@ -120,7 +120,13 @@ func (l *leader) advance() {
 // isReplaced reports whether another replica leads, or probably does because this one reaches neither the
 // center nor a majority. Its datagrams would then waste airtime, and keep meters from their leader.
 func (l *leader) isReplaced() bool {
-	return l.mesh.hasNewerLeader() || l.node.isCenterUnreachable() && !l.mesh.reachesMajority()
+	return l.mesh.hasNewerLeader() || l.node.isCenterUnreachable() && (!l.mesh.reachesMajority() || l.isFenced())
+}
+
+// isFenced reports whether every group has had a certified Sync under a higher fence. Unlike hasNewerLeader, that
+// still holds once the successor has itself been replaced.
+func (l *leader) isFenced() bool {
+	return !slices.ContainsFunc(l.mesh.groups, func(g *group) bool { return g.FindLeaderAfter(l.fence) == nil })
 }
 
 // sendDue offers the open windows to each kind of traffic, in order of priority.
