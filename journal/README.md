@@ -117,6 +117,7 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 | [deterministic-simulation](deterministic-simulation.md) | Seeded runs use the real state machines and real cryptography. |
 | [radio-simulation](radio-simulation.md) | Full-size radio runs start from a copy of one key setup. |
 | [unreachable-meters](unreachable-meters.md) | Silence counts only for meters that the fog could reach, or that have retried. Its probes and final dropouts are superseded by late totals. |
+| [test-stages](test-stages.md) | Tests with real-time deadlines do not run beside the simulations. |
 | [fault-scenarios](fault-scenarios.md) | What the checkers count as a violation on real processes. |
 | [link-models](link-models.md) | The multi-hop model, what a border router can receive, protocol version 2 on it, and the check against the Linux kernel. |
 | [outcome-times](outcome-times.md) | The checkers compare every outcome in the feed with real time. |
@@ -322,9 +323,11 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [new-register-drop-hidden](bug-new-register-drop-hidden.md) | A file's new export that failed to 0 gave wrong readings |
 | [odd-cluster-cold-start](bug-odd-cluster-cold-start.md) | After a cold start, 3 or 5 center nodes need every voter (K15, open) |
 | [offline-backup-lacks-applied-roster](bug-offline-backup-lacks-applied-roster.md) | An offline backup lacked a confirmed roster |
+| [offline-backup-prefers-stale-node](bug-offline-backup-prefers-stale-node.md) | The rule for choosing an offline backup selected a disk from before a restore |
 | [offsets-table-size](bug-offsets-table-size.md) | One record of the wrong size blocked all share offsets of an epoch |
 | [old-epoch-quarantine](bug-old-epoch-quarantine.md) | A repaired meter stayed out of the late totals of the previous epoch |
 | [old-hold-has-final-rollups](bug-old-hold-has-final-rollups.md) | Roll-ups were final inside a hold that an earlier release had begun |
+| [old-majority-returns](bug-old-majority-returns.md) | Machines that a restore had left out formed a second center |
 | [old-rows-evict-current-readings](bug-old-rows-evict-current-readings.md) | Old rows evicted the newest readings |
 | [one-bad-line-ends-meter](bug-one-bad-line-ends-meter.md) | One bad line or stray quote ended the meter |
 | [one-sided-move](bug-one-sided-move.md) | A later signed file carried one side of a move |
@@ -344,6 +347,8 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [planner-passes-refused-proposal](bug-planner-passes-refused-proposal.md) | The authority can refuse a proposal that the planner has passed (K18, open) |
 | [planner-refuses-missed-merge-remedy](bug-planner-refuses-missed-merge-remedy.md) | After a missed merge, the planner refused the prescribed rotation |
 | [previous-archive-hides-removal](bug-previous-archive-hides-removal.md) | Two fixes of the rule `holders` missed what the fourth release had signed |
+| [previous-missed-file-lacks-backfill](bug-previous-missed-file-lacks-backfill.md) | A missed amendment of the fourth release prevented the backfill |
+| [previous-missed-move-one-sided](bug-previous-missed-move-one-sided.md) | A missed move of the fourth release stayed one-sided after the upgrade |
 | [price-column-read-as-energy](bug-price-column-read-as-energy.md) | `Export (€/kWh)` was read as energy |
 | [probation-backlog](bug-probation-backlog.md) | A quarantined meter's untested reports spoiled provisional totals |
 | [probation-lost-at-rotation](bug-probation-lost-at-rotation.md) | Probation did not cross an epoch boundary when a total was late |
@@ -369,6 +374,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [relay-late-ack](bug-relay-late-ack.md) | A relay that missed a total got its `too_late` over 15 minutes later |
 | [relay-misses-new-epoch](bug-relay-misses-new-epoch.md) | At a new epoch, the fog could not ask a relay that had not synced |
 | [relay-restart](bug-relay-restart.md) | A restarted relay did not hand over its report |
+| [relay-syncs-collapse-short-intervals](bug-relay-syncs-collapse-short-intervals.md) | With short intervals, an outage collapsed a mesh of relays for good |
 | [relays-repeat-requested-reports](bug-relays-repeat-requested-reports.md) | After an outage, relays sent each report twice, and the next totals were late |
 | [remedy-blames-congested-meters](bug-remedy-blames-congested-meters.md) | On a congested link, the remedy was to retire healthy meters |
 | [renamed-holders-leave-early](bug-renamed-holders-leave-early.md) | A removal skipped the rules if its key was scheduled to join under another ID |
@@ -396,7 +402,9 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [restore-applies-abandoned-roster](bug-restore-applies-abandoned-roster.md) | A restore put an abandoned roster in force |
 | [restore-applies-superseded-merge](bug-restore-applies-superseded-merge.md) | A restore applied a merge that a reset had superseded |
 | [restore-as-root](bug-restore-as-root.md) | A restore as root left a node that could not start |
+| [restore-forgets-quarantine](bug-restore-forgets-quarantine.md) | A restore forgot a quarantine |
 | [restore-keeps-generation](bug-restore-keeps-generation.md) | After 1 restore in 256, no meter synced |
+| [restore-loses-late-key](bug-restore-loses-late-key.md) | A restore lost a late key |
 | [restore-loses-unexported-totals](bug-restore-loses-unexported-totals.md) | A restore lost the totals that were published after the last export |
 | [restore-needs-every-center](bug-restore-needs-every-center.md) | A restored center of six had no quorum with one machine gone |
 | [restore-orders-reset-by-version](bug-restore-orders-reset-by-version.md) | A restore refused the files from before and after a reset |
