@@ -24,7 +24,11 @@ func (n *Node) serveRelayGroup(p *peer.Peer, message *rpc.GroupMessage) bool {
 	switch g := n.findRelayGroup(message.Neighborhood); {
 	case message.GetSync() != nil:
 		n.updateRelayGroup(p, message)
-	case g == nil || p != g.findLeader():
+	case g == nil:
+	case message.GetUplink() != nil && g.mesh.hasReplica(p.Node):
+		g.handleRelayedUplink(p, message.GetUplink())
+		return true
+	case p != g.findLeader():
 	case message.GetDownlink() != nil:
 		g.handleRelayedDownlink(message.GetDownlink())
 		return true
@@ -44,7 +48,12 @@ func (n *Node) updateRelayGroup(p *peer.Peer, message *rpc.GroupMessage) {
 	if !isNewer || !n.isSyncCertified(p, message) {
 		return
 	}
-	state := &rpc.MeshState{Fence: certificate.Fence, Members: []*rpc.Member{{Node: p.Node}}}
+	state := &rpc.MeshState{Fence: certificate.Fence, Members: []*rpc.Member{{Node: p.Node}}, Mesh: &rpc.Mesh{}}
+	for _, m := range n.meshes { // The neighborhood may be in any mesh of p, so this node forwards for all of them.
+		if m.hasReplica(p.Node) {
+			state.Mesh.Replicas = append(state.Mesh.Replicas, m.state.Mesh.Replicas...)
+		}
+	}
 	g := &group{
 		Group: &replication.Group{}, node: n, mesh: &mesh{node: n, state: state, timing: n.Deployment.Timing},
 		neighborhood: message.Neighborhood, latestConfigVersion: certificate.ConfigVersion,

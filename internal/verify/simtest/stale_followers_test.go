@@ -127,3 +127,21 @@ func TestReplacedLeaderWithoutTheCenterForwardsToItsSuccessor(t *testing.T) {
 		})
 	})
 }
+
+// The meters reach only fog2, which reaches the leader only through fog1.
+func TestReplicaWithoutTheCenterForwardsForANewNeighborhood(t *testing.T) {
+	runWithAndWithoutNAT(t, "split", func(t *testing.T, plan Plan) {
+		plan.MeterCounts, plan.MeshCount = []int{20}, 1
+		runEpochScript(t, plan, func(s *simulation) {
+			s.fogs[0].disconnectFrom(meterEndpoints, s.getHealTime())
+			s.fogs[1].disconnectFrom(centerEndpoints|meterEndpoints, s.getHealTime())
+			s.fogs[2].disconnectFrom(primaryEndpoints, s.getHealTime())
+			first := s.commitSplit()
+			s.advanceIntervals(10)
+			s.requireCompleteSplit(first)
+			for interval := first; interval < s.getOpenInterval(); interval++ {
+				requirePublishedBy(t, s, []totalID{{1, interval}}, s.getCloseTime(interval)+s.Timing.Deadline)
+			}
+		})
+	})
+}
