@@ -170,6 +170,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [client-waits-for-unreachable-node](bug-client-waits-for-unreachable-node.md) | One unreachable node hung clients for 135 s |
 | [clock-step-evicts-newest-page](bug-clock-step-evicts-newest-page.md) | A short clock error made a meter refuse up to 32 intervals |
 | [closed-event-pipe](bug-closed-event-pipe.md) | The meter died when the reader of its events exited |
+| [closed-neighborhood-reopens](bug-closed-neighborhood-reopens.md) | A closed neighborhood reopened under the authority's next certificate |
 | [closure-cannot-be-cancelled](bug-closure-cannot-be-cancelled.md) | A closure that superseded a renewal could not be cancelled |
 | [collector-cut-from-leader](bug-collector-cut-from-leader.md) | A collector that lost its route to the leader was never served through another replica |
 | [collector-cut-from-two-of-five](bug-collector-cut-from-two-of-five.md) | With five replicas, a collector that reached three was left out |
@@ -238,6 +239,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [forged-epoch-report-undecodable](bug-forged-epoch-report-undecodable.md) | A meter that missed a reset made totals of the genuine epoch undecodable |
 | [forged-manifest-silences-meter](bug-forged-manifest-silences-meter.md) | One forged manifest silenced a meter for several intervals |
 | [forward-route-delays-revocation](bug-forward-route-delays-revocation.md) | A forward route delayed a meter's revocation of a certificate |
+| [forwarder-drops-new-neighborhood](bug-forwarder-drops-new-neighborhood.md) | A forwarding replica without the center dropped a new neighborhood's datagrams |
 | [freezes-fill-slow-backhaul](bug-freezes-fill-slow-backhaul.md) | On a slow backhaul, a backlog stopped all totals of a mesh |
 | [frozen-set-breaks-old-followers](bug-frozen-set-breaks-old-followers.md) | During the fog's upgrade, one frozen total stopped a mesh's receipts |
 | [full-disk-drops-export-link](bug-full-disk-drops-export-link.md) | A start on a full disk made a killed export repeat its batch |
@@ -296,6 +298,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [meter-cut-from-leader](bug-meter-cut-from-leader.md) | A meter that reached both followers but not the leader was left out of nearly every total |
 | [metrics-meter-ids](bug-metrics-meter-ids.md) | The metrics port named quarantined meters |
 | [minority-clock-expires-totals](bug-minority-clock-expires-totals.md) | Wrong center clocks and one meter that shared them expired future totals |
+| [minority-leaders-alternate](bug-minority-leaders-alternate.md) | Behind a NAT, leaders without a majority replaced each other (partly open) |
 | [mislabelled-reading](bug-mislabelled-reading.md) | A meter reported the readings of a wrong clock after that clock was corrected |
 | [missed-file-postpones-weeks](bug-missed-file-postpones-weeks.md) | After a missed file, a scheduled retirement postponed the next change by weeks |
 | [missed-file-prevents-backfill](bug-missed-file-prevents-backfill.md) | One missed file prevented the backfill of an expired roster |
@@ -332,10 +335,12 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [old-rows-evict-current-readings](bug-old-rows-evict-current-readings.md) | Old rows evicted the newest readings |
 | [one-bad-line-ends-meter](bug-one-bad-line-ends-meter.md) | One bad line or stray quote ended the meter |
 | [one-sided-move](bug-one-sided-move.md) | A later signed file carried one side of a move |
+| [open-file-drops-export-link](bug-open-file-drops-export-link.md) | On a full disk, the export dropped the link of a file that a reader had open |
 | [open-interval-line](bug-open-interval-line.md) | A line for the interval that had just opened was accepted |
 | [outage-end-noticed-late](bug-outage-end-noticed-late.md) | The drain of a backlog began up to 7.5 s after the link's return |
 | [outage-end-omits-paused-meters](bug-outage-end-omits-paused-meters.md) | Behind a NAT, the totals of a center outage lacked live meters |
 | [outage-unanswered-manifests](bug-outage-unanswered-manifests.md) | In an outage of the center, no manifest request got a reply |
+| [overwritten-day-file-loses-rows](bug-overwritten-day-file-loses-rows.md) | A day file that was put back over a newer one lost the newer one's rows |
 | [p1-pipe-never-reopened](bug-p1-pipe-never-reopened.md) | A `--p1` meter kept reading a deleted pipe |
 | [p1-replacement](bug-p1-replacement.md) | A new meter with an idle tariff gave no readings |
 | [p1-starting-interval-reported](bug-p1-starting-interval-reported.md) | A `--p1` meter reported the interval in which it started |
@@ -385,6 +390,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [repaired-meter-requarantined](bug-repaired-meter-requarantined.md) | A wrong report in a provisional total kept a repaired meter out |
 | [repeated-restore-keeps-cursors](bug-repeated-restore-keeps-cursors.md) | A repeated restore kept feed cursors valid |
 | [replaced-centers-strand-fog](bug-replaced-centers-strand-fog.md) | Replacing every center node cut the running fog nodes off |
+| [replaced-leader-keeps-meters](bug-replaced-leader-keeps-meters.md) | Behind a NAT, a replaced leader resumed its collection |
 | [replaced-node-blocks-signed-file](bug-replaced-node-blocks-signed-file.md) | Replacing a substation's fog node made a signed file unusable |
 | [replacement-outlasts-holder-rule](bug-replacement-outlasts-holder-rule.md) | The replacement of an unapplied epoch kept its keys beyond the rule `holders` |
 | [requests-starve-sync-replies](bug-requests-starve-sync-replies.md) | Requests to meters without a roster starved the replies that bring it |
@@ -476,6 +482,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [stuck-totals-block-older](bug-stuck-totals-block-older.md) | 32 frozen totals that lacked holders blocked every older one |
 | [suspects-delay-second-total](bug-suspects-delay-second-total.md) | A total that waited for its suspects was pending at its deadline |
 | [sync-livelock](bug-sync-livelock.md) | A new leader's sync never ended if a follower held over 2 MiB of settled reports |
+| [tests-race-on-busy-cores](bug-tests-race-on-busy-cores.md) | Tests of the center and the operator's tools failed on busy cores |
 | [thousands-point](bug-thousands-point.md) | `1.412` in a column of whole Wh was read as 1 Wh |
 | [timing-edit-diverges-replicas](bug-timing-edit-diverges-replicas.md) | An edited `timing.cutoff` gave one total two final outcomes |
 | [torn-meter-sector](bug-torn-meter-sector.md) | A torn sector cost a meter its identity (K16) |

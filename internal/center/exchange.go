@@ -106,7 +106,7 @@ func (s *exchangeServer) checkHistory(ctx context.Context, fogNode uint32, histo
 		return err
 	}
 	return status.Errorf(codes.FailedPrecondition, "fog node %d has used a center that was restored later than this "+
-		"one; stop this center node, and erase its data directory or restore a backup of it", fogNode)
+		"one; stop this center or, if it is the current one, restart that fog node without its centers.yaml", fogNode)
 }
 
 func (s *exchangeServer) importCopies(

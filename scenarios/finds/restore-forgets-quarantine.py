@@ -64,11 +64,21 @@ def start_meters(cluster, names):
 
 def build_faulty_meter():
     path = binaries.REPOSITORY / "meter/reporter.go"
-    source = path.read_text().replace("makeKey(e.getID())), interval, wh)", "makeKey(e.getID())), interval+getFault(), wh)")
+    source = path.read_text().replace(
+        "makeKey(e.getID())), interval, wh)", "makeKey(e.getID())), interval+getFault(), wh)"
+    )
     fault = 'func getFault() uint32 { if _, err := os.Stat("faulty"); err != nil { return 0 }; return 99999 }\n'
     Path("reporter.go").write_text(source.replace("import (", 'import (\n"os"', 1) + fault)
     Path("overlay.json").write_text(json.dumps({"Replace": {str(path): str(Path("reporter.go").resolve())}}))
-    command = ["go", "build", "-overlay", Path.cwd() / "overlay.json", "-o", Path.cwd() / "faulty-meter", "./cmd/fogsum"]
+    command = [
+        "go",
+        "build",
+        "-overlay",
+        Path.cwd() / "overlay.json",
+        "-o",
+        Path.cwd() / "faulty-meter",
+        "./cmd/fogsum",
+    ]
     subprocess.run(command, cwd=binaries.REPOSITORY, check=True)
 
 

@@ -35,7 +35,9 @@ def test_restore(cluster):
     operations.destroy_center(cluster)
     stopped_at = format_time(time.time() + 1)
     clock.sleep_until(first + OUTAGE_INTERVALS)
-    receipted = [index for index in range(first, first + OUTAGE_INTERVALS) if meters.has_receipt(cluster, LATE_METER, index)]
+    receipted = [
+        index for index in range(first, first + OUTAGE_INTERVALS) if meters.has_receipt(cluster, LATE_METER, index)
+    ]
     if get_variant("live", "dark") == "dark":
         network.set_dark_meters(cluster, [LATE_METER])
     flags = f"--config deployment/center-0/config.yaml --stopped-at {stopped_at}"
