@@ -2,7 +2,8 @@
 """Behind a NAT, two of five replicas that each reach one peer replace each other, and no total is published.
 
 elm has one dead meter. Every running replica keeps the center and all meters.
-majority: replicas 1 to 3 are fully connected, 0 reaches only 3, and 4 only 1. ash, in the same mesh, is below its floor.
+majority: replicas 1 to 3 are fully connected, 0 reaches only 3, and 4 only 1.
+ash, in the same mesh, is below its floor.
     In the control ash is healthy.
 pairs: the primary is killed, and the others form two pairs. In the control the pairs are partitioned too.
 """
