@@ -220,6 +220,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [extension-spends-next-key](bug-extension-spends-next-key.md) | The extension of an expired roster spent a key of the next epoch |
 | [failover-keeps-suspects](bug-failover-keeps-suspects.md) | After a failover, a published total left every meter a suspect |
 | [false-not-enrolled](bug-false-not-enrolled.md) | A meter called itself not enrolled after a round trip |
+| [fast-boot-drops-backlog](bug-fast-boot-drops-backlog.md) | A boot with a fast clock drops a true backlog |
 | [fast-clock-reading-published](bug-fast-clock-reading-published.md) | A reading from a fast clock was published later, in place of the right one |
 | [fault-within-late-gap](bug-fault-within-late-gap.md) | Late lines that began within a run of bad samples gave wrong readings |
 | [feed-stale-feeder-after-snapshot](bug-feed-stale-feeder-after-snapshot.md) | The feed served final rows with an old feeder while a snapshot was loaded |
@@ -261,6 +262,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [import-drops-missing-meters](bug-import-drops-missing-meters.md) | An imported withheld row lost its missing meters |
 | [irregular-row-defeats-file-checks](bug-irregular-row-defeats-file-checks.md) | One irregular row defeated each of three checks of a readings file |
 | [jitter-collapses-window](bug-jitter-collapses-window.md) | Wide jitter with loss kept the window at one request |
+| [jump-before-low-run](bug-jump-before-low-run.md) | A true jump at the end of a file hides a later bad run |
 | [k3-dark-meter-stays-missing](bug-k3-dark-meter-stays-missing.md) | A meter that was dark during a move or a change of replicas stayed missing |
 | [kept-replica-relays-to-old-leader](bug-kept-replica-relays-to-old-leader.md) | After a move, a replica without the center relayed reports to the old leader |
 | [killed-export-then-move](bug-killed-export-then-move.md) | The export repeated rows if it was killed and its day file was then moved away |
@@ -448,6 +450,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [second-header-ignored](bug-second-header-ignored.md) | Rows below a second header were read by the first |
 | [second-late-key-after-restore](bug-second-late-key-after-restore.md) | A restore could give a slot a second late key, which holders ignored |
 | [second-restart-restores-reading](bug-second-restart-restores-reading.md) | A second restart restored readings that the first had forgotten |
+| [second-restore-refuses-fog](bug-second-restore-refuses-fog.md) | After two restores, one under a wrong clock, the center refuses its fog nodes |
 | [secret-cache-stale-center-key](bug-secret-cache-stale-center-key.md) | The secret cache returned secrets of the previous center key |
 | [selective-holders-cause-probation](bug-selective-holders-cause-probation.md) | Selectively wrong holders put healthy meters on probation |
 | [setup-backoff-on-idle-link](bug-setup-backoff-on-idle-link.md) | A first key setup took 14 minutes on an idle link |

@@ -8,7 +8,6 @@ The models that tested the fixes left these. [scenarios/finds](../scenarios/find
 - From the code: the center verifies returned outcome copies outside its worker pool. An import takes 95 µs per total of 500 meters in memory, and each fog node has one batch of 128 in flight, so the fleet has at most 15 core-seconds. [Unbounded decryptions](decryption-placement.md#bounding-the-workers) of that size caused no election. A restore of the whole fleet was not run.
 - From the code: a new replica fetches no copy of a late total whose interval is over 672 intervals old, unless its neighborhood has a recent withheld outcome.
 - In one run of `paused-center-replays-change:machine` on busy cores, the resumed center node stayed `unreachable` for 60 s. Its log was not kept, and five more full runs did not repeat that.
-- From the code: putting an export's day file back over a newer one with late rows loses those rows silently, although the index lists them.
 - In process, an import whose very first two samples are 4294967295 gives a reading of 0, as a vacant home's would.
 - With `paillier` and intervals of 1 s on busy cores, unpublished totals kept growing for 40 s after a backlog of 620. The pauses between a meter's batches of encryptions may be too short.
 - One campaign with relays omitted three readings, two of a meter that was briefly dark before its move. Another time, a restarted lone leader omitted two meters from an epoch's first total. Neither repeated.

@@ -317,3 +317,13 @@ func TestTrueReadingWithoutAnEarlierAckOutlastsACorrectionWithoutPower(t *testin
 		return nil
 	})
 }
+
+// See journal/bug-fast-boot-drops-backlog.md.
+func TestTrueReadingWithoutAnEarlierAckOutlastsABootWithAFastClock(t *testing.T) {
+	knownbug.Expect(t, "fast-boot-drops-backlog", "is lost", func() error {
+		if !runDarkSteps(t, false, 0, clockStep{meterSkew: time.Hour, downtime: time.Minute}, clockStep{}) {
+			return errors.New("the reading is lost")
+		}
+		return nil
+	})
+}
