@@ -490,6 +490,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [timing-edit-diverges-replicas](bug-timing-edit-diverges-replicas.md) | An edited `timing.cutoff` gave one total two final outcomes |
 | [torn-meter-sector](bug-torn-meter-sector.md) | A torn sector cost a meter its identity (K16) |
 | [total-outlasts-probation](bug-total-outlasts-probation.md) | A wrong report spoiled a total that outlasted its meter's probation |
+| [trial-readings-end-early](bug-trial-readings-end-early.md) | A trial meter that started long after its `keygen` had no current readings |
 | [true-report-called-premature](bug-true-report-called-premature.md) | Meters dropped true reports while most clocks were behind |
 | [truncated-export-looks-complete](bug-truncated-export-looks-complete.md) | An HTTP/1.0 client took a cut-off export for a whole one |
 | [truncated-last-row](bug-truncated-last-row.md) | A last row that was cut inside its number was recorded |

@@ -4,7 +4,7 @@
 
 | Test | Cause | Change | Evidence |
 | --- | --- | --- | --- |
-| `TestOfflineBackupRestoresTheCenter` | It expected the earlier rows as a prefix, but a held total can be published between two of them. | Each earlier row must be present once, unchanged and in order. | With delays in the script, the old comparison failed and the new one passed. Load alone did not repeat it. |
+| `TestOfflineBackupRestoresTheCenter` | It expected the earlier rows as a prefix, but a held total can be published between two of them. | Each earlier row must be present unchanged, and the intervals strictly ascending. | With delays in the script, the old comparison failed and the new one passed. Load alone did not repeat it. |
 | `TestGridManual` | `fogsum-trial` gave a meter readings only from its start, which a slow set-up put after the first interval. | Readings begin at the meter's `keygen`. The test is unchanged. | It failed 2 of 3 runs under the heaviest load before, and passed 2 of 2 under load after. |
 | `TestConformanceMeter` | It took a provisional total for the final one. | It waits for `final`. | One failure on overloaded cores |
 | `TestMistakesAndOutages` | After a drain the new primary takes over, and at first has no followers. | It waits for 3 serving replicas. The step before still requires that a drain waits. | From the code |

@@ -110,3 +110,21 @@ These were read, not run.
 | `migrate_test.go`, `unserved_meters_test.go` | A shared set-up; new tests | As strict. Each of the three expected failures names its symptom, and has a known issue. |
 | `TestPlansOfASlowMeshBehindANATPassWithOtherSeeds` | New expected failure | Honestly marked, and the original seeds must still pass. It stops at the first violation in 100 seeds, so it would not show a higher rate. |
 | `backfill-spends-moved-key`, `merge-backfill-old-firmware` | The refused change follows its rotation | Stricter: only that refusal is accepted, the change must then succeed, and the totals' checks are unchanged. |
+
+## Races on busy cores, and other changes since `ea56f9d`
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `offline-backup.sh` | The earlier rows are an ordered subset, not a prefix | The prefix was wrong, because a late total can fall between two rows. But a second row of one interval, or a row out of order, passed. **Narrowed:** the intervals must be strictly ascending. |
+| `mistakes.sh` | It waits for the replicas and their number after a drain | A drain promises no 3 serving replicas, but it does promise the move. **Narrowed:** the replicas are checked at once, and only the number is awaited. |
+| `conformance.sh` | It waits for `final` | As strict: the same exact totals within the same 90 s. |
+| `TestStepOfTheLeadersClockIsOutvotedAndReported` | Repeated times; names instead of a count | Stricter: the old form took any two findings. |
+| `fogsum-trial` | Readings begin at the `keygen` | No check changed, but the readings also ended earlier. [Fixed](bug-trial-readings-end-early.md). |
+| `TestFollowersWithoutTheCenterRelayForANewNeighborhood` | A split replaced a neighborhood of new meters; longer timing | Weaker: no test had meters in none of the followers' rosters. **Restored** as `TestFollowersWithoutTheCenterRelayForANeighborhoodOfNewMeters`, which fails before `447b4d4e`. The split also passes 8 seeds with its earlier timing. |
+| `TestReportsOutlastAStepBackOfMostClocks` | An ordinary test with 8 seeds; its meters are dark for longer | Stricter. The shorter darkness passes 16 seeds too. |
+| The rest of `stale_followers_test.go`, `unserved_meters_test.go`, `unfetched_readings_test.go` and `stalled_source_test.go` | Expected failures are ordinary tests | Stricter: the same plans and seeds, and more cases. |
+| simtest's `history.go` | A later neighborhood is checked from its first interval | As strict: it has no earlier totals, and the old form could not observe one at all. |
+| privacytest's `operator_test.go`; the tests of `clock`, `consensus` and `export`; the harnesses of the fog and the meter | New signatures, helpers and cases | As strict. The fog's lie about the time is the same. |
+| `268bcc21` | A simulated meter's roster is confirmed for one more interval | Easier, and stays: a test shows that a real meter has that confirmation. The scenarios no longer reach the collapse by syncs, which is a known issue without a test. |
+| `1c792ab0` | Multi-hop meters act at their events' due times | Easier only while the simulator stalls, which real meters do not do together. Limits and recorded times are unchanged. Read only. |
+| `cc0ea115` | CI runs three stages | As strict: each of the 126 packages runs once, and a failed stage fails the run. |

@@ -101,6 +101,31 @@ func TestFollowersWithoutTheCenterRelayForANewNeighborhood(t *testing.T) {
 	}
 }
 
+// Unlike the meters of a split, these are in no roster that the followers have.
+func TestFollowersWithoutTheCenterRelayForANeighborhoodOfNewMeters(t *testing.T) {
+	t.Parallel()
+	plan := NewFaultFreePlan(0)
+	plan.MeterCounts, plan.MeshCount = []int{10}, 1
+	runEpochScript(t, plan, func(s *simulation) {
+		for _, f := range s.fogs[1:] {
+			f.disconnectFrom(centerEndpoints, never/2)
+		}
+		s.fogs[0].disconnectFrom(meterEndpoints, never/2)
+		n := s.createNeighborhood(10)
+		n.roster.FirstInterval = s.getOpenInterval() + 4
+		for slot := range n.roster.Members {
+			n.roster.Members[slot].From = n.roster.FirstInterval
+		}
+		s.commitRequest(&rpc.ApplyRequest{
+			Neighborhoods: []*rpc.Neighborhood{n.definition}, Rosters: [][]byte{s.signRoster(n.roster)},
+		})
+		s.advanceIntervals(20)
+		if id := (totalID{1, s.getOpenInterval() - 2}); !s.isPublished(id) {
+			s.failf(NoLostTotal, "%s is not published", id)
+		}
+	})
+}
+
 func TestFollowerWithoutTheCenterAndTheLeaderRelaysForANewEpoch(t *testing.T) {
 	runWithAndWithoutNAT(t, "rotation", func(t *testing.T, plan Plan) {
 		runEpochScript(t, plan, func(s *simulation) {

@@ -89,6 +89,7 @@ for _ in 1 2; do expect_result 1 'fog-3 does not serve' node drain fog-0 --timeo
 mv deployment/fog-3/config.yaml{.original,}
 fogsum-trial restart fog-3
 expect_result 0 'Removed fog-0' node drain fog-0
+expect_result 0 'fog-3 fog-1 fog-2  ' neighborhood list
 # fog-3 takes over once it has caught up, and a new leader starts without followers.
 wait_until_output 'fog-3 fog-1 fog-2  3' neighborhood list
 expect_result 0 'Removed fog-0' node drain fog-0

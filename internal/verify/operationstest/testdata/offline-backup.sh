@@ -30,8 +30,11 @@ export_published() {
 }
 
 # compare_rows requires that after.jsonl has each row of before.jsonl once, unchanged and in order.
-# A late total may have been published between two of them since.
-compare_rows() { grep -Fxf before.jsonl after.jsonl | diff - before.jsonl; }
+# A late total may have been published between two of them since, so the intervals must only be strictly ascending.
+compare_rows() {
+  grep -Fxf before.jsonl after.jsonl | diff - before.jsonl &&
+    grep -o '"interval":[0-9]*' after.jsonl | cut -d: -f2 | sort --check --numeric-sort --unique
+}
 
 export_published before.jsonl
 
