@@ -143,8 +143,10 @@ func (l *leader) sendDue() {
 	}
 	l.sendDiagnoses(true)
 	l.collection.Send(collection.ClassRetries, collection.ClassUrgentSetup)
-	l.requestShares(l.totals[l.currentCount:])
-	l.collection.Send(collection.ClassBacklog, collection.ClassProbes)
+	stalled := l.requestShares(l.totals[l.currentCount:])
+	l.collection.Send(collection.ClassBacklog, collection.ClassAcks)
+	l.requestStalledShares(stalled)
+	l.collection.Send(collection.ClassProbes, collection.ClassProbes)
 	l.sendDiagnoses(false)
 	l.collection.Send(collection.ClassSetup, collection.ClassSetup)
 }

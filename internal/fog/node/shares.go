@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -22,6 +23,8 @@ type activeRecovery struct {
 	aggregate   []byte
 	// confirmAt is the time from which the holders may be asked to confirm their responses.
 	confirmAt time.Duration
+	// askedAt is the time of the last share request.
+	askedAt time.Duration
 	// retriedInterval is the open interval at the last retry of a stalled recovery beyond maxBacklogTotals.
 	retriedInterval uint32
 	// isFailureReported means that the diagnosis knows of the first failed attempt.
@@ -106,34 +109,52 @@ func (l *leader) submitAttempt(t *total) {
 	})
 }
 
-// requestShares asks the due holders of totals whose windows are open.
-func (l *leader) requestShares(totals []*total) {
-	now := l.node.now
+// requestShares asks the due holders of totals whose windows are open, and returns the stalled backlog totals instead
+// of asking theirs.
+func (l *leader) requestShares(totals []*total) (stalled []*total) {
 	for _, t := range totals {
-		r := t.recovery
-		if r == nil || len(totals) > maxStepTotals && !t.epoch.served.hasOpenCollector() {
-			continue
+		switch {
+		case t.recovery == nil || len(totals) > maxStepTotals && !t.epoch.served.hasOpenCollector():
+		case l.collection.IsBacklog(t.interval) && t.recovery.IsStalled():
+			stalled = append(stalled, t)
+		default:
+			l.requestTotalShares(t)
 		}
-		l.requestVerifications(t)
-		for holder := range r.IterateDue(now) {
-			m := t.getMeter(t.epoch.roster.Committee[holder])
-			if state := m.getState(); state.IsCutOff() || r.IsEarlyRetry(holder) && l.isSyncing(m) {
-				r.AddRequest(holder, state.GetExpiry())
-			} else if state.GetCollector().IsOpen() {
-				body := r.buildRequest(holder)
-				responseSize := wire.GetShareResponseSize(t.epoch.sizes.Response)
-				wire.SetSequence(body, state.StartExchange(wire.Overhead+len(body), responseSize))
-				l.send(m, wire.TypeShareRequest, body)
-				// The last seal leaves three timeouts, and a copy makes each count twice.
-				if r.IsDecisiveRetry(holder) && now >= t.GetLastSealTime() && !l.collection.IsOverdue(t.interval) {
-					l.send(m, wire.TypeShareRequest, body)
-				}
-				r.AddRequest(holder, state.GetExpiry())
-				l.node.stats.ShareRequests++
-			}
-		}
-		l.node.wakeBy(r.GetWakeTime(now))
 	}
+	return stalled
+}
+
+// requestStalledShares asks the holders of stalled in turns. Silent holders can fill a window for as long as they
+// are silent, so a fixed order would never reach an older total whose holders are back.
+func (l *leader) requestStalledShares(stalled []*total) {
+	slices.SortStableFunc(stalled, func(a, b *total) int { return cmp.Compare(a.recovery.askedAt, b.recovery.askedAt) })
+	for _, t := range stalled {
+		l.requestTotalShares(t)
+	}
+}
+
+func (l *leader) requestTotalShares(t *total) {
+	now, r := l.node.now, t.recovery
+	l.requestVerifications(t)
+	for holder := range r.IterateDue(now) {
+		m := t.getMeter(t.epoch.roster.Committee[holder])
+		if state := m.getState(); state.IsCutOff() || r.IsEarlyRetry(holder) && l.isSyncing(m) {
+			r.AddRequest(holder, state.GetExpiry())
+		} else if state.GetCollector().IsOpen() {
+			body := r.buildRequest(holder)
+			responseSize := wire.GetShareResponseSize(t.epoch.sizes.Response)
+			wire.SetSequence(body, state.StartExchange(wire.Overhead+len(body), responseSize))
+			l.send(m, wire.TypeShareRequest, body)
+			// The last seal leaves three timeouts, and a copy makes each count twice.
+			if r.IsDecisiveRetry(holder) && now >= t.GetLastSealTime() && !l.collection.IsOverdue(t.interval) {
+				l.send(m, wire.TypeShareRequest, body)
+			}
+			r.AddRequest(holder, state.GetExpiry())
+			r.askedAt = now
+			l.node.stats.ShareRequests++
+		}
+	}
+	l.node.wakeBy(r.GetWakeTime(now))
 }
 
 func (s *servedEpoch) hasOpenCollector() bool {

@@ -20,6 +20,22 @@ func TestStalledTotalsBlockNoOlderOne(t *testing.T) {
 	})
 }
 
+// Unlike a discarded response, a lost one shrinks the window, which the retries of the newer totals then fill.
+func TestRetriesOfStalledTotalsBlockNoOlderOne(t *testing.T) {
+	const stalledCount = 24
+	runFaultScript(t, 70, func(f *faultScript) {
+		f.rewriters = append(f.rewriters, func(header wire.Header, body []byte) {
+			if header.Type == wire.TypeShareResponse && slices.Contains(f.holders[:22], int(header.Slot)) &&
+				(requireValue(wire.ParseShareResponse(body)).Interval > firstInterval ||
+					f.now < f.getCloseTime(firstInterval+stalledCount)) {
+				clear(body)
+			}
+		})
+		f.runUntilClose(stalledCount + 2)
+		f.expectPublished(0, 0)
+	})
+}
+
 func TestTotalIsPublishedOnceItsWrongHoldersAreCorrect(t *testing.T) {
 	for name, modify := range map[string]func(*Plan){"direct": func(*Plan) {}, "nat": useNAT} {
 		t.Run(name, func(t *testing.T) {
