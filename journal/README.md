@@ -480,6 +480,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [stall-shortens-round-trip](bug-stall-shortens-round-trip.md) | A short stall of the leader made a whole mesh late |
 | [stalled-client-blocks-all-queries](bug-stalled-client-blocks-all-queries.md) | Two stalled clients blocked every query of a node for 60 s |
 | [stalled-download-never-restarts](bug-stalled-download-never-restarts.md) | A meter that went dark in a download never found its move |
+| [stalled-retries-fill-window](bug-stalled-retries-fill-window.md) | The retries of stalled totals kept older ones from their holders |
 | [stopped-fog-misses-new-centers](bug-stopped-fog-misses-new-centers.md) | A fog node that missed the replacement of every center node stayed cut off |
 | [stuck-register-gives-wrong-reading](bug-stuck-register-gives-wrong-reading.md) | A register that stayed at a bad value gave readings without its energy |
 | [stuck-totals-block-older](bug-stuck-totals-block-older.md) | 32 frozen totals that lacked holders blocked every older one |

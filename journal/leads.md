@@ -1,7 +1,7 @@
 # Leads that nobody has traced
 
 The models that tested the fixes left these. [scenarios/finds](../scenarios/finds) has the scripts of their finds.
-[adapted.patch](adapted.patch) changes the history checker, and six earlier scripts whose set-up a fix has made impossible. Those are not in this repository.
+[adapted.patch](adapted.patch) changes the history checker, and seven earlier scripts whose set-up a fix has made impossible. Those are not in this repository.
 
 - Late totals lacked meters that had returned together with included ones, at a cutoff of 1 s on busy cores. At 4 s they did not.
 - With wrong holders and a failover behind a NAT, `undecodable` took 5.6 to 6.6 s, against 4.1 to 4.4 s at `ba3979d`, for a deadline of 6 s.
