@@ -178,6 +178,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [concurrent-center-changes](bug-concurrent-center-changes.md) | Overlapping changes of center nodes left a wrong list in every `config.yaml` |
 | [concurrent-fog-replacements](bug-concurrent-fog-replacements.md) | Overlapping `node replace` commands chose the same fog number |
 | [concurrent-mesh-changes](bug-concurrent-mesh-changes.md) | Of two concurrent `mesh set` commands, one confirmed change could be lost |
+| [concurrent-token-creation](bug-concurrent-token-creation.md) | Concurrent `token create` commands replaced each other's token |
 | [confirmation-waits-behind-pass](bug-confirmation-waits-behind-pass.md) | A total with wrong holders waited for the tests of all meters |
 | [copy-backlog-repeats-pages](bug-copy-backlog-repeats-pages.md) | A backlog of outcome copies crossed the backhaul once for each exchange |
 | [cut-leader-delays-total](bug-cut-leader-delays-total.md) | A leader that lost its meter link added over 3 s |
@@ -330,6 +331,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [odd-cluster-cold-start](bug-odd-cluster-cold-start.md) | After a cold start, 3 or 5 center nodes need every voter (K15, open) |
 | [offline-backup-lacks-applied-roster](bug-offline-backup-lacks-applied-roster.md) | An offline backup lacked a confirmed roster |
 | [offline-backup-prefers-stale-node](bug-offline-backup-prefers-stale-node.md) | The rule for choosing an offline backup selected a disk from before a restore |
+| [offline-backup-prints-old-history](bug-offline-backup-prints-old-history.md) | `center backup-offline` printed the history from before its log replay |
 | [offsets-table-size](bug-offsets-table-size.md) | One record of the wrong size blocked all share offsets of an epoch |
 | [old-epoch-quarantine](bug-old-epoch-quarantine.md) | A repaired meter stayed out of the late totals of the previous epoch |
 | [old-hold-has-final-rollups](bug-old-hold-has-final-rollups.md) | Roll-ups were final inside a hold that an earlier release had begun |
@@ -412,6 +414,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [restore-applies-abandoned-roster](bug-restore-applies-abandoned-roster.md) | A restore put an abandoned roster in force |
 | [restore-applies-superseded-merge](bug-restore-applies-superseded-merge.md) | A restore applied a merge that a reset had superseded |
 | [restore-as-root](bug-restore-as-root.md) | A restore as root left a node that could not start |
+| [restore-drops-revoked-roster](bug-restore-drops-revoked-roster.md) | A restore across a reset lost the totals of the revoked epoch |
 | [restore-forgets-quarantine](bug-restore-forgets-quarantine.md) | A restore forgot a quarantine |
 | [restore-keeps-generation](bug-restore-keeps-generation.md) | After 1 restore in 256, no meter synced |
 | [restore-loses-late-key](bug-restore-loses-late-key.md) | A restore lost a late key |
@@ -450,7 +453,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [second-header-ignored](bug-second-header-ignored.md) | Rows below a second header were read by the first |
 | [second-late-key-after-restore](bug-second-late-key-after-restore.md) | A restore could give a slot a second late key, which holders ignored |
 | [second-restart-restores-reading](bug-second-restart-restores-reading.md) | A second restart restored readings that the first had forgotten |
-| [second-restore-refuses-fog](bug-second-restore-refuses-fog.md) | After two restores, one under a wrong clock, the center refuses its fog nodes |
+| [second-restore-refuses-fog](bug-second-restore-refuses-fog.md) | After two restores, one under a wrong clock, the center refused its fog nodes |
 | [secret-cache-stale-center-key](bug-secret-cache-stale-center-key.md) | The secret cache returned secrets of the previous center key |
 | [selective-holders-cause-probation](bug-selective-holders-cause-probation.md) | Selectively wrong holders put healthy meters on probation |
 | [setup-backoff-on-idle-link](bug-setup-backoff-on-idle-link.md) | A first key setup took 14 minutes on an idle link |

@@ -133,7 +133,7 @@ func runService(
 	}
 	n.metrics = registerMetrics(registry, n)
 	n.raft.Register(rpcServer)
-	rpcgrpc.RegisterCenterServer(rpcServer, &exchangeServer{node: n})
+	rpcgrpc.RegisterCenterServer(rpcServer, &exchangeServer{node: n, isFirstRun: n.getState().Metadata.IsRestorePending})
 	rpcgrpc.RegisterClockServer(rpcServer, &clockServer{node: n})
 	rpcgrpc.RegisterAdminServer(rpcServer, &adminServer{node: n, startTime: time.Now()})
 	logger.Info("center node started", "node", c.Node, "rpc_address", rpcListener.Addr().String(), "api_address",

@@ -29,6 +29,11 @@ type exchangeServer struct {
 	*node
 	// requestCounts maps a fog node to its requests in progress, as an *atomic.Int32.
 	requestCounts sync.Map
+	// isFirstRun means that this process started the center after its restore. The nodes of a center that a
+	// later restore has superseded were stopped for that.
+	isFirstRun bool
+	// earlierHistories maps a fog node to the history that it had before it registered in this first run.
+	earlierHistories sync.Map
 }
 
 func (s *exchangeServer) Exchange(ctx context.Context, request *rpc.ExchangeRequest) (*rpc.ExchangeResponse, error) {
@@ -99,14 +104,30 @@ func (s *exchangeServer) serveExchange(
 // checkHistory refuses a fog node that knows a later restore: the nodes that it left out may have formed this
 // center again, whose outcomes would be lost. A fog node is not trusted, so its claim affects only its own requests.
 func (s *exchangeServer) checkHistory(ctx context.Context, fogNode uint32, history uint64) error {
-	if !s.getState().IsSupersededBy(history, s.now()) {
+	if history <= s.getState().Metadata.History {
 		return nil
 	}
-	if err := s.raft.ReadBarrier(ctx); err != nil || !s.getState().IsSupersededBy(history, s.now()) {
+	if err := s.raft.ReadBarrier(ctx); err != nil {
 		return err
+	}
+	if s.isEarlierHistory(fogNode, history) || !s.getState().IsSupersededBy(history, s.now()) {
+		return nil
 	}
 	return status.Errorf(codes.FailedPrecondition, "fog node %d has used a center that was restored later than this "+
 		"one; stop this center or, if it is the current one, restart that fog node without its centers.yaml", fogNode)
+}
+
+// isEarlierHistory reports whether history precedes this center's restore, whatever the clocks of both restores
+// were. The result holds after the registration of fogNode, whose response may be lost.
+func (s *exchangeServer) isEarlierHistory(fogNode uint32, history uint64) bool {
+	// A restore clears the nonce of every fog node. One that is still pending may have been abandoned.
+	if state := s.getState(); s.isFirstRun && !state.Metadata.IsRestorePending &&
+		state.GetFogNode(fogNode).GetRegistrationNonce() == 0 {
+		s.earlierHistories.Store(fogNode, history)
+		return true
+	}
+	earlier, _ := s.earlierHistories.Load(fogNode)
+	return earlier == history
 }
 
 func (s *exchangeServer) importCopies(

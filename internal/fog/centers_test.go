@@ -281,6 +281,10 @@ func TestPoolNeverReturnsToASupersededCenter(t *testing.T) {
 		superseded.err = nil
 		pool.startPool(t, *pool.config, pool.config.Centers...)
 		pool.measureExchange(t, restored)
+		request := rpc.NewPollRequest()
+		if pool.exchange(t.Context(), request); request.History != restored.history {
+			t.Errorf("the request has history %d, expected %d", request.History, restored.history)
+		}
 		if pool.updateHistory(0, 0) {
 			t.Error("accepted the superseded center's response to a request from before the restore")
 		}

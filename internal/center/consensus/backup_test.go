@@ -226,3 +226,26 @@ func TestStalledBackupDoesNotPreventAStop(t *testing.T) {
 		t.Errorf("Backup returned %v, expected ErrStopped", err)
 	}
 }
+
+// committedIndexMachine records the argument of the last call of Committed.
+type committedIndexMachine struct {
+	keyValueMachine
+	committedIndex uint64
+}
+
+func (m *committedIndexMachine) Committed(index uint64) { m.committedIndex = index }
+
+// The caller reads the history of the backup from the machine.
+func TestOfflineBackupCommitsTheReplayedCommands(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.writeKeys(c.nodes[0], 0, 5)
+	c.writeKeys(c.nodes[0], 5, 6)
+	config, machine := c.nodes[0].config, &committedIndexMachine{}
+	config.Host.FS = c.nodes[0].copyDisk()
+	last, err := BackupOffline(config, machine, &bytes.Buffer{})
+	requireNoError(t, err)
+	if machine.committedIndex != last.Index {
+		t.Errorf("the committed index is %d, expected %d", machine.committedIndex, last.Index)
+	}
+}

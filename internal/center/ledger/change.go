@@ -196,8 +196,13 @@ func (u *update) updateTokens(added []*rpc.Token, revokedNames []string) error {
 		tokens = slices.DeleteFunc(tokens, func(token *rpc.Token) bool { return token.Name == name })
 	}
 	for _, token := range added {
+		isNameUsed := slices.ContainsFunc(tokens, func(other *rpc.Token) bool {
+			return other.Name == token.Name && !bytes.Equal(other.Hash, token.Hash)
+		})
 		removeToken(token.Name)
 		switch err := roster.ValidateID(token.Name); {
+		case isNameUsed && u.Metadata.FormatVersion > 3:
+			return Rejectf("token %q exists; create one with another name", token.Name)
 		case err != nil:
 			return Rejectf("token name: %v", err)
 		case len(token.Hash) != sha256.Size:

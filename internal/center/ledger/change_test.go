@@ -212,3 +212,17 @@ func TestForeignDataStopsTheNode(t *testing.T) {
 		t.Errorf("the store of another deployment returned %v", err)
 	}
 }
+
+// Two concurrent commands each find the name unused.
+func TestSecondTokenOfANameDoesNotReplaceTheFirst(t *testing.T) {
+	c := centertest.NewProvisionedCenter()
+	createToken := func(firstByte byte) error {
+		token := &rpc.Token{Name: "billing", Hash: append([]byte{firstByte}, make([]byte, 31)...)}
+		_, err := c.CommitChange(&rpc.ApplyRequest{Tokens: []*rpc.Token{token}})
+		return err
+	}
+	schemetest.Must(0, createToken(1))
+	if err := createToken(2); err == nil || c.Ledger().GetState().Tokens[0].Hash[0] != 1 {
+		t.Errorf("the second creation returned %v, expected a rejection that keeps the first token", err)
+	}
+}

@@ -170,3 +170,25 @@ func TestEmptyFogDiskGetsTheCopyOfARecentlyExpiredOutcome(t *testing.T) {
 		t.Errorf("the missing copies have the intervals %v, expected %v", intervals, expected)
 	}
 }
+
+func TestRestoreAcrossAResetImportsTheCopiesOfTheRevokedEpoch(t *testing.T) {
+	original, _ := newBackedUpCenter()
+	spec := centertest.NewSpec(0, 5)
+	spec.Epoch, spec.Version, spec.FirstInterval, spec.Members = 2, 2, 103, centertest.NewSpec(7, 5).Members
+	schemetest.Must(original.CommitChange(&rpc.ApplyRequest{Rosters: [][]byte{original.SignRoster(spec)}}))
+	c := centertest.NewCenter(original.Store.Clone())
+	publishAtClose(original, 103)
+
+	original.ReplaceCertificate()
+	spec.FirstInterval, spec.Members = 110, centertest.NewSpec(0, 5).Members
+	reset := &rpc.ApplyRequest{Rosters: [][]byte{original.SignRoster(spec)}}
+	schemetest.Must(original.CommitChange(proto.CloneOf(reset)))
+	c.Now = original.Now
+	schemetest.Must(c.Restore(c.Store, reset, c.Now, c.Now))
+	if result := importCopies(t, c, fetchCopies(original, 0)...); result.NewCount != 1 || result.Failures != nil {
+		t.Fatalf("the import gives %+v, expected 1 new outcome", result)
+	}
+	if actual, expected := exportOutcomes(c), exportOutcomes(original); !reflect.DeepEqual(actual, expected) {
+		t.Errorf("the outcomes are %+v, expected %+v", actual, expected)
+	}
+}

@@ -71,6 +71,7 @@ func (u *update) finishRestore(change *rpc.ApplyRequest, stopped time.Time) erro
 		return Rejectf("the stop time %s is before the backup's latest outcome", text)
 	}
 	u.raiseHistory(uint64(max(stopped.Unix(), int64(u.Metadata.History>>historyShift)+1)) << historyShift)
+	u.Metadata.StoppedBefore = heldBefore
 	u.holdIntervals(heldBefore) // A reset in change would withhold the frozen totals.
 	if err := u.restoreChange(change); err != nil {
 		return err
@@ -85,7 +86,7 @@ func (u *update) finishRestore(change *rpc.ApplyRequest, stopped time.Time) erro
 	}
 	u.result.RevokedTokens, u.Tokens = u.Tokens, nil
 	u.deleteKey(tokensKey)
-	u.Metadata.IsRestorePending, u.Metadata.StoppedBefore = true, heldBefore
+	u.Metadata.IsRestorePending = true
 	return nil
 }
 

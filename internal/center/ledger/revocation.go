@@ -35,7 +35,9 @@ func (u *update) revokeEpochs(group *Group, next *roster.Roster) error {
 	}
 	generationStep := uint16(1)
 	if latest.Epoch >= firstRevoked {
-		if err := u.removeEpochs(group, firstRevoked); err != nil {
+		// The center before a restore may have used an epoch for outcomes that are yet to be imported.
+		usedBefore := max(group.findFirstUnusedInterval(), min(u.Metadata.StoppedBefore, next.FirstInterval))
+		if err := u.removeEpochs(group, firstRevoked, usedBefore); err != nil {
 			return err
 		}
 		if u.Metadata.FormatVersion > 3 {
@@ -49,8 +51,9 @@ func (u *update) revokeEpochs(group *Group, next *roster.Roster) error {
 	return nil
 }
 
-// removeEpochs removes the epochs from firstRevoked on, with everything that refers to their slots.
-func (u *update) removeEpochs(group *Group, firstRevoked uint16) error {
+// removeEpochs removes the epochs from firstRevoked on, with everything that refers to their slots. The
+// rosters that start before usedBefore stay readable.
+func (u *update) removeEpochs(group *Group, firstRevoked uint16, usedBefore uint32) error {
 	for _, interval := range slices.Clone(group.State.Frozen) {
 		frozen, err := ReadFrozen(u.tx, group.Number, interval)
 		if err != nil {
@@ -67,7 +70,7 @@ func (u *update) removeEpochs(group *Group, firstRevoked uint16) error {
 			return
 		}
 		u.deleteKey(makeKey(prefixRoster, group.Number, uint32(r.Epoch)))
-		if r.FirstInterval < group.findFirstUnusedInterval() {
+		if r.FirstInterval < usedBefore {
 			data, _ := r.MarshalBinary() // only an unsigned roster fails
 			u.setValue(makeKey(prefixRevokedRoster, group.Number, uint32(r.Epoch), r.FirstInterval), data)
 		}
