@@ -492,6 +492,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [tests-race-on-busy-cores](bug-tests-race-on-busy-cores.md) | Tests of the center and the operator's tools failed on busy cores |
 | [thousands-point](bug-thousands-point.md) | `1.412` in a column of whole Wh was read as 1 Wh |
 | [timing-edit-diverges-replicas](bug-timing-edit-diverges-replicas.md) | An edited `timing.cutoff` gave one total two final outcomes |
+| [torn-line-ends-meter](bug-torn-line-ends-meter.md) | A source that restarted within a line ended the meter |
 | [torn-meter-sector](bug-torn-meter-sector.md) | A torn sector cost a meter its identity (K16) |
 | [total-outlasts-probation](bug-total-outlasts-probation.md) | A wrong report spoiled a total that outlasted its meter's probation |
 | [true-report-called-premature](bug-true-report-called-premature.md) | Meters dropped true reports while most clocks were behind |
@@ -518,6 +519,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [upgraded-export-repeats-moved-days](bug-upgraded-export-repeats-moved-days.md) | After an upgrade, deleting the cursor exported moved days again |
 | [verify-accepts-altered-fields](bug-verify-accepts-altered-fields.md) | `fogsum verify` accepted an altered `final`, `coverage_percent` or key |
 | [verify-accepts-altered-parquet](bug-verify-accepts-altered-parquet.md) | `fogsum verify` accepted a Parquet file in which other readers saw altered totals |
+| [verify-accepts-scaled-total](bug-verify-accepts-scaled-total.md) | `verify` accepted totals that other programs read 1,000 times too small |
 | [verify-ignores-parquet-indexes](bug-verify-ignores-parquet-indexes.md) | `fogsum verify` accepted forged page indexes and Bloom filters |
 | [verify-refuses-converted-exports](bug-verify-refuses-converted-exports.md) | `fogsum verify` refused true exports that DuckDB had rewritten |
 | [verify-refuses-empty-parquet-pages](bug-verify-refuses-empty-parquet-pages.md) | `fogsum verify` refused true Parquet files with empty pages |

@@ -17,6 +17,7 @@ const maxLineSize = 4096
 var (
 	errLongLine     = fmt.Errorf("longer than %d bytes", maxLineSize)
 	errUnterminated = errors.New("the input ends without a line break, so its last value may be cut off")
+	errTornLine     = errors.New("the header follows a line that was cut off")
 )
 
 // feedLines records one reading per line of input, until its end. It continues after a bad line.
@@ -32,6 +33,8 @@ func (f *feeder) feedLines(ctx context.Context, input io.Reader) error {
 		case errors.Is(err, errLongLine), errors.Is(err, errUnterminated):
 		case err != nil:
 			return fmt.Errorf("%s: %w", position, err)
+		case f.isTornLine(line):
+			err = errTornLine
 		case f.isHeader(line):
 			if err := f.checkHeader(line); err != nil {
 				return fmt.Errorf("%s: %w", position, err)

@@ -50,11 +50,20 @@ func (f format) listLineFields() []string {
 	return []string{"interval_start", "wh", "duration_s", "outage_s"}
 }
 
+// isTornLine reports whether the header of a restarted source follows the start of another line.
+func (f format) isTornLine(line string) bool {
+	fragment, hasHeader := strings.CutSuffix(normalizeHeader(line), strings.Join(f.listLineFields(), ","))
+	return hasHeader && fragment != ""
+}
+
+func normalizeHeader(line string) string {
+	return strings.ReplaceAll(strings.ToLower(strings.Join(splitLine(line), ",")), " ", "_")
+}
+
 // checkHeader fails for a header such as interval_start,kwh, below which every line would be misread.
 func (f format) checkHeader(line string) error {
 	expected := strings.Join(f.listLineFields(), ",")
-	actual := strings.ReplaceAll(strings.ToLower(strings.Join(splitLine(line), ",")), " ", "_")
-	if !strings.HasPrefix(expected+",", actual+",") {
+	if !strings.HasPrefix(expected+",", normalizeHeader(line)+",") {
 		return fmt.Errorf("header is not %s; pass a CSV file with --readings", expected)
 	}
 	return nil

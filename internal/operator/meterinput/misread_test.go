@@ -186,6 +186,18 @@ func TestLinesUnderAHeaderWithOtherFieldsAreNotRecorded(t *testing.T) {
 	}
 }
 
+func TestHeaderAfterATornLineEndsNoInput(t *testing.T) {
+	for _, fragment := range []string{"2027-01-08T10:15:00Z,41", "\x00\x00\x00", "interval_start,w"} {
+		client := &fakeRecorder{}
+		refusals, err := feedText(t, Process{}, client, false,
+			formatRows(fragment+"interval_start,wh,duration_s,outage_s", "2,900,0"))
+		if len(client.readings) != 1 || len(refusals) != 1 || err != nil {
+			t.Errorf("%q: readings are %q with refusals %v and error %v, expected one reading and one refusal",
+				fragment, client.formatReadings(), refusals, err)
+		}
+	}
+}
+
 func TestMisplacedReadingIsInNoError(t *testing.T) {
 	for _, text := range []string{
 		formatRows("interval_start,kwh,meter,note", "0,3977,", "0,4127,"),
