@@ -276,6 +276,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [late-key-for-dropped-epoch](bug-late-key-for-dropped-epoch.md) | A returning meter retried the late key of a dropped epoch |
 | [late-key-notices-dropped](bug-late-key-notices-dropped.md) | The link's queue dropped most notices of late keys |
 | [late-key-waits-for-manifest](bug-late-key-waits-for-manifest.md) | A total waited for a manifest to every holder that lacked a late key |
+| [late-reset-reopens-closure](bug-late-reset-reopens-closure.md) | A reset that was signed late reopened a closed neighborhood |
 | [late-total-omits-returning-meters](bug-late-total-omits-returning-meters.md) | A late total was sealed while its meters were still returning |
 | [late-total-omits-syncing-meters](bug-late-total-omits-syncing-meters.md) | A late total was sealed without live meters that were fetching a roster |
 | [late-total-omits-unasked-meters](bug-late-total-omits-unasked-meters.md) | A late total was sealed without live meters that an overloaded link had no room to ask |
@@ -363,6 +364,8 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [probation-backlog](bug-probation-backlog.md) | A quarantined meter's untested reports spoiled provisional totals |
 | [probation-lost-at-rotation](bug-probation-lost-at-rotation.md) | Probation did not cross an epoch boundary when a total was late |
 | [provisional-incarnation-takeover](bug-provisional-incarnation-takeover.md) | A follower replaced a working leader because of an old provisional incarnation |
+| [put-back-file-truncated](bug-put-back-file-truncated.md) | The export truncated a day file that was put back after a crash |
+| [put-back-repeats-late-rows](bug-put-back-repeats-late-rows.md) | Putting a day file back repeated late rows that had been moved away |
 | [queue-across-center-key-rotation](bug-queue-across-center-key-rotation.md) | Outstanding roster changes did not survive a rotation of the center's keys |
 | [queue-delay-disputes-clocks](bug-queue-delay-disputes-clocks.md) | A queue made the meters' clocks look wrong, and their samples slowed a backlog |
 | [queued-retirement-lost](bug-queued-retirement-lost.md) | The retirement of a meter with a queued move had no effect |
@@ -401,6 +404,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [resend-accepts-refused-registers](bug-resend-accepts-refused-registers.md) | A resend after a restart recorded the register readings that had been refused |
 | [reset-cancels-applied-split](bug-reset-cancels-applied-split.md) | A reset that cancelled a scheduled split later stopped both neighborhoods |
 | [reset-carries-one-side-of-a-move](bug-reset-carries-one-side-of-a-move.md) | A reset left a moved meter in two neighborhoods, or in none |
+| [reset-changes-final-rollups](bug-reset-changes-final-rollups.md) | A reset after a forged closure changes final roll-ups |
 | [reset-keeps-closure](bug-reset-keeps-closure.md) | A reset cancelled only the receiving side of a merge |
 | [reset-lacks-backfill](bug-reset-lacks-backfill.md) | Three kinds of reset had no backfill |
 | [reset-loses-its-interval](bug-reset-loses-its-interval.md) | A reset lost the total of the interval in which it was applied |
@@ -531,4 +535,5 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [volatile-total-ignores-merge](bug-volatile-total-ignores-merge.md) | A total beyond the memory cap ignored the reports of other replicas |
 | [whole-cost-refuses-file](bug-whole-cost-refuses-file.md) | Two true rows of `2,150` cost a whole file |
 | [window-ignores-longer-round-trip](bug-window-ignores-longer-round-trip.md) | A backlog drained ten times slower after the backhaul's round trip had grown |
+| [withdrawn-rewiring-returns](bug-withdrawn-rewiring-returns.md) | A withdrawn change of a feeder or name undid a later one |
 | [wrong-responses-never-requested-again](bug-wrong-responses-never-requested-again.md) | A total stayed pending after its wrong holders were correct again |

@@ -40,3 +40,21 @@ func TestNextCertificateRevivesNoEpochOfACancelledNeighborhood(t *testing.T) {
 		t.Errorf("the first interval is %d, expected %d", group.FirstInterval, opening.FirstInterval)
 	}
 }
+
+func TestResetThatIsSignedLatePostponesNoClosure(t *testing.T) {
+	for _, cancelsScheduled := range []bool{false, true} {
+		s := newSequence(t, 0)
+		merge := s.scheduleLater(s.proposeMerge, "n0", "n1")
+		s.requireSuccess(s.applyFile(schemetest.Must(s.signWithExceptions(merge))))
+		closure := s.findRoster("n1")
+		s.replacesCertificates, s.options.CancelsScheduled = true, cancelsScheduled
+		reset := s.proposeReset()
+		s.now = s.fleet.Deployment.Timing.CloseTime(closure.FirstInterval)
+		s.requireSuccess(s.applyFile(schemetest.Must(s.signWithExceptions(reset))))
+		if latest := s.findRoster("n1"); latest.FirstInterval != closure.FirstInterval {
+			t.Errorf("n1 closes at interval %d, expected %d", latest.FirstInterval, closure.FirstInterval)
+		}
+		s.options.CancelsScheduled = false
+		s.requireSuccess(s.applyFile(schemetest.Must(s.signWithExceptions(s.proposeRotation("n0")))))
+	}
+}

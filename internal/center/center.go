@@ -133,7 +133,8 @@ func runService(
 	}
 	n.metrics = registerMetrics(registry, n)
 	n.raft.Register(rpcServer)
-	rpcgrpc.RegisterCenterServer(rpcServer, &exchangeServer{node: n, isFirstRun: n.getState().Metadata.IsRestorePending})
+	isFirstRun := n.getState().Metadata.IsRestorePending
+	rpcgrpc.RegisterCenterServer(rpcServer, &exchangeServer{node: n, isFirstRun: isFirstRun})
 	rpcgrpc.RegisterClockServer(rpcServer, &clockServer{node: n})
 	rpcgrpc.RegisterAdminServer(rpcServer, &adminServer{node: n, startTime: time.Now()})
 	logger.Info("center node started", "node", c.Node, "rpc_address", rpcListener.Addr().String(), "api_address",

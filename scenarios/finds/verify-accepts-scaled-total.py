@@ -12,7 +12,9 @@ from harness.script import IS_CONTROL, run_test
 def test_verify(cluster):
     cluster.start_deployment({"elm": 6}, center_count=1)
     cluster.clock.sleep_until(9)
-    cluster.run_command(f"totals --from {cluster.clock.format_start(0)} --to {cluster.clock.format_start(7)} -o all.csv")
+    cluster.run_command(
+        f"totals --from {cluster.clock.format_start(0)} --to {cluster.clock.format_start(7)} -o all.csv"
+    )
     with open("all.csv") as file:
         rows = list(csv.DictReader(file))
     true_wh = [int(row["total_wh"]) for row in rows]

@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"fogsum.example/fogsum/internal/center/site"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
@@ -52,8 +53,31 @@ func (u *update) changeSite(change *rpc.SiteChange) error {
 	}
 	group = group.clone()
 	u.insertSiteChange(group, change)
+	if u.Metadata.FormatVersion > 3 {
+		group.clearWithdrawnFields(change)
+	}
 	u.storeGroup(group)
 	return nil
+}
+
+// clearWithdrawnFields follows the insertion of change. If that was merged into a stored change, each field that
+// it sets to the previous value is withdrawn. Otherwise that field would undo any change that precedes it.
+func (g *Group) clearWithdrawnFields(change *rpc.SiteChange) {
+	previous := site.BuildHistory(g.SiteChanges).FindSite(change.FirstInterval - 1)
+	for _, stored := range g.SiteChanges {
+		if stored.FirstInterval != change.FirstInterval || stored == change {
+			continue
+		}
+		if change.Name == previous.Name {
+			stored.Name = ""
+		}
+		if change.Feeder != "" && change.Feeder == previous.Feeder {
+			stored.Feeder, stored.ClearsFeeder = "", false
+		}
+		if change.Substation != "" && change.Substation == previous.Substation {
+			stored.Substation = ""
+		}
+	}
 }
 
 func validateSiteChange(group *Group, change *rpc.SiteChange) error {

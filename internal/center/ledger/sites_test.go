@@ -42,3 +42,20 @@ func TestSiteChangesAccumulateInOrderOfTime(t *testing.T) {
 	}
 	checkReload(t, c)
 }
+
+func TestWithdrawnSiteChangeUndoesNoLaterOne(t *testing.T) {
+	c := centertest.NewProvisionedCenter(centertest.NewSpec(0, 20))
+	for _, change := range []*rpc.SiteChange{
+		{FirstInterval: 200, Name: "Birch", Feeder: "f2", Substation: "s2"},
+		{FirstInterval: 200, Name: "n0", Feeder: "f0"},
+		{FirstInterval: 200, Feeder: "f0"}, // A repeated withdrawal.
+		{FirstInterval: 150, Name: "Cedar", Feeder: "f3", Substation: "s3"},
+	} {
+		schemetest.Must(c.CommitChange(&rpc.ApplyRequest{SiteChanges: []*rpc.SiteChange{change}}))
+	}
+	expected := site.Site{Name: "Cedar", Feeder: "f3", Substation: "s2"}
+	if actual := findSite(c, 200); actual != expected {
+		t.Errorf("the site is %v, expected %v", actual, expected)
+	}
+	checkReload(t, c)
+}

@@ -2,6 +2,7 @@ package service_test
 
 import (
 	"crypto/ed25519"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 	"fogsum.example/fogsum/internal/protocol/trust"
+	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 // commitEpoch applies an epoch of neighborhood 0, whose meters are those of NewSpec(meterSource, 10).
@@ -73,4 +75,23 @@ func TestSecondSuccessorRootRevokesNoEpoch(t *testing.T) {
 	if err := handOver(2); err == nil || !strings.Contains(err.Error(), "the successor root is") {
 		t.Errorf("error is %v, expected it to name the successor root", err)
 	}
+}
+
+// A roll-up is final once each neighborhood that is open in its period has an outcome.
+func TestResetAfterAForgedClosureReopensNoPastInterval(t *testing.T) {
+	const first = centertest.FirstInterval
+	c, closure := centertest.NewProvisionedCenter(centertest.NewSpec(0, 10)), centertest.NewSpec(0, 0)
+	closure.Epoch, closure.Version, closure.FirstInterval = 2, 2, first+3
+	schemetest.Must(c.CommitChange(&rpc.ApplyRequest{Rosters: [][]byte{c.SignRoster(closure)}}))
+	c.SetClock(first+5, 0)
+	countUnsettled := func() uint32 { return c.GetGroup(0).CountUnsettled(first + 5) }
+	expected := countUnsettled()
+	c.ReplaceCertificate()
+	schemetest.Must(0, commitEpoch(c, 2, first+9, 0))
+	knownbug.Expect(t, "reset-changes-final-rollups", "5 past intervals .* expected 3", func() error {
+		if count := countUnsettled(); count != expected {
+			return fmt.Errorf("%d past intervals lack an outcome, expected %d", count, expected)
+		}
+		return nil
+	})
 }

@@ -75,11 +75,11 @@ func (r signedRoster) isNeedlessBackfill(expiryInterval uint32) bool {
 	return r.IsReset && r.isBackfill && r.parsed.FirstInterval < expiryInterval
 }
 
-// postponesClosure reports whether r is a reset that repeats, for a later time, a closure that the center has got
-// since the reset was planned. After a merge, the meters would be in both neighborhoods until then.
+// postponesClosure reports whether r is a reset that repeats, for a later time, a closure that the center has.
+// Final roll-ups would change, and after a merge the meters would be in both neighborhoods until then.
 func (r signedRoster) postponesClosure(currentVersion, closingInterval uint32) bool {
 	return r.parsed.IsClosing() && closingInterval != 0 && closingInterval < r.parsed.FirstInterval &&
-		r.PlannedVersion != 0 && r.PlannedVersion < currentVersion && currentVersion < uint32(r.parsed.Version)
+		r.IsReset && r.PlannedVersion < currentVersion && currentVersion < uint32(r.parsed.Version)
 }
 
 // checkNeeded reports whether a center whose latest roster has currentVersion lacks r. It fails if r cannot follow.

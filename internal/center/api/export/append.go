@@ -169,6 +169,11 @@ func (a *archive) rewriteBatch(name string) error {
 		return err
 	}
 	defer file.Close()
+	opened, openedErr := file.Stat()
+	linked, err := os.Stat(a.getLinkPath(name))
+	if err = errors.Join(openedErr, err); err != nil || !os.SameFile(opened, linked) {
+		return err // The excess of a file that was put back is no batch.
+	}
 	const maxBatchSize = 256 << 20 // recoverFile copies a file with a longer excess.
 	batch, err := io.ReadAll(io.NewSectionReader(file, index.Size, maxBatchSize))
 	if err != nil || len(batch) == 0 || len(batch) == maxBatchSize {

@@ -88,6 +88,20 @@ func (a *archive) recoverDays() error {
 	return nil
 }
 
+// recordMoves records each day file that has been moved away. If an earlier file of its day is put back
+// before that, the moved one counts as overwritten, and its rows are exported again.
+func (a *archive) recordMoves() error {
+	for name := range a.SyncedSizes {
+		if _, err := os.Stat(a.getPath(name)); errors.Is(err, fs.ErrNotExist) {
+			delete(a.indexByFile, name)
+			if _, err := a.recoverDay(name); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // recoverDay brings the index of the day file name up to date, and returns it.
 func (a *archive) recoverDay(name string) (*dayIndex, error) {
 	index, err := a.readIndex(name)

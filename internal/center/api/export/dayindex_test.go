@@ -260,3 +260,29 @@ func TestRestartAfterAKillReplacesNoDayFile(t *testing.T) {
 		})
 	}
 }
+
+func TestReturnOfADayFileRepeatsNoRowThatWasMovedDuringTheExport(t *testing.T) {
+	const name = "2027-01-04.jsonl"
+	a := newThreeDayArchive(t)
+	apitest.RequireNoError(t, os.Rename(name, "first"))
+	a.publishTotal(1, a.midnight)
+	followFeed(t, a.cluster, ".", func() { a.moveFiles(4) })
+	apitest.RequireNoError(t, os.Rename("first", name))
+	a.checkRows()
+}
+
+// A failure after the truncation would lose the file's rows.
+func TestRestartAfterAKillTruncatesNoFileThatWasPutBack(t *testing.T) {
+	const name = "2027-01-04.jsonl"
+	a, modifiedAt := newThreeDayArchive(t), time.Unix(1e9, 0)
+	apitest.RequireNoError(t, os.Rename(name, "first"))
+	a.killExport(a.midnight)
+	apitest.RequireNoError(t,
+		errors.Join(os.Chtimes("first", modifiedAt, modifiedAt), os.Remove(name), os.Link("first", name)))
+	a.checkRows()
+	info, err := os.Stat("first")
+	apitest.RequireNoError(t, err)
+	if !info.ModTime().Equal(modifiedAt) {
+		t.Errorf("the file was modified at %s, expected no write in place", info.ModTime())
+	}
+}

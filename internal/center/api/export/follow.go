@@ -87,8 +87,14 @@ func (f *Follower) copyFeed(ctx context.Context, c *client.Client, a *archive) e
 		if err == nil {
 			batch.Totals, err = c.GetIncluded(ctx, batch)
 		}
+		if err != nil && ctx.Err() != nil {
+			return errors.Join(err, a.recordMoves())
+		}
 		if err == nil {
 			err = a.appendBatch(batch)
+		}
+		if err == nil {
+			err = a.recordMoves()
 		}
 		if err != nil {
 			return err
