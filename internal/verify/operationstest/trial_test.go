@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/client"
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/platform/table"
 	"fogsum.example/fogsum/internal/sim/loopback"
 )
@@ -35,17 +36,41 @@ type trial struct {
 	replacer *strings.Replacer
 }
 
-func newTrial(t *testing.T) *trial {
+// buildDirectory has a subdirectory for each variant of fogsum. All trials share it.
+var buildDirectory string
+
+func TestMain(m *testing.M) {
+	buildDirectory = schemetest.Must(os.MkdirTemp("", "fogsum-builds-"))
+	defer func() { _ = os.RemoveAll(buildDirectory) }()
+	m.Run()
+}
+
+// buildProgram returns the directory of a variant of fogsum, and builds it with flags if it is absent. It must
+// precede t.Parallel: no cluster runs yet then, so a build, which takes every core, delays none.
+func buildProgram(t *testing.T, variant string, flags ...string) string {
 	t.Helper()
 	if testing.Short() {
 		t.Skip("runs a cluster for up to two minutes")
 	}
-	t.Parallel()
-	programDirectory := t.TempDir()
-	output, err := exec.Command("go", "build", "-o", programDirectory, repositoryRoot+"/cmd/fogsum").CombinedOutput()
-	if err != nil {
-		t.Fatalf("build: %v\n%s", err, output)
+	path := filepath.Join(buildDirectory, variant, "fogsum")
+	if _, err := os.Stat(path); err != nil {
+		arguments := slices.Concat([]string{"build", "-o", path}, flags, []string{repositoryRoot + "/cmd/fogsum"})
+		if output, err := exec.Command("go", arguments...).CombinedOutput(); err != nil {
+			t.Fatalf("build: %v\n%s", err, output)
+		}
+		syscall.Sync() // A later writeback of the build cache would delay the nodes' fsyncs.
 	}
+	return filepath.Dir(path)
+}
+
+func newTrial(t *testing.T) *trial {
+	t.Helper()
+	return newTrialWithProgram(t, buildProgram(t, "default"))
+}
+
+func newTrialWithProgram(t *testing.T, programDirectory string) *trial {
+	t.Helper()
+	t.Parallel()
 	scriptDirectory, err := filepath.Abs(repositoryRoot + "/deploy")
 	if err != nil {
 		t.Fatal(err)

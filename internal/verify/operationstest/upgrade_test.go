@@ -28,24 +28,21 @@ var clockLag = func() int64 {
 }()
 `
 
-// buildWithClockLag replaces fogsum by a build whose wall clock lags by CLOCK_LAG_SECONDS.
+// buildWithClockLag returns the directory of a build whose wall clock lags by CLOCK_LAG_SECONDS.
 // The stored certificates, rosters and pending totals are valid only at the time of their release.
-func (t *trial) buildWithClockLag() {
+func buildWithClockLag(t *testing.T) string {
 	paths := strings.Split(string(schemetest.Must(exec.Command("go", "env", "GOROOT", "GOMODCACHE").Output())), "\n")
 	if strings.HasPrefix(paths[0], paths[1]) {
 		t.Skip("the go command allows no overlay of a toolchain in the module cache")
 	}
 	const anchor = "	sec, nsec, mono := runtimeNow()\n"
-	sourcePath, programDirectory := filepath.Join(paths[0], "src/time/time.go"), t.TempDir()
+	sourcePath := filepath.Join(paths[0], "src/time/time.go")
+	source := string(schemetest.Must(os.ReadFile(sourcePath)))
 	overlayPath := overlaytest.WriteOverlay(t, map[string]string{
-		sourcePath: strings.Replace(string(t.readFile(sourcePath)), anchor, anchor+"	sec -= clockLag\n", 1),
+		sourcePath: strings.Replace(source, anchor, anchor+"	sec -= clockLag\n", 1),
 		filepath.Join(paths[0], "src/time/lag.go"): clockLagSource,
 	})
-	if output, err := exec.Command("go", "build", "-overlay", overlayPath, "-o", programDirectory,
-		repositoryRoot+"/cmd/fogsum").CombinedOutput(); err != nil {
-		t.Fatalf("build: %v\n%s", err, output)
-	}
-	t.searchPath = programDirectory + ":" + t.searchPath
+	return buildProgram(t, "clock-lag", "-overlay", overlayPath)
 }
 
 // extractUpgradeCommands returns the shell blocks of one upgrade in CHANGELOG.md.
@@ -60,23 +57,23 @@ func (t *trial) extractUpgradeCommands(title string) string {
 }
 
 func TestUpgradeFromProtocolVersion1(t *testing.T) {
-	checkUpgrade(newTrial(t), "cd17f01", "to protocol version 2", 3)
+	checkUpgrade(t, "cd17f01", "to protocol version 2", 3)
 }
 
 // The center of this release was killed, and its log ends with an unapplied entry.
 func TestUpgradeFromProtocolVersion2(t *testing.T) {
-	checkUpgrade(newTrial(t), "511d4af", "to protocol version 3", 2)
+	checkUpgrade(t, "511d4af", "to protocol version 3", 2)
 }
 
 // The center of this release was killed too. One total is provisional, and its missing meter returns.
 func TestUpgradeFromTheFourthRelease(t *testing.T) {
-	checkUpgrade(newTrial(t), "f674837", "from the fourth release", 2)
+	checkUpgrade(t, "f674837", "from the fourth release", 2)
 }
 
 // checkUpgrade runs the commands of CHANGELOG.md on the files of a cluster that a release left
 // with four closed intervals, of which at least two have no outcome. compatibilitytest/testdata/generate.sh made them.
-func checkUpgrade(t *trial, release, title string, expectedEpoch int) {
-	t.buildWithClockLag()
+func checkUpgrade(test *testing.T, release, title string, expectedEpoch int) {
+	t := newTrialWithProgram(test, buildWithClockLag(test))
 	schemetest.Must(0, os.CopyFS(t.directory, os.DirFS("testdata/"+release)))
 	stored := slices.DeleteFunc(t.readExport("outcomes.jsonl"), func(total client.Total) bool {
 		return total.Signature == ""

@@ -1,11 +1,15 @@
 // Watches a running cluster, the trial of docs/grid.md, while all its fog nodes are paused.
 
+import assert from "node:assert/strict";
 import { after, describe } from "node:test";
 import { browser, checkOnScreen, saveScreenshot, searchName, testPage, waitForText } from "./page.js";
 
 /** CENTER_URLS has a dashboard for each center node. */
 const { CENTER_URLS = "", FOG_PROCESS_IDS = "" } = process.env;
 const urls = CENTER_URLS.split("\n");
+const INTERVAL_MS = 6000;
+/** No total is overdue when the first test ends, so only an interval that ends after about this time can be. */
+const startTimeMs = Date.now();
 
 /** @param {"SIGSTOP" | "SIGCONT"} signal */
 function signalFogNodes(signal) {
@@ -17,7 +21,7 @@ describe("outage", () => {
 
   testPage("shows a healthy cluster", urls[0], async (page) => {
     await waitForText(page, "#fog-legend", "3 serving");
-    await waitForText(page, "#summary", "Published4");
+    await waitForText(page, "#summary", /Published4.*Overdue now0/);
     await saveScreenshot(page, "cluster");
     signalFogNodes("SIGSTOP");
   });
@@ -29,7 +33,10 @@ describe("outage", () => {
   }
 
   testPage("keeps count of overdue totals, and follows the recovery", urls[0], async (page) => {
-    await waitForText(page, ".notice.overdue", /elm ([3-9]|\d\d) totals since/);
+    const countPattern = /elm ([3-9]|\d\d) totals since/;
+    const notice = await page.locator(".notice.overdue", { hasText: countPattern }).first().textContent();
+    const maxCount = Math.ceil((Date.now() - startTimeMs) / INTERVAL_MS);
+    assert.ok(Number(notice?.match(countPattern)?.[1]) <= maxCount, `${notice}: expected at most ${maxCount} totals`);
     await waitForText(page, "#fog-failures", /fog-0 \(north\) is down.*Last contact.*elm no replica left/);
     await saveScreenshot(page, "outage");
     await page.setViewportSize({ width: 390, height: 800 });
