@@ -178,6 +178,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [concurrent-center-changes](bug-concurrent-center-changes.md) | Overlapping changes of center nodes left a wrong list in every `config.yaml` |
 | [concurrent-fog-replacements](bug-concurrent-fog-replacements.md) | Overlapping `node replace` commands chose the same fog number |
 | [concurrent-mesh-changes](bug-concurrent-mesh-changes.md) | Of two concurrent `mesh set` commands, one confirmed change could be lost |
+| [concurrent-token-creation](bug-concurrent-token-creation.md) | Concurrent `token create` commands replaced each other's token |
 | [confirmation-waits-behind-pass](bug-confirmation-waits-behind-pass.md) | A total with wrong holders waited for the tests of all meters |
 | [copy-backlog-repeats-pages](bug-copy-backlog-repeats-pages.md) | A backlog of outcome copies crossed the backhaul once for each exchange |
 | [cut-leader-delays-total](bug-cut-leader-delays-total.md) | A leader that lost its meter link added over 3 s |
@@ -330,6 +331,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [odd-cluster-cold-start](bug-odd-cluster-cold-start.md) | After a cold start, 3 or 5 center nodes need every voter (K15, open) |
 | [offline-backup-lacks-applied-roster](bug-offline-backup-lacks-applied-roster.md) | An offline backup lacked a confirmed roster |
 | [offline-backup-prefers-stale-node](bug-offline-backup-prefers-stale-node.md) | The rule for choosing an offline backup selected a disk from before a restore |
+| [offline-backup-prints-old-history](bug-offline-backup-prints-old-history.md) | `center backup-offline` printed the history from before its log replay |
 | [offsets-table-size](bug-offsets-table-size.md) | One record of the wrong size blocked all share offsets of an epoch |
 | [old-epoch-quarantine](bug-old-epoch-quarantine.md) | A repaired meter stayed out of the late totals of the previous epoch |
 | [old-hold-has-final-rollups](bug-old-hold-has-final-rollups.md) | Roll-ups were final inside a hold that an earlier release had begun |
@@ -412,6 +414,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [restore-applies-abandoned-roster](bug-restore-applies-abandoned-roster.md) | A restore put an abandoned roster in force |
 | [restore-applies-superseded-merge](bug-restore-applies-superseded-merge.md) | A restore applied a merge that a reset had superseded |
 | [restore-as-root](bug-restore-as-root.md) | A restore as root left a node that could not start |
+| [restore-drops-revoked-roster](bug-restore-drops-revoked-roster.md) | A restore across a reset lost the totals of the revoked epoch |
 | [restore-forgets-quarantine](bug-restore-forgets-quarantine.md) | A restore forgot a quarantine |
 | [restore-keeps-generation](bug-restore-keeps-generation.md) | After 1 restore in 256, no meter synced |
 | [restore-loses-late-key](bug-restore-loses-late-key.md) | A restore lost a late key |
@@ -450,7 +453,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [second-header-ignored](bug-second-header-ignored.md) | Rows below a second header were read by the first |
 | [second-late-key-after-restore](bug-second-late-key-after-restore.md) | A restore could give a slot a second late key, which holders ignored |
 | [second-restart-restores-reading](bug-second-restart-restores-reading.md) | A second restart restored readings that the first had forgotten |
-| [second-restore-refuses-fog](bug-second-restore-refuses-fog.md) | After two restores, one under a wrong clock, the center refuses its fog nodes |
+| [second-restore-refuses-fog](bug-second-restore-refuses-fog.md) | After two restores, one under a wrong clock, the center refused its fog nodes |
 | [secret-cache-stale-center-key](bug-secret-cache-stale-center-key.md) | The secret cache returned secrets of the previous center key |
 | [selective-holders-cause-probation](bug-selective-holders-cause-probation.md) | Selectively wrong holders put healthy meters on probation |
 | [setup-backoff-on-idle-link](bug-setup-backoff-on-idle-link.md) | A first key setup took 14 minutes on an idle link |
@@ -480,6 +483,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [stall-shortens-round-trip](bug-stall-shortens-round-trip.md) | A short stall of the leader made a whole mesh late |
 | [stalled-client-blocks-all-queries](bug-stalled-client-blocks-all-queries.md) | Two stalled clients blocked every query of a node for 60 s |
 | [stalled-download-never-restarts](bug-stalled-download-never-restarts.md) | A meter that went dark in a download never found its move |
+| [stalled-retries-fill-window](bug-stalled-retries-fill-window.md) | The retries of stalled totals kept older ones from their holders |
 | [stopped-fog-misses-new-centers](bug-stopped-fog-misses-new-centers.md) | A fog node that missed the replacement of every center node stayed cut off |
 | [stuck-register-gives-wrong-reading](bug-stuck-register-gives-wrong-reading.md) | A register that stayed at a bad value gave readings without its energy |
 | [stuck-totals-block-older](bug-stuck-totals-block-older.md) | 32 frozen totals that lacked holders blocked every older one |
@@ -488,8 +492,10 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [tests-race-on-busy-cores](bug-tests-race-on-busy-cores.md) | Tests of the center and the operator's tools failed on busy cores |
 | [thousands-point](bug-thousands-point.md) | `1.412` in a column of whole Wh was read as 1 Wh |
 | [timing-edit-diverges-replicas](bug-timing-edit-diverges-replicas.md) | An edited `timing.cutoff` gave one total two final outcomes |
+| [torn-line-ends-meter](bug-torn-line-ends-meter.md) | A source that restarted within a line ended the meter |
 | [torn-meter-sector](bug-torn-meter-sector.md) | A torn sector cost a meter its identity (K16) |
 | [total-outlasts-probation](bug-total-outlasts-probation.md) | A wrong report spoiled a total that outlasted its meter's probation |
+| [trial-readings-end-early](bug-trial-readings-end-early.md) | A trial meter that started long after its `keygen` had no current readings |
 | [true-report-called-premature](bug-true-report-called-premature.md) | Meters dropped true reports while most clocks were behind |
 | [truncated-export-looks-complete](bug-truncated-export-looks-complete.md) | An HTTP/1.0 client took a cut-off export for a whole one |
 | [truncated-last-row](bug-truncated-last-row.md) | A last row that was cut inside its number was recorded |
@@ -514,6 +520,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [upgraded-export-repeats-moved-days](bug-upgraded-export-repeats-moved-days.md) | After an upgrade, deleting the cursor exported moved days again |
 | [verify-accepts-altered-fields](bug-verify-accepts-altered-fields.md) | `fogsum verify` accepted an altered `final`, `coverage_percent` or key |
 | [verify-accepts-altered-parquet](bug-verify-accepts-altered-parquet.md) | `fogsum verify` accepted a Parquet file in which other readers saw altered totals |
+| [verify-accepts-scaled-total](bug-verify-accepts-scaled-total.md) | `verify` accepted totals that other programs read 1,000 times too small |
 | [verify-ignores-parquet-indexes](bug-verify-ignores-parquet-indexes.md) | `fogsum verify` accepted forged page indexes and Bloom filters |
 | [verify-refuses-converted-exports](bug-verify-refuses-converted-exports.md) | `fogsum verify` refused true exports that DuckDB had rewritten |
 | [verify-refuses-empty-parquet-pages](bug-verify-refuses-empty-parquet-pages.md) | `fogsum verify` refused true Parquet files with empty pages |
