@@ -409,6 +409,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [reset-lacks-backfill](bug-reset-lacks-backfill.md) | Three kinds of reset had no backfill |
 | [reset-loses-its-interval](bug-reset-loses-its-interval.md) | A reset lost the total of the interval in which it was applied |
 | [reset-postpones-applied-closure](bug-reset-postpones-applied-closure.md) | A reset enrolled the meters of a merge twice |
+| [reset-postpones-applied-merge](bug-reset-postpones-applied-merge.md) | A reset postponed the closure of an applied merge |
 | [restart-before-first-ack](bug-restart-before-first-ack.md) | A restart before the first final ack still revived a dropped epoch |
 | [restart-erases-bundles](bug-restart-erases-bundles.md) | A restart of all relays after the burst erased the bundles |
 | [restart-restores-mislabelled-reading](bug-restart-restores-mislabelled-reading.md) | A restart restored readings that were rightly dropped |

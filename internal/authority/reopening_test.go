@@ -58,3 +58,15 @@ func TestResetThatIsSignedLatePostponesNoClosure(t *testing.T) {
 		s.requireSuccess(s.applyFile(schemetest.Must(s.signWithExceptions(s.proposeRotation("n0")))))
 	}
 }
+
+// The authority does not know that the center has the merge, so it starts both resets with the last change.
+func TestResetPostponesNoClosureOfAnAppliedMerge(t *testing.T) {
+	s := newSequence(t, 0)
+	merge := schemetest.Must(s.signWithExceptions(s.scheduleLater(s.proposeMerge, "n0", "n1")))
+	s.extraLead = 40 * day
+	move := s.proposeChanges("move,m0,n2")
+	s.requireSuccess(s.applyFile(merge))
+	s.requireSuccess(s.applyFile(schemetest.Must(s.signWithExceptions(move))))
+	s.extraLead, s.replacesCertificates = 0, true
+	s.requireSuccess(s.applyFile(schemetest.Must(s.signWithExceptions(s.proposeReset()))))
+}
