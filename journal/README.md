@@ -357,6 +357,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [paused-meter-stale-manifest](bug-paused-meter-stale-manifest.md) | A paused meter took a stale manifest as current, and lost its readings since a rotation |
 | [planner-passes-refused-proposal](bug-planner-passes-refused-proposal.md) | The authority can refuse a proposal that the planner has passed (K18, open) |
 | [planner-refuses-missed-merge-remedy](bug-planner-refuses-missed-merge-remedy.md) | After a missed merge, the planner refused the prescribed rotation |
+| [postponed-rewiring-dropped](bug-postponed-rewiring-dropped.md) | A postponed feeder change was dropped |
 | [previous-archive-hides-removal](bug-previous-archive-hides-removal.md) | Two fixes of the rule `holders` missed what the fourth release had signed |
 | [previous-missed-file-lacks-backfill](bug-previous-missed-file-lacks-backfill.md) | A missed amendment of the fourth release prevented the backfill |
 | [previous-missed-move-one-sided](bug-previous-missed-move-one-sided.md) | A missed move of the fourth release stayed one-sided after the upgrade |
@@ -402,6 +403,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [replacement-outlasts-holder-rule](bug-replacement-outlasts-holder-rule.md) | The replacement of an unapplied epoch kept its keys beyond the rule `holders` |
 | [requests-starve-sync-replies](bug-requests-starve-sync-replies.md) | Requests to meters without a roster starved the replies that bring it |
 | [resend-accepts-refused-registers](bug-resend-accepts-refused-registers.md) | A resend after a restart recorded the register readings that had been refused |
+| [reset-across-closure](bug-reset-across-closure.md) | A reset carried a missed cancellation across the closure |
 | [reset-cancels-applied-split](bug-reset-cancels-applied-split.md) | A reset that cancelled a scheduled split later stopped both neighborhoods |
 | [reset-carries-one-side-of-a-move](bug-reset-carries-one-side-of-a-move.md) | A reset left a moved meter in two neighborhoods, or in none |
 | [reset-changes-final-rollups](bug-reset-changes-final-rollups.md) | A reset after a forged closure changes final roll-ups |

@@ -13,6 +13,7 @@ The models that tested the fixes left these. [scenarios/finds](../scenarios/find
 - One campaign with relays omitted three readings, two of a meter that was briefly dark before its move. Another time, a restarted lone leader omitted two meters from an epoch's first total. Neither repeated.
 - Seen once: `roster cancel` of an epoch that carries a missed retirement needs the exception `retired`. That may be right, because the authority cannot know that the meter stayed.
 - The authority signs a move into a closed neighborhood if the planner passes it, which only that of an earlier release does. `roster apply` refuses the whole file. In process, the source's next rotation then also had to name the neighborhood into which the closed one was merged, and every meter stayed enrolled once.
+- From the code: a reset that is planned for a time before a scheduled closure, and signed so late that it follows it, may still [carry a missed cancellation](bug-reset-across-closure.md) across it.
 - From the code: repeating a move during a restore needs `--force` if the destination shares no replica that the backup counts as known. Three moves that shared one were repeated without it on real processes.
 - From the code: keys that the fourth release marked as used after a missed reset still need `stale-key`.
 - Seed 9301370 of `TestSeeds` has a late total with relays on 50 kbit/s.

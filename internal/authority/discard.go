@@ -37,6 +37,9 @@ func (r *Review) discardNewNeighborhoods() {
 // sides abandon their moves with any such neighborhood.
 func (r *Review) discardClosedResets() {
 	for _, c := range slices.Clone(r.changes) {
+		if c.closesBeforeReset() {
+			r.proposal.ClosedNeighborhoods = append(r.proposal.ClosedNeighborhoods, c.proposed.Neighborhood)
+		}
 		if c.hasSupersededClosure() {
 			r.changes = slices.DeleteFunc(r.changes, func(other *change) bool { return other == c })
 			r.addClosure(c.previous)
@@ -110,6 +113,16 @@ func (r *Review) listDiscarded() (discarded []*enrollmentpb.DiscardedNeighborhoo
 
 func (r *Review) isClosedAtCenter(number uint32) bool {
 	return slices.Contains(r.proposal.ClosedNeighborhoods, number)
+}
+
+// closesBeforeReset reports whether the center has a closure that precedes a reset, and can no longer be cancelled
+// by the step that the archive has after it.
+func (c *change) closesBeforeReset() bool {
+	steps := listStepsAfter(c.history, c.claimedVersion)
+	return c.proposed.IsReset && len(c.proposed.MeterIds) == 0 && len(steps) > 0 && c.isMissed(steps[0]) &&
+		slices.ContainsFunc(c.history.Steps, func(step *enrollmentpb.SigningStep) bool {
+			return step.Version == c.claimedVersion && step.FirstInterval < c.review.proposal.EffectiveInterval
+		})
 }
 
 // hasSupersededClosure reports whether a reset finds a genuine closure in force that the archive has superseded.

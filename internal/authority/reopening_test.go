@@ -70,3 +70,14 @@ func TestResetPostponesNoClosureOfAnAppliedMerge(t *testing.T) {
 	s.extraLead, s.replacesCertificates = 0, true
 	s.requireSuccess(s.applyFile(schemetest.Must(s.signWithExceptions(s.proposeReset()))))
 }
+
+func TestResetAfterAScheduledMergeCarriesNoMissedCancellation(t *testing.T) {
+	s := newSequence(t, 0)
+	merge := s.scheduleLater(s.proposeMerge, "n0", "n1")
+	s.requireSuccess(s.applyFile(schemetest.Must(s.signWithExceptions(merge))))
+	schemetest.Must(s.signWithExceptions(s.proposeCancellation("n1")))
+	s.now = s.fleet.Deployment.Timing.StartTime(merge.EffectiveInterval).Add(-4 * time.Hour)
+	s.replacesCertificates, s.options.CancelsScheduled = true, false
+	s.requireSuccess(s.applyFile(schemetest.Must(s.signWithExceptions(s.proposeReset()))))
+	s.requireSuccess(s.applyFile(schemetest.Must(s.signWithExceptions(s.proposeRotation("n0")))))
+}

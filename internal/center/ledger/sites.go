@@ -52,32 +52,36 @@ func (u *update) changeSite(change *rpc.SiteChange) error {
 			group.Id, u.timing.StartTime(earliest).Format(time.RFC3339))
 	}
 	group = group.clone()
-	u.insertSiteChange(group, change)
 	if u.Metadata.FormatVersion > 3 {
-		group.clearWithdrawnFields(change)
+		group.withdrawFields(change, earliest)
 	}
+	u.insertSiteChange(group, change)
 	u.storeGroup(group)
 	return nil
 }
 
-// clearWithdrawnFields follows the insertion of change. If that was merged into a stored change, each field that
-// it sets to the previous value is withdrawn. Otherwise that field would undo any change that precedes it.
-func (g *Group) clearWithdrawnFields(change *rpc.SiteChange) {
-	previous := site.BuildHistory(g.SiteChanges).FindSite(change.FirstInterval - 1)
-	for _, stored := range g.SiteChanges {
-		if stored.FirstInterval != change.FirstInterval || stored == change {
-			continue
-		}
-		if change.Name == previous.Name {
-			stored.Name = ""
-		}
-		if change.Feeder != "" && change.Feeder == previous.Feeder {
-			stored.Feeder, stored.ClearsFeeder = "", false
-		}
-		if change.Substation != "" && change.Substation == previous.Substation {
-			stored.Substation = ""
+// withdrawFields clears, in change and in the stored change of its interval, each field that change sets back to
+// the previous value. Otherwise that field would undo any change that precedes it. Another field with the previous
+// value is kept, because it may postpone a change from the interval earliest on.
+func (g *Group) withdrawFields(change *rpc.SiteChange, earliest uint32) {
+	index := slices.IndexFunc(g.SiteChanges, func(stored *rpc.SiteChange) bool {
+		return stored.FirstInterval == change.FirstInterval
+	})
+	if index <= 0 {
+		return
+	}
+	stored, history := g.SiteChanges[index], site.BuildHistory(g.SiteChanges)
+	previous, settled := history.FindSite(change.FirstInterval-1), history.FindSite(earliest-1)
+	isWithdrawn := stored.Name+stored.Feeder+stored.Substation == "" && !stored.ClearsFeeder
+	withdrawField := func(value, storedValue *string, previousValue, settledValue string) {
+		isRepeated := isWithdrawn && previousValue == settledValue
+		if *value != "" && *value == previousValue && (isRepeated || *storedValue != "" && *storedValue != *value) {
+			*value, *storedValue = "", ""
 		}
 	}
+	withdrawField(&change.Name, &stored.Name, previous.Name, settled.Name)
+	withdrawField(&change.Feeder, &stored.Feeder, previous.Feeder, settled.Feeder)
+	withdrawField(&change.Substation, &stored.Substation, previous.Substation, settled.Substation)
 }
 
 func validateSiteChange(group *Group, change *rpc.SiteChange) error {

@@ -48,14 +48,32 @@ func TestWithdrawnSiteChangeUndoesNoLaterOne(t *testing.T) {
 	for _, change := range []*rpc.SiteChange{
 		{FirstInterval: 200, Name: "Birch", Feeder: "f2", Substation: "s2"},
 		{FirstInterval: 200, Name: "n0", Feeder: "f0"},
-		{FirstInterval: 200, Feeder: "f0"}, // A repeated withdrawal.
+		{FirstInterval: 300, Feeder: "f2"},
+		{FirstInterval: 300, Feeder: "f0"},
+		{FirstInterval: 300, Feeder: "f0"}, // A repeated withdrawal.
 		{FirstInterval: 150, Name: "Cedar", Feeder: "f3", Substation: "s3"},
 	} {
 		schemetest.Must(c.CommitChange(&rpc.ApplyRequest{SiteChanges: []*rpc.SiteChange{change}}))
 	}
 	expected := site.Site{Name: "Cedar", Feeder: "f3", Substation: "s2"}
-	if actual := findSite(c, 200); actual != expected {
+	if actual := findSite(c, 300); actual != expected {
 		t.Errorf("the site is %v, expected %v", actual, expected)
 	}
 	checkReload(t, c)
+}
+
+func TestPostponedSiteChangeIsKept(t *testing.T) {
+	c := centertest.NewProvisionedCenter(centertest.NewSpec(0, 20))
+	for _, change := range []*rpc.SiteChange{
+		{FirstInterval: 150, Name: "Birch", Feeder: "f2"},
+		{FirstInterval: 200, Name: "Birch"},
+		{FirstInterval: 200, Feeder: "f2"},
+		{FirstInterval: 200, Feeder: "f2"},
+		{FirstInterval: 150, Name: "n0", Feeder: "f0"},
+	} {
+		schemetest.Must(c.CommitChange(&rpc.ApplyRequest{SiteChanges: []*rpc.SiteChange{change}}))
+	}
+	if actual := findSite(c, 200); actual.Name != "Birch" || actual.Feeder != "f2" {
+		t.Errorf("the site is %v, expected Birch on f2", actual)
+	}
 }
