@@ -262,7 +262,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [import-drops-missing-meters](bug-import-drops-missing-meters.md) | An imported withheld row lost its missing meters |
 | [irregular-row-defeats-file-checks](bug-irregular-row-defeats-file-checks.md) | One irregular row defeated each of three checks of a readings file |
 | [jitter-collapses-window](bug-jitter-collapses-window.md) | Wide jitter with loss kept the window at one request |
-| [jump-before-low-run](bug-jump-before-low-run.md) | A true jump at the end of a file hides a later bad run |
+| [jump-before-low-run](bug-jump-before-low-run.md) | A true jump hid a later bad run |
 | [k3-dark-meter-stays-missing](bug-k3-dark-meter-stays-missing.md) | A meter that was dark during a move or a change of replicas stayed missing |
 | [kept-replica-relays-to-old-leader](bug-kept-replica-relays-to-old-leader.md) | After a move, a replica without the center relayed reports to the old leader |
 | [killed-export-then-move](bug-killed-export-then-move.md) | The export repeated rows if it was killed and its day file was then moved away |

@@ -5,5 +5,25 @@
 - **Cause.** In both cases, the search for the run that explains a decrease ignored the stored sample.
 - **Fix.** It uses the stored registers from before a shared row, and from before a step of over 15 kWh in the last row.
 - **Cost.** Of 20,000 random pairs of files, 178 have fewer wrong readings, and none has more. 28 lose true readings that both the old code and a single file keep: their bad rows are only 3 or 30 kWh too high.
-- **What remains.** The stored sample forgets a step after one rise, so a run that has two rows in the first file looks like a replaced meter. That file's own wrong reading cannot be told from a true one. Refusing the later ones needs more stored history, which was not built.
-- **Tests.** `TestBadRunAtTheBoundaryOfTwoFilesGivesNoWrongReading` in `internal/operator/meterinput` fails without the fix. `TestBadRunThatRisesAtTheEndOfAFileGivesNoWrongReading` is expected to fail.
+- **Test.** `TestBadRunAtTheBoundaryOfTwoFilesGivesNoWrongReading` in `internal/operator/meterinput` fails without the fix.
+
+## A run with two or more rows in the first file
+
+- **Cause.** The stored sample forgets a step after one rise, so the rest of the run gave wrong readings in the next file. So did a second file that was resumed within a run, or shared several rows.
+- **Fix.** The checkpoint of a file's last row, and of the rows of a bad run, also has the rows of the last 195 intervals. The search then sees two files as one.
+- **Cost.** Checkpoint version 3: up to 3.9 KB more for two registers in those commits, and no further commit.
+
+These are 6,000 random pairs of files each, before and after this fix and [that for jumps](bug-jump-before-low-run.md). The runs include offsets of 3 kWh, which no rule finds under a large load.
+
+| Faults | Wrong readings | Of those, in the second file | Refused | Pairs with fewer, more wrong |
+| --- | --- | --- | --- | --- |
+| None, or a replaced meter | 0, 0 | 0, 0 | 17,213, 17,213 | 0, 0 |
+| One run | 2,227, 1,530 | 957, 338 | 33,835, 34,277 | 211, 0 |
+| A run and a replaced meter | 3,503, 2,709 | 1,630, 931 | 68,410, 69,877 | 238, 0 |
+| Two runs | 5,074, 3,583 | 2,023, 868 | 60,094, 60,954 | 439, 6 |
+
+Those 6 have small offsets that also pass in a single file. With each pair joined into one file, none has more wrong readings than before.
+
+- **What remains.** The first file's own wrong readings are reported before the next file exists. `TestEndOfAFileCannotShowABadRunThatRises` shows that a replaced meter gives the same file, with true readings.
+  Refusing them would cost each replaced meter the rest of its file. Also, the early rows of a high run pass if the true register has overtaken them by its end, because no sample contradicts them.
+- **Tests.** `TestNoBadRunInTwoFilesGivesAWrongReading` and `TestSecondFileThatIsResumedWithinABadRunGivesNoWrongReading` fail without the fix. `TestBadRunThatRisesAtTheEndOfAFileGivesNoWrongReading` is expected to fail.

@@ -15,8 +15,9 @@ import (
 
 // A checkpoint is checkpointVersion, a baselineStatus, a faultFreeSpan, gapInterval and the registers, in big-endian
 // order. Version 1 has no faultFreeSpan, gapInterval, BaseWh, GapWh or registerActivity.
+// Version 3 is rowsCheckpointVersion and storedRows, followed by a checkpoint of version 2.
 const (
-	checkpointVersion = 2
+	checkpointVersion, rowsCheckpointVersion = 2, 3
 	// checkpointKey is of a kind that package meter does not use.
 	checkpointKey = math.MaxUint64 - 1
 	// maxCheckpointAge is the number of intervals after which a checkpoint is erased together with any reading.
@@ -37,9 +38,14 @@ func decodeCheckpoint(data []byte) (b baseline, err error) {
 	if data == nil {
 		return b, nil
 	}
+	if len(data) > 0 && data[0] == rowsCheckpointVersion {
+		if b.storedRows, data, err = decodeStoredRows(data[1:]); err != nil {
+			return b, fmt.Errorf("%w: rows of the register checkpoint: %w", meter.ErrCorrupt, err)
+		}
+	}
 	if len(data) == 0 || data[0] == 0 || data[0] > checkpointVersion {
 		return b, fmt.Errorf("%w: expected a register checkpoint of version 1 to %d", meter.ErrCorrupt,
-			checkpointVersion)
+			rowsCheckpointVersion)
 	}
 	reader := bytes.NewReader(data[1:])
 	if err = binary.Read(reader, binary.BigEndian, &b.baselineStatus); err == nil && data[0] > 1 {

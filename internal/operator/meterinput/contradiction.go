@@ -13,8 +13,9 @@ const maxFaultyRunLength = 96
 var errContradicted = fmt.Errorf("%w: the rows around this one contradict it", errNoDifference)
 
 // markContradictedSamples sets the error of each sample in the shortest run that explains a decrease: the
-// samples before it that are too high, or those after it that are too low. It leaves a single bad sample
-// to advanceRegister. It returns the number of samples with a decrease, from firstRowIndex on.
+// samples before it that are too high, or those after it that are too low. If a jump leaves that in doubt, it marks
+// both. It leaves a single bad sample to advanceRegister. It returns the number of samples with a decrease, from
+// firstRowIndex on.
 func (r *registerSubtractor) markContradictedSamples(samples []fileSample, firstRowIndex int) int {
 	decreases := map[int]bool{}
 	for index := 1; index < len(samples); index++ {
@@ -39,15 +40,17 @@ func (r *registerSubtractor) markContradictedSamples(samples []fileSample, first
 			lowCount := slices.IndexFunc(after, func(s fileSample) bool {
 				return getWh(s) != 0 && r.computeChange(peakWh, getWh(s)) >= 0
 			})
-			if highCount > 1 && (lowCount < 0 || highCount <= lowCount) {
+			isHighSufficient, isLowSufficient := r.compareRuns(samples, index, highCount, lowCount, channel)
+			// A marked run hides the decrease from advanceRegister, so a single sample beside it is marked too.
+			marksBoth := !isHighSufficient && !isLowSufficient && min(highCount, lowCount) > 0 && highCount+lowCount > 2
+			if marksBoth || highCount > 1 && !isLowSufficient {
 				// Without a jump these may be the true samples, so the subtraction must see the decrease.
 				if isJump := r.isJump(samples[:index-highCount+1], channel); isJump || len(after) > 1 {
 					markRun(samples[index-highCount:index], isJump)
 				}
 			}
 			// A source that repeats an old sample explains the decrease, however long it does so.
-			if lowCount > 1 &&
-				(highCount < 0 || lowCount <= highCount || slices.Equal(after[0].channels, after[1].channels)) {
+			if marksBoth || lowCount > 1 && (!isHighSufficient || slices.Equal(after[0].channels, after[1].channels)) {
 				markRun(samples[index:index+lowCount], true)
 			}
 		}
@@ -55,11 +58,43 @@ func (r *registerSubtractor) markContradictedSamples(samples []fileSample, first
 	return len(decreases)
 }
 
-// listPrecedingSamples returns what the stored sample shows of the rows before samples: its registers before their
-// latest rises, those before its jump if it has one, and itself unless samples repeat its time. It returns nil after
-// any other fault, or if samples begin earlier.
+// compareRuns reports whether the highCount samples before index, or the lowCount from it on, clear the other run.
+// The shorter run does so, unless the register jumps even without it, or only the longer one explains a second jump.
+func (r *registerSubtractor) compareRuns(
+	samples []fileSample, index, highCount, lowCount, channel int,
+) (isHighSufficient, isLowSufficient bool) {
+	if highCount < 1 || lowCount < 1 {
+		return false, false
+	}
+	startIndex, endIndex := index-highCount, index+lowCount
+	isHighComplete := !r.hasJumpBetween(samples, max(startIndex-1, 0), index, channel)
+	isLowComplete := !r.hasJumpBetween(samples, index-1, endIndex, channel)
+	// A jump with another decrease beyond it belongs to another run.
+	explainsStart := isHighComplete && r.isJump(samples[:startIndex+1], channel) &&
+		!r.hasDecrease(samples[max(0, startIndex-1-maxFaultyRunLength):startIndex], channel)
+	explainsEnd := isLowComplete && r.isJump(samples[:endIndex+1], channel) &&
+		!r.hasDecrease(samples[endIndex:min(len(samples), endIndex+1+maxFaultyRunLength)], channel)
+	return highCount < lowCount && isHighComplete && !explainsEnd,
+		lowCount < highCount && isLowComplete && !explainsStart
+}
+
+func (r *registerSubtractor) hasDecrease(samples []fileSample, channel int) bool {
+	for index := range samples {
+		if r.computeRise(samples, index, channel) < 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// listPrecedingSamples returns the stored rows before samples. Without any, it returns what the stored sample shows of
+// them: its registers before their latest rises, those before its jump if it has one, and itself unless samples repeat
+// its time. That is nil after any other fault, or if samples begin earlier.
 func (r *registerSubtractor) listPrecedingSamples(samples []fileSample) (preceding []fileSample) {
 	b := &r.latest
+	if preceding = b.storedRows.listSamplesBefore(samples); preceding != nil {
+		return preceding
+	}
 	hasJump := b.FaultInterval == b.Interval && slices.ContainsFunc(b.registers, hasOpenJump)
 	if len(samples) == 0 || len(samples[0].channels) != len(b.registers) ||
 		samples[0].Interval < b.Interval || b.FaultInterval >= b.Interval && !hasJump {
@@ -110,14 +145,29 @@ func getWhBeforeJump(state register) int64 {
 	return state.Wh
 }
 
+// computeRise returns the rise of channel per interval into samples[index], or 0 without a sample on each side.
+func (r *registerSubtractor) computeRise(samples []fileSample, index, channel int) int64 {
+	if index < 1 || index >= len(samples) {
+		return 0
+	}
+	from, to := samples[index-1], samples[index]
+	return r.computeChange(roundRegister(from.channels[channel]), roundRegister(to.channels[channel])) /
+		max(1, int64(to.Interval-from.Interval))
+}
+
 // isJump reports whether channel rises into the last of samples by more than the rise before it makes plausible.
 func (r *registerSubtractor) isJump(samples []fileSample, channel int) bool {
-	computeRise := func(index int) int64 {
-		from, to := samples[max(index-1, 0)], samples[index]
-		return r.computeChange(roundRegister(from.channels[channel]), roundRegister(to.channels[channel])) /
-			max(1, int64(to.Interval-from.Interval))
-	}
-	return computeRise(len(samples)-1) > max(maxUnconfirmedWh, maxJumpFactor*computeRise(len(samples)-2))
+	return r.computeRise(samples, len(samples)-1, channel) >
+		max(maxUnconfirmedWh, maxJumpFactor*r.computeRise(samples, len(samples)-2, channel))
+}
+
+// hasJumpBetween reports whether channel rises from firstIndex to lastIndex by over maxUnconfirmedWh more than the
+// lower of the two adjacent rises makes plausible. The higher one may be a jump itself.
+func (r *registerSubtractor) hasJumpBetween(samples []fileSample, firstIndex, lastIndex, channel int) bool {
+	from, to := samples[firstIndex], samples[lastIndex]
+	adjacentWh := min(r.computeRise(samples, firstIndex, channel), r.computeRise(samples, lastIndex+1, channel))
+	return r.computeChange(roundRegister(from.channels[channel]), roundRegister(to.channels[channel])) >
+		maxUnconfirmedWh+maxJumpFactor*max(adjacentWh, 0)*int64(to.Interval-from.Interval)
 }
 
 // markRun refuses the readings of run. If isHidden, its samples are no baseline for later ones either.

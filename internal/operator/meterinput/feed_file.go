@@ -22,6 +22,8 @@ type fileStep struct {
 	position   string
 	reading    meter.Reading
 	checkpoint []byte
+	// rows ends with this row if the checkpoint needs storedRows, and is nil otherwise.
+	rows []fileSample
 	// err is why the row has no reading.
 	err error
 }
@@ -34,10 +36,11 @@ func (f *feeder) feedFile(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
-	decreaseCount := 0
+	decreaseCount, firstRowIndex := 0, 0
+	var allSamples []fileSample
 	if subtractor, isRegister := f.converter.(*registerSubtractor); isRegister {
-		allSamples := append(subtractor.listPrecedingSamples(samples), samples...)
-		firstRowIndex := len(allSamples) - len(samples)
+		allSamples = append(subtractor.listPrecedingSamples(samples), samples...)
+		firstRowIndex = len(allSamples) - len(samples)
 		decreaseCount = subtractor.markContradictedSamples(allSamples, firstRowIndex)
 		samples = allSamples[firstRowIndex:]
 	}
@@ -50,6 +53,11 @@ func (f *feeder) feedFile(ctx context.Context, path string) error {
 			next, s.nextGapCount = samples[index+1].channels, max(1, samples[index+1].Interval-s.Interval)-1
 		}
 		steps[index] = f.planStep(path, s, next)
+		// The next file needs the earlier rows, and so does this one if it is resumed within a bad run.
+		needsRows := index+1 == len(samples) || s.isContradicted || samples[index+1].isContradicted
+		if needsRows && steps[index].checkpoint != nil {
+			steps[index].rows = allSamples[:firstRowIndex+index+1]
+		}
 	}
 	refusals, err := listRefusals(path, steps, rowErrors, decreaseCount)
 	if err == nil && !f.isRegister && detector.isCumulative() {
@@ -131,7 +139,8 @@ func (f *feeder) performSteps(ctx context.Context, steps []fileStep) error {
 		if err := waitUntil(ctx, func() bool { return !f.readClocks().Wall.Before(closeTime) }); err != nil {
 			return err
 		}
-		if err := f.reportError(step.position, f.storage.saveCheckpoint(step.checkpoint, func() error {
+		checkpoint := prependStoredRows(step.checkpoint, step.rows)
+		if err := f.reportError(step.position, f.storage.saveCheckpoint(checkpoint, func() error {
 			if step.err != nil {
 				return nil
 			}

@@ -72,6 +72,8 @@ type baseline struct {
 	// gapInterval closes at the last sample before the latest missing ones.
 	gapInterval uint32
 	registers   []register
+	// storedRows is from the checkpoint of an earlier process.
+	storedRows storedRows
 }
 
 // registerSubtractor converts samples of cumulative registers.
