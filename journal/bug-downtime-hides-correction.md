@@ -5,5 +5,5 @@
 - **Cause.** The [sum of steps](bug-mislabelled-reading.md) includes downtime, which cancelled the step back. So did a downtime before the correction.
 - **Fix.** A start's step forward of up to 7 days no longer counts for a waiting reading. A longer one is more likely a clock that returns from 1970.
   A right clock that steps back and is corrected without power gives the same steps. So a reading is exempt if an earlier [final ack](bug-true-report-called-premature.md) showed that its clock was not ahead.
-- **Cost.** One byte per waiting reading, and a start rewrites those that are not exempt. Without such an ack since the start, a true reading is now lost if the clock later steps back, and forward during a downtime.
+- **Cost.** One byte per waiting reading, and a start rewrites those that are not exempt. Without such an ack, which [outlasts a short restart](bug-fast-boot-drops-backlog.md), a true reading is now lost if the clock later steps back, and forward during a downtime.
 - **Tests.** `TestDowntimeDoesNotCancelTheCorrectionOfAFastClock` in `meter` fails without the fix, as does the script of this name. `TestTrueReadingWithoutAnEarlierAckOutlastsACorrectionWithoutPower` is expected to fail.

@@ -62,8 +62,10 @@ func (c *Client) Run(ctx context.Context) error {
 	buffer := make([]byte, wire.MaxDatagramSize+1) // the extra byte exposes an oversized datagram
 	input := c.tickMeter
 	for {
-		if err := c.applyInput(input); err != nil || ctx.Err() != nil {
+		if err := c.applyInput(input); err != nil {
 			return err
+		} else if ctx.Err() != nil {
+			return c.applyInput(c.meter.saveTimeBound)
 		}
 		switch size, source, err := c.socket.ReadFromUDPAddrPort(buffer); {
 		case err == nil:

@@ -33,6 +33,8 @@ type clockState struct {
 	last      Time
 	isStarted bool
 	saveDueAt time.Duration
+	// storedOrigin is refusalState.ackedOrigin as the earlier starts have left it, or zero: see provendue.go.
+	storedOrigin time.Time
 	// dropped holds the readings that handleFogTime has dropped: see mislabelled.go.
 	// recheckAt is the earliest time at which they need the fog's time again.
 	dropped   []pendingReport
@@ -64,7 +66,7 @@ func (m *Meter) makeClockLabel(now Time, reading Reading) *clockLabel {
 	if reading.HasOwnTimestamp || age.Abs() > m.getClockTolerance()/2 {
 		return nil
 	}
-	return &clockLabel{stepSum: m.clock.stepSum, mayBeAhead: m.mayBePremature(now, reading.Interval)}
+	return &clockLabel{stepSum: m.clock.stepSum, mayBeAhead: !m.isProvenDue(now, reading.Interval)}
 }
 
 // getClockTolerance returns the error from which most of a reading belongs to another interval.
@@ -79,6 +81,8 @@ func (m *Meter) observeClock(now Time) error {
 	if c.isStarted {
 		elapsed := now.Monotonic - c.last.Monotonic
 		step, maxDrift = step-elapsed, min(maxDrift, maxClockJitter+elapsed/timerDriftDivisor)
+	} else if !c.storedOrigin.IsZero() {
+		c.storedOrigin = c.storedOrigin.Add(-now.Monotonic)
 	}
 	var labels []Entry
 	if !c.last.Wall.IsZero() && step.Abs() > maxDrift {
@@ -96,7 +100,7 @@ func (m *Meter) observeClock(now Time) error {
 	if !needsRecord || !m.expireOrArmTimer(now, c.saveDueAt) {
 		return nil
 	}
-	return m.commitChanges(append(labels, m.makeClockRecord())...)
+	return m.commitChanges(append(m.appendTimeBound(labels), m.makeClockRecord())...)
 }
 
 // discountDowntime keeps downtime from cancelling the correction of a clock that was ahead, before or after it.
@@ -123,8 +127,8 @@ func (m *Meter) makeClockRecord() Entry {
 
 func (m *Meter) loadClock() error {
 	value := m.storage.Get(kindClock.makeKey(0))
-	if value == nil {
-		return nil
+	if err := m.loadTimeBound(); err != nil || value == nil {
+		return err
 	} else if len(value) < clockPrefixSize || (len(value)-clockPrefixSize)%droppedEntrySize != 0 {
 		return describeCorruption(kindClock, 0,
 			fmt.Errorf("%d bytes, expected %d plus a multiple of %d", len(value), clockPrefixSize, droppedEntrySize))

@@ -298,6 +298,12 @@ func runDarkSteps(t *testing.T, hasFinalAck bool, labelSkew time.Duration, steps
 		n.runInterval(firstInterval)
 	}
 	d.isDark, d.skew = true, labelSkew
+	return g.runDarkReading(d, steps...)
+}
+
+// runDarkReading records a reading under the clock of the dark meter d, which returns after steps.
+func (g *group) runDarkReading(d *device, steps ...clockStep) (isReported bool) {
+	n := g.network
 	n.runUntil(firstInterval+10, 0)
 	interval := n.timing.IntervalAt(n.getWallTime().Add(d.skew)) - 1
 	d.checkError(d.recordReading(d.makeReading(interval)))

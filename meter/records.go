@@ -60,7 +60,7 @@ const (
 	kindAddress       // ID 0: the meter's address, as the fog nodes know it
 	kindSpareKey      // ID neighborhood<<16 | epoch: see sparekey.go
 	kindConfirmation  // ID neighborhood: see storeConfirmation
-	kindClock         // ID 0: see makeClockRecord
+	kindClock         // ID 0: see makeClockRecord. ID timeBoundID: see provendue.go.
 	kindServedFrom    // ID neighborhood: neighborhood.servedFrom
 )
 

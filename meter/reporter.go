@@ -70,7 +70,7 @@ func (m *Meter) addPendingReport(now Time, reading Reading, history ...Entry) er
 		record = label.makeRecord(reading.Interval)
 		report.label, history = label, append(history, m.makeClockRecord())
 	}
-	if err := m.commitChanges(append(history, record)...); err != nil {
+	if err := m.commitChanges(append(m.appendTimeBound(history), record)...); err != nil {
 		return err
 	}
 	if report.epoch != nil {
