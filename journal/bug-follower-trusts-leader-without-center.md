@@ -8,6 +8,6 @@
 
 **Rejected.** An immediate takeover. If the leader has the center, the two would take the mesh from each other for ever.
 
-**Cost.** Such a follower reads the center every 11 s, and the first total is still late.
+**Cost.** Such a follower reads the center every 11 s, and the first total is still late unless it has [a majority with the center](bug-majority-waits-for-overdue-total.md).
 
 **Test.** `TestOnlyReplicaWithTheCenterTakesOverForAnOverdueTotal` in `internal/verify/simtest`. Its case `leader without it` fails without the fix.

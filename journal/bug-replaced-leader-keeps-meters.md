@@ -6,6 +6,8 @@
 
 **Fix.** A leader without the center also counts as replaced once all its neighborhoods have had a certified `Sync` under a higher fence. Both variants of `scenarios/finds/run.py replaced-leader-keeps-meters` then had no late total (one run each).
 
+A [later fix](bug-unfenced-leader-keeps-meters.md) replaced that rule with a wider one.
+
 **Cost.** None seen: the counts of the [686 simulated partitions](bug-gateway-without-leader-serves-nobody.md) are unchanged.
 
 **Test.** `TestReplacedLeaderBehindANATStaysSilentAfterAFailback` in `internal/verify/simtest` fails for 11 of 12 seeds without the fix, and for none with it.

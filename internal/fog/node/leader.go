@@ -117,16 +117,11 @@ func (l *leader) advance() {
 	n.wakeBy(max(l.collection.GetWakeTime(), n.now+l.getTolerance()))
 }
 
-// isReplaced reports whether another replica leads, or probably does because this one reaches neither the
-// center nor a majority. Its datagrams would then waste airtime, and keep meters from their leader.
+// isReplaced reports whether another replica leads, or probably does because this one has neither the center nor
+// a majority that follows it. Its datagrams would then waste airtime, and keep meters from their leader.
 func (l *leader) isReplaced() bool {
-	return l.mesh.hasNewerLeader() || l.node.isCenterUnreachable() && (!l.mesh.reachesMajority() || l.isFenced())
-}
-
-// isFenced reports whether every group has had a certified Sync under a higher fence. Unlike hasNewerLeader, that
-// still holds once the successor has itself been replaced.
-func (l *leader) isFenced() bool {
-	return !slices.ContainsFunc(l.mesh.groups, func(g *group) bool { return g.FindLeaderAfter(l.fence) == nil })
+	return l.mesh.hasNewerLeader() ||
+		l.node.isCenterUnreachable() && !slices.ContainsFunc(l.mesh.groups, (*group).IsFollowedByMajority)
 }
 
 // sendDue offers the open windows to each kind of traffic, in order of priority.

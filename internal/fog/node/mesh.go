@@ -197,8 +197,9 @@ func (m *mesh) monitorLeader() {
 		observation.Leader = leadership.LeaderFailed
 	}
 	if observation.Leader == leadership.LeaderWorking && m.isLeaderUnmonitored() {
-		// It may have the center, so only an overdue total justifies a takeover.
-		observation.Leader, observation.HasMajority = leadership.LeaderFailed, false
+		// It may have the center, and take the mesh back for the same reason. A majority with the center excludes
+		// that, because any other such majority has a replica that reaches this node.
+		observation.Leader, observation.HasMajority = leadership.LeaderFailed, m.isMajority(hasCenter)
 	}
 	if !observation.HasMajority {
 		observation.HasOverdueTotal = m.pollOverdueTotals()
@@ -242,13 +243,15 @@ func (m *mesh) classifyLeader() leadership.Leader {
 func (m *mesh) getRank() (rank int) {
 	replicas := m.state.Mesh.Replicas
 	for _, node := range replicas[:max(slices.Index(replicas, m.node.Node), 0)] {
-		if p := m.node.findPeer(node); m.getRecordedLeader() == nil ||
-			p.IsReachable() && !p.Heartbeat.CenterUnreachable {
+		if p := m.node.findPeer(node); m.getRecordedLeader() == nil || hasCenter(p) {
 			rank++
 		}
 	}
 	return rank
 }
+
+// hasCenter reports whether p is reachable and reaches the center.
+func hasCenter(p *peer.Peer) bool { return p.IsReachable() && !p.Heartbeat.CenterUnreachable }
 
 func (m *mesh) reachesMajority() bool { return m.isMajority((*peer.Peer).IsReachable) }
 

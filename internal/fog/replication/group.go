@@ -49,6 +49,8 @@ type follower struct {
 	isMerged bool
 	// hasRefused means that the follower has refused the last Sync.
 	hasRefused bool
+	// mayHaveNewerFence means that it has been unreachable or has refused a Sync, and has accepted none since.
+	mayHaveNewerFence bool
 	// rejectedVersion is the version of the first filter that rejected one of its records, or nil.
 	rejectedVersion *FilterVersion
 }
@@ -169,8 +171,10 @@ func (g *Group) sendAppend(p *peer.Peer, records []byte) {
 // SyncFollowers starts a sync with each connected follower that may have missed a message.
 func (g *Group) SyncFollowers(now time.Duration) {
 	for index := range g.followers {
-		g.invalidateMerge(&g.followers[index])
-		g.startSync(now, &g.followers[index])
+		f := &g.followers[index]
+		g.invalidateMerge(f)
+		f.mayHaveNewerFence = f.mayHaveNewerFence || !f.IsReachable()
+		g.startSync(now, f)
 	}
 	g.syncFormerReplicas(now)
 }
@@ -236,7 +240,8 @@ func (g *Group) handleSyncReply(now time.Duration, p *peer.Peer, reply *rpc.Sync
 	if f == nil || f.syncedBatch != 0 {
 		return nil
 	}
-	if f.hasRefused = reply.GetFence() == 0; reply.GetFence() != g.fence {
+	f.hasRefused, f.mayHaveNewerFence = reply.GetFence() == 0, reply.GetFence() != g.fence
+	if f.mayHaveNewerFence {
 		return nil
 	}
 	rejectedCount := g.rejectedCount
@@ -288,6 +293,12 @@ func (g *Group) HasMergedMajority() bool {
 // earlier one can give a receipt.
 func (g *Group) HasFencedMajority() bool {
 	return g.hasMajority(true, func(f *follower) bool { return f.isMerged })
+}
+
+// IsFollowedByMajority reports whether the leader reaches a majority of the replicas, without those that may follow
+// a later leader.
+func (g *Group) IsFollowedByMajority() bool {
+	return g.hasMajority(true, func(f *follower) bool { return f.IsReachable() && !f.mayHaveNewerFence })
 }
 
 // IsDurable reports whether a majority of the replicas has fsynced the records up to batch.

@@ -83,3 +83,22 @@ func TestTwoPairsOfReplicasBehindANATOutlastAWithheldTotal(t *testing.T) {
 		})
 	})
 }
+
+// The leader reaches only fog1, which reaches all replicas but not the center.
+func TestMajorityWithTheCenterReplacesAnUnmonitoredLeaderBeforeTheDeadline(t *testing.T) {
+	for name, hasCenter := range map[string]bool{"leader with the center": true, "leader without it": false} {
+		runForSeeds(t, name, 2, func(t *testing.T, seeded Plan) {
+			runMinorityScript(t, seeded.Seed, []int{20}, 0, func(s *simulation) {
+				s.fogs[0].disconnectFrom(1<<2|1<<3|1<<4, never/2)
+				if s.fogs[1].disconnectFrom(centerEndpoints, never/2); !hasCenter {
+					s.fogs[0].disconnectFrom(centerEndpoints, never/2)
+				}
+				t.Cleanup(func() {
+					if count := s.counts["leaderships"]; count > 2 {
+						t.Errorf("%d leaderships, expected at most 2", count)
+					}
+				})
+			})
+		})
+	}
+}
