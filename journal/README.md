@@ -293,6 +293,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [long-query-aborted](bug-long-query-aborted.md) | A query that computed for 90 s was aborted over HTTP/2 |
 | [long-row-accepted](bug-long-row-accepted.md) | A number with an unquoted comma was cut at the comma |
 | [lost-disks-recover-late](bug-lost-disks-recover-late.md) | Totals recovered too late after the loss of every fog disk |
+| [majority-waits-for-overdue-total](bug-majority-waits-for-overdue-total.md) | Three healthy replicas of five replaced a leader without the center only after the deadline |
 | [majority-without-meters-keeps-mesh](bug-majority-without-meters-keeps-mesh.md) | A majority that heard no meter kept the mesh from the replica that heard them all |
 | [malformed-report-finalizes](bug-malformed-report-finalizes.md) | A malformed report made an earlier, correct total undecodable |
 | [merge-after-renewal](bug-merge-after-renewal.md) | A merge waits for keys after a renewal (open) |
@@ -502,6 +503,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [two-wrong-clocks-drop-reading](bug-two-wrong-clocks-drop-reading.md) | Two clocks that contradicted each other made a meter drop a true reading |
 | [unchanged-register-confirms-jump](bug-unchanged-register-confirms-jump.md) | A bad register sample that occurred twice confirmed itself |
 | [unchecked-middle-membership](bug-unchecked-middle-membership.md) | A change that preceded two others bypassed `size` and `peers` between them |
+| [unfenced-leader-keeps-meters](bug-unfenced-leader-keeps-meters.md) | Behind a NAT, a replaced leader that regained one follower delayed a total by an interval |
 | [unfetched-readings-after-faults](bug-unfetched-readings-after-faults.md) | Meters dropped true readings while their clocks and the center's were wrong |
 | [unnoticed-address-change](bug-unnoticed-address-change.md) | A meter with an unnoticed new address was left out of a final total |
 | [unpowered-meter-refuses-readings](bug-unpowered-meter-refuses-readings.md) | A meter that was off for a week refuses its readings long after an expiry (open) |
