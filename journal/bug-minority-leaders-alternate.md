@@ -14,6 +14,7 @@ In one run of the script, `majority` had no late total, and `pairs` the 2 of its
 
 **Open.** If no replica reaches a majority and a neighborhood stays below its floor, the minorities still take turns in each interval. The total of their first takeover then waits until the partition ends.
 Leaving the leader in place for its whole wait was rejected without a run: if it died, the mesh would have none for five intervals.
+`pairs` has its deadline 1 s before the next close. In 2 of 6 later runs the pairs took turns for three more intervals, and 5 totals were late instead of 2. The probable cause is that each takeover fell too near the next close to shorten the wait.
 
 **Tests.** In `internal/verify/simtest`, `TestMajorityBehindANATReplacesALeaderWithoutOne` fails for 8 of 8 seeds without the fix, and `TestTwoPairsOfReplicasBehindANATDoNotReplaceEachOther` for 6.
 `TestTwoPairsOfReplicasBehindANATOutlastAWithheldTotal` is an expected failure. `scenarios/finds/run.py minority-leaders-alternate` runs the fixed cases on real processes.
