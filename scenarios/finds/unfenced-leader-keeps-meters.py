@@ -36,7 +36,8 @@ def test_partition(cluster: Cluster) -> tuple[bool, str]:
     delays = totals.list_delays(rows, cluster.deadline_s)
     outcomes = [(row["index"], round(row["delay_s"], 1), len(row["included"])) for row in rows]
     has_omission = any(len(row["included"]) < 19 for row in rows)
-    return bool(delays) or has_omission, f"(index, delay_s, included count): {outcomes}; deadline {cluster.deadline_s} s"
+    summary = f"(index, delay_s, included count): {outcomes}; deadline {cluster.deadline_s} s"
+    return bool(delays) or has_omission, summary
 
 
 run_test(test_partition, interval_s=16, cutoff_s=3.375, deadline_s=9)
