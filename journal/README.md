@@ -456,6 +456,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [setup-backoff-on-idle-link](bug-setup-backoff-on-idle-link.md) | A first key setup took 14 minutes on an idle link |
 | [share-retries-delay-sync](bug-share-retries-delay-sync.md) | Repeated share requests delayed the holders that were fetching late keys |
 | [shared-keys-outlast-holder-rule](bug-shared-keys-outlast-holder-rule.md) | The rule `holders` released a committee whose keys a later epoch kept |
+| [short-interval-seals-early](bug-short-interval-seals-early.md) | With an interval below the deadline, a late total was sealed before its meters had retried |
 | [simulated-confirmation-ends-early](bug-simulated-confirmation-ends-early.md) | Simulated meters had a confirmed roster for one interval too few |
 | [simulated-meters-lose-confirmation](bug-simulated-meters-lose-confirmation.md) | Simulated meters had no confirmed roster at their first close |
 | [simulator-stall-causes-collisions](bug-simulator-stall-causes-collisions.md) | A stall of the simulator made its meters send at once |

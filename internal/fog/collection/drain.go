@@ -39,7 +39,7 @@ func (t *Total) getReturnTime() time.Duration {
 // report the fog could not store sends again only with its next reading.
 func (meter *Meter) getAbsenceTime() time.Duration {
 	m := meter.Epoch.mesh
-	absentAt := meter.heardAt + m.Timing.Interval
+	absentAt := meter.heardAt + m.getLateTimeout()
 	if !m.HasNAT || meter.collector == nil {
 		return absentAt
 	}

@@ -17,12 +17,16 @@ func (t *Total) isLate() bool {
 	return t.isOverdue || t.isPostponed || t.floorMetAt >= t.getCountTime()
 }
 
+// getLateTimeout returns the longest time for which a late total waits for a meter. The retries of the meters and of
+// the leader scale with the deadline, so an interval below it may contain none.
+func (m *Mesh) getLateTimeout() time.Duration { return max(m.Timing.Interval, m.Timing.Deadline) }
+
 // GetLastSealTime returns the last moment at which a seal meets the deadline. A late total that meets its
-// floor gets one interval from its last report, because a faulty meter can avoid counting as silent for ever.
+// floor gets getLateTimeout from its last report, because a faulty meter can avoid counting as silent for ever.
 func (t *Total) GetLastSealTime() time.Duration {
 	m := t.epoch.mesh
 	if t.isLate() {
-		return max(t.floorMetAt, t.arrivedAt, m.upSince) + m.Timing.Interval
+		return max(t.floorMetAt, t.arrivedAt, m.upSince) + m.getLateTimeout()
 	}
 	recoveryTime := m.recoveryTime
 	if m.HasNAT { // It was measured under the meters' retries, which stop soon after Timing.RetryLimit.
@@ -160,7 +164,7 @@ func (t *Total) isSilent(meter *Meter, since time.Duration) bool {
 	case t.isLate() && meter.missCount < darkMissCount &&
 		meter.heardAt > t.GetCloseTime() && m.now < meter.getAbsenceTime():
 		return false // A congested mesh loses four requests in a row to some live meters.
-	case t.isLate() && m.now-meter.setupSeenAt < m.Timing.Interval:
+	case t.isLate() && m.now-meter.setupSeenAt < m.getLateTimeout():
 		return false // On a full link, its key setup takes minutes, in which requests are lost too.
 	case meter.checkedAt >= since && (meter.isSilent() || meter.missCount > 0 && isQuiet):
 		return !t.isLate() || !t.awaitsRetries() || m.now >= t.getRetryEnd()

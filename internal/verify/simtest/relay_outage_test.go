@@ -1,12 +1,16 @@
 package simtest
 
 import (
+	"errors"
+	"strings"
 	"testing"
 	"time"
+
+	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 // After two intervals without the fog, every relay has overdue reports and an unconfirmed roster.
-func TestRelaysWithShortIntervalsRecoverFromAnOutage(t *testing.T) {
+func newRelayOutageCase(interval time.Duration) radioCase {
 	disconnectMeters := func(s *simulation, _ time.Duration) {
 		s.scheduleAt(s.getCloseTime(firstInterval+1)-3*time.Second, func() {
 			for _, f := range s.fogs {
@@ -14,12 +18,17 @@ func TestRelaysWithShortIntervalsRecoverFromAnOutage(t *testing.T) {
 			}
 		})
 	}
+	c := radioCase{
+		plan:   newMultihopPlan(150, 1000, useRelays, useQuadrants),
+		faults: []radioFault{disconnectMeters}, lateIntervalCount: 3, liveBy: permanent,
+	}
+	c.plan.Timing.Interval, c.plan.IntervalCount = interval, 6
+	return c
+}
+
+func TestRelaysWithShortIntervalsRecoverFromAnOutage(t *testing.T) {
 	for _, interval := range []time.Duration{150 * time.Second, 200 * time.Second} {
-		c := radioCase{
-			plan:   newMultihopPlan(150, 1000, useRelays, useQuadrants),
-			faults: []radioFault{disconnectMeters}, lateIntervalCount: 3, liveBy: permanent,
-		}
-		c.plan.Timing.Interval, c.plan.IntervalCount = interval, 6
+		c := newRelayOutageCase(interval)
 		runForSeeds(t, interval.String(), 1, func(t *testing.T, seeded Plan) {
 			m := c.reportSeed(t, seeded.Seed)
 			if passedCount := c.countPassed(m.current); passedCount != len(m.current) {
@@ -27,4 +36,14 @@ func TestRelaysWithShortIntervalsRecoverFromAnOutage(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRelaysWithAnIntervalBelowTheDeadlineRecoverFromAnOutage(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "relays-keep-backlog", "is not published", func() error {
+		if m, _ := newRelayOutageCase(100 * time.Second).measureSeed(0); len(m.failures) > 0 {
+			return errors.New(strings.Join(m.failures, "; "))
+		}
+		return nil
+	})
 }
