@@ -89,11 +89,9 @@ func (m *Meter) emitAnswer(n *neighborhood, replica int, header wire.Header, ans
 }
 
 // observeRoster uses what a request shows of the fog's roster. Its header names the epoch in
-// force, so the reading need not wait for a sync. An old request may be a replay, and is ignored.
+// force, so the reading need not wait for a sync.
 func (m *Meter) observeRoster(now Time, n *neighborhood, header wire.Header, request wire.ReportRequest) {
-	_, isPending := m.findPendingReport(request.Interval)
-	if openInterval := m.getOpenInterval(now); !isPending && request.Interval != openInterval &&
-		request.Interval+1 != openInterval {
+	if !m.canConfirmReading(now, request.Interval) {
 		return
 	}
 	m.observeGeneration(now, n, request.Interval, request.Generation)
@@ -101,6 +99,16 @@ func (m *Meter) observeRoster(now Time, n *neighborhood, header wire.Header, req
 		e.isUnrevokedAt(max(request.Interval, m.getOpenInterval(now)-1), request.Generation) {
 		n.confirmedThrough = max(n.confirmedThrough, request.Interval)
 	}
+}
+
+// canConfirmReading reports whether a request about interval is recent enough for the next reading, or for a pending
+// one. An older request may be a replay. While a reading waits for its epoch, the fog repeats only its newest request,
+// which can be several short intervals old.
+func (m *Meter) canConfirmReading(now Time, interval uint32) bool {
+	index, isPending := m.findPendingReport(interval)
+	openInterval := m.getOpenInterval(now)
+	return isPending || interval == openInterval || interval+1 == openInterval || interval < openInterval &&
+		slices.ContainsFunc(m.pending[:index], func(report pendingReport) bool { return report.epoch == nil })
 }
 
 // maxOrdinaryStep is the largest rise of a generation or a route version that a meter attributes to ordinary changes.
