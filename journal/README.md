@@ -349,6 +349,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [p1-replacement](bug-p1-replacement.md) | A new meter with an idle tariff gave no readings |
 | [p1-starting-interval-reported](bug-p1-starting-interval-reported.md) | A `--p1` meter reported the interval in which it started |
 | [parquet-int96](bug-parquet-int96.md) | `fogsum verify` refused a true export with Spark's timestamps |
+| [partial-partition-adds-timeouts](bug-partial-partition-adds-timeouts.md) | A partial partition of the leader delays a total by over 3 s |
 | [pause-lost-at-new-epoch](bug-pause-lost-at-new-epoch.md) | The totals of an epoch that began during a center outage omitted paused meters |
 | [paused-center-delays-commands](bug-paused-center-delays-commands.md) | A paused center node delayed each operator command by 30 s |
 | [paused-center-delays-status](bug-paused-center-delays-status.md) | A paused center node delayed `status` by 16 s, and its drain by 30 s |
