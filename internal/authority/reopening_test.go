@@ -40,3 +40,33 @@ func TestNextCertificateRevivesNoEpochOfACancelledNeighborhood(t *testing.T) {
 		t.Errorf("the first interval is %d, expected %d", group.FirstInterval, opening.FirstInterval)
 	}
 }
+
+func TestResetThatIsSignedLatePostponesNoClosure(t *testing.T) {
+	for _, cancelsScheduled := range []bool{false, true} {
+		s := newSequence(t, 0)
+		merge := s.scheduleLater(s.proposeMerge, "n0", "n1")
+		s.requireSuccess(s.applyFile(schemetest.Must(s.signWithExceptions(merge))))
+		closure := s.findRoster("n1")
+		s.replacesCertificates, s.options.CancelsScheduled = true, cancelsScheduled
+		reset := s.proposeReset()
+		s.now = s.fleet.Deployment.Timing.CloseTime(closure.FirstInterval)
+		s.requireSuccess(s.applyFile(schemetest.Must(s.signWithExceptions(reset))))
+		if latest := s.findRoster("n1"); latest.FirstInterval != closure.FirstInterval {
+			t.Errorf("n1 closes at interval %d, expected %d", latest.FirstInterval, closure.FirstInterval)
+		}
+		s.options.CancelsScheduled = false
+		s.requireSuccess(s.applyFile(schemetest.Must(s.signWithExceptions(s.proposeRotation("n0")))))
+	}
+}
+
+// The authority does not know that the center has the merge, so it starts both resets with the last change.
+func TestResetPostponesNoClosureOfAnAppliedMerge(t *testing.T) {
+	s := newSequence(t, 0)
+	merge := schemetest.Must(s.signWithExceptions(s.scheduleLater(s.proposeMerge, "n0", "n1")))
+	s.extraLead = 40 * day
+	move := s.proposeChanges("move,m0,n2")
+	s.requireSuccess(s.applyFile(merge))
+	s.requireSuccess(s.applyFile(schemetest.Must(s.signWithExceptions(move))))
+	s.extraLead, s.replacesCertificates = 0, true
+	s.requireSuccess(s.applyFile(schemetest.Must(s.signWithExceptions(s.proposeReset()))))
+}
