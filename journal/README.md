@@ -276,6 +276,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [late-key-for-dropped-epoch](bug-late-key-for-dropped-epoch.md) | A returning meter retried the late key of a dropped epoch |
 | [late-key-notices-dropped](bug-late-key-notices-dropped.md) | The link's queue dropped most notices of late keys |
 | [late-key-waits-for-manifest](bug-late-key-waits-for-manifest.md) | A total waited for a manifest to every holder that lacked a late key |
+| [late-reset-reopens-closure](bug-late-reset-reopens-closure.md) | A reset that was signed late reopened a closed neighborhood |
 | [late-total-omits-returning-meters](bug-late-total-omits-returning-meters.md) | A late total was sealed while its meters were still returning |
 | [late-total-omits-syncing-meters](bug-late-total-omits-syncing-meters.md) | A late total was sealed without live meters that were fetching a roster |
 | [late-total-omits-unasked-meters](bug-late-total-omits-unasked-meters.md) | A late total was sealed without live meters that an overloaded link had no room to ask |
@@ -350,6 +351,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [p1-replacement](bug-p1-replacement.md) | A new meter with an idle tariff gave no readings |
 | [p1-starting-interval-reported](bug-p1-starting-interval-reported.md) | A `--p1` meter reported the interval in which it started |
 | [parquet-int96](bug-parquet-int96.md) | `fogsum verify` refused a true export with Spark's timestamps |
+| [partial-partition-adds-timeouts](bug-partial-partition-adds-timeouts.md) | A partial partition of the leader delays a total by over 3 s |
 | [pause-lost-at-new-epoch](bug-pause-lost-at-new-epoch.md) | The totals of an epoch that began during a center outage omitted paused meters |
 | [paused-center-delays-commands](bug-paused-center-delays-commands.md) | A paused center node delayed each operator command by 30 s |
 | [paused-center-delays-status](bug-paused-center-delays-status.md) | A paused center node delayed `status` by 16 s, and its drain by 30 s |
@@ -364,6 +366,8 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [probation-backlog](bug-probation-backlog.md) | A quarantined meter's untested reports spoiled provisional totals |
 | [probation-lost-at-rotation](bug-probation-lost-at-rotation.md) | Probation did not cross an epoch boundary when a total was late |
 | [provisional-incarnation-takeover](bug-provisional-incarnation-takeover.md) | A follower replaced a working leader because of an old provisional incarnation |
+| [put-back-file-truncated](bug-put-back-file-truncated.md) | The export truncated a day file that was put back after a crash |
+| [put-back-repeats-late-rows](bug-put-back-repeats-late-rows.md) | Putting a day file back repeated late rows that had been moved away |
 | [queue-across-center-key-rotation](bug-queue-across-center-key-rotation.md) | Outstanding roster changes did not survive a rotation of the center's keys |
 | [queue-delay-disputes-clocks](bug-queue-delay-disputes-clocks.md) | A queue made the meters' clocks look wrong, and their samples slowed a backlog |
 | [queued-retirement-lost](bug-queued-retirement-lost.md) | The retirement of a meter with a queued move had no effect |
@@ -402,10 +406,12 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [resend-accepts-refused-registers](bug-resend-accepts-refused-registers.md) | A resend after a restart recorded the register readings that had been refused |
 | [reset-cancels-applied-split](bug-reset-cancels-applied-split.md) | A reset that cancelled a scheduled split later stopped both neighborhoods |
 | [reset-carries-one-side-of-a-move](bug-reset-carries-one-side-of-a-move.md) | A reset left a moved meter in two neighborhoods, or in none |
+| [reset-changes-final-rollups](bug-reset-changes-final-rollups.md) | A reset after a forged closure changes final roll-ups |
 | [reset-keeps-closure](bug-reset-keeps-closure.md) | A reset cancelled only the receiving side of a merge |
 | [reset-lacks-backfill](bug-reset-lacks-backfill.md) | Three kinds of reset had no backfill |
 | [reset-loses-its-interval](bug-reset-loses-its-interval.md) | A reset lost the total of the interval in which it was applied |
 | [reset-postpones-applied-closure](bug-reset-postpones-applied-closure.md) | A reset enrolled the meters of a merge twice |
+| [reset-postpones-applied-merge](bug-reset-postpones-applied-merge.md) | A reset postponed the closure of an applied merge |
 | [restart-before-first-ack](bug-restart-before-first-ack.md) | A restart before the first final ack still revived a dropped epoch |
 | [restart-erases-bundles](bug-restart-erases-bundles.md) | A restart of all relays after the burst erased the bundles |
 | [restart-restores-mislabelled-reading](bug-restart-restores-mislabelled-reading.md) | A restart restored readings that were rightly dropped |
@@ -460,6 +466,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [setup-backoff-on-idle-link](bug-setup-backoff-on-idle-link.md) | A first key setup took 14 minutes on an idle link |
 | [share-retries-delay-sync](bug-share-retries-delay-sync.md) | Repeated share requests delayed the holders that were fetching late keys |
 | [shared-keys-outlast-holder-rule](bug-shared-keys-outlast-holder-rule.md) | The rule `holders` released a committee whose keys a later epoch kept |
+| [short-interval-seals-early](bug-short-interval-seals-early.md) | With an interval below the deadline, a late total was sealed before its meters had retried |
 | [simulated-confirmation-ends-early](bug-simulated-confirmation-ends-early.md) | Simulated meters had a confirmed roster for one interval too few |
 | [simulated-meters-lose-confirmation](bug-simulated-meters-lose-confirmation.md) | Simulated meters had no confirmed roster at their first close |
 | [simulator-stall-causes-collisions](bug-simulator-stall-causes-collisions.md) | A stall of the simulator made its meters send at once |
@@ -493,8 +500,10 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [tests-race-on-busy-cores](bug-tests-race-on-busy-cores.md) | Tests of the center and the operator's tools failed on busy cores |
 | [thousands-point](bug-thousands-point.md) | `1.412` in a column of whole Wh was read as 1 Wh |
 | [timing-edit-diverges-replicas](bug-timing-edit-diverges-replicas.md) | An edited `timing.cutoff` gave one total two final outcomes |
+| [torn-line-ends-meter](bug-torn-line-ends-meter.md) | A source that restarted within a line ended the meter |
 | [torn-meter-sector](bug-torn-meter-sector.md) | A torn sector cost a meter its identity (K16) |
 | [total-outlasts-probation](bug-total-outlasts-probation.md) | A wrong report spoiled a total that outlasted its meter's probation |
+| [trial-readings-end-early](bug-trial-readings-end-early.md) | A trial meter that started long after its `keygen` had no current readings |
 | [true-report-called-premature](bug-true-report-called-premature.md) | Meters dropped true reports while most clocks were behind |
 | [truncated-export-looks-complete](bug-truncated-export-looks-complete.md) | An HTTP/1.0 client took a cut-off export for a whole one |
 | [truncated-last-row](bug-truncated-last-row.md) | A last row that was cut inside its number was recorded |
@@ -520,6 +529,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [upgraded-export-repeats-moved-days](bug-upgraded-export-repeats-moved-days.md) | After an upgrade, deleting the cursor exported moved days again |
 | [verify-accepts-altered-fields](bug-verify-accepts-altered-fields.md) | `fogsum verify` accepted an altered `final`, `coverage_percent` or key |
 | [verify-accepts-altered-parquet](bug-verify-accepts-altered-parquet.md) | `fogsum verify` accepted a Parquet file in which other readers saw altered totals |
+| [verify-accepts-scaled-total](bug-verify-accepts-scaled-total.md) | `verify` accepted totals that other programs read 1,000 times too small |
 | [verify-ignores-parquet-indexes](bug-verify-ignores-parquet-indexes.md) | `fogsum verify` accepted forged page indexes and Bloom filters |
 | [verify-refuses-converted-exports](bug-verify-refuses-converted-exports.md) | `fogsum verify` refused true exports that DuckDB had rewritten |
 | [verify-refuses-empty-parquet-pages](bug-verify-refuses-empty-parquet-pages.md) | `fogsum verify` refused true Parquet files with empty pages |
@@ -530,4 +540,5 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [volatile-total-ignores-merge](bug-volatile-total-ignores-merge.md) | A total beyond the memory cap ignored the reports of other replicas |
 | [whole-cost-refuses-file](bug-whole-cost-refuses-file.md) | Two true rows of `2,150` cost a whole file |
 | [window-ignores-longer-round-trip](bug-window-ignores-longer-round-trip.md) | A backlog drained ten times slower after the backhaul's round trip had grown |
+| [withdrawn-rewiring-returns](bug-withdrawn-rewiring-returns.md) | A withdrawn change of a feeder or name undid a later one |
 | [wrong-responses-never-requested-again](bug-wrong-responses-never-requested-again.md) | A total stayed pending after its wrong holders were correct again |
