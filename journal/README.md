@@ -178,6 +178,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [concurrent-center-changes](bug-concurrent-center-changes.md) | Overlapping changes of center nodes left a wrong list in every `config.yaml` |
 | [concurrent-fog-replacements](bug-concurrent-fog-replacements.md) | Overlapping `node replace` commands chose the same fog number |
 | [concurrent-mesh-changes](bug-concurrent-mesh-changes.md) | Of two concurrent `mesh set` commands, one confirmed change could be lost |
+| [concurrent-token-creation](bug-concurrent-token-creation.md) | Concurrent `token create` commands replaced each other's token |
 | [confirmation-waits-behind-pass](bug-confirmation-waits-behind-pass.md) | A total with wrong holders waited for the tests of all meters |
 | [copy-backlog-repeats-pages](bug-copy-backlog-repeats-pages.md) | A backlog of outcome copies crossed the backhaul once for each exchange |
 | [cut-leader-delays-total](bug-cut-leader-delays-total.md) | A leader that lost its meter link added over 3 s |
@@ -275,6 +276,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [late-key-for-dropped-epoch](bug-late-key-for-dropped-epoch.md) | A returning meter retried the late key of a dropped epoch |
 | [late-key-notices-dropped](bug-late-key-notices-dropped.md) | The link's queue dropped most notices of late keys |
 | [late-key-waits-for-manifest](bug-late-key-waits-for-manifest.md) | A total waited for a manifest to every holder that lacked a late key |
+| [late-reset-reopens-closure](bug-late-reset-reopens-closure.md) | A reset that was signed late reopened a closed neighborhood |
 | [late-total-omits-returning-meters](bug-late-total-omits-returning-meters.md) | A late total was sealed while its meters were still returning |
 | [late-total-omits-syncing-meters](bug-late-total-omits-syncing-meters.md) | A late total was sealed without live meters that were fetching a roster |
 | [late-total-omits-unasked-meters](bug-late-total-omits-unasked-meters.md) | A late total was sealed without live meters that an overloaded link had no room to ask |
@@ -292,6 +294,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [long-query-aborted](bug-long-query-aborted.md) | A query that computed for 90 s was aborted over HTTP/2 |
 | [long-row-accepted](bug-long-row-accepted.md) | A number with an unquoted comma was cut at the comma |
 | [lost-disks-recover-late](bug-lost-disks-recover-late.md) | Totals recovered too late after the loss of every fog disk |
+| [majority-waits-for-overdue-total](bug-majority-waits-for-overdue-total.md) | Three healthy replicas of five replaced a leader without the center only after the deadline |
 | [majority-without-meters-keeps-mesh](bug-majority-without-meters-keeps-mesh.md) | A majority that heard no meter kept the mesh from the replica that heard them all |
 | [malformed-report-finalizes](bug-malformed-report-finalizes.md) | A malformed report made an earlier, correct total undecodable |
 | [merge-after-renewal](bug-merge-after-renewal.md) | A merge waits for keys after a renewal (open) |
@@ -330,6 +333,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [odd-cluster-cold-start](bug-odd-cluster-cold-start.md) | After a cold start, 3 or 5 center nodes need every voter (K15, open) |
 | [offline-backup-lacks-applied-roster](bug-offline-backup-lacks-applied-roster.md) | An offline backup lacked a confirmed roster |
 | [offline-backup-prefers-stale-node](bug-offline-backup-prefers-stale-node.md) | The rule for choosing an offline backup selected a disk from before a restore |
+| [offline-backup-prints-old-history](bug-offline-backup-prints-old-history.md) | `center backup-offline` printed the history from before its log replay |
 | [offsets-table-size](bug-offsets-table-size.md) | One record of the wrong size blocked all share offsets of an epoch |
 | [old-epoch-quarantine](bug-old-epoch-quarantine.md) | A repaired meter stayed out of the late totals of the previous epoch |
 | [old-hold-has-final-rollups](bug-old-hold-has-final-rollups.md) | Roll-ups were final inside a hold that an earlier release had begun |
@@ -347,6 +351,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [p1-replacement](bug-p1-replacement.md) | A new meter with an idle tariff gave no readings |
 | [p1-starting-interval-reported](bug-p1-starting-interval-reported.md) | A `--p1` meter reported the interval in which it started |
 | [parquet-int96](bug-parquet-int96.md) | `fogsum verify` refused a true export with Spark's timestamps |
+| [partial-partition-adds-timeouts](bug-partial-partition-adds-timeouts.md) | A partial partition of the leader delays a total by over 3 s |
 | [pause-lost-at-new-epoch](bug-pause-lost-at-new-epoch.md) | The totals of an epoch that began during a center outage omitted paused meters |
 | [paused-center-delays-commands](bug-paused-center-delays-commands.md) | A paused center node delayed each operator command by 30 s |
 | [paused-center-delays-status](bug-paused-center-delays-status.md) | A paused center node delayed `status` by 16 s, and its drain by 30 s |
@@ -361,6 +366,8 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [probation-backlog](bug-probation-backlog.md) | A quarantined meter's untested reports spoiled provisional totals |
 | [probation-lost-at-rotation](bug-probation-lost-at-rotation.md) | Probation did not cross an epoch boundary when a total was late |
 | [provisional-incarnation-takeover](bug-provisional-incarnation-takeover.md) | A follower replaced a working leader because of an old provisional incarnation |
+| [put-back-file-truncated](bug-put-back-file-truncated.md) | The export truncated a day file that was put back after a crash |
+| [put-back-repeats-late-rows](bug-put-back-repeats-late-rows.md) | Putting a day file back repeated late rows that had been moved away |
 | [queue-across-center-key-rotation](bug-queue-across-center-key-rotation.md) | Outstanding roster changes did not survive a rotation of the center's keys |
 | [queue-delay-disputes-clocks](bug-queue-delay-disputes-clocks.md) | A queue made the meters' clocks look wrong, and their samples slowed a backlog |
 | [queued-retirement-lost](bug-queued-retirement-lost.md) | The retirement of a meter with a queued move had no effect |
@@ -399,10 +406,12 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [resend-accepts-refused-registers](bug-resend-accepts-refused-registers.md) | A resend after a restart recorded the register readings that had been refused |
 | [reset-cancels-applied-split](bug-reset-cancels-applied-split.md) | A reset that cancelled a scheduled split later stopped both neighborhoods |
 | [reset-carries-one-side-of-a-move](bug-reset-carries-one-side-of-a-move.md) | A reset left a moved meter in two neighborhoods, or in none |
+| [reset-changes-final-rollups](bug-reset-changes-final-rollups.md) | A reset after a forged closure changes final roll-ups |
 | [reset-keeps-closure](bug-reset-keeps-closure.md) | A reset cancelled only the receiving side of a merge |
 | [reset-lacks-backfill](bug-reset-lacks-backfill.md) | Three kinds of reset had no backfill |
 | [reset-loses-its-interval](bug-reset-loses-its-interval.md) | A reset lost the total of the interval in which it was applied |
 | [reset-postpones-applied-closure](bug-reset-postpones-applied-closure.md) | A reset enrolled the meters of a merge twice |
+| [reset-postpones-applied-merge](bug-reset-postpones-applied-merge.md) | A reset postponed the closure of an applied merge |
 | [restart-before-first-ack](bug-restart-before-first-ack.md) | A restart before the first final ack still revived a dropped epoch |
 | [restart-erases-bundles](bug-restart-erases-bundles.md) | A restart of all relays after the burst erased the bundles |
 | [restart-restores-mislabelled-reading](bug-restart-restores-mislabelled-reading.md) | A restart restored readings that were rightly dropped |
@@ -412,6 +421,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [restore-applies-abandoned-roster](bug-restore-applies-abandoned-roster.md) | A restore put an abandoned roster in force |
 | [restore-applies-superseded-merge](bug-restore-applies-superseded-merge.md) | A restore applied a merge that a reset had superseded |
 | [restore-as-root](bug-restore-as-root.md) | A restore as root left a node that could not start |
+| [restore-drops-revoked-roster](bug-restore-drops-revoked-roster.md) | A restore across a reset lost the totals of the revoked epoch |
 | [restore-forgets-quarantine](bug-restore-forgets-quarantine.md) | A restore forgot a quarantine |
 | [restore-keeps-generation](bug-restore-keeps-generation.md) | After 1 restore in 256, no meter synced |
 | [restore-loses-late-key](bug-restore-loses-late-key.md) | A restore lost a late key |
@@ -450,12 +460,13 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [second-header-ignored](bug-second-header-ignored.md) | Rows below a second header were read by the first |
 | [second-late-key-after-restore](bug-second-late-key-after-restore.md) | A restore could give a slot a second late key, which holders ignored |
 | [second-restart-restores-reading](bug-second-restart-restores-reading.md) | A second restart restored readings that the first had forgotten |
-| [second-restore-refuses-fog](bug-second-restore-refuses-fog.md) | After two restores, one under a wrong clock, the center refuses its fog nodes |
+| [second-restore-refuses-fog](bug-second-restore-refuses-fog.md) | After two restores, one under a wrong clock, the center refused its fog nodes |
 | [secret-cache-stale-center-key](bug-secret-cache-stale-center-key.md) | The secret cache returned secrets of the previous center key |
 | [selective-holders-cause-probation](bug-selective-holders-cause-probation.md) | Selectively wrong holders put healthy meters on probation |
 | [setup-backoff-on-idle-link](bug-setup-backoff-on-idle-link.md) | A first key setup took 14 minutes on an idle link |
 | [share-retries-delay-sync](bug-share-retries-delay-sync.md) | Repeated share requests delayed the holders that were fetching late keys |
 | [shared-keys-outlast-holder-rule](bug-shared-keys-outlast-holder-rule.md) | The rule `holders` released a committee whose keys a later epoch kept |
+| [short-interval-seals-early](bug-short-interval-seals-early.md) | With an interval below the deadline, a late total was sealed before its meters had retried |
 | [simulated-confirmation-ends-early](bug-simulated-confirmation-ends-early.md) | Simulated meters had a confirmed roster for one interval too few |
 | [simulated-meters-lose-confirmation](bug-simulated-meters-lose-confirmation.md) | Simulated meters had no confirmed roster at their first close |
 | [simulator-stall-causes-collisions](bug-simulator-stall-causes-collisions.md) | A stall of the simulator made its meters send at once |
@@ -480,6 +491,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [stall-shortens-round-trip](bug-stall-shortens-round-trip.md) | A short stall of the leader made a whole mesh late |
 | [stalled-client-blocks-all-queries](bug-stalled-client-blocks-all-queries.md) | Two stalled clients blocked every query of a node for 60 s |
 | [stalled-download-never-restarts](bug-stalled-download-never-restarts.md) | A meter that went dark in a download never found its move |
+| [stalled-retries-fill-window](bug-stalled-retries-fill-window.md) | The retries of stalled totals kept older ones from their holders |
 | [stopped-fog-misses-new-centers](bug-stopped-fog-misses-new-centers.md) | A fog node that missed the replacement of every center node stayed cut off |
 | [stuck-register-gives-wrong-reading](bug-stuck-register-gives-wrong-reading.md) | A register that stayed at a bad value gave readings without its energy |
 | [stuck-totals-block-older](bug-stuck-totals-block-older.md) | 32 frozen totals that lacked holders blocked every older one |
@@ -488,8 +500,10 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [tests-race-on-busy-cores](bug-tests-race-on-busy-cores.md) | Tests of the center and the operator's tools failed on busy cores |
 | [thousands-point](bug-thousands-point.md) | `1.412` in a column of whole Wh was read as 1 Wh |
 | [timing-edit-diverges-replicas](bug-timing-edit-diverges-replicas.md) | An edited `timing.cutoff` gave one total two final outcomes |
+| [torn-line-ends-meter](bug-torn-line-ends-meter.md) | A source that restarted within a line ended the meter |
 | [torn-meter-sector](bug-torn-meter-sector.md) | A torn sector cost a meter its identity (K16) |
 | [total-outlasts-probation](bug-total-outlasts-probation.md) | A wrong report spoiled a total that outlasted its meter's probation |
+| [trial-readings-end-early](bug-trial-readings-end-early.md) | A trial meter that started long after its `keygen` had no current readings |
 | [true-report-called-premature](bug-true-report-called-premature.md) | Meters dropped true reports while most clocks were behind |
 | [truncated-export-looks-complete](bug-truncated-export-looks-complete.md) | An HTTP/1.0 client took a cut-off export for a whole one |
 | [truncated-last-row](bug-truncated-last-row.md) | A last row that was cut inside its number was recorded |
@@ -498,6 +512,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [two-wrong-clocks-drop-reading](bug-two-wrong-clocks-drop-reading.md) | Two clocks that contradicted each other made a meter drop a true reading |
 | [unchanged-register-confirms-jump](bug-unchanged-register-confirms-jump.md) | A bad register sample that occurred twice confirmed itself |
 | [unchecked-middle-membership](bug-unchecked-middle-membership.md) | A change that preceded two others bypassed `size` and `peers` between them |
+| [unfenced-leader-keeps-meters](bug-unfenced-leader-keeps-meters.md) | Behind a NAT, a replaced leader that regained one follower delayed a total by an interval |
 | [unfetched-readings-after-faults](bug-unfetched-readings-after-faults.md) | Meters dropped true readings while their clocks and the center's were wrong |
 | [unnoticed-address-change](bug-unnoticed-address-change.md) | A meter with an unnoticed new address was left out of a final total |
 | [unpowered-meter-refuses-readings](bug-unpowered-meter-refuses-readings.md) | A meter that was off for a week refuses its readings long after an expiry (open) |
@@ -514,6 +529,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [upgraded-export-repeats-moved-days](bug-upgraded-export-repeats-moved-days.md) | After an upgrade, deleting the cursor exported moved days again |
 | [verify-accepts-altered-fields](bug-verify-accepts-altered-fields.md) | `fogsum verify` accepted an altered `final`, `coverage_percent` or key |
 | [verify-accepts-altered-parquet](bug-verify-accepts-altered-parquet.md) | `fogsum verify` accepted a Parquet file in which other readers saw altered totals |
+| [verify-accepts-scaled-total](bug-verify-accepts-scaled-total.md) | `verify` accepted totals that other programs read 1,000 times too small |
 | [verify-ignores-parquet-indexes](bug-verify-ignores-parquet-indexes.md) | `fogsum verify` accepted forged page indexes and Bloom filters |
 | [verify-refuses-converted-exports](bug-verify-refuses-converted-exports.md) | `fogsum verify` refused true exports that DuckDB had rewritten |
 | [verify-refuses-empty-parquet-pages](bug-verify-refuses-empty-parquet-pages.md) | `fogsum verify` refused true Parquet files with empty pages |
@@ -524,4 +540,5 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [volatile-total-ignores-merge](bug-volatile-total-ignores-merge.md) | A total beyond the memory cap ignored the reports of other replicas |
 | [whole-cost-refuses-file](bug-whole-cost-refuses-file.md) | Two true rows of `2,150` cost a whole file |
 | [window-ignores-longer-round-trip](bug-window-ignores-longer-round-trip.md) | A backlog drained ten times slower after the backhaul's round trip had grown |
+| [withdrawn-rewiring-returns](bug-withdrawn-rewiring-returns.md) | A withdrawn change of a feeder or name undid a later one |
 | [wrong-responses-never-requested-again](bug-wrong-responses-never-requested-again.md) | A total stayed pending after its wrong holders were correct again |
