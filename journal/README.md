@@ -263,7 +263,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [import-drops-missing-meters](bug-import-drops-missing-meters.md) | An imported withheld row lost its missing meters |
 | [irregular-row-defeats-file-checks](bug-irregular-row-defeats-file-checks.md) | One irregular row defeated each of three checks of a readings file |
 | [jitter-collapses-window](bug-jitter-collapses-window.md) | Wide jitter with loss kept the window at one request |
-| [jump-before-low-run](bug-jump-before-low-run.md) | A true jump at the end of a file hides a later bad run |
+| [jump-before-low-run](bug-jump-before-low-run.md) | A true jump hid a later bad run |
 | [k3-dark-meter-stays-missing](bug-k3-dark-meter-stays-missing.md) | A meter that was dark during a move or a change of replicas stayed missing |
 | [kept-replica-relays-to-old-leader](bug-kept-replica-relays-to-old-leader.md) | After a move, a replica without the center relayed reports to the old leader |
 | [killed-export-then-move](bug-killed-export-then-move.md) | The export repeated rows if it was killed and its day file was then moved away |
@@ -294,6 +294,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [long-query-aborted](bug-long-query-aborted.md) | A query that computed for 90 s was aborted over HTTP/2 |
 | [long-row-accepted](bug-long-row-accepted.md) | A number with an unquoted comma was cut at the comma |
 | [lost-disks-recover-late](bug-lost-disks-recover-late.md) | Totals recovered too late after the loss of every fog disk |
+| [majority-waits-for-overdue-total](bug-majority-waits-for-overdue-total.md) | Three healthy replicas of five replaced a leader without the center only after the deadline |
 | [majority-without-meters-keeps-mesh](bug-majority-without-meters-keeps-mesh.md) | A majority that heard no meter kept the mesh from the replica that heard them all |
 | [malformed-report-finalizes](bug-malformed-report-finalizes.md) | A malformed report made an earlier, correct total undecodable |
 | [merge-after-renewal](bug-merge-after-renewal.md) | A merge waits for keys after a renewal (open) |
@@ -350,6 +351,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [p1-replacement](bug-p1-replacement.md) | A new meter with an idle tariff gave no readings |
 | [p1-starting-interval-reported](bug-p1-starting-interval-reported.md) | A `--p1` meter reported the interval in which it started |
 | [parquet-int96](bug-parquet-int96.md) | `fogsum verify` refused a true export with Spark's timestamps |
+| [partial-partition-adds-timeouts](bug-partial-partition-adds-timeouts.md) | A partial partition of the leader delays a total by over 3 s |
 | [pause-lost-at-new-epoch](bug-pause-lost-at-new-epoch.md) | The totals of an epoch that began during a center outage omitted paused meters |
 | [paused-center-delays-commands](bug-paused-center-delays-commands.md) | A paused center node delayed each operator command by 30 s |
 | [paused-center-delays-status](bug-paused-center-delays-status.md) | A paused center node delayed `status` by 16 s, and its drain by 30 s |
@@ -466,6 +468,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [setup-backoff-on-idle-link](bug-setup-backoff-on-idle-link.md) | A first key setup took 14 minutes on an idle link |
 | [share-retries-delay-sync](bug-share-retries-delay-sync.md) | Repeated share requests delayed the holders that were fetching late keys |
 | [shared-keys-outlast-holder-rule](bug-shared-keys-outlast-holder-rule.md) | The rule `holders` released a committee whose keys a later epoch kept |
+| [short-interval-seals-early](bug-short-interval-seals-early.md) | With an interval below the deadline, a late total was sealed before its meters had retried |
 | [simulated-confirmation-ends-early](bug-simulated-confirmation-ends-early.md) | Simulated meters had a confirmed roster for one interval too few |
 | [simulated-meters-lose-confirmation](bug-simulated-meters-lose-confirmation.md) | Simulated meters had no confirmed roster at their first close |
 | [simulator-stall-causes-collisions](bug-simulator-stall-causes-collisions.md) | A stall of the simulator made its meters send at once |
@@ -511,6 +514,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [two-wrong-clocks-drop-reading](bug-two-wrong-clocks-drop-reading.md) | Two clocks that contradicted each other made a meter drop a true reading |
 | [unchanged-register-confirms-jump](bug-unchanged-register-confirms-jump.md) | A bad register sample that occurred twice confirmed itself |
 | [unchecked-middle-membership](bug-unchecked-middle-membership.md) | A change that preceded two others bypassed `size` and `peers` between them |
+| [unfenced-leader-keeps-meters](bug-unfenced-leader-keeps-meters.md) | Behind a NAT, a replaced leader that regained one follower delayed a total by an interval |
 | [unfetched-readings-after-faults](bug-unfetched-readings-after-faults.md) | Meters dropped true readings while their clocks and the center's were wrong |
 | [unnoticed-address-change](bug-unnoticed-address-change.md) | A meter with an unnoticed new address was left out of a final total |
 | [unpowered-meter-refuses-readings](bug-unpowered-meter-refuses-readings.md) | A meter that was off for a week refuses its readings long after an expiry (open) |
