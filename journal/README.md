@@ -270,6 +270,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [large-rising-spike-refuses-forever](bug-large-rising-spike-refuses-forever.md) | Two wrong lines in an idle register ended a meter's readings |
 | [large-row-disables-comma-check](bug-large-row-disables-comma-check.md) | One row of `10,412` made every `1,412` count as 1 Wh |
 | [last-holder-misses-deadline](bug-last-holder-misses-deadline.md) | Four losses of the last needed holder made a total miss its deadline |
+| [late-cancellation-retires-split](bug-late-cancellation-retires-split.md) | A split's cancellation that was signed late retired the split's meters |
 | [late-closure-lacks-backfill](bug-late-closure-lacks-backfill.md) | A closure over 7 days after an expiry lost totals without a refusal |
 | [late-failure-probation](bug-late-failure-probation.md) | A corrupt report in a late total put the healthy meters on probation |
 | [late-import-keeps-backup-feeder](bug-late-import-keeps-backup-feeder.md) | A total that is published again before its import gets the backup's feeder (partly open) |

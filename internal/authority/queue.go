@@ -174,7 +174,7 @@ func (c *change) mergeChanges() error {
 	if c.review.proposal.PlannedInterval == 0 {
 		return errors.New("the proposal is outdated, and an earlier release has written it; plan it again")
 	}
-	if err := runSteps(c.checkLeaving, c.checkMergeSource); err != nil || c.isClosing() {
+	if err := runSteps(c.checkLeaving, c.checkMergeSource, c.checkLateClosure); err != nil || c.isClosing() {
 		return err
 	}
 	interval, proposedByID := c.getBaseInterval(), indexByID(c.spec.Members)
@@ -214,6 +214,22 @@ func (c *change) mergeChanges() error {
 	}
 	c.spec.Members = members
 	return nil
+}
+
+// checkLateClosure refuses a closure that is signed too late to cancel a join. It would retire that meter.
+func (c *change) checkLateClosure() error {
+	r := c.review
+	if !c.isClosing() || !c.proposed.CancelsScheduled || c.isDiscarding ||
+		r.proposal.EffectiveInterval >= r.currentInterval+getLead(c.proposed.BaseVersion) {
+		return nil
+	}
+	joined := roster.SubtractMembers(c.schedule.ListMembers(c.firstInterval-1),
+		c.schedule.ListMembers(r.proposal.EffectiveInterval-1))
+	if len(joined) == 0 {
+		return nil
+	}
+	return fmt.Errorf("it is too late to cancel the join of meter %q, which the closure would retire; plan the "+
+		"cancellation again or, once that join is in force, a merge", joined[0].ID)
 }
 
 func indexByID(members []roster.Member) map[string]roster.Member {

@@ -1,6 +1,7 @@
 package authority_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -80,4 +81,19 @@ func TestResetAfterAScheduledMergeCarriesNoMissedCancellation(t *testing.T) {
 	s.replacesCertificates, s.options.CancelsScheduled = true, false
 	s.requireSuccess(s.applyFile(schemetest.Must(s.signWithExceptions(s.proposeReset()))))
 	s.requireSuccess(s.applyFile(schemetest.Must(s.signWithExceptions(s.proposeRotation("n0")))))
+}
+
+func TestCancellationThatIsSignedAfterItsSplitIsRefused(t *testing.T) {
+	s := newSequence(t, 0)
+	var rows []string
+	for index := range 8 { // These meters are in n0, to which the merge returns them.
+		rows = append(rows, fmt.Sprintf("move,m%d,n3,,f,s0", 3*index))
+	}
+	split := s.scheduleLater(s.proposeChanges, rows...)
+	s.requireSuccess(s.applyFile(schemetest.Must(s.signWithExceptions(split))))
+	cancellation := s.proposeCancellation("n3")
+	s.now = s.fleet.Deployment.Timing.StartTime(split.EffectiveInterval)
+	_, err := s.signWithExceptions(cancellation)
+	s.requireText(err, "too late to cancel")
+	s.requireSuccess(s.applyFile(schemetest.Must(s.signWithExceptions(s.proposeMerge("n0", "n3")))))
 }
