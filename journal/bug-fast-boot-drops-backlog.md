@@ -15,4 +15,5 @@
 - **What remains.** The bound lags by the time from its last save to the next start. From half an interval on, or before the very first final ack, the readings are still dropped.
   After a long downtime no fix exists: `TestFastBootAfterALongDowntimeLeavesNoEvidence` shows that a meter with wrong readings has the same state at the same time.
   A short power failure late in an interval is enough if no reading waits unencrypted. Covering it would take several more writes in every interval of every meter, and was not built.
+  Seeds 21668 and 12006712 of `TestSeeds` still fail: their meters have never had a final ack. Fetching the fog's time at key setup could replace that ack, and was not tried.
 - **Tests,** in `meter`. `TestFinalAckOfAnEarlierStartProvesAReadingDue` and `TestCleanStopKeepsTheProofOfAFinalAck` fail without the fix, as does the script of this name. `TestTrueReadingWithoutAnEarlierAckOutlastsABootWithAFastClock` is expected to fail.
