@@ -7,6 +7,7 @@ import (
 
 	"fogsum.example/fogsum/internal/fog/collection"
 	"fogsum.example/fogsum/internal/fog/store"
+	"fogsum.example/fogsum/internal/protocol/slotset"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
@@ -19,6 +20,8 @@ type servedEpoch struct {
 	// epoch is the latest version.
 	epoch  *epoch
 	totals map[uint32]*total
+	// responders holds the holders that have sent a new share response since their last share request.
+	responders slotset.Set
 	// sources holds those of each slot. It is empty without a NAT.
 	sources map[int]sources
 	// noticeIntervals holds, by slot, the interval of the last route notice.

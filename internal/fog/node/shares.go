@@ -118,26 +118,33 @@ func (l *leader) requestShares(totals []*total) (stalled []*total) {
 		case l.collection.IsBacklog(t.interval) && t.recovery.IsStalled():
 			stalled = append(stalled, t)
 		default:
-			l.requestTotalShares(t)
+			l.requestTotalShares(t, false)
 		}
 	}
 	return stalled
 }
 
-// requestStalledShares asks the holders of stalled in turns. Silent holders can fill a window for as long as they
-// are silent, so a fixed order would never reach an older total whose holders are back.
+// requestStalledShares first asks the holders that have responded for another total, and then the others for each
+// total in turn. Silent holders can fill a window for as long as they are silent, so a fixed order would never reach
+// an older total whose holders are back.
 func (l *leader) requestStalledShares(stalled []*total) {
+	for _, t := range stalled {
+		l.requestTotalShares(t, true)
+	}
 	slices.SortStableFunc(stalled, func(a, b *total) int { return cmp.Compare(a.recovery.askedAt, b.recovery.askedAt) })
 	for _, t := range stalled {
-		l.requestTotalShares(t)
+		l.requestTotalShares(t, false)
 	}
 }
 
-func (l *leader) requestTotalShares(t *total) {
-	now, r := l.node.now, t.recovery
+func (l *leader) requestTotalShares(t *total, isForRespondersOnly bool) {
+	now, r, responders := l.node.now, t.recovery, &t.epoch.served.responders
 	l.requestVerifications(t)
 	for holder := range r.IterateDue(now) {
 		m := t.getMeter(t.epoch.roster.Committee[holder])
+		if isForRespondersOnly && !responders.Contains(m.slot) {
+			continue
+		}
 		if state := m.getState(); state.IsCutOff() || r.IsEarlyRetry(holder) && l.isSyncing(m) {
 			r.AddRequest(holder, state.GetExpiry())
 		} else if state.GetCollector().IsOpen() {
@@ -151,6 +158,9 @@ func (l *leader) requestTotalShares(t *total) {
 			}
 			r.AddRequest(holder, state.GetExpiry())
 			r.askedAt = now
+			if responders.Contains(m.slot) {
+				responders.Remove(m.slot)
+			}
 			l.node.stats.ShareRequests++
 		}
 	}
@@ -182,7 +192,11 @@ func (l *leader) findRecovery(m meter, interval uint32) (r *activeRecovery, hold
 
 func (l *leader) handleShareResponse(u uplink, response wire.ShareResponse) Disposition {
 	if r, holder := l.findRecovery(u.meter, response.Interval); r != nil {
-		return selectDisposition(r.AddResponse(holder, response.Value))
+		isNew := r.AddResponse(holder, response.Value)
+		if isNew {
+			u.epoch.served.responders.Add(u.slot)
+		}
+		return selectDisposition(isNew)
 	}
 	if d := l.findDiagnosis(u.group, u.epoch); d != nil && d.HandleShareResponse(u.slot, response) {
 		return Accepted

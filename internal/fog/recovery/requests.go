@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"bytes"
+	"cmp"
 	"iter"
 	"math"
 	"slices"
@@ -42,7 +43,7 @@ func (s *Session) IterateDue(now time.Duration) iter.Seq[int] {
 		if s.attempt != nil {
 			return
 		}
-		var due [rankCount][]int
+		var due [rankCount][]*holder
 		needsWrongHolders, hopefulCount := s.needsWrongHolders(), 0
 		for position := range s.holders {
 			h := &s.holders[position]
@@ -51,15 +52,17 @@ func (s *Session) IterateDue(now time.Duration) iter.Seq[int] {
 				hopefulCount++
 			}
 			if !h.isAwaited && !h.hasAnswered && h.dueAt <= now && (!h.isWrong || needsWrongHolders) {
-				due[h.getRank()] = append(due[h.getRank()], h.Index)
+				due[h.getRank()] = append(due[h.getRank()], h)
 			}
 		}
 		rankEnd := rankCount
 		if hopefulCount >= s.requiredCount+minSpareCount && !s.isRejected {
 			rankEnd = 1
 		}
-		for _, index := range slices.Concat(due[:rankEnd]...) {
-			if !yield(index) {
+		// The last rank has no next one, so its first holders could be due again before a narrow window reaches the others.
+		slices.SortStableFunc(due[rankCount-1], func(a, b *holder) int { return cmp.Compare(a.dueAt, b.dueAt) })
+		for _, h := range slices.Concat(due[:rankEnd]...) {
+			if !yield(h.Index) {
 				return
 			}
 		}

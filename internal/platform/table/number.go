@@ -41,21 +41,23 @@ func (r Row) ParseNumber(column string) (float64, error) {
 		column, text, withPoint, withComma)
 }
 
-// ParseInteger is ParseNumber for a whole number from minimum to maximum. It refuses 1.234 for 1234 whatever
-// the column's other values are, because another program would not infer the mark from them.
+// ParseInteger is ParseNumber for a whole number from minimum to maximum. It refuses a value such as 1,234
+// whatever the column's other values are, because another program would not infer the mark from them.
 func (r Row) ParseInteger(column string, minimum, maximum int64) (int64, error) {
 	value, err := r.ParseNumber(column)
 	if err != nil {
 		return 0, err
 	}
-	for mark := range numberPatterns {
-		if other, isNumber := parseDecimal(r.Text(column), mark); isNumber && math.Abs(other) < math.Abs(value) {
-			return 0, r.Errorf("%s is %q, which can mean %v or %v; write it without a thousands separator",
-				column, r.Text(column), other, value)
-		}
+	text := r.Text(column)
+	withPoint, allowsPoint := parseDecimal(text, '.')
+	withComma, allowsComma := parseDecimal(text, ',')
+	isStandard := r.source.header.separator == ',' && !strings.Contains(text, ",") && value == withPoint
+	if allowsPoint && allowsComma && withPoint != withComma && !isStandard {
+		return 0, r.Errorf("%s is %q, which can mean %v or %v; write it with digits only",
+			column, text, withPoint, withComma)
 	}
 	if value != math.Trunc(value) || value < float64(minimum) || value > float64(maximum) || math.Abs(value) >= 1<<53 {
-		return 0, r.Errorf("%s is %q, expected a whole number from %d to %d", column, r.Text(column), minimum, maximum)
+		return 0, r.Errorf("%s is %q, expected a whole number from %d to %d", column, text, minimum, maximum)
 	}
 	return int64(value), nil
 }

@@ -20,19 +20,38 @@ func TestStalledTotalsBlockNoOlderOne(t *testing.T) {
 	})
 }
 
-// Unlike a discarded response, a lost one shrinks the window, which the retries of the newer totals then fill.
+// dropResponses erases the share responses of slots while isDropped is true for their offset. Unlike a discarded
+// response, a dropped one shrinks the window.
+func (f *faultScript) dropResponses(slots []int, isDropped func(offset uint32) bool) {
+	f.rewriters = append(f.rewriters, func(header wire.Header, body []byte) {
+		if header.Type == wire.TypeShareResponse && slices.Contains(slots, int(header.Slot)) &&
+			isDropped(requireValue(wire.ParseShareResponse(body)).Interval-firstInterval) {
+			clear(body)
+		}
+	})
+}
+
 func TestRetriesOfStalledTotalsBlockNoOlderOne(t *testing.T) {
 	const stalledCount = 24
 	runFaultScript(t, 70, func(f *faultScript) {
-		f.rewriters = append(f.rewriters, func(header wire.Header, body []byte) {
-			if header.Type == wire.TypeShareResponse && slices.Contains(f.holders[:22], int(header.Slot)) &&
-				(requireValue(wire.ParseShareResponse(body)).Interval > firstInterval ||
-					f.now < f.getCloseTime(firstInterval+stalledCount)) {
-				clear(body)
-			}
+		f.dropResponses(f.holders[:22], func(offset uint32) bool {
+			return offset > 0 || f.now < f.getCloseTime(firstInterval+stalledCount)
 		})
 		f.runUntilClose(stalledCount + 2)
 		f.expectPublished(0, 0)
+	})
+}
+
+func TestStalledTotalsAskTheirReturnedHoldersBeforeTheSilentOnes(t *testing.T) {
+	const stalledCount = 16
+	runFaultScript(t, 70, func(f *faultScript) {
+		returnAt := f.getCloseTime(firstInterval + stalledCount)
+		f.dropResponses(f.holders[:20], func(uint32) bool { return true })
+		f.dropResponses(f.holders[20:22], func(uint32) bool { return f.now < returnAt })
+		f.runUntil(returnAt + 2*f.Timing.Deadline)
+		for offset := range uint32(stalledCount) {
+			f.expectPublished(0, offset)
+		}
 	})
 }
 
