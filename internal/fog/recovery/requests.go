@@ -59,7 +59,7 @@ func (s *Session) IterateDue(now time.Duration) iter.Seq[int] {
 		if hopefulCount >= s.requiredCount+minSpareCount && !s.isRejected {
 			rankEnd = 1
 		}
-		// The last rank has no next one, so its first holders could be due again before a narrow window reaches the others.
+		// The first holders of the last rank can be due again before a narrow window has reached the others.
 		slices.SortStableFunc(due[rankCount-1], func(a, b *holder) int { return cmp.Compare(a.dueAt, b.dueAt) })
 		for _, h := range slices.Concat(due[:rankEnd]...) {
 			if !yield(h.Index) {

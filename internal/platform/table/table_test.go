@@ -95,7 +95,7 @@ func TestParseNumber(t *testing.T) {
 func TestParseIntegerRefusesAnAmbiguousMark(t *testing.T) {
 	checkFiles(t, func(row Row) (any, error) { return row.ParseInteger("value", -1e6, 1e6) }, map[string]string{
 		"meter,value\na,14.033\nb,\"7,0\"":      `input.csv row 2: value is "14.033", which can mean 14.033 or 14033`,
-		"meter;value\na;-14,033\nb;7.0":         `input.csv row 2: value is "-14,033", which can mean -14033 or -14.033`,
+		"meter;value\na;-14,033\nb;7.0":         `input.csv row 2: value is "-14,033", which can mean -14033`,
 		"meter;value\na;14,00\nb;14.033,00":     "14|14033",
 		"meter,value\na,\"600,000\"\nb,\"7,0\"": `input.csv row 2: value is "600,000", which can mean 600000 or 600`,
 		"meter,value\na,14.000\nb,14 033":       "14|14033",

@@ -43,7 +43,7 @@ func TestRetriesOfStalledTotalsBlockNoOlderOne(t *testing.T) {
 }
 
 func TestStalledTotalsAskTheirReturnedHoldersBeforeTheSilentOnes(t *testing.T) {
-	const stalledCount = 16
+	const stalledCount = 30
 	runFaultScript(t, 70, func(f *faultScript) {
 		returnAt := f.getCloseTime(firstInterval + stalledCount)
 		f.dropResponses(f.holders[:20], func(uint32) bool { return true })
