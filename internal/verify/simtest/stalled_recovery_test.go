@@ -43,11 +43,11 @@ func TestRetriesOfStalledTotalsBlockNoOlderOne(t *testing.T) {
 }
 
 func TestStalledTotalsAskTheirReturnedHoldersBeforeTheSilentOnes(t *testing.T) {
-	const stalledCount = 30
+	const stalledCount = 16
 	runFaultScript(t, 70, func(f *faultScript) {
 		returnAt := f.getCloseTime(firstInterval + stalledCount)
 		f.dropResponses(f.holders[:20], func(uint32) bool { return true })
-		f.dropResponses(f.holders[20:22], func(uint32) bool { return f.now < returnAt })
+		f.dropResponses(f.holders[20:32], func(uint32) bool { return f.now < returnAt })
 		f.runUntil(returnAt + 2*f.Timing.Deadline)
 		for offset := range uint32(stalledCount) {
 			f.expectPublished(0, offset)
