@@ -499,6 +499,8 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [stuck-totals-block-older](bug-stuck-totals-block-older.md) | 32 frozen totals that lacked holders blocked every older one |
 | [suspects-delay-second-total](bug-suspects-delay-second-total.md) | A total that waited for its suspects was pending at its deadline |
 | [sync-livelock](bug-sync-livelock.md) | A new leader's sync never ended if a follower held over 2 MiB of settled reports |
+| [builds-delay-real-time-tests](bug-builds-delay-real-time-tests.md) | Builds ran beside the tests with real-time deadlines |
+| [outage-test-ends-before-meter-event](bug-outage-test-ends-before-meter-event.md) | The outage test resumed the fog nodes before a meter had noticed |
 | [tests-race-on-busy-cores](bug-tests-race-on-busy-cores.md) | Tests of the center and the operator's tools failed on busy cores |
 | [thousands-point](bug-thousands-point.md) | `1.412` in a column of whole Wh was read as 1 Wh |
 | [timing-edit-diverges-replicas](bug-timing-edit-diverges-replicas.md) | An edited `timing.cutoff` gave one total two final outcomes |

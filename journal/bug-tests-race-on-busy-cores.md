@@ -9,4 +9,4 @@
 | `TestConformanceMeter` | It took a provisional total for the final one. | It waits for `final`. | One failure on overloaded cores |
 | `TestMistakesAndOutages` | After a drain the new primary takes over, and at first has no followers. | It waits for 3 serving replicas. The step before still requires that a drain waits. | From the code |
 | `TestStepOfTheLeadersClockIsOutvotedAndReported` | Its wall clocks stand still, so any old reading became one of the two findings that it awaited. | Fog nodes repeat their times, and the findings must name exactly the two skewed nodes. | From the code |
-| `TestDashboardAndMetersExplainAnOutage` | Unknown. One race: a slow browser can miss the minute with 3 to 9 overdue totals. | It accepts 3 to 99. | It failed in none of 8 runs under load. |
+| `TestDashboardAndMetersExplainAnOutage` | The first failure's log is lost. Later ones were a [stall of the disk](bug-builds-delay-real-time-tests.md) and a [race with a meter](bug-outage-test-ends-before-meter-event.md). From the code: a slow browser can miss the minute with 3 to 9 overdue totals. | The count must be from 3 to the number of intervals since the script began, usually 5. | It fails if the dashboard adds 6 to the count. |

@@ -1,19 +1,34 @@
 // Watches a running cluster, the trial of docs/grid.md, while all its fog nodes are paused.
 
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { after, describe } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { browser, checkOnScreen, saveScreenshot, searchName, testPage, waitForText } from "./page.js";
 
 /** CENTER_URLS has a dashboard for each center node. */
 const { CENTER_URLS = "", FOG_PROCESS_IDS = "" } = process.env;
 const urls = CENTER_URLS.split("\n");
 const INTERVAL_MS = 6000;
+const METER_TIMEOUT_MS = 30_000;
 /** No total is overdue when the first test ends, so only an interval that ends after about this time can be. */
 const startTimeMs = Date.now();
 
 /** @param {"SIGSTOP" | "SIGCONT"} signal */
 function signalFogNodes(signal) {
   for (const id of FOG_PROCESS_IDS.match(/\d+/g) ?? []) process.kill(Number(id), signal);
+}
+
+/**
+ * A meter whose last report has a receipt notices the outage at about the time of the third overdue total.
+ * @param {string} meterID
+ */
+async function waitForUnreachableEvent(meterID) {
+  const deadlineMs = Date.now() + METER_TIMEOUT_MS;
+  while (!readFileSync(`run/${meterID}.log`, "utf8").includes("unreachable")) {
+    assert.ok(Date.now() < deadlineMs, `${meterID} has no unreachable event after ${METER_TIMEOUT_MS} ms`);
+    await setTimeout(200);
+  }
 }
 
 describe("outage", () => {
@@ -45,6 +60,7 @@ describe("outage", () => {
     for (const selector of ["#warning", "#load-chart"]) await checkOnScreen(page, selector);
     await page.hover("#fog-grid .cell");
     await waitForText(page, "#tooltip", "down");
+    await Promise.all(["stray", "elm-1"].map(waitForUnreachableEvent));
     signalFogNodes("SIGCONT");
     await waitForText(page, "#tooltip", "serving");
     await waitForText(page, "#summary", "Overdue now0");
