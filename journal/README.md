@@ -483,6 +483,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [split-blocks-rotation](bug-split-blocks-rotation.md) | An outstanding split blocked every rotation of its source |
 | [stale-count-above-floor](bug-stale-count-above-floor.md) | A total kept its old count after it had met its floor |
 | [stale-freeze-omits-receipts](bug-stale-freeze-omits-receipts.md) | A report got a receipt after its total had been proposed without it |
+| [stale-leader-drops-readings](bug-stale-leader-drops-readings.md) | A leader that had missed a reset made meters drop their readings |
 | [stale-register-file](bug-stale-register-file.md) | A register file that ended in a repeated old sample gave readings of 0 Wh |
 | [stale-replica-confirms-old-epoch](bug-stale-replica-confirms-old-epoch.md) | A fog node without the center confirmed a replaced epoch |
 | [stall-inflates-nat-timeout](bug-stall-inflates-nat-timeout.md) | After a stall, a leader that was cut from its meters delayed a total by over 3 s |

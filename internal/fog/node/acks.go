@@ -190,8 +190,11 @@ func (l *leader) tryReplyWithStatus(reply waitingReply) (isSent bool) {
 	if l.deferFinalAck(reply.meter, reply.interval) {
 		status = wire.StatusPending
 	}
-	if !reply.meter.isInForce(reply.interval) && reply.meter.group.hasCurrentConfig() {
-		status, isKnown = wire.StatusWrongEpoch, true
+	if g := reply.meter.group; !reply.meter.isInForce(reply.interval) && g.hasCurrentConfig() {
+		// The meter drops its reading for wrong_epoch, and may have a later roster than this node.
+		if status, isKnown = wire.StatusPending, true; g.hasRecentConfigCheck() {
+			status = wire.StatusWrongEpoch
+		}
 	}
 	if isKnown {
 		l.reply(reply.meter, reply.to, reply.interval, status)

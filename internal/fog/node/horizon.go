@@ -30,6 +30,12 @@ func (n *Node) recordConfigCheck(sentAt time.Duration) {
 	}
 }
 
+// hasRecentConfigCheck reports whether the center has confirmed g.config within about one period of the polls.
+func (g *group) hasRecentConfigCheck() bool {
+	n := g.node
+	return !n.isCenterUnreachable() && n.now < g.config.checkedAt+n.tuning.idlePeriod+n.getCenterTimeout()
+}
+
 // getHorizon returns the first interval for which the center may have a roster that g.config lacks.
 func (g *group) getHorizon() uint32 {
 	timing, checkedAt := g.node.Deployment.Timing, g.node.clock.origin.Add(g.config.checkedAt)

@@ -31,3 +31,27 @@ func TestResumedHostWithholdsTheManifestUntilTheCenterResponds(t *testing.T) {
 		}
 	}
 }
+
+// The center may have revoked the second epoch since its last response.
+func TestWrongEpochNeedsARecentResponseOfTheCenter(t *testing.T) {
+	h := newHarness(t, 10, nil)
+	h.addEpoch(interval)
+	requireReply := func(slot int, expected wire.Status) {
+		t.Helper()
+		h.acks = nil
+		h.HandleDatagram(h.getAddress(slot), h.buildReport(slot, interval))
+		h.advanceTime(h.timing.Cutoff)
+		h.requireAcks(expected)
+	}
+	h.advanceTime(h.timing.Deadline)
+	requireReply(0, wire.StatusWrongEpoch)
+
+	h.now += h.timing.Deadline // A pause of the node.
+	h.SetTime(h.getWallTime(), h.now)
+	requireReply(1, wire.StatusPending)
+	requireReply(1, wire.StatusWrongEpoch)
+
+	h.isCenterDown = true
+	h.advanceTime(h.timing.Deadline)
+	requireReply(2, wire.StatusPending)
+}
