@@ -18,9 +18,9 @@ These are 6,000 random pairs of files each, before and after this fix and [that 
 | Faults | Wrong readings | Of those, in the second file | Refused | Pairs with fewer, more wrong |
 | --- | --- | --- | --- | --- |
 | None, or a replaced meter | 0, 0 | 0, 0 | 17,213, 17,213 | 0, 0 |
-| One run | 2,227, 1,530 | 957, 338 | 33,835, 34,277 | 211, 0 |
-| A run and a replaced meter | 3,503, 2,709 | 1,630, 931 | 68,410, 69,877 | 238, 0 |
-| Two runs | 5,074, 3,583 | 2,023, 868 | 60,094, 60,954 | 439, 6 |
+| One run | 2,227, 1,509 | 957, 338 | 33,835, 34,298 | 215, 0 |
+| A run and a replaced meter | 3,503, 2,707 | 1,630, 929 | 68,410, 69,880 | 240, 0 |
+| Two runs | 5,074, 3,582 | 2,023, 867 | 60,094, 60,952 | 440, 6 |
 
 Those 6 have small offsets that also pass in a single file. With each pair joined into one file, none has more wrong readings than before.
 

@@ -190,3 +190,44 @@ func TestCheckpointHasOnlyRecentRows(t *testing.T) {
 		}
 	}
 }
+
+// See journal/bug-hidden-rows-spare-low-sample.md.
+func TestStaleRowsAtTheEndOfAFileAreNoBaseline(t *testing.T) {
+	const runEnd, staleIndex = 9, 11
+	for isTrueLoad, jumpIndex := range map[bool]int{false: 6, true: runEnd} {
+		for staleCount := 1; staleCount <= 3; staleCount++ {
+			truth, end := listSteadyRows(18, 412, 0), staleIndex+staleCount
+			rows := slices.Clone(truth)
+			for index := jumpIndex; index < len(rows); index++ {
+				if isTrueLoad {
+					truth[index].wh[0] += 20_000 * int64(index-jumpIndex+1)
+					rows[index] = truth[index]
+				} else if index < runEnd {
+					rows[index].wh[0] += 900_000
+				}
+				if index >= staleIndex && index < end {
+					rows[index].wh = truth[jumpIndex-1].wh
+				}
+			}
+			for sharedCount := range 3 {
+				for _, firstEnd := range []int{3, runEnd} {
+					files := [][]registerRow{rows[:firstEnd], rows[firstEnd:end], rows[end-sharedCount:]}
+					client, _ := recordAcrossRestarts(t, true, files...)
+					if err := checkReadings(truth, listReadingsFrom(client.readings, end)); err != nil {
+						t.Errorf("isTrueLoad %t, %d stale and %d shared rows, second file from row %d: %v", isTrueLoad,
+							staleCount, sharedCount, firstEnd, err)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestLowSampleNearTheEndOfAFileCostsOnlyItsOwnReadings(t *testing.T) {
+	truth := listSteadyRows(17, 8000, 0)
+	rows := slices.Clone(truth)
+	rows[15].wh = truth[4].wh
+	if count, _ := feedRegisterRows(t, truth, rows, true); count < len(rows)-1-faultReadingCount {
+		t.Errorf("%d readings, expected %d", count, len(rows)-1-faultReadingCount)
+	}
+}

@@ -49,11 +49,17 @@ func (r *registerSubtractor) markContradictedSamples(samples []fileSample, first
 					markRun(samples[index-highCount:index], isJump)
 				}
 			}
+			// An earlier file may have hidden the decrease into the stored sample.
+			isStoredLow := lowCount == 1 && !isHighSufficient && samples[index].Interval == r.latest.Interval
 			// A source that repeats an old sample explains the decrease, however long it does so.
-			if marksBoth || lowCount > 1 && (!isHighSufficient || slices.Equal(after[0].channels, after[1].channels)) {
+			if marksBoth || isStoredLow ||
+				lowCount > 1 && (!isHighSufficient || slices.Equal(after[0].channels, after[1].channels)) {
 				markRun(samples[index:index+lowCount], true)
 			}
 		}
+	}
+	if firstRowIndex > 0 && samples[firstRowIndex-1].isContradicted {
+		markRun(samples[firstRowIndex:][:1], false) // Its reading would begin at a bad sample.
 	}
 	return len(decreases)
 }
@@ -165,7 +171,11 @@ func (r *registerSubtractor) isJump(samples []fileSample, channel int) bool {
 // lower of the two adjacent rises makes plausible. The higher one may be a jump itself.
 func (r *registerSubtractor) hasJumpBetween(samples []fileSample, firstIndex, lastIndex, channel int) bool {
 	from, to := samples[firstIndex], samples[lastIndex]
-	adjacentWh := min(r.computeRise(samples, firstIndex, channel), r.computeRise(samples, lastIndex+1, channel))
+	beforeWh, afterWh := r.computeRise(samples, firstIndex, channel), r.computeRise(samples, lastIndex+1, channel)
+	adjacentWh := min(beforeWh, afterWh)
+	if firstIndex == 0 || lastIndex+1 == len(samples) {
+		adjacentWh = max(beforeWh, afterWh) // Only one of them exists.
+	}
 	return r.computeChange(roundRegister(from.channels[channel]), roundRegister(to.channels[channel])) >
 		maxUnconfirmedWh+maxJumpFactor*max(adjacentWh, 0)*int64(to.Interval-from.Interval)
 }
