@@ -543,5 +543,6 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [volatile-total-ignores-merge](bug-volatile-total-ignores-merge.md) | A total beyond the memory cap ignored the reports of other replicas |
 | [whole-cost-refuses-file](bug-whole-cost-refuses-file.md) | Two true rows of `2,150` cost a whole file |
 | [window-ignores-longer-round-trip](bug-window-ignores-longer-round-trip.md) | A backlog drained ten times slower after the backhaul's round trip had grown |
+| [withdrawn-return-undoes-change](bug-withdrawn-return-undoes-change.md) | The withdrawn return of a temporary feeder undid a later change |
 | [withdrawn-rewiring-returns](bug-withdrawn-rewiring-returns.md) | A withdrawn change of a feeder or name undid a later one |
 | [wrong-responses-never-requested-again](bug-wrong-responses-never-requested-again.md) | A total stayed pending after its wrong holders were correct again |

@@ -71,17 +71,22 @@ func (g *Group) withdrawFields(change *rpc.SiteChange, earliest uint32) {
 		return
 	}
 	stored, history := g.SiteChanges[index], site.BuildHistory(g.SiteChanges)
-	previous, settled := history.FindSite(change.FirstInterval-1), history.FindSite(earliest-1)
 	isWithdrawn := stored.Name+stored.Feeder+stored.Substation == "" && !stored.ClearsFeeder
-	withdrawField := func(value, storedValue *string, previousValue, settledValue string) {
-		isRepeated := isWithdrawn && previousValue == settledValue
-		if *value != "" && *value == previousValue && (isRepeated || *storedValue != "" && *storedValue != *value) {
+	withdrawField := func(value, storedValue *string, getField func(*site.Site) string) {
+		if *value == "" || *value != getField(history.FindSite(change.FirstInterval-1)) {
+			return
+		}
+		mayPostpone := slices.ContainsFunc(history, func(s site.Site) bool {
+			return earliest <= s.FirstInterval && s.FirstInterval < change.FirstInterval &&
+				getField(history.FindSite(s.FirstInterval-1)) != *value
+		})
+		if *storedValue != "" && *storedValue != *value || !mayPostpone && (isWithdrawn || *storedValue == *value) {
 			*value, *storedValue = "", ""
 		}
 	}
-	withdrawField(&change.Name, &stored.Name, previous.Name, settled.Name)
-	withdrawField(&change.Feeder, &stored.Feeder, previous.Feeder, settled.Feeder)
-	withdrawField(&change.Substation, &stored.Substation, previous.Substation, settled.Substation)
+	withdrawField(&change.Name, &stored.Name, func(s *site.Site) string { return s.Name })
+	withdrawField(&change.Feeder, &stored.Feeder, func(s *site.Site) string { return s.Feeder })
+	withdrawField(&change.Substation, &stored.Substation, func(s *site.Site) string { return s.Substation })
 }
 
 func validateSiteChange(group *Group, change *rpc.SiteChange) error {

@@ -77,3 +77,21 @@ func TestPostponedSiteChangeIsKept(t *testing.T) {
 		t.Errorf("the site is %v, expected Birch on f2", actual)
 	}
 }
+
+func TestReturnOfATemporarySiteChangeCanBeWithdrawnOrPostponed(t *testing.T) {
+	for expected, changes := range map[string][]*rpc.SiteChange{
+		"f3": {
+			{FirstInterval: 150, Feeder: "f0"}, {FirstInterval: 200, Feeder: "f0"}, {FirstInterval: 140, Feeder: "f3"},
+		},
+		"f0": {
+			{FirstInterval: 300, Feeder: "f0"}, {FirstInterval: 300, Feeder: "f0"}, {FirstInterval: 200, Feeder: "f2"},
+		},
+	} {
+		c := centertest.NewProvisionedCenter(centertest.NewSpec(0, 20))
+		temporary := []*rpc.SiteChange{{FirstInterval: 150, Feeder: "f2"}, {FirstInterval: 200, Feeder: "f0"}}
+		schemetest.Must(c.CommitChange(&rpc.ApplyRequest{SiteChanges: append(temporary, changes...)}))
+		if actual := findSite(c, 300).Feeder; actual != expected {
+			t.Errorf("the feeder is %q, expected %q", actual, expected)
+		}
+	}
+}
