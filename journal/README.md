@@ -254,6 +254,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [gmt-suffix-in-london](bug-gmt-suffix-in-london.md) | Times that end in `GMT` were refused on a device in London |
 | [header-without-wh](bug-header-without-wh.md) | Lines under a header in W, kW or `[kWh]` were read as Wh |
 | [held-totals-coverage-100](bug-held-totals-coverage-100.md) | A held total had `enrolled_count` 0 |
+| [hidden-rows-spare-low-sample](bug-hidden-rows-spare-low-sample.md) | A stale last row became the baseline of the next file |
 | [hourly-rows-recorded](bug-hourly-rows-recorded.md) | Hourly rows were recorded as single intervals |
 | [idle-leader-delays-receipt](bug-idle-leader-delays-receipt.md) | An idle leader gave the receipt for a repeated report up to 30 s late |
 | [idle-register-refuses-forever](bug-idle-register-refuses-forever.md) | One or two bad samples of an idle register still ended a meter's readings |
@@ -263,13 +264,14 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [import-drops-missing-meters](bug-import-drops-missing-meters.md) | An imported withheld row lost its missing meters |
 | [irregular-row-defeats-file-checks](bug-irregular-row-defeats-file-checks.md) | One irregular row defeated each of three checks of a readings file |
 | [jitter-collapses-window](bug-jitter-collapses-window.md) | Wide jitter with loss kept the window at one request |
-| [jump-before-low-run](bug-jump-before-low-run.md) | A true jump at the end of a file hides a later bad run |
+| [jump-before-low-run](bug-jump-before-low-run.md) | A true jump hid a later bad run |
 | [k3-dark-meter-stays-missing](bug-k3-dark-meter-stays-missing.md) | A meter that was dark during a move or a change of replicas stayed missing |
 | [kept-replica-relays-to-old-leader](bug-kept-replica-relays-to-old-leader.md) | After a move, a replica without the center relayed reports to the old leader |
 | [killed-export-then-move](bug-killed-export-then-move.md) | The export repeated rows if it was killed and its day file was then moved away |
 | [large-rising-spike-refuses-forever](bug-large-rising-spike-refuses-forever.md) | Two wrong lines in an idle register ended a meter's readings |
 | [large-row-disables-comma-check](bug-large-row-disables-comma-check.md) | One row of `10,412` made every `1,412` count as 1 Wh |
 | [last-holder-misses-deadline](bug-last-holder-misses-deadline.md) | Four losses of the last needed holder made a total miss its deadline |
+| [late-cancellation-retires-split](bug-late-cancellation-retires-split.md) | A split's cancellation that was signed late retired the split's meters |
 | [late-closure-lacks-backfill](bug-late-closure-lacks-backfill.md) | A closure over 7 days after an expiry lost totals without a refusal |
 | [late-failure-probation](bug-late-failure-probation.md) | A corrupt report in a late total put the healthy meters on probation |
 | [late-import-keeps-backup-feeder](bug-late-import-keeps-backup-feeder.md) | A total that is published again before its import gets the backup's feeder (partly open) |
@@ -294,6 +296,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [long-query-aborted](bug-long-query-aborted.md) | A query that computed for 90 s was aborted over HTTP/2 |
 | [long-row-accepted](bug-long-row-accepted.md) | A number with an unquoted comma was cut at the comma |
 | [lost-disks-recover-late](bug-lost-disks-recover-late.md) | Totals recovered too late after the loss of every fog disk |
+| [low-sample-refuses-true-rows](bug-low-sample-refuses-true-rows.md) | A low sample near the end of a file cost the true rows before it |
 | [majority-waits-for-overdue-total](bug-majority-waits-for-overdue-total.md) | Three healthy replicas of five replaced a leader without the center only after the deadline |
 | [majority-without-meters-keeps-mesh](bug-majority-without-meters-keeps-mesh.md) | A majority that heard no meter kept the mesh from the replica that heard them all |
 | [malformed-report-finalizes](bug-malformed-report-finalizes.md) | A malformed report made an earlier, correct total undecodable |
@@ -359,6 +362,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [paused-meter-stale-manifest](bug-paused-meter-stale-manifest.md) | A paused meter took a stale manifest as current, and lost its readings since a rotation |
 | [planner-passes-refused-proposal](bug-planner-passes-refused-proposal.md) | The authority can refuse a proposal that the planner has passed (K18, open) |
 | [planner-refuses-missed-merge-remedy](bug-planner-refuses-missed-merge-remedy.md) | After a missed merge, the planner refused the prescribed rotation |
+| [postponed-rewiring-dropped](bug-postponed-rewiring-dropped.md) | A postponed feeder change was dropped |
 | [previous-archive-hides-removal](bug-previous-archive-hides-removal.md) | Two fixes of the rule `holders` missed what the fourth release had signed |
 | [previous-missed-file-lacks-backfill](bug-previous-missed-file-lacks-backfill.md) | A missed amendment of the fourth release prevented the backfill |
 | [previous-missed-move-one-sided](bug-previous-missed-move-one-sided.md) | A missed move of the fourth release stayed one-sided after the upgrade |
@@ -404,6 +408,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [replacement-outlasts-holder-rule](bug-replacement-outlasts-holder-rule.md) | The replacement of an unapplied epoch kept its keys beyond the rule `holders` |
 | [requests-starve-sync-replies](bug-requests-starve-sync-replies.md) | Requests to meters without a roster starved the replies that bring it |
 | [resend-accepts-refused-registers](bug-resend-accepts-refused-registers.md) | A resend after a restart recorded the register readings that had been refused |
+| [reset-across-closure](bug-reset-across-closure.md) | A reset carried a missed cancellation across the closure |
 | [reset-cancels-applied-split](bug-reset-cancels-applied-split.md) | A reset that cancelled a scheduled split later stopped both neighborhoods |
 | [reset-carries-one-side-of-a-move](bug-reset-carries-one-side-of-a-move.md) | A reset left a moved meter in two neighborhoods, or in none |
 | [reset-changes-final-rollups](bug-reset-changes-final-rollups.md) | A reset after a forged closure changes final roll-ups |
@@ -541,5 +546,6 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [volatile-total-ignores-merge](bug-volatile-total-ignores-merge.md) | A total beyond the memory cap ignored the reports of other replicas |
 | [whole-cost-refuses-file](bug-whole-cost-refuses-file.md) | Two true rows of `2,150` cost a whole file |
 | [window-ignores-longer-round-trip](bug-window-ignores-longer-round-trip.md) | A backlog drained ten times slower after the backhaul's round trip had grown |
+| [withdrawn-return-undoes-change](bug-withdrawn-return-undoes-change.md) | The withdrawn return of a temporary feeder undid a later change |
 | [withdrawn-rewiring-returns](bug-withdrawn-rewiring-returns.md) | A withdrawn change of a feeder or name undid a later one |
 | [wrong-responses-never-requested-again](bug-wrong-responses-never-requested-again.md) | A total stayed pending after its wrong holders were correct again |
