@@ -12,4 +12,4 @@ A roster that the center has stored since that last poll is still unknown to it.
 
 **Cost.** During a center outage, a meter keeps and retries a report under a wrong epoch. The ack's generation still starts its sync.
 
-**Tests.** `TestLeaderThatHasMissedAResetCostsNoReading` in `internal/verify/simtest` and `TestWrongEpochNeedsARecentResponseOfTheCenter` in `internal/fog/node` fail without the fix.
+**Tests.** `TestLeaderThatHasMissedAResetCostsNoReading` in `internal/verify/simtest` and `TestWrongEpochNeedsARecentResponseOfTheCenter` in `internal/fog/node` fail without the fix, the first for 12 of 12 seeds without a NAT and for none behind one.

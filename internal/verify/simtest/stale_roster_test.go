@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// fog0 and fog2 miss the reset that revokes a scheduled epoch. The meters get it from fog1, and then reach only those two.
+// fog0 and fog2 miss the reset that revokes a scheduled epoch. The meters get it from fog1, and then lose fog1.
 func TestLeaderThatHasMissedAResetCostsNoReading(t *testing.T) {
 	for name, natTimeout := range map[string]time.Duration{"direct": 0, "nat": mediumTiming.Cutoff * 2 / 3} {
 		runForSeeds(t, name, 2, func(t *testing.T, plan Plan) {
