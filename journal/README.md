@@ -254,6 +254,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [gmt-suffix-in-london](bug-gmt-suffix-in-london.md) | Times that end in `GMT` were refused on a device in London |
 | [header-without-wh](bug-header-without-wh.md) | Lines under a header in W, kW or `[kWh]` were read as Wh |
 | [held-totals-coverage-100](bug-held-totals-coverage-100.md) | A held total had `enrolled_count` 0 |
+| [hidden-rows-spare-low-sample](bug-hidden-rows-spare-low-sample.md) | A stale last row became the baseline of the next file |
 | [hourly-rows-recorded](bug-hourly-rows-recorded.md) | Hourly rows were recorded as single intervals |
 | [idle-leader-delays-receipt](bug-idle-leader-delays-receipt.md) | An idle leader gave the receipt for a repeated report up to 30 s late |
 | [idle-register-refuses-forever](bug-idle-register-refuses-forever.md) | One or two bad samples of an idle register still ended a meter's readings |
@@ -270,6 +271,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [large-rising-spike-refuses-forever](bug-large-rising-spike-refuses-forever.md) | Two wrong lines in an idle register ended a meter's readings |
 | [large-row-disables-comma-check](bug-large-row-disables-comma-check.md) | One row of `10,412` made every `1,412` count as 1 Wh |
 | [last-holder-misses-deadline](bug-last-holder-misses-deadline.md) | Four losses of the last needed holder made a total miss its deadline |
+| [late-cancellation-retires-split](bug-late-cancellation-retires-split.md) | A split's cancellation that was signed late retired the split's meters |
 | [late-closure-lacks-backfill](bug-late-closure-lacks-backfill.md) | A closure over 7 days after an expiry lost totals without a refusal |
 | [late-failure-probation](bug-late-failure-probation.md) | A corrupt report in a late total put the healthy meters on probation |
 | [late-import-keeps-backup-feeder](bug-late-import-keeps-backup-feeder.md) | A total that is published again before its import gets the backup's feeder (partly open) |
@@ -294,6 +296,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [long-query-aborted](bug-long-query-aborted.md) | A query that computed for 90 s was aborted over HTTP/2 |
 | [long-row-accepted](bug-long-row-accepted.md) | A number with an unquoted comma was cut at the comma |
 | [lost-disks-recover-late](bug-lost-disks-recover-late.md) | Totals recovered too late after the loss of every fog disk |
+| [low-sample-refuses-true-rows](bug-low-sample-refuses-true-rows.md) | A low sample near the end of a file cost the true rows before it |
 | [majority-waits-for-overdue-total](bug-majority-waits-for-overdue-total.md) | Three healthy replicas of five replaced a leader without the center only after the deadline |
 | [majority-without-meters-keeps-mesh](bug-majority-without-meters-keeps-mesh.md) | A majority that heard no meter kept the mesh from the replica that heard them all |
 | [malformed-report-finalizes](bug-malformed-report-finalizes.md) | A malformed report made an earlier, correct total undecodable |
@@ -485,6 +488,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [split-blocks-rotation](bug-split-blocks-rotation.md) | An outstanding split blocked every rotation of its source |
 | [stale-count-above-floor](bug-stale-count-above-floor.md) | A total kept its old count after it had met its floor |
 | [stale-freeze-omits-receipts](bug-stale-freeze-omits-receipts.md) | A report got a receipt after its total had been proposed without it |
+| [stale-leader-drops-readings](bug-stale-leader-drops-readings.md) | A leader that had missed a reset made meters drop their readings |
 | [stale-register-file](bug-stale-register-file.md) | A register file that ended in a repeated old sample gave readings of 0 Wh |
 | [stale-replica-confirms-old-epoch](bug-stale-replica-confirms-old-epoch.md) | A fog node without the center confirmed a replaced epoch |
 | [stall-inflates-nat-timeout](bug-stall-inflates-nat-timeout.md) | After a stall, a leader that was cut from its meters delayed a total by over 3 s |
@@ -544,5 +548,6 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [volatile-total-ignores-merge](bug-volatile-total-ignores-merge.md) | A total beyond the memory cap ignored the reports of other replicas |
 | [whole-cost-refuses-file](bug-whole-cost-refuses-file.md) | Two true rows of `2,150` cost a whole file |
 | [window-ignores-longer-round-trip](bug-window-ignores-longer-round-trip.md) | A backlog drained ten times slower after the backhaul's round trip had grown |
+| [withdrawn-return-undoes-change](bug-withdrawn-return-undoes-change.md) | The withdrawn return of a temporary feeder undid a later change |
 | [withdrawn-rewiring-returns](bug-withdrawn-rewiring-returns.md) | A withdrawn change of a feeder or name undid a later one |
 | [wrong-responses-never-requested-again](bug-wrong-responses-never-requested-again.md) | A total stayed pending after its wrong holders were correct again |
