@@ -155,6 +155,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [bad-line-ends-meter](bug-bad-line-ends-meter.md) | A line such as `null,null,null,null` ended the meter |
 | [bad-run-at-file-boundary](bug-bad-run-at-file-boundary.md) | A bad run at the boundary of two register files gave wrong readings |
 | [bad-run-at-file-start](bug-bad-run-at-file-start.md) | A bad run in the first rows of a register file gave wrong readings |
+| [builds-delay-real-time-tests](bug-builds-delay-real-time-tests.md) | Builds ran beside the tests with real-time deadlines |
 | [burst-collapses-mesh](bug-burst-collapses-mesh.md) | The unasked reports collapsed a multi-hop mesh in every interval |
 | [cached-missing-forward-route](bug-cached-missing-forward-route.md) | A fog node cached that a leaving meter had no destination |
 | [cancellation-advances-join](bug-cancellation-advances-join.md) | A cancellation brought a second move forward without the rule `overlap` |
@@ -348,6 +349,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [open-interval-line](bug-open-interval-line.md) | A line for the interval that had just opened was accepted |
 | [outage-end-noticed-late](bug-outage-end-noticed-late.md) | The drain of a backlog began up to 7.5 s after the link's return |
 | [outage-end-omits-paused-meters](bug-outage-end-omits-paused-meters.md) | Behind a NAT, the totals of a center outage lacked live meters |
+| [outage-test-ends-before-meter-event](bug-outage-test-ends-before-meter-event.md) | The outage test resumed the fog nodes before a meter had noticed |
 | [outage-unanswered-manifests](bug-outage-unanswered-manifests.md) | In an outage of the center, no manifest request got a reply |
 | [overwritten-day-file-loses-rows](bug-overwritten-day-file-loses-rows.md) | A day file that was put back over a newer one lost the newer one's rows |
 | [p1-pipe-never-reopened](bug-p1-pipe-never-reopened.md) | A `--p1` meter kept reading a deleted pipe |
@@ -503,8 +505,6 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [stuck-totals-block-older](bug-stuck-totals-block-older.md) | 32 frozen totals that lacked holders blocked every older one |
 | [suspects-delay-second-total](bug-suspects-delay-second-total.md) | A total that waited for its suspects was pending at its deadline |
 | [sync-livelock](bug-sync-livelock.md) | A new leader's sync never ended if a follower held over 2 MiB of settled reports |
-| [builds-delay-real-time-tests](bug-builds-delay-real-time-tests.md) | Builds ran beside the tests with real-time deadlines |
-| [outage-test-ends-before-meter-event](bug-outage-test-ends-before-meter-event.md) | The outage test resumed the fog nodes before a meter had noticed |
 | [tests-race-on-busy-cores](bug-tests-race-on-busy-cores.md) | Tests of the center and the operator's tools failed on busy cores |
 | [thousands-point](bug-thousands-point.md) | `1.412` in a column of whole Wh was read as 1 Wh |
 | [timing-edit-diverges-replicas](bug-timing-edit-diverges-replicas.md) | An edited `timing.cutoff` gave one total two final outcomes |
