@@ -16,6 +16,14 @@ The models that tested the fixes left these. [scenarios/finds](../scenarios/find
 - From the code: a reset that is planned for a time before a scheduled closure, and signed so late that it follows it, may still [carry a missed cancellation](bug-reset-across-closure.md) across it.
 - From the code: repeating a move during a restore needs `--force` if the destination shares no replica that the backup counts as known. Three moves that shared one were repeated without it on real processes.
 - From the code: keys that the fourth release marked as used after a missed reset still need `stale-key`.
+- From the code: a power loss may make a restored center node count its next run as its first, in which it accepts a fog node of a later restore.
+- From the code: signing an old reset again marks later rosters as resets, which would skip `checkClosures`.
+- From the code: a quarantine that a fog node has retained for a restore may outlast its 96 intervals of probation.
+- From the code: if most meter clocks are wrong and one is only partly corrected, that meter may send a mislabelled reading.
+- In a unit test, a stale or replayed run in short register files with large loads gave wrong readings that `f79cc81e` refused.
+- With five replicas behind a NAT and meters that reach only the replaced leader, totals take 7.2 s, against 3.4 s at `f79cc81e`, for a deadline of 9 s.
+- One of 18 simulated seeds with a NAT, 2% loss and intervals of 2 s omitted a meter after an outage. It had only the first fix of [short-interval-seals-early](bug-short-interval-seals-early.md).
+- Nobody has run a restore across `center rotate-keys`, or a late-signed change with `--cancel-scheduled` before a split.
 - Seed 9301370 of `TestSeeds` has a late total with relays on 50 kbit/s.
 - In one run each of `links/channel-after-outage.yaml` on stalled cores, the backhaul carried 2.63 MB, against 1.22 MB at `ea56f9d`.
 - With about 60% of the CPU time stolen by the host, `TestStepOfTheLeadersClockIsOutvotedAndReported`, `TestDashboardAndMetersExplainAnOutage`, `TestGridManual` and `TestLinks/relays` failed.

@@ -125,6 +125,9 @@ These were read, not run.
 | The rest of `stale_followers_test.go`, `unserved_meters_test.go`, `unfetched_readings_test.go` and `stalled_source_test.go` | Expected failures are ordinary tests | Stricter: the same plans and seeds, and more cases. |
 | simtest's `history.go` | A later neighborhood is checked from its first interval | As strict: it has no earlier totals, and the old form could not observe one at all. |
 | privacytest's `operator_test.go`; the tests of `clock`, `consensus` and `export`; the harnesses of the fog and the meter | New signatures, helpers and cases | As strict. The fog's lie about the time is the same. |
-| `268bcc21` | A simulated meter's roster is confirmed for one more interval | Easier, and stays: a test shows that a real meter has that confirmation. The scenarios no longer reach the collapse by syncs, which is a known issue without a test. |
+| `268bcc21` | A simulated meter's roster is confirmed for one more interval | Easier, and stays: a test shows that a real meter has that confirmation. The scenarios no longer reach the collapse by syncs, which is the known issue `relays-keep-backlog`. |
 | `1c792ab0` | Multi-hop meters act at their events' due times | Easier only while the simulator stalls, which real meters do not do together. Limits and recorded times are unchanged. Read only. |
 | `cc0ea115` | CI runs three stages | As strict: each of the 126 packages runs once, and a failed stage fails the run. |
+| `outage.js` | The overdue count is bounded by the elapsed time; the outage lasts until two meters report it | The count is stricter than its first form, 3 to 9. The meters get up to 30 s more, for an event that has no promised time. |
+| operationstest's builds, and a fourth stage | Each program is built once, before any cluster | As strict: the same programs and checks. |
+| `offline-backup.sh`, `mistakes.sh` and `fogsum-trial`, as narrowed above | The second reader's own changes | Read by the lead model: each only adds a check or readings. |
