@@ -404,6 +404,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [renewal-blocks-route-update](bug-renewal-blocks-route-update.md) | Meters fetched no route for a day after a renewal |
 | [repaired-meter-requarantined](bug-repaired-meter-requarantined.md) | A wrong report in a provisional total kept a repaired meter out |
 | [repeated-restore-keeps-cursors](bug-repeated-restore-keeps-cursors.md) | A repeated restore kept feed cursors valid |
+| [repeated-return-dropped](bug-repeated-return-dropped.md) | A repeated return to the present feeder was dropped |
 | [replaced-centers-strand-fog](bug-replaced-centers-strand-fog.md) | Replacing every center node cut the running fog nodes off |
 | [replaced-leader-keeps-meters](bug-replaced-leader-keeps-meters.md) | Behind a NAT, a replaced leader resumed its collection |
 | [replaced-node-blocks-signed-file](bug-replaced-node-blocks-signed-file.md) | Replacing a substation's fog node made a signed file unusable |
@@ -499,8 +500,10 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [stall-shortens-round-trip](bug-stall-shortens-round-trip.md) | A short stall of the leader made a whole mesh late |
 | [stalled-client-blocks-all-queries](bug-stalled-client-blocks-all-queries.md) | Two stalled clients blocked every query of a node for 60 s |
 | [stalled-download-never-restarts](bug-stalled-download-never-restarts.md) | A meter that went dark in a download never found its move |
+| [stalled-neighbor-delays-totals](bug-stalled-neighbor-delays-totals.md) | Holders that report but never respond delay the other neighborhoods of their collector |
 | [stalled-retries-fill-window](bug-stalled-retries-fill-window.md) | The retries of stalled totals kept older ones from their holders |
 | [stopped-fog-misses-new-centers](bug-stopped-fog-misses-new-centers.md) | A fog node that missed the replacement of every center node stayed cut off |
+| [stored-rows-clear-low-run](bug-stored-rows-clear-low-run.md) | A small low run soon after a large load gives a wrong reading |
 | [stuck-register-gives-wrong-reading](bug-stuck-register-gives-wrong-reading.md) | A register that stayed at a bad value gave readings without its energy |
 | [stuck-totals-block-older](bug-stuck-totals-block-older.md) | 32 frozen totals that lacked holders blocked every older one |
 | [suspects-delay-second-total](bug-suspects-delay-second-total.md) | A total that waited for its suspects was pending at its deadline |

@@ -24,6 +24,8 @@ The models that tested the fixes left these. [scenarios/finds](../scenarios/find
 - With five replicas behind a NAT and meters that reach only the replaced leader, totals take 7.2 s, against 3.4 s at `f79cc81e`, for a deadline of 9 s.
 - One of 18 simulated seeds with a NAT, 2% loss and intervals of 2 s omitted a meter after an outage. It had only the first fix of [short-interval-seals-early](bug-short-interval-seals-early.md).
 - Nobody has run a restore across `center rotate-keys`, or a late-signed change with `--cancel-scheduled` before a split.
+- When the two halves of a neighborhood's holders swapped their silence, no stalled total was published within 20 intervals, also at `f79cc81e`.
+- Three sequences of postponed and withdrawn feeder changes leave a feeder that was not meant, also at `f79cc81e`. Each is also a valid postponement.
 - Seed 9301370 of `TestSeeds` has a late total with relays on 50 kbit/s.
 - In one run each of `links/channel-after-outage.yaml` on stalled cores, the backhaul carried 2.63 MB, against 1.22 MB at `ea56f9d`.
 - With about 60% of the CPU time stolen by the host, `TestStepOfTheLeadersClockIsOutvotedAndReported`, `TestDashboardAndMetersExplainAnOutage`, `TestGridManual` and `TestLinks/relays` failed.

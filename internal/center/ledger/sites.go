@@ -71,7 +71,8 @@ func (g *Group) withdrawFields(change *rpc.SiteChange, earliest uint32) {
 		return
 	}
 	stored, history := g.SiteChanges[index], site.BuildHistory(g.SiteChanges)
-	isWithdrawn := stored.Name+stored.Feeder+stored.Substation == "" && !stored.ClearsFeeder
+	// Without a withdrawn change before it, an equal change is a repeated command, and no withdrawal of a return.
+	wasWithdrawn, followsWithdrawal := isWithdrawn(stored), slices.ContainsFunc(g.SiteChanges[1:index], isWithdrawn)
 	withdrawField := func(value, storedValue *string, getField func(*site.Site) string) {
 		if *value == "" || *value != getField(history.FindSite(change.FirstInterval-1)) {
 			return
@@ -80,13 +81,18 @@ func (g *Group) withdrawFields(change *rpc.SiteChange, earliest uint32) {
 			return earliest <= s.FirstInterval && s.FirstInterval < change.FirstInterval &&
 				getField(history.FindSite(s.FirstInterval-1)) != *value
 		})
-		if *storedValue != "" && *storedValue != *value || !mayPostpone && (isWithdrawn || *storedValue == *value) {
+		if *storedValue != "" && *storedValue != *value ||
+			!mayPostpone && (wasWithdrawn || followsWithdrawal && *storedValue == *value) {
 			*value, *storedValue = "", ""
 		}
 	}
 	withdrawField(&change.Name, &stored.Name, func(s *site.Site) string { return s.Name })
 	withdrawField(&change.Feeder, &stored.Feeder, func(s *site.Site) string { return s.Feeder })
 	withdrawField(&change.Substation, &stored.Substation, func(s *site.Site) string { return s.Substation })
+}
+
+func isWithdrawn(stored *rpc.SiteChange) bool {
+	return stored.Name+stored.Feeder+stored.Substation == "" && !stored.ClearsFeeder
 }
 
 func validateSiteChange(group *Group, change *rpc.SiteChange) error {

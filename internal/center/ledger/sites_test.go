@@ -9,6 +9,7 @@ import (
 	"fogsum.example/fogsum/internal/center/site"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 func TestSiteChangesAccumulateInOrderOfTime(t *testing.T) {
@@ -87,11 +88,37 @@ func TestReturnOfATemporarySiteChangeCanBeWithdrawnOrPostponed(t *testing.T) {
 			{FirstInterval: 300, Feeder: "f0"}, {FirstInterval: 300, Feeder: "f0"}, {FirstInterval: 200, Feeder: "f2"},
 		},
 	} {
-		c := centertest.NewProvisionedCenter(centertest.NewSpec(0, 20))
 		temporary := []*rpc.SiteChange{{FirstInterval: 150, Feeder: "f2"}, {FirstInterval: 200, Feeder: "f0"}}
-		schemetest.Must(c.CommitChange(&rpc.ApplyRequest{SiteChanges: append(temporary, changes...)}))
-		if actual := findSite(c, 300).Feeder; actual != expected {
+		if actual := findFeederAfter(append(temporary, changes...)...); actual != expected {
 			t.Errorf("the feeder is %q, expected %q", actual, expected)
 		}
 	}
+}
+
+// findFeederAfter returns the feeder of interval 300 after changes.
+func findFeederAfter(changes ...*rpc.SiteChange) string {
+	c := centertest.NewProvisionedCenter(centertest.NewSpec(0, 20))
+	schemetest.Must(c.CommitChange(&rpc.ApplyRequest{SiteChanges: changes}))
+	return findSite(c, 300).Feeder
+}
+
+func TestRepeatedReturnBeforeItsTemporarySiteChangeIsKept(t *testing.T) {
+	actual := findFeederAfter(&rpc.SiteChange{FirstInterval: 200, Feeder: "f0"},
+		&rpc.SiteChange{FirstInterval: 200, Feeder: "f0"}, &rpc.SiteChange{FirstInterval: 150, Feeder: "f2"})
+	if actual != "f0" {
+		t.Errorf("the feeder is %q, expected f0", actual)
+	}
+}
+
+// The third change equals the repeated withdrawal of TestWithdrawnSiteChangeUndoesNoLaterOne.
+func TestReturnAtTheTimeOfAWithdrawnSiteChangeIsKept(t *testing.T) {
+	knownbug.Expect(t, "repeated-return-dropped", `feeder is "f2"`, func() error {
+		actual := findFeederAfter(&rpc.SiteChange{FirstInterval: 200, Feeder: "f3"},
+			&rpc.SiteChange{FirstInterval: 200, Feeder: "f0"}, &rpc.SiteChange{FirstInterval: 200, Feeder: "f0"},
+			&rpc.SiteChange{FirstInterval: 150, Feeder: "f2"})
+		if actual != "f0" {
+			return fmt.Errorf("the feeder is %q, expected f0", actual)
+		}
+		return nil
+	})
 }

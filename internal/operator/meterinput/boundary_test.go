@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"fogsum.example/fogsum/internal/verify/knownbug"
 	"fogsum.example/fogsum/meter"
 )
 
@@ -124,6 +125,22 @@ func TestRowsBetweenTwoSpikesAreRecorded(t *testing.T) {
 	if client, _ := recordAcrossRestarts(t, true, rows[:20], rows[20:]); len(client.readings) != 33 {
 		t.Errorf("readings are %s, expected 33", client.formatReadings())
 	}
+}
+
+// The two true rows before the decrease are the shortest run that explains it.
+func TestSmallLowRunAfterALargeLoadGivesNoWrongReading(t *testing.T) {
+	truth := listSteadyRows(17, 412, 0)
+	for index := range truth {
+		truth[index].wh[0] += int64(min(index, 2)) * (20_000 - 412)
+	}
+	rows := slices.Clone(truth)
+	for index := 4; index < 7; index++ {
+		rows[index].wh[0] -= 5000
+	}
+	client, _ := recordAcrossRestarts(t, true, rows[:2], rows[2:6], rows[2:])
+	knownbug.Expect(t, "stored-rows-clear-low-run", "is wrong", func() error {
+		return checkReadings(truth, client.readings)
+	})
 }
 
 // interruptingStorage fails one commit.
