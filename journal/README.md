@@ -398,6 +398,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [relay-syncs-collapse-short-intervals](bug-relay-syncs-collapse-short-intervals.md) | With short intervals, an outage collapsed a mesh of relays for good |
 | [relays-repeat-requested-reports](bug-relays-repeat-requested-reports.md) | After an outage, relays sent each report twice, and the next totals were late |
 | [relisted-key-outlasts-holder-rule](bug-relisted-key-outlasts-holder-rule.md) | An epoch after an expiry kept a committee's keys beyond the rule `holders` |
+| [remaining-seeds](bug-remaining-seeds.md) | 40 of 100,000 random seeds still fail |
 | [remedy-blames-congested-meters](bug-remedy-blames-congested-meters.md) | On a congested link, the remedy was to retire healthy meters |
 | [renamed-holders-leave-early](bug-renamed-holders-leave-early.md) | A removal skipped the rules if its key was scheduled to join under another ID |
 | [renewal-after-long-expiry](bug-renewal-after-long-expiry.md) | A renewal over 7 days after the expiry lost the newest totals, or all |
