@@ -128,6 +128,7 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 | [independent-history-check](independent-history-check.md) | Clients' recorded histories under faults, checked against each promise. |
 | [history-harness-flags](history-harness-flags.md) | Why a second checker flagged totals that keep the promises. |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | CPU, latency and traffic before and after the bug fixes. |
+| [last-runs](last-runs.md) | Every campaign on the code after the bug fixes, with its failures. |
 | [baseline](baseline.md) | The first working cluster, which later versions are compared with. |
 | [prio3](prio3.md) | The cost of Prio3Sum, the peer. |
 | [scale](scale.md) | The bottlenecks of 2.4 million meters. |

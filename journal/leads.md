@@ -26,6 +26,7 @@ The models that tested the fixes left these. [scenarios/finds](../scenarios/find
 - Nobody has run a restore across `center rotate-keys`, or a late-signed change with `--cancel-scheduled` before a split.
 - When the two halves of a neighborhood's holders swapped their silence, no stalled total was published within 20 intervals, also at `f79cc81e`.
 - Three sequences of postponed and withdrawn feeder changes leave a feeder that was not meant, also at `f79cc81e`. Each is also a valid postponement.
+- Seed 97008 of the history harness has `state_regression` for three withheld totals that were then published with every meter.
 - Seed 9301370 of `TestSeeds` has a late total with relays on 50 kbit/s.
 - In one run each of `links/channel-after-outage.yaml` on stalled cores, the backhaul carried 2.63 MB, against 1.22 MB at `ea56f9d`.
 - With about 60% of the CPU time stolen by the host, `TestStepOfTheLeadersClockIsOutvotedAndReported`, `TestDashboardAndMetersExplainAnOutage`, `TestGridManual` and `TestLinks/relays` failed.
