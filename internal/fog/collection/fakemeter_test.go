@@ -16,6 +16,8 @@ type fakeMeter struct {
 	behavior string
 	// dropCount is the number of further report requests that are lost.
 	dropCount int
+	// delayedRequest is the first request to a meter with the behavior late-answer, which it answers with the second.
+	delayedRequest *wire.ReportRequest
 	// held lists the slots whose reports the meter holds as a head. parent is the head that has its own.
 	held   []int
 	parent wire.Header
@@ -64,6 +66,13 @@ func (h *harness) answerRequest(slot int, request wire.ReportRequest) {
 	case m.dropCount > 0:
 		m.dropCount--
 		return
+	case m.behavior == "late-answer" && m.delayedRequest == nil:
+		m.delayedRequest = &request
+		return
+	case m.behavior == "late-answer":
+		m.behavior = "live"
+		h.answerRequest(slot, *m.delayedRequest)
+		relayedSlots = m.fillAnswer(answer, request)
 	case m.behavior == "no-reading":
 	case m.behavior == "no-roster":
 		answer.AwaitsRoster = true
@@ -72,6 +81,9 @@ func (h *harness) answerRequest(slot int, request wire.ReportRequest) {
 		meter.HandleDatagram(wire.RelayedReportSize, meter.FinishExchange(request.Sequence))
 		return
 	case m.behavior == "invent-bundles":
+		answer.Cursor = request.Cursor
+		fallthrough
+	case m.behavior == "repeat-bundle":
 		answer.HeldCount, answer.Relayed = 65535, make([]byte, wire.MaxBundleCount*wire.RelayedReportSize)
 	case m.behavior == "invent-reports":
 		answer.HeldCount, answer.Relayed = 65535, make([]byte, wire.RelayedReportSize)

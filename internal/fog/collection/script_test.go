@@ -17,7 +17,7 @@ package collection_test
 //
 //	live | dark SLOTS               how they answer from now on, as do the commands on the next two lines
 //	no-reading | no-backlog | only-backlog | no-roster | no-clock SLOTS
-//	wrong-type | wrong-interval | invent-bundles | invent-reports | lose-bundles SLOTS
+//	wrong-type | wrong-interval | invent-bundles | invent-reports | lose-bundles | late-answer | repeat-bundle SLOTS
 //	drop SLOTS COUNT                that many report requests to each are lost
 //	head SLOT SLOTS                 it holds their reports, and they name it as their parent
 //	report SLOTS [PERIOD]           they send their report unasked, at once or one per PERIOD, and are not dark
@@ -126,7 +126,8 @@ func (s *script) applySetting(command string, arguments []string) (isKnown bool)
 	case "collector":
 		updateMeters(arguments[0], func(m *fakeMeter) { m.collector = uint8(parseInteger(arguments[1])) })
 	case "live", "dark", "no-reading", "no-backlog", "only-backlog", "no-roster", "no-clock",
-		"wrong-type", "wrong-interval", "invent-bundles", "invent-reports", "lose-bundles":
+		"wrong-type", "wrong-interval", "invent-bundles", "invent-reports", "lose-bundles", "late-answer",
+		"repeat-bundle":
 		updateMeters(arguments[0], func(m *fakeMeter) { m.behavior = command })
 	case "drop":
 		updateMeters(arguments[0], func(m *fakeMeter) { m.dropCount = parseInteger(arguments[1]) })
