@@ -87,6 +87,9 @@ type simulation struct {
 	armedEpisodes [triggerCount]int
 }
 
+// observeResult gets the result of every run, from any goroutine. The -digests flag replaces it.
+var observeResult = func(*Plan, Result) {}
+
 // Run executes plan. It writes a trace to traceOutput, unless that is nil.
 func Run(plan Plan, traceOutput io.Writer) Result {
 	return newSimulation(plan, traceOutput).runToEnd()
@@ -126,6 +129,7 @@ func (s *simulation) catchViolation(run func()) (result Result) {
 		}
 		s.counts["simulated_seconds"] = int(s.now.Seconds())
 		result.Digest, result.Counts = s.digest, s.counts
+		observeResult(&s.Plan, result)
 	}()
 	s.tracef("plan %+v", s.Plan)
 	run()

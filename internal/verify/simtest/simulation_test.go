@@ -30,6 +30,8 @@ func TestMain(m *testing.M) {
 	// continuously. The limit is for the full-size runs.
 	debug.SetGCPercent(1000)
 	debug.SetMemoryLimit(6 << 30)
+	flag.Parse()
+	defer recordDigests()()
 	m.Run()
 }
 
