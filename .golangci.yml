@@ -67,6 +67,19 @@ linters:
             - fogsum.example/fogsum/internal/platform/filelock
             - fogsum.example/fogsum/internal/platform/simhook
             - fogsum.example/fogsum/internal/platform/yamlfile
+        # Nor do the sources of `fogsum meter`.
+        meterinput:
+          list-mode: lax
+          files:
+            - "${base-path}/internal/meterinput/**"
+            - "!$test"
+          deny: [{pkg: fogsum.example/fogsum}, {pkg: google.golang.org/grpc}, {pkg: github.com/cockroachdb}]
+          allow:
+            - fogsum.example/fogsum/meter
+            - fogsum.example/fogsum/internal/crypto
+            - fogsum.example/fogsum/internal/meterinput
+            - fogsum.example/fogsum/internal/platform
+            - fogsum.example/fogsum/internal/protocol
         # Nor does an API client.
         client:
           list-mode: lax

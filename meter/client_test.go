@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/crypto/scheme"
-	"fogsum.example/fogsum/internal/operator/meterinput"
+	"fogsum.example/fogsum/internal/meterinput"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/meter"
 )

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"fogsum.example/fogsum/internal/operator/meterinput"
+	"fogsum.example/fogsum/internal/meterinput"
 	"fogsum.example/fogsum/internal/platform/nexthop"
 	"fogsum.example/fogsum/meter"
 )

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/crypto/scheme"
-	"fogsum.example/fogsum/internal/operator/energy"
+	"fogsum.example/fogsum/internal/meterinput/energy"
 	"fogsum.example/fogsum/internal/platform/table"
 )
 

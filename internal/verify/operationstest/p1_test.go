@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/client"
-	"fogsum.example/fogsum/internal/operator/dsmr"
-	"fogsum.example/fogsum/internal/operator/dsmr/dsmrtest"
+	"fogsum.example/fogsum/internal/meterinput/dsmr"
+	"fogsum.example/fogsum/internal/meterinput/dsmr/dsmrtest"
 )
 
 // exportP1Totals waits for three published totals.

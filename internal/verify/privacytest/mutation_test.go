@@ -79,10 +79,10 @@ var mutations = []struct{ rule, directory, pattern, replacement string }{
 	{"sign-next-key-last", "meter", "«n.canSignNextKey(s.manifest.NextKeyEpoch)»", "true"},
 	{"purge", "meter", "«change.Purge»", "false"},
 	{"supply", "meter", "«reading.Outage > reading.Duration/2»", "false"},
-	{"stated-duration", "internal/operator/meterinput", "«len(fields) == durationIndex»", "false"},
-	{"stated-outage", "internal/operator/meterinput", "} else if «len(fields) < len(names)» {", "false"},
+	{"stated-duration", "internal/meterinput", "«len(fields) == durationIndex»", "false"},
+	{"stated-outage", "internal/meterinput", "} else if «len(fields) < len(names)» {", "false"},
 	{
-		"raw-timer", "internal/operator/meterinput", "«candidate.clocks.Monotonic - t.start.clocks.Monotonic»",
+		"raw-timer", "internal/meterinput", "«candidate.clocks.Monotonic - t.start.clocks.Monotonic»",
 		"candidate.Time.Sub(t.start.Time)",
 	},
 	{"monotonic-counter", "meter", "«slices.Equal(stored, encodeCounter(value))»", "true"},

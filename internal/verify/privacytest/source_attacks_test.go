@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"time"
 
-	"fogsum.example/fogsum/internal/operator/dsmr"
-	"fogsum.example/fogsum/internal/operator/dsmr/dsmrtest"
-	"fogsum.example/fogsum/internal/operator/meterinput"
+	"fogsum.example/fogsum/internal/meterinput"
+	"fogsum.example/fogsum/internal/meterinput/dsmr"
+	"fogsum.example/fogsum/internal/meterinput/dsmr/dsmrtest"
 	"fogsum.example/fogsum/meter"
 )
 

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"time"
 
-	"fogsum.example/fogsum/internal/operator/energy"
+	"fogsum.example/fogsum/internal/meterinput/energy"
 	"fogsum.example/fogsum/meter"
 )
 

@@ -10,7 +10,7 @@ import (
 	"math"
 	"slices"
 
-	"fogsum.example/fogsum/internal/operator/energy"
+	"fogsum.example/fogsum/internal/meterinput/energy"
 	"fogsum.example/fogsum/meter"
 )
 

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"fogsum.example/fogsum/internal/operator/dsmr"
-	"fogsum.example/fogsum/internal/operator/dsmr/dsmrtest"
+	"fogsum.example/fogsum/internal/meterinput/dsmr"
+	"fogsum.example/fogsum/internal/meterinput/dsmr/dsmrtest"
 	"fogsum.example/fogsum/meter"
 )
 

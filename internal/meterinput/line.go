@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"fogsum.example/fogsum/internal/operator/energy"
+	"fogsum.example/fogsum/internal/meterinput/energy"
 )
 
 // wordsPattern matches a line with several fields, each of which starts with a letter.

@@ -12,8 +12,8 @@ import (
 	"testing/iotest"
 	"time"
 
-	"fogsum.example/fogsum/internal/operator/dsmr"
-	"fogsum.example/fogsum/internal/operator/dsmr/dsmrtest"
+	"fogsum.example/fogsum/internal/meterinput/dsmr"
+	"fogsum.example/fogsum/internal/meterinput/dsmr/dsmrtest"
 )
 
 var baseLines = []string{

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
-	"fogsum.example/fogsum/internal/operator/dsmr/dsmrtest"
+	"fogsum.example/fogsum/internal/meterinput/dsmr/dsmrtest"
 	"fogsum.example/fogsum/meter"
 )
 

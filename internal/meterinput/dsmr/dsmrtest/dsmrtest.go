@@ -8,7 +8,7 @@ import (
 	_ "time/tzdata" // for Europe/Amsterdam
 
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
-	"fogsum.example/fogsum/internal/operator/dsmr"
+	"fogsum.example/fogsum/internal/meterinput/dsmr"
 )
 
 var location = schemetest.Must(time.LoadLocation("Europe/Amsterdam"))

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"fogsum.example/fogsum/internal/operator/energy"
+	"fogsum.example/fogsum/internal/meterinput/energy"
 	"fogsum.example/fogsum/meter"
 )
 

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"fogsum.example/fogsum/internal/operator/energy"
+	"fogsum.example/fogsum/internal/meterinput/energy"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/meter"
 )

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"fogsum.example/fogsum/internal/operator/dsmr"
-	"fogsum.example/fogsum/internal/operator/energy"
+	"fogsum.example/fogsum/internal/meterinput/dsmr"
+	"fogsum.example/fogsum/internal/meterinput/energy"
 	"fogsum.example/fogsum/meter"
 )
 

@@ -11,7 +11,7 @@ import (
 
 	"go.bug.st/serial"
 
-	"fogsum.example/fogsum/internal/operator/dsmr"
+	"fogsum.example/fogsum/internal/meterinput/dsmr"
 	"fogsum.example/fogsum/meter"
 )
 

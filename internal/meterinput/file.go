@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"fogsum.example/fogsum/internal/operator/energy"
+	"fogsum.example/fogsum/internal/meterinput/energy"
 	"fogsum.example/fogsum/internal/platform/table"
 	"fogsum.example/fogsum/meter"
 )
