@@ -53,6 +53,7 @@ func (s *adminServer) GetRevision(ctx context.Context, _ *rpc.GetRevisionRequest
 	response := &rpc.GetRevisionResponse{}
 	return response, s.serveOperator(ctx, func() error {
 		response.ChangeCount, response.MembershipIndex = s.getState().Metadata.ChangeCount, s.raft.GetMembershipIndex()
+		response.ClusterVersion = uint32(s.getState().GetVersion())
 		return nil
 	})
 }

@@ -235,7 +235,7 @@ func (c *cluster) encodeHistoryInterval(interval uint32) []byte {
 			Neighborhood: number, Interval: interval, Record: record.Encode(),
 		})
 	}
-	return ledger.EncodeCommand(&ledgerpb.Command{
+	return ledger.New(outcome.Signer{Deployment: c.Deployment}).EncodeCommand(&ledgerpb.Command{
 		Kind: &ledgerpb.Command_ImportOutcomes{ImportOutcomes: request},
-	}, c.Deployment, settledAt)
+	}, settledAt)
 }

@@ -55,7 +55,7 @@ func (n *node) checkReady() error {
 
 // proposeCommand is the node's service.ProposeFunc.
 func (n *node) proposeCommand(ctx context.Context, command *ledgerpb.Command) (*ledger.Result, error) {
-	applied, err := n.raft.Propose(ctx, ledger.EncodeCommand(command, n.config.Deployment, n.now()))
+	applied, err := n.raft.Propose(ctx, n.service.Ledger().EncodeCommand(command, n.now()))
 	if err != nil {
 		return nil, err
 	}

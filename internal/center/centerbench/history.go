@@ -68,7 +68,7 @@ func (f *fleet) encodeImport(interval uint32) []byte {
 		})
 	}
 	command := &ledgerpb.Command{Kind: &ledgerpb.Command_ImportOutcomes{ImportOutcomes: request}}
-	return ledger.EncodeCommand(command, f.Deployment, now)
+	return ledger.New(outcome.Signer{Deployment: f.Deployment}).EncodeCommand(command, now)
 }
 
 // measureQueries times queries through the HTTPS client, each on other data than the last.

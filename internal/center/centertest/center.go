@@ -42,7 +42,10 @@ func NewFleetCenter(store *keyvaluetest.MemoryStore, fleet *Fleet) *Center {
 // NewProvisionedCenter returns a center with the registered fog nodes 0 to 5, and a
 // neighborhood for each of specs. Neighborhood k has the replicas k, k+1 and k+2.
 func NewProvisionedCenter(specs ...roster.Spec) *Center {
-	c := NewCenter(keyvaluetest.NewMemoryStore())
+	return NewCenter(keyvaluetest.NewMemoryStore()).provision(specs)
+}
+
+func (c *Center) provision(specs []roster.Spec) *Center {
 	change := &rpc.ApplyRequest{FogNodes: NewFogNodes(6)}
 	for _, spec := range specs {
 		number := spec.Neighborhood
@@ -86,7 +89,7 @@ func (c *Center) CommitEntry(entry []byte) any {
 
 // ProposeCommand is a service.ProposeFunc.
 func (c *Center) ProposeCommand(_ context.Context, command *ledgerpb.Command) (*ledger.Result, error) {
-	return ledger.UnwrapResult(c.CommitEntry(ledger.EncodeCommand(command, c.Deployment, c.Now)))
+	return ledger.UnwrapResult(c.CommitEntry(c.Ledger().EncodeCommand(command, c.Now)))
 }
 
 // ExpireIntervals commits one Expire command, and returns the number of intervals that it withheld.

@@ -176,7 +176,7 @@ func FuzzApply(f *testing.F) {
 			},
 		},
 	} {
-		f.Add(ledger.EncodeCommand(command, base.Deployment, base.Deployment.Timing.CloseTime(776))[1:])
+		f.Add(base.Ledger().EncodeCommand(command, base.Deployment.Timing.CloseTime(776))[1:])
 	}
 	f.Fuzz(func(t *testing.T, command []byte) {
 		c := centertest.NewCenter(base.Store.Clone())

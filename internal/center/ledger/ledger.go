@@ -15,17 +15,12 @@ package ledger
 import (
 	"fmt"
 	"sync/atomic"
-	"time"
 
 	"fogsum.example/fogsum/internal/center/keyvalue"
-	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/clusterversion"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/rpc"
-	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
-
-// formatVersion is the first byte of a command, and the version of the records.
-const formatVersion = 4
 
 // Ledger implements consensus.StateMachine.
 type Ledger struct {
@@ -87,12 +82,6 @@ func New(signer outcome.Signer) *Ledger {
 	return l
 }
 
-// EncodeCommand returns the log entry of command, with the proposer's deployment d and time now.
-func EncodeCommand(command *ledgerpb.Command, d *deployment.Deployment, now time.Time) []byte {
-	command.NowUnixMs, command.DeploymentId, command.Timing = now.UnixMilli(), d.ID, encodeTiming(d.Timing)
-	return appendMessage([]byte{formatVersion}, command)
-}
-
 // GetState returns the latest committed state. It is safe for concurrent use.
 func (l *Ledger) GetState() *State { return l.committed.Load().state }
 
@@ -104,10 +93,10 @@ func (l *Ledger) WatchState() (*State, <-chan struct{}) {
 
 // Apply implements consensus.StateMachine. The result is a *Result.
 func (l *Ledger) Apply(tx keyvalue.Transaction, index uint64, entry []byte) (any, error) {
-	if len(entry) > 0 && entry[0] > formatVersion {
+	if len(entry) > 0 && clusterversion.Version(entry[0]) > clusterversion.Latest {
 		// Skipping an entry that upgraded nodes apply would make this copy diverge.
 		return nil, fmt.Errorf("log entry %d has format version %d, expected %d: upgrade this node",
-			index, entry[0], formatVersion)
+			index, entry[0], clusterversion.Latest)
 	}
 	if len(entry) > 0 && uint32(entry[0]) > l.applied.Metadata.FormatVersion {
 		convert := func(u *update) error { return u.convertRecords(uint32(entry[0])) }
@@ -145,10 +134,10 @@ func (l *Ledger) runUpdate(tx keyvalue.Transaction, run func(*update) error) (*R
 
 // Committed implements consensus.StateMachine.
 func (l *Ledger) Committed(uint64) {
-	// Readers see the current format even before the log has converted the records. If
+	// Readers see the format of the cluster version even before the log has converted the records. If
 	// this fails, so does that conversion, which reports the error.
 	u := l.newUpdate(nil)
-	if u.convertRecords(formatVersion) != nil {
+	if u.convertRecords(uint32(u.GetVersion())) != nil {
 		return
 	}
 	next := &committedState{state: u.State, superseded: make(chan struct{})}

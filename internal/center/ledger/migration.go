@@ -23,7 +23,9 @@ func (u *update) convertRecords(format uint32) error {
 	converters := map[uint32]func() error{
 		1: func() error { return u.convertFormat1(format) }, 2: u.convertFormat2,
 		3: func() error { return nil }, // Format 4 only adds fields.
+		4: u.convertFormat4,
 	}
+	u.Metadata.FormatVersion = max(u.Metadata.FormatVersion, 1)
 	for u.Metadata.FormatVersion < format {
 		convert := converters[u.Metadata.FormatVersion]
 		u.Metadata.FormatVersion++
@@ -34,6 +36,9 @@ func (u *update) convertRecords(format uint32) error {
 	}
 	return nil
 }
+
+// convertFormat4 prepares the records for cluster version 5, which so far only adds fields.
+func (u *update) convertFormat4() error { return nil }
 
 // convertFormat2 rewrites every record that State holds without the fields of earlier formats.
 func (u *update) convertFormat2() error {

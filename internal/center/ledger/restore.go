@@ -54,7 +54,7 @@ func (l *Ledger) Restore(tx keyvalue.Transaction, change *rpc.ApplyRequest, stop
 		return nil, err
 	}
 	return l.runUpdate(tx, func(u *update) error {
-		if err := u.convertRecords(formatVersion); err != nil {
+		if err := u.convertRecords(uint32(u.GetVersion())); err != nil {
 			return err
 		}
 		u.now = now

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fogsum.example/fogsum/internal/center/keyvalue"
+	"fogsum.example/fogsum/internal/protocol/clusterversion"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
@@ -35,7 +36,7 @@ type State struct {
 // newState returns the state before the first log entry, which may be of any format.
 func newState() *State {
 	return &State{
-		Metadata:     &ledgerpb.Metadata{FormatVersion: 1},
+		Metadata:     &ledgerpb.Metadata{FormatVersion: emptyFormat},
 		fogNodes:     btreemap.New[uint32, *ledgerpb.FogNode](treeDegree, cmp.Compare),
 		groups:       btreemap.New[uint32, *Group](treeDegree, cmp.Compare),
 		groupsByNode: newRelation(),
@@ -108,8 +109,9 @@ func loadState(reader keyvalue.Reader) (*State, error) {
 	if _, err := readMessage(reader, metadataKey, state.Metadata); err != nil {
 		return nil, err
 	}
-	if version := state.Metadata.FormatVersion; version < 1 || version > formatVersion {
-		return nil, fmt.Errorf("records have format version %d, expected 1 to %d", version, formatVersion)
+	if version := state.Metadata.FormatVersion; version > uint32(clusterversion.Latest) {
+		return nil, fmt.Errorf("records have format version %d, expected at most %d: upgrade this node",
+			version, clusterversion.Latest)
 	}
 	if _, err := readMessage(reader, tokensKey, &tokens); err != nil {
 		return nil, err

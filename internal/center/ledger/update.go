@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fogsum.example/fogsum/internal/center/keyvalue"
+	"fogsum.example/fogsum/internal/protocol/clusterversion"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
@@ -16,6 +17,8 @@ import (
 
 // maxInterval bounds a command's time, so that interval arithmetic cannot overflow.
 const maxInterval = math.MaxUint32 - 1<<20
+
+var errUnknownCommand = Rejectf("command has no known kind")
 
 // update is the execution of one command. It works on a copy of the state and
 // buffers its writes, so that a rejection discards both. Reads from tx therefore
@@ -49,7 +52,7 @@ func AsRejection(err error) *Rejection {
 
 func (u *update) applyEntry(entry []byte) error {
 	var command ledgerpb.Command
-	if len(entry) == 0 || uint32(entry[0]) != u.Metadata.FormatVersion {
+	if !u.acceptsEntry(entry) {
 		return Rejectf("command has no valid format version")
 	}
 	if err := proto.Unmarshal(entry[1:], &command); err != nil {
@@ -90,8 +93,20 @@ func (u *update) applyCommand(command *ledgerpb.Command) error {
 		return u.expireOverdue()
 	case *ledgerpb.Command_ImportOutcomes:
 		return u.importOutcomes(kind.ImportOutcomes)
+	}
+	if !u.HasVersion(clusterversion.V5) {
+		return errUnknownCommand
+	}
+	return u.applyV5Command(command)
+}
+
+// applyV5Command applies the kinds of command that cluster version 5 adds.
+func (u *update) applyV5Command(command *ledgerpb.Command) error {
+	switch command.Kind.(type) {
+	case *ledgerpb.Command_Finalize:
+		return nil // The version of its entry has already converted the records.
 	default:
-		return Rejectf("command has no known kind")
+		return errUnknownCommand
 	}
 }
 

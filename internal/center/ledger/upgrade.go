@@ -18,6 +18,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"fogsum.example/fogsum/internal/protocol/clusterversion"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
@@ -26,7 +27,7 @@ import (
 
 // IsOutdated implements consensus.Upgrader.
 func (*Ledger) IsOutdated(entry []byte) bool {
-	return len(entry) > 0 && entry[0] > 0 && entry[0] < formatVersion
+	return len(entry) > 0 && entry[0] > 0 && clusterversion.Version(entry[0]) < clusterversion.Oldest
 }
 
 func (u *update) replayFormat2(command *ledgerpb.Command) error {

@@ -91,7 +91,7 @@ func (s *Service) Prepare(
 		return nil, err
 	}
 	command := &ledgerpb.Command{Kind: &ledgerpb.Command_Exchange{Exchange: exchange}}
-	return ledger.EncodeCommand(command, s.config.Deployment, now), nil
+	return s.ledger.EncodeCommand(command, now), nil
 }
 
 // isExchangeRedundant reports whether exchange needs no log entry: it is no registration,

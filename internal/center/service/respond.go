@@ -50,6 +50,7 @@ func (s *Service) Respond(
 
 	response := &rpc.ExchangeResponse{
 		Incarnation: written.Incarnation, Results: make([]*rpc.Result, len(request.Operations)),
+		ClusterVersion: uint32(state.GetVersion()),
 	}
 	if record.AssignmentVersion > request.AssignmentVersion {
 		response.Assignment = s.buildAssignment(state, node)

@@ -195,8 +195,10 @@ type GetRevisionResponse struct {
 	ChangeCount uint64 `protobuf:"varint,1,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`
 	// The log index of the latest change of the center's members.
 	MembershipIndex uint64 `protobuf:"varint,2,opt,name=membership_index,json=membershipIndex,proto3" json:"membership_index,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// See package clusterversion.
+	ClusterVersion uint32 `protobuf:"varint,10,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetRevisionResponse) Reset() {
@@ -239,6 +241,13 @@ func (x *GetRevisionResponse) GetChangeCount() uint64 {
 func (x *GetRevisionResponse) GetMembershipIndex() uint64 {
 	if x != nil {
 		return x.MembershipIndex
+	}
+	return 0
+}
+
+func (x *GetRevisionResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
 	}
 	return 0
 }
@@ -3025,10 +3034,12 @@ const file_admin_proto_rawDesc = "" +
 	"\x0fdismissed_holds\x182 \x03(\rR\x0edismissedHolds\x127\n" +
 	"\x15expected_change_count\x18< \x01(\x04H\x00R\x13expectedChangeCount\x88\x01\x01B\x18\n" +
 	"\x16_expected_change_countJ\x04\b\x04\x10\x05\"\x14\n" +
-	"\x12GetRevisionRequest\"c\n" +
+	"\x12GetRevisionRequest\"\x8c\x01\n" +
 	"\x13GetRevisionResponse\x12!\n" +
 	"\fchange_count\x18\x01 \x01(\x04R\vchangeCount\x12)\n" +
-	"\x10membership_index\x18\x02 \x01(\x04R\x0fmembershipIndex\"\xc8\x01\n" +
+	"\x10membership_index\x18\x02 \x01(\x04R\x0fmembershipIndex\x12'\n" +
+	"\x0fcluster_version\x18\n" +
+	" \x01(\rR\x0eclusterVersion\"\xc8\x01\n" +
 	"\n" +
 	"SiteChange\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12%\n" +

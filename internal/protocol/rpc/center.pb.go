@@ -244,9 +244,11 @@ type ExchangeResponse struct {
 	// Some of the copies that the request's copy_inventory lacks, and none if it is complete.
 	MissingCopies *OutcomeCopies `protobuf:"bytes,23,opt,name=missing_copies,json=missingCopies,proto3" json:"missing_copies,omitempty"`
 	// Rises with each restore of the center, and is 0 before the first.
-	History       uint64 `protobuf:"varint,24,opt,name=history,proto3" json:"history,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	History uint64 `protobuf:"varint,24,opt,name=history,proto3" json:"history,omitempty"`
+	// See package clusterversion. It may lag behind a finalization, and falls only in a restore.
+	ClusterVersion uint32 `protobuf:"varint,40,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ExchangeResponse) Reset() {
@@ -345,6 +347,13 @@ func (x *ExchangeResponse) GetMissingCopies() *OutcomeCopies {
 func (x *ExchangeResponse) GetHistory() uint64 {
 	if x != nil {
 		return x.History
+	}
+	return 0
+}
+
+func (x *ExchangeResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
 	}
 	return 0
 }
@@ -2258,7 +2267,7 @@ const file_center_proto_rawDesc = "" +
 	"copyCursor\x12A\n" +
 	"\x0freturned_copies\x18\x15 \x01(\v2\x18.fogsum.v1.OutcomeCopiesR\x0ereturnedCopies\x12?\n" +
 	"\x0ecopy_inventory\x18\x16 \x01(\v2\x18.fogsum.v1.CopyInventoryR\rcopyInventory\x12\x18\n" +
-	"\ahistory\x18\x17 \x01(\x04R\ahistoryJ\x04\b\x05\x10\x06\"\xd2\x03\n" +
+	"\ahistory\x18\x17 \x01(\x04R\ahistoryJ\x04\b\x05\x10\x06\"\xfb\x03\n" +
 	"\x10ExchangeResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12+\n" +
 	"\x11stale_incarnation\x18\x02 \x01(\bR\x10staleIncarnation\x125\n" +
@@ -2272,7 +2281,8 @@ const file_center_proto_rawDesc = "" +
 	"\n" +
 	"held_range\x18\x16 \x01(\v2\x14.fogsum.v1.HeldRangeR\theldRange\x12?\n" +
 	"\x0emissing_copies\x18\x17 \x01(\v2\x18.fogsum.v1.OutcomeCopiesR\rmissingCopies\x12\x18\n" +
-	"\ahistory\x18\x18 \x01(\x04R\ahistory\"\xc2\x02\n" +
+	"\ahistory\x18\x18 \x01(\x04R\ahistory\x12'\n" +
+	"\x0fcluster_version\x18( \x01(\rR\x0eclusterVersion\"\xc2\x02\n" +
 	"\n" +
 	"Assignment\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12E\n" +

@@ -5,7 +5,6 @@ package simtest
 import (
 	"time"
 
-	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
 
@@ -49,7 +48,7 @@ func (c *centerNode) expireIntervals() {
 	if c.isReady() && c.raft.GetStatus().IsLeader &&
 		c.service.Ledger().GetState().NeedsExpiry(c.sim.Timing, c.clock.Now()) {
 		command := &ledgerpb.Command{Kind: &ledgerpb.Command_Expire{Expire: &ledgerpb.Expire{}}}
-		_ = c.raft.Propose(ledger.EncodeCommand(command, c.sim.deployment, c.clock.Now()), func(any, error) {})
+		_ = c.raft.Propose(c.service.Ledger().EncodeCommand(command, c.clock.Now()), func(any, error) {})
 		c.flushOutput()
 	}
 }

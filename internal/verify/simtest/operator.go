@@ -225,7 +225,7 @@ func (s *simulation) submitChange(request *rpc.ApplyRequest, done func(rejection
 		// The request fits one log entry, so ApplyChange proposes once, and its
 		// result can arrive later. After a refused proposal the next attempt follows.
 		propose := func(_ context.Context, command *ledgerpb.Command) (*ledger.Result, error) {
-			_ = c.raft.Propose(ledger.EncodeCommand(command, c.sim.deployment, c.clock.Now()), handleResult)
+			_ = c.raft.Propose(c.service.Ledger().EncodeCommand(command, c.clock.Now()), handleResult)
 			return &ledger.Result{}, nil
 		}
 		s.operator.lastUploadID++

@@ -25,7 +25,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Command is a log entry, after one byte of format version.
+// Command is a log entry, after one byte of cluster version.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The center's time at the proposer.
@@ -37,6 +37,7 @@ type Command struct {
 	//	*Command_Change
 	//	*Command_ImportOutcomes
 	//	*Command_Expire
+	//	*Command_Finalize
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
 	// From the proposer's deployment file. The first command that is applied stores them for good.
 	DeploymentId  []byte  `protobuf:"bytes,8,opt,name=deployment_id,json=deploymentId,proto3" json:"deployment_id,omitempty"`
@@ -134,6 +135,15 @@ func (x *Command) GetExpire() *Expire {
 	return nil
 }
 
+func (x *Command) GetFinalize() *Finalize {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Finalize); ok {
+			return x.Finalize
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetDeploymentId() []byte {
 	if x != nil {
 		return x.DeploymentId
@@ -172,6 +182,11 @@ type Command_Expire struct {
 	Expire *Expire `protobuf:"bytes,7,opt,name=expire,proto3,oneof"`
 }
 
+type Command_Finalize struct {
+	// The remaining kinds need cluster version 5.
+	Finalize *Finalize `protobuf:"bytes,10,opt,name=finalize,proto3,oneof"`
+}
+
 func (*Command_Exchange) isCommand_Kind() {}
 
 func (*Command_Stage) isCommand_Kind() {}
@@ -181,6 +196,8 @@ func (*Command_Change) isCommand_Kind() {}
 func (*Command_ImportOutcomes) isCommand_Kind() {}
 
 func (*Command_Expire) isCommand_Kind() {}
+
+func (*Command_Finalize) isCommand_Kind() {}
 
 // Timing is that of a deployment file.
 type Timing struct {
@@ -708,6 +725,43 @@ func (*Expire) Descriptor() ([]byte, []int) {
 	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{6}
 }
 
+// Finalize raises the cluster version to that of its log entry.
+type Finalize struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Finalize) Reset() {
+	*x = Finalize{}
+	mi := &file_ledgerpb_ledger_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Finalize) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Finalize) ProtoMessage() {}
+
+func (x *Finalize) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerpb_ledger_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Finalize.ProtoReflect.Descriptor instead.
+func (*Finalize) Descriptor() ([]byte, []int) {
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{7}
+}
+
 type ImportOutcomes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Outcomes      []*ImportedOutcome     `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
@@ -717,7 +771,7 @@ type ImportOutcomes struct {
 
 func (x *ImportOutcomes) Reset() {
 	*x = ImportOutcomes{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[7]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +783,7 @@ func (x *ImportOutcomes) String() string {
 func (*ImportOutcomes) ProtoMessage() {}
 
 func (x *ImportOutcomes) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[7]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +796,7 @@ func (x *ImportOutcomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportOutcomes.ProtoReflect.Descriptor instead.
 func (*ImportOutcomes) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{7}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ImportOutcomes) GetOutcomes() []*ImportedOutcome {
@@ -767,7 +821,7 @@ type ImportedOutcome struct {
 
 func (x *ImportedOutcome) Reset() {
 	*x = ImportedOutcome{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[8]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +833,7 @@ func (x *ImportedOutcome) String() string {
 func (*ImportedOutcome) ProtoMessage() {}
 
 func (x *ImportedOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[8]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +846,7 @@ func (x *ImportedOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportedOutcome.ProtoReflect.Descriptor instead.
 func (*ImportedOutcome) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{8}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ImportedOutcome) GetNeighborhood() uint32 {
@@ -872,7 +926,7 @@ type Metadata struct {
 
 func (x *Metadata) Reset() {
 	*x = Metadata{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +938,7 @@ func (x *Metadata) String() string {
 func (*Metadata) ProtoMessage() {}
 
 func (x *Metadata) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +951,7 @@ func (x *Metadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Metadata.ProtoReflect.Descriptor instead.
 func (*Metadata) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Metadata) GetFormatVersion() uint32 {
@@ -1030,7 +1084,7 @@ type FogNode struct {
 
 func (x *FogNode) Reset() {
 	*x = FogNode{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1096,7 @@ func (x *FogNode) String() string {
 func (*FogNode) ProtoMessage() {}
 
 func (x *FogNode) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1109,7 @@ func (x *FogNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FogNode.ProtoReflect.Descriptor instead.
 func (*FogNode) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FogNode) GetDefinition() *rpc.FogNode {
@@ -1127,7 +1181,7 @@ type Mesh struct {
 
 func (x *Mesh) Reset() {
 	*x = Mesh{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1139,7 +1193,7 @@ func (x *Mesh) String() string {
 func (*Mesh) ProtoMessage() {}
 
 func (x *Mesh) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1152,7 +1206,7 @@ func (x *Mesh) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mesh.ProtoReflect.Descriptor instead.
 func (*Mesh) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Mesh) GetDefinition() *rpc.Mesh {
@@ -1239,7 +1293,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1305,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1318,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Group) GetNumber() uint32 {
@@ -1476,7 +1530,7 @@ type Count struct {
 
 func (x *Count) Reset() {
 	*x = Count{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1488,7 +1542,7 @@ func (x *Count) String() string {
 func (*Count) ProtoMessage() {}
 
 func (x *Count) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1501,7 +1555,7 @@ func (x *Count) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Count.ProtoReflect.Descriptor instead.
 func (*Count) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Count) GetEpoch() uint32 {
@@ -1536,7 +1590,7 @@ type Withheld struct {
 
 func (x *Withheld) Reset() {
 	*x = Withheld{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1548,7 +1602,7 @@ func (x *Withheld) String() string {
 func (*Withheld) ProtoMessage() {}
 
 func (x *Withheld) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1561,7 +1615,7 @@ func (x *Withheld) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withheld.ProtoReflect.Descriptor instead.
 func (*Withheld) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Withheld) GetInterval() uint32 {
@@ -1597,7 +1651,7 @@ type RosterVersion struct {
 
 func (x *RosterVersion) Reset() {
 	*x = RosterVersion{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1663,7 @@ func (x *RosterVersion) String() string {
 func (*RosterVersion) ProtoMessage() {}
 
 func (x *RosterVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1676,7 @@ func (x *RosterVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterVersion.ProtoReflect.Descriptor instead.
 func (*RosterVersion) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RosterVersion) GetEpoch() uint32 {
@@ -1667,7 +1721,7 @@ type OutcomeDetail struct {
 
 func (x *OutcomeDetail) Reset() {
 	*x = OutcomeDetail{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1679,7 +1733,7 @@ func (x *OutcomeDetail) String() string {
 func (*OutcomeDetail) ProtoMessage() {}
 
 func (x *OutcomeDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1692,7 +1746,7 @@ func (x *OutcomeDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeDetail.ProtoReflect.Descriptor instead.
 func (*OutcomeDetail) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *OutcomeDetail) GetEpoch() uint32 {
@@ -1755,14 +1809,16 @@ var File_ledgerpb_ledger_proto protoreflect.FileDescriptor
 
 const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x15ledgerpb/ledger.proto\x12\x10fogsum.ledger.v1\x1a\vadmin.proto\x1a\fcenter.proto\x1a\x0fdiagnosis.proto\x1a\x16ledgerpb/upgrade.proto\"\xaf\x03\n" +
+	"\x15ledgerpb/ledger.proto\x12\x10fogsum.ledger.v1\x1a\vadmin.proto\x1a\fcenter.proto\x1a\x0fdiagnosis.proto\x1a\x16ledgerpb/upgrade.proto\"\xe9\x03\n" +
 	"\aCommand\x12\x1e\n" +
 	"\vnow_unix_ms\x18\x01 \x01(\x03R\tnowUnixMs\x128\n" +
 	"\bexchange\x18\x02 \x01(\v2\x1a.fogsum.ledger.v1.ExchangeH\x00R\bexchange\x120\n" +
 	"\x05stage\x18\x03 \x01(\v2\x18.fogsum.ledger.v1.UploadH\x00R\x05stage\x122\n" +
 	"\x06change\x18\x04 \x01(\v2\x18.fogsum.ledger.v1.UploadH\x00R\x06change\x12K\n" +
 	"\x0fimport_outcomes\x18\x06 \x01(\v2 .fogsum.ledger.v1.ImportOutcomesH\x00R\x0eimportOutcomes\x122\n" +
-	"\x06expire\x18\a \x01(\v2\x18.fogsum.ledger.v1.ExpireH\x00R\x06expire\x12#\n" +
+	"\x06expire\x18\a \x01(\v2\x18.fogsum.ledger.v1.ExpireH\x00R\x06expire\x128\n" +
+	"\bfinalize\x18\n" +
+	" \x01(\v2\x1a.fogsum.ledger.v1.FinalizeH\x00R\bfinalize\x12#\n" +
 	"\rdeployment_id\x18\b \x01(\fR\fdeploymentId\x120\n" +
 	"\x06timing\x18\t \x01(\v2\x18.fogsum.ledger.v1.TimingR\x06timingB\x06\n" +
 	"\x04kindJ\x04\b\x05\x10\x06\"g\n" +
@@ -1802,7 +1858,9 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x15expected_change_count\x18\x04 \x01(\x04H\x00R\x13expectedChangeCount\x88\x01\x01\x126\n" +
 	"\x17records_former_replicas\x18\x14 \x01(\bR\x15recordsFormerReplicasB\x18\n" +
 	"\x16_expected_change_count\"\b\n" +
-	"\x06Expire\"O\n" +
+	"\x06Expire\"\n" +
+	"\n" +
+	"\bFinalize\"O\n" +
 	"\x0eImportOutcomes\x12=\n" +
 	"\boutcomes\x18\x01 \x03(\v2!.fogsum.ledger.v1.ImportedOutcomeR\boutcomes\"\xb5\x01\n" +
 	"\x0fImportedOutcome\x12\"\n" +
@@ -1917,7 +1975,7 @@ func file_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 	return file_ledgerpb_ledger_proto_rawDescData
 }
 
-var file_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_ledgerpb_ledger_proto_goTypes = []any{
 	(*Command)(nil),            // 0: fogsum.ledger.v1.Command
 	(*Timing)(nil),             // 1: fogsum.ledger.v1.Timing
@@ -1926,63 +1984,65 @@ var file_ledgerpb_ledger_proto_goTypes = []any{
 	(*Settle)(nil),             // 4: fogsum.ledger.v1.Settle
 	(*Upload)(nil),             // 5: fogsum.ledger.v1.Upload
 	(*Expire)(nil),             // 6: fogsum.ledger.v1.Expire
-	(*ImportOutcomes)(nil),     // 7: fogsum.ledger.v1.ImportOutcomes
-	(*ImportedOutcome)(nil),    // 8: fogsum.ledger.v1.ImportedOutcome
-	(*Metadata)(nil),           // 9: fogsum.ledger.v1.Metadata
-	(*FogNode)(nil),            // 10: fogsum.ledger.v1.FogNode
-	(*Mesh)(nil),               // 11: fogsum.ledger.v1.Mesh
-	(*Group)(nil),              // 12: fogsum.ledger.v1.Group
-	(*Count)(nil),              // 13: fogsum.ledger.v1.Count
-	(*Withheld)(nil),           // 14: fogsum.ledger.v1.Withheld
-	(*RosterVersion)(nil),      // 15: fogsum.ledger.v1.RosterVersion
-	(*OutcomeDetail)(nil),      // 16: fogsum.ledger.v1.OutcomeDetail
-	(*rpc.Freeze)(nil),         // 17: fogsum.v1.Freeze
-	(*Format2_Withhold)(nil),   // 18: fogsum.ledger.v1.Format2.Withhold
-	(*rpc.Lead)(nil),           // 19: fogsum.v1.Lead
-	(*rpc.Count)(nil),          // 20: fogsum.v1.Count
-	(*rpc.SetDiagnosis)(nil),   // 21: fogsum.v1.SetDiagnosis
-	(*rpc.StoreEpochKey)(nil),  // 22: fogsum.v1.StoreEpochKey
-	(*rpc.AddressBackup)(nil),  // 23: fogsum.v1.AddressBackup
-	(*Format1_Clock)(nil),      // 24: fogsum.ledger.v1.Format1.Clock
-	(*rpc.FogNode)(nil),        // 25: fogsum.v1.FogNode
-	(*rpc.Mesh)(nil),           // 26: fogsum.v1.Mesh
-	(*rpc.Member)(nil),         // 27: fogsum.v1.Member
-	(*rpc.GroupState)(nil),     // 28: fogsum.v1.GroupState
-	(*Format1_GroupState)(nil), // 29: fogsum.ledger.v1.Format1.GroupState
-	(*rpc.SiteChange)(nil),     // 30: fogsum.v1.SiteChange
+	(*Finalize)(nil),           // 7: fogsum.ledger.v1.Finalize
+	(*ImportOutcomes)(nil),     // 8: fogsum.ledger.v1.ImportOutcomes
+	(*ImportedOutcome)(nil),    // 9: fogsum.ledger.v1.ImportedOutcome
+	(*Metadata)(nil),           // 10: fogsum.ledger.v1.Metadata
+	(*FogNode)(nil),            // 11: fogsum.ledger.v1.FogNode
+	(*Mesh)(nil),               // 12: fogsum.ledger.v1.Mesh
+	(*Group)(nil),              // 13: fogsum.ledger.v1.Group
+	(*Count)(nil),              // 14: fogsum.ledger.v1.Count
+	(*Withheld)(nil),           // 15: fogsum.ledger.v1.Withheld
+	(*RosterVersion)(nil),      // 16: fogsum.ledger.v1.RosterVersion
+	(*OutcomeDetail)(nil),      // 17: fogsum.ledger.v1.OutcomeDetail
+	(*rpc.Freeze)(nil),         // 18: fogsum.v1.Freeze
+	(*Format2_Withhold)(nil),   // 19: fogsum.ledger.v1.Format2.Withhold
+	(*rpc.Lead)(nil),           // 20: fogsum.v1.Lead
+	(*rpc.Count)(nil),          // 21: fogsum.v1.Count
+	(*rpc.SetDiagnosis)(nil),   // 22: fogsum.v1.SetDiagnosis
+	(*rpc.StoreEpochKey)(nil),  // 23: fogsum.v1.StoreEpochKey
+	(*rpc.AddressBackup)(nil),  // 24: fogsum.v1.AddressBackup
+	(*Format1_Clock)(nil),      // 25: fogsum.ledger.v1.Format1.Clock
+	(*rpc.FogNode)(nil),        // 26: fogsum.v1.FogNode
+	(*rpc.Mesh)(nil),           // 27: fogsum.v1.Mesh
+	(*rpc.Member)(nil),         // 28: fogsum.v1.Member
+	(*rpc.GroupState)(nil),     // 29: fogsum.v1.GroupState
+	(*Format1_GroupState)(nil), // 30: fogsum.ledger.v1.Format1.GroupState
+	(*rpc.SiteChange)(nil),     // 31: fogsum.v1.SiteChange
 }
 var file_ledgerpb_ledger_proto_depIdxs = []int32{
 	2,  // 0: fogsum.ledger.v1.Command.exchange:type_name -> fogsum.ledger.v1.Exchange
 	5,  // 1: fogsum.ledger.v1.Command.stage:type_name -> fogsum.ledger.v1.Upload
 	5,  // 2: fogsum.ledger.v1.Command.change:type_name -> fogsum.ledger.v1.Upload
-	7,  // 3: fogsum.ledger.v1.Command.import_outcomes:type_name -> fogsum.ledger.v1.ImportOutcomes
+	8,  // 3: fogsum.ledger.v1.Command.import_outcomes:type_name -> fogsum.ledger.v1.ImportOutcomes
 	6,  // 4: fogsum.ledger.v1.Command.expire:type_name -> fogsum.ledger.v1.Expire
-	1,  // 5: fogsum.ledger.v1.Command.timing:type_name -> fogsum.ledger.v1.Timing
-	3,  // 6: fogsum.ledger.v1.Exchange.writes:type_name -> fogsum.ledger.v1.Write
-	17, // 7: fogsum.ledger.v1.Write.freeze:type_name -> fogsum.v1.Freeze
-	18, // 8: fogsum.ledger.v1.Write.format2_withhold:type_name -> fogsum.ledger.v1.Format2.Withhold
-	4,  // 9: fogsum.ledger.v1.Write.settle:type_name -> fogsum.ledger.v1.Settle
-	19, // 10: fogsum.ledger.v1.Write.lead:type_name -> fogsum.v1.Lead
-	20, // 11: fogsum.ledger.v1.Write.count:type_name -> fogsum.v1.Count
-	21, // 12: fogsum.ledger.v1.Write.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
-	22, // 13: fogsum.ledger.v1.Write.store_epoch_key:type_name -> fogsum.v1.StoreEpochKey
-	23, // 14: fogsum.ledger.v1.Write.store_addresses:type_name -> fogsum.v1.AddressBackup
-	8,  // 15: fogsum.ledger.v1.ImportOutcomes.outcomes:type_name -> fogsum.ledger.v1.ImportedOutcome
-	24, // 16: fogsum.ledger.v1.Metadata.format1_clocks:type_name -> fogsum.ledger.v1.Format1.Clock
-	1,  // 17: fogsum.ledger.v1.Metadata.timing:type_name -> fogsum.ledger.v1.Timing
-	25, // 18: fogsum.ledger.v1.FogNode.definition:type_name -> fogsum.v1.FogNode
-	26, // 19: fogsum.ledger.v1.Mesh.definition:type_name -> fogsum.v1.Mesh
-	27, // 20: fogsum.ledger.v1.Mesh.members:type_name -> fogsum.v1.Member
-	28, // 21: fogsum.ledger.v1.Group.state:type_name -> fogsum.v1.GroupState
-	15, // 22: fogsum.ledger.v1.Group.roster_versions:type_name -> fogsum.ledger.v1.RosterVersion
-	29, // 23: fogsum.ledger.v1.Group.format1:type_name -> fogsum.ledger.v1.Format1.GroupState
-	30, // 24: fogsum.ledger.v1.Group.site_changes:type_name -> fogsum.v1.SiteChange
-	14, // 25: fogsum.ledger.v1.Group.last_withheld:type_name -> fogsum.ledger.v1.Withheld
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	7,  // 5: fogsum.ledger.v1.Command.finalize:type_name -> fogsum.ledger.v1.Finalize
+	1,  // 6: fogsum.ledger.v1.Command.timing:type_name -> fogsum.ledger.v1.Timing
+	3,  // 7: fogsum.ledger.v1.Exchange.writes:type_name -> fogsum.ledger.v1.Write
+	18, // 8: fogsum.ledger.v1.Write.freeze:type_name -> fogsum.v1.Freeze
+	19, // 9: fogsum.ledger.v1.Write.format2_withhold:type_name -> fogsum.ledger.v1.Format2.Withhold
+	4,  // 10: fogsum.ledger.v1.Write.settle:type_name -> fogsum.ledger.v1.Settle
+	20, // 11: fogsum.ledger.v1.Write.lead:type_name -> fogsum.v1.Lead
+	21, // 12: fogsum.ledger.v1.Write.count:type_name -> fogsum.v1.Count
+	22, // 13: fogsum.ledger.v1.Write.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
+	23, // 14: fogsum.ledger.v1.Write.store_epoch_key:type_name -> fogsum.v1.StoreEpochKey
+	24, // 15: fogsum.ledger.v1.Write.store_addresses:type_name -> fogsum.v1.AddressBackup
+	9,  // 16: fogsum.ledger.v1.ImportOutcomes.outcomes:type_name -> fogsum.ledger.v1.ImportedOutcome
+	25, // 17: fogsum.ledger.v1.Metadata.format1_clocks:type_name -> fogsum.ledger.v1.Format1.Clock
+	1,  // 18: fogsum.ledger.v1.Metadata.timing:type_name -> fogsum.ledger.v1.Timing
+	26, // 19: fogsum.ledger.v1.FogNode.definition:type_name -> fogsum.v1.FogNode
+	27, // 20: fogsum.ledger.v1.Mesh.definition:type_name -> fogsum.v1.Mesh
+	28, // 21: fogsum.ledger.v1.Mesh.members:type_name -> fogsum.v1.Member
+	29, // 22: fogsum.ledger.v1.Group.state:type_name -> fogsum.v1.GroupState
+	16, // 23: fogsum.ledger.v1.Group.roster_versions:type_name -> fogsum.ledger.v1.RosterVersion
+	30, // 24: fogsum.ledger.v1.Group.format1:type_name -> fogsum.ledger.v1.Format1.GroupState
+	31, // 25: fogsum.ledger.v1.Group.site_changes:type_name -> fogsum.v1.SiteChange
+	15, // 26: fogsum.ledger.v1.Group.last_withheld:type_name -> fogsum.ledger.v1.Withheld
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_ledgerpb_ledger_proto_init() }
@@ -1997,6 +2057,7 @@ func file_ledgerpb_ledger_proto_init() {
 		(*Command_Change)(nil),
 		(*Command_ImportOutcomes)(nil),
 		(*Command_Expire)(nil),
+		(*Command_Finalize)(nil),
 	}
 	file_ledgerpb_ledger_proto_msgTypes[3].OneofWrappers = []any{
 		(*Write_Freeze)(nil),
@@ -2015,7 +2076,7 @@ func file_ledgerpb_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerpb_ledger_proto_rawDesc), len(file_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,24 @@
+package centertest
+
+import (
+	"context"
+
+	"fogsum.example/fogsum/internal/center/keyvalue/keyvaluetest"
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/protocol/clusterversion"
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
+)
+
+// NewUnfinalizedCenter is NewProvisionedCenter at clusterversion.Oldest.
+func NewUnfinalizedCenter(specs ...roster.Spec) *Center {
+	c := NewCenter(keyvaluetest.NewMemoryStore())
+	c.CommitEntry([]byte{byte(clusterversion.Oldest)}) // The first entry sets the version, even without a command.
+	return c.provision(specs)
+}
+
+// FinalizeUpgrade raises the cluster version to clusterversion.Latest.
+func (c *Center) FinalizeUpgrade() {
+	command := &ledgerpb.Command{Kind: &ledgerpb.Command_Finalize{Finalize: &ledgerpb.Finalize{}}}
+	schemetest.Must(c.ProposeCommand(context.Background(), command))
+}
