@@ -13,13 +13,10 @@ import (
 	"fogsum.example/fogsum/internal/center"
 	"fogsum.example/fogsum/internal/center/consensus"
 	"fogsum.example/fogsum/internal/center/consensus/core"
-	"fogsum.example/fogsum/internal/center/ledger"
-	"fogsum.example/fogsum/internal/operator/enrollment"
 	"fogsum.example/fogsum/internal/platform/atomicfile"
 	"fogsum.example/fogsum/internal/platform/config"
 	"fogsum.example/fogsum/internal/platform/host"
 	"fogsum.example/fogsum/internal/platform/table"
-	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 func newCenterRestoreCommand() *cobra.Command {
@@ -43,10 +40,6 @@ Every API token is revoked. Replace them with "fogsum token create".`,
 		"a `time` (UTC unless stated) after which the previous center had no quorum")
 	// The clock of a rebuilt machine may be wrong, so it cannot be the default.
 	cobra.CheckErr(command.MarkFlagRequired("stopped-at"))
-	rosterPaths := command.Flags().StringArray("rosters", nil,
-		"a signed rosters `file` that was applied after the backup; may be repeated, in any order")
-	isInOrder := command.Flags().Bool("rosters-in-order", false,
-		"the --rosters files were applied in the given order; the restore asks for this if the order matters")
 	return addCenterConfig(command, func(command *cobra.Command, c *config.Center, arguments []string) error {
 		stopped, err := table.ParseTime(*stoppedText, time.UTC)
 		if err != nil {
@@ -55,18 +48,12 @@ Every API token is revoked. Replace them with "fogsum token create".`,
 		if err := checkDirectoryOwner(c.DataDirectory, os.Geteuid()); err != nil {
 			return err
 		}
-		files, err := enrollment.ReadSignedFiles(*rosterPaths)
-		if err != nil {
-			return err
-		}
-		files.IsInOrder = *isInOrder
 		backup, err := os.Open(arguments[0])
 		if err != nil {
 			return err
 		}
 		defer backup.Close()
-		buildChange := func(state *ledger.State) (*rpc.ApplyRequest, error) { return files.BuildRequest(state) }
-		result, err := center.Restore(c, host.System(), backup, buildChange, stopped)
+		result, err := center.Restore(c, host.System(), backup, nil, stopped)
 		if err != nil {
 			return fmt.Errorf("restore %s: %w", arguments[0], err)
 		}

@@ -8,11 +8,8 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"math"
 	"math/rand/v2"
-	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -23,7 +20,6 @@ import (
 	"fogsum.example/fogsum/internal/operator/enrollment"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
-	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 var sequenceSeedCount = flag.Int("sequence-seeds", 40, "random sequences of moves, splits, merges and resets")
@@ -37,9 +33,8 @@ type sequence struct {
 	queuePath string
 	// replacesCertificates means that each reset is signed under a new certificate.
 	replacesCertificates bool
-	hasReset             bool
 	// unappliedFiles may be too late.
-	unappliedFiles, appliedFiles []*enrollmentpb.SignedRosters
+	unappliedFiles []*enrollmentpb.SignedRosters
 }
 
 func newSequence(t *testing.T, seed uint64) *sequence {
@@ -60,7 +55,6 @@ func newSequence(t *testing.T, seed uint64) *sequence {
 
 // signWithExceptions grants each exception but overlap, which allows a meter in two neighborhoods.
 func (s *sequence) signWithExceptions(proposal *enrollmentpb.RosterProposal) (*enrollmentpb.SignedRosters, error) {
-	s.hasReset = s.hasReset || proposal.Rosters[0].IsReset
 	if s.replacesCertificates && proposal.Rosters[0].IsReset {
 		s.requireSuccess(s.installCertificate(s.requestCertificate(nil), "root-1", "root-2"))
 	}
@@ -95,7 +89,7 @@ func (s *sequence) applyFile(signed *enrollmentpb.SignedRosters) error {
 	if s.Log("apply at", s.fleet.Deployment.Timing.IntervalAt(s.now), describeFile(signed), err); err != nil {
 		return err
 	}
-	s.appliedFiles, s.fleet.Rosters = append(s.appliedFiles, signed), schemetest.Must(s.center.ListRosters(nil))
+	s.fleet.Rosters = schemetest.Must(s.center.ListRosters(nil))
 	s.fleet.Topology.Neighborhoods = schemetest.Must(s.center.ListNeighborhoods(s.now))
 	s.fleet.Topology.Meshes = s.center.ListMeshes(s.center.Store, s.now)
 	s.requireEachMeterOnce()
@@ -228,80 +222,6 @@ func (s *sequence) requireRotation() {
 	}
 }
 
-// restoreBackup passes the applied files in their order if isInOrder, and else shuffled.
-func (s *sequence) restoreBackup(backup *keyvaluetest.MemoryStore, isInOrder bool) (*centertest.Center, error) {
-	var paths []string
-	for index, signed := range s.appliedFiles {
-		paths = append(paths, filepath.Join(s.TempDir(), fmt.Sprint(index, ".signed")))
-		schemetest.Must(enrollmentpb.WriteFile(paths[index], signed))
-	}
-	if !isInOrder {
-		s.random.Shuffle(len(paths), func(i, j int) { paths[i], paths[j] = paths[j], paths[i] })
-	}
-	files, store := schemetest.Must(enrollment.ReadSignedFiles(paths)), backup.Clone()
-	files.IsInOrder = isInOrder
-	restored := centertest.NewFleetCenter(store, s.center.Fleet)
-	request, err := files.BuildRequest(restored.Ledger().GetState())
-	if err == nil {
-		_, err = restored.Ledger().Restore(store, request, s.now, s.now)
-	}
-	return restored, err
-}
-
-// requireRestore checks that the applied files bring backup to the center's rosters, both in their order and shuffled.
-// It reports whether the restore has instead refused the shuffled files, and asked for their order.
-func (s *sequence) requireRestore(backup *keyvaluetest.MemoryStore) (needsOrder bool) {
-	for _, isInOrder := range []bool{true, false} {
-		restored, err := s.restoreBackup(backup, isInOrder)
-		s.Log("restore in order:", isInOrder)
-		if !isInOrder && strings.Contains(fmt.Sprint(err), "--rosters-in-order") {
-			return true
-		}
-		s.requireSuccess(err)
-		s.requireSameRosters(restored)
-	}
-	return false
-}
-
-// describeHistory lists each epoch of a neighborhood, latest first, with the time for which it is in force and the
-// joins and removals in that time.
-func describeHistory(c *centertest.Center, number uint32) string {
-	var history strings.Builder
-	for end := uint32(math.MaxUint32); ; {
-		r := schemetest.Must(c.GetGroup(number).ReadRosterInForce(c.Store, end-1))
-		if r == nil {
-			return history.String()
-		}
-		fmt.Fprintf(&history, "(e%d from %d to %d)", r.Epoch, r.FirstInterval, min(end, r.ExpiryInterval))
-		for _, member := range r.Members {
-			for _, interval := range []uint32{member.From, member.Until} {
-				if r.FirstInterval < interval && interval < end {
-					fmt.Fprintf(&history, "(%s at %d)", member.ID, interval)
-				}
-			}
-		}
-		end = r.FirstInterval
-	}
-}
-
-func (s *sequence) requireSameRosters(restored *centertest.Center) {
-	restored.Ledger().Committed(0)
-	interval := s.fleet.Deployment.Timing.IntervalAt(s.now)
-	for number, group := range s.center.Ledger().GetState().Groups() {
-		if !slices.EqualFunc(restored.GetGroup(number).Rosters.SelectFrom(interval), group.Rosters.SelectFrom(interval),
-			func(a, b *roster.Roster) bool { return a.Header == b.Header }) {
-			s.Fatalf("the restored center has other rosters of %s", group.Id)
-		}
-		actual, expected := describeHistory(restored, number), describeHistory(s.center, number)
-		if actual != expected {
-			s.Fatalf("the restored center has the history %s of %s, expected %s", actual, group.Id, expected)
-		}
-	}
-	if count := len(schemetest.Must(restored.ListNeighborhoods(s.now))); count != len(s.listNeighborhoodIDs()) {
-		s.Fatalf("the restored center has %d neighborhoods, expected %v", count, s.listNeighborhoodIDs())
-	}
-}
-
 func TestRandomSequencesKeepEachMeterInOneNeighborhood(t *testing.T) {
 	t.Parallel()
 	runSequences(t, false)
@@ -318,84 +238,10 @@ func runSequences(t *testing.T, replacesCertificates bool) {
 			t.Parallel()
 			s := newSequence(t, seed)
 			s.replacesCertificates = replacesCertificates
-			backup := s.center.Store.Clone()
 			for step := range 2 + int(seed%12) {
 				s.runStep(step)
 			}
 			s.requireRotation()
-			if s.requireRestore(backup) && !s.hasReset {
-				t.Error("the restore asks for the order of files without a reset")
-			}
-		})
-	}
-}
-
-func TestRestoreSkipsAMissedSplitAfterAMissedReset(t *testing.T) {
-	t.Parallel()
-	s := newSequence(t, 0)
-	backup := s.center.Store.Clone()
-	split := schemetest.Must(s.signWithExceptions(s.proposeChanges(repeatRow(9, "move,m%d,split,,f,s0")...)))
-	var reset *enrollmentpb.SignedRosters
-	for range 2 {
-		s.now = s.now.Add(day)
-		reset = schemetest.Must(s.signWithExceptions(s.proposeReset()))
-	}
-	s.requireSuccess(s.applyFile(reset))
-	s.appliedFiles = append(s.appliedFiles, split)
-	if s.requireRestore(backup) {
-		t.Error("the restore asks for the order of a missed file")
-	}
-}
-
-// supersedeMerge signs a merge for tomorrow. After delay it applies a reset that starts later, and then the merge's
-// file, which adds nothing. It returns a backup from before both.
-func (s *sequence) supersedeMerge(delay time.Duration) *keyvaluetest.MemoryStore {
-	backup := s.center.Store.Clone()
-	s.extraLead = day
-	merge := schemetest.Must(s.signWithExceptions(s.proposeMerge("n0", "n1")))
-	s.now = s.now.Add(delay)
-	s.requireSuccess(s.applyFile(schemetest.Must(s.signWithExceptions(s.proposeReset()))))
-	s.requireSuccess(s.applyFile(merge))
-	return backup
-}
-
-func TestRestoreSkipsAMissedMergeThatAResetSuperseded(t *testing.T) {
-	t.Parallel()
-	s := newSequence(t, 0)
-	if s.requireRestore(s.supersedeMerge(2 * day)) {
-		t.Error("the restore asks for the order of a missed file")
-	}
-}
-
-func TestRestoreSkipsAScheduledMergeThatAResetSuperseded(t *testing.T) {
-	t.Parallel()
-	s := newSequence(t, 0)
-	needsOrder := s.requireRestore(s.supersedeMerge(0))
-	knownbug.Expect(t, "restore-applies-superseded-merge", "asks for the order", func() error {
-		if needsOrder {
-			return errors.New("the restore asks for the order of the files")
-		}
-		return nil
-	})
-}
-
-// Under a new certificate the center accepts both orders, and ends with other rosters.
-func TestRestoreFollowsTheOrderOfAMergeAndAReset(t *testing.T) {
-	t.Parallel()
-	for firstIndex := range 2 {
-		t.Run(fmt.Sprint("first=", firstIndex), func(t *testing.T) {
-			t.Parallel()
-			s := newSequence(t, 0)
-			backup := s.center.Store.Clone()
-			s.extraLead, s.replacesCertificates = day, true
-			files := []*enrollmentpb.SignedRosters{
-				schemetest.Must(s.signWithExceptions(s.proposeMerge("n0", "n1"))),
-				schemetest.Must(s.signWithExceptions(s.proposeReset())),
-			}
-			s.requireSuccess(cmp.Or(s.applyFile(files[firstIndex]), s.applyFile(files[1-firstIndex])))
-			if !s.requireRestore(backup) {
-				t.Error("the restore does not ask for the order")
-			}
 		})
 	}
 }

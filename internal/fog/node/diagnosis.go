@@ -116,7 +116,7 @@ func (l *leader) updateDiagnoses() {
 		var previous *activeDiagnosis
 		for _, e := range g.config.epochs {
 			d := l.findDiagnosis(g, e)
-			if record := g.findDiagnosisRecord(e); d != nil {
+			if record := g.state.FindDiagnosis(e.roster.Epoch); d != nil {
 				d.epoch = e
 			} else if record != nil {
 				d = l.startDiagnosis(g, e, record)

@@ -287,13 +287,10 @@ func (n *Node) handleResponse(exchange pendingExchange, response *rpc.ExchangeRe
 	n.recordConfigCheck(exchange.sentAt)
 }
 
-// resetRegistration forgets everything but the store and retainedEpochs.
+// resetRegistration forgets everything but the store.
 func (n *Node) resetRegistration() {
 	for _, m := range n.meshes {
 		m.resign()
-	}
-	for _, g := range n.groups {
-		g.retainEpochs()
 	}
 	n.incarnation, n.assignmentVersion = 0, 0
 	n.meshes, n.groups, n.peers = nil, nil, nil

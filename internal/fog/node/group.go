@@ -48,7 +48,6 @@ func newGroup(n *Node, neighborhood uint32) *group {
 func (g *group) advance() {
 	g.operations.expireRetries()
 	g.pollSettledReports()
-	g.uploadLostLateKeys()
 	if !g.hasCurrentConfig() && g.unusableConfigVersion < g.latestConfigVersion {
 		g.request(operationKey{kind: operationGetConfig}, func() *rpc.Operation {
 			return &rpc.Operation{Kind: &rpc.Operation_GetConfig{GetConfig: &rpc.GetConfig{}}}

@@ -79,8 +79,6 @@ type harness struct {
 	isIncarnationStale bool
 	// isFreezeAnswered makes the center answer a freeze, without committing it.
 	isFreezeAnswered bool
-	// storeEpochKey answers the upload of an epoch key. It may be nil.
-	storeEpochKey func() rpc.Code
 
 	// The radio is one queue without a limit, which each datagram to meterAddress occupies for datagramTime.
 	datagramTime time.Duration
@@ -283,10 +281,6 @@ func (h *harness) answerExchange(n *node.Node, exchange node.Exchange) {
 				return
 			}
 			result.Code = rpc.Code_CODE_TOO_EARLY
-		case *rpc.Operation_StoreEpochKey:
-			if h.storeEpochKey != nil {
-				result.Code = h.storeEpochKey()
-			}
 		case *rpc.Operation_Count:
 			h.counts = append(h.counts, kind.Count)
 		}

@@ -111,8 +111,6 @@ type Node struct {
 	hasUnderivedLinkKeys bool
 	// datagramBuffer is the unused end of the array behind output.Datagrams.
 	datagramBuffer []byte
-	// retainedEpochs is nil until the center has refused an incarnation.
-	retainedEpochs map[epochID]*retainedEpoch
 }
 
 // New returns an unregistered node. All of state must be durable.

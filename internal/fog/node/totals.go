@@ -145,7 +145,7 @@ func (l *leader) advanceTotal(t *total) {
 	switch {
 	case t.GetState() == collection.Suspended:
 		t.aggregator = nil
-	case !g.hasCurrentConfig() || !l.hasCurrentDiagnoses(g) || n.hasLostLateKeys(t.epoch):
+	case !g.hasCurrentConfig() || !l.hasCurrentDiagnoses(g):
 	case t.NeedsCount():
 		l.proposeCount(t, nil)
 	case t.GetState() == collection.Sealed && !l.awaitsTests(t):

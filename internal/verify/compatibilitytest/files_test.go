@@ -13,7 +13,6 @@ import (
 	"fogsum.example/fogsum/internal/center/api/export"
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
-	"fogsum.example/fogsum/internal/operator/enrollment"
 	"fogsum.example/fogsum/internal/operator/provision"
 	"fogsum.example/fogsum/internal/platform/config"
 	"fogsum.example/fogsum/internal/protocol/deployment"
@@ -37,7 +36,11 @@ func openFixture(t *testing.T) *fixture {
 	schemetest.Must(0, os.CopyFS(directory, os.DirFS("testdata/v1")))
 	t.Chdir(directory)
 	f := &fixture{Directory: schemetest.Must(provision.Open("deployment"))}
-	f.rosters = schemetest.Must(enrollment.ReadSignedFiles([]string{"initial.signed", "rotation.signed"})).ListRosters()
+	for _, path := range []string{"initial.signed", "rotation.signed"} {
+		signed := &enrollmentpb.SignedRosters{}
+		schemetest.Must(enrollmentpb.ReadFile(path, signed))
+		f.rosters = append(f.rosters, schemetest.Must(roster.Parse(signed.Rosters[0].Roster)))
+	}
 	f.firstInterval = f.rosters[0].FirstInterval
 	return f
 }

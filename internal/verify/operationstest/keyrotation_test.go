@@ -9,8 +9,9 @@ import (
 
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
-	"fogsum.example/fogsum/internal/operator/enrollment"
 	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
 
 // The meters and fog nodes run throughout, with the first deployment file.
@@ -56,8 +57,10 @@ fogsum-trial stop
 		"elm": t.readEffectiveInterval("deployment/initial.proposal"), "oak": t.readEffectiveInterval("oak.proposal"),
 	}
 	var schemes []scheme.ID
-	signed := schemetest.Must(enrollment.ReadSignedFiles([]string{filepath.Join(t.directory, "keys.signed")}))
-	for _, r := range signed.ListRosters() {
+	signed := &enrollmentpb.SignedRosters{}
+	schemetest.Must(enrollmentpb.ReadFile(filepath.Join(t.directory, "keys.signed"), signed))
+	for _, entry := range signed.Rosters {
+		r := schemetest.Must(roster.Parse(entry.Roster))
 		schemes = append(schemes, r.Scheme)
 		if r.Certificate.Serial != 3 || r.Center.Signing == before.Signing || r.Center.Agreement == before.Agreement ||
 			r.Center.Paillier == before.Paillier {

@@ -33,9 +33,9 @@ def destroy_center(cluster):
         shutil.rmtree(f"deployment/{center}/data")
 
 
-def restore_center(cluster, backup, signed_files=()):
+def restore_center(cluster, backup):
     time.sleep(2)  # --stopped-at has whole seconds, and must not precede the stop.
-    flags = f"--stopped-at {format_time(time.time())}" + "".join(f" --rosters {path}" for path in signed_files)
+    flags = f"--stopped-at {format_time(time.time())}"
     cluster.run_command(f"center restore {backup} --config deployment/center-0/config.yaml {flags}")
     cluster.start_nodes(*cluster.centers)
     cluster.create_token()
