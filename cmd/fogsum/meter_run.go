@@ -1,9 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"net"
 	"os"
 	"time"
@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"fogsum.example/fogsum/internal/meterinput"
+	"fogsum.example/fogsum/internal/meterinput/dsmr"
 	"fogsum.example/fogsum/internal/platform/nexthop"
 	"fogsum.example/fogsum/meter"
 )
@@ -41,7 +42,6 @@ func (f *meterNetworkFlags) openSocket(process *meterinput.Process) error {
 
 func newMeterRunCommand() *cobra.Command {
 	process := meterinput.Process{ReadClocks: meterinput.ReadSystemClocks}
-	var rolloverKWh float64
 	var deploymentPath, routePath, timeZone string
 	var network meterNetworkFlags
 	command := &cobra.Command{
@@ -49,7 +49,7 @@ func newMeterRunCommand() *cobra.Command {
 		Short: "Report readings and answer share requests",
 		Long: `Report readings and answer share requests, until interrupted.
 
-With --p1, the source is a DSMR 4 or 5 meter, and this command measures each interval.
+With --p1, the source is a meter with a P1 port (DSMR 4 or later), and this command measures each interval.
 
 With --readings, the rows of a CSV file (columns interval_start and wh or kwh)
 are recorded as their intervals close.
@@ -58,9 +58,6 @@ Otherwise standard input takes one line per closed interval: interval_start,wh,d
 for example 2027-01-08T10:15:00Z,412,900.02,0. Measure the duration, and the time without supply,
 on a timer that time synchronization cannot adjust. An interval with an outage of
 over half its length is not reported.
-
-With --register, a line is read_at,import_wh,export_wh,duration_s,outage_s, and a file has
-the columns read_at, import_kwh and optionally export_kwh, or one such column per tariff.
 
 Events are printed as JSON lines.`,
 		Args: cobra.NoArgs,
@@ -80,12 +77,9 @@ Events are printed as JSON lines.`,
 			} else if config.ReportSpread < 0 || config.ReportSpread > cutoff {
 				return fmt.Errorf("--spread is %s, expected 0 to the cutoff (%s)", config.ReportSpread, cutoff)
 			}
-			hasRegister := process.IsRegister || process.P1Path != ""
-			if isValid := hasRegister && rolloverKWh > 0 && rolloverKWh <= 1e11; !isValid && rolloverKWh != 0 {
-				return fmt.Errorf("--register-rollover-kwh is %g, expected 0 to 1e11, and --register or --p1",
-					rolloverKWh)
+			if process.P1Path != "" {
+				timeZone = cmp.Or(timeZone, dsmr.DefaultTimeZone)
 			}
-			process.RolloverWh = int64(math.Round(1000 * rolloverKWh))
 			if process.Location, err = time.LoadLocation(timeZone); err != nil {
 				return fmt.Errorf("--time-zone: %w", err)
 			}
@@ -104,10 +98,8 @@ Events are printed as JSON lines.`,
 	command.MarkFlagsMutuallyExclusive("readings", "p1")
 	flags.Int64Var(&process.Config.MaxReadingWh, "max-reading-wh", meter.DefaultMaxReadingWh,
 		fmt.Sprintf("refuse a reading of a larger magnitude; at most %d", meter.MaxReadingWh))
-	flags.BoolVar(&process.IsRegister, "register", false, "values are cumulative registers, read at each close")
-	flags.Float64Var(&rolloverKWh, "register-rollover-kwh", 0,
-		"the value at which a register restarts from zero, such as 100000 (default: every decrease is a reset)")
-	flags.StringVar(&timeZone, "time-zone", "UTC", "time zone of the file's times that have no UTC offset")
+	flags.StringVar(&timeZone, "time-zone", "", "time zone of the P1 meter's clock (default "+dsmr.DefaultTimeZone+
+		"), or of the file's times that have no UTC offset (default UTC)")
 	flags.StringVar(&network.listenAddress, "listen", ":0", "local UDP address; port 0 keeps the port of the last run")
 	flags.BoolVar(&network.isRelay, "relay", false,
 		"bundle reports along the mesh, with the default router as the parent; needs the same --listen port on all")

@@ -1,13 +1,11 @@
 package meterinput
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"time"
 
-	"fogsum.example/fogsum/internal/meterinput/energy"
 	"fogsum.example/fogsum/meter"
 )
 
@@ -22,32 +20,18 @@ type Recorder interface {
 // feeder passes readings to a client.
 type feeder struct {
 	format
-	converter
 	client        Recorder
-	storage       *checkpointStorage
+	maxReadingWh  int64
 	readClocks    func() meter.Time
 	handleRefusal func(error)
-	// savedInterval is that of the checkpoint that an earlier process left.
-	savedInterval uint32
 }
 
 // Feed passes the source's readings to client, until the source ends, ctx is done or the
 // source or the storage fails. It calls handleRefusal for each reading that it leaves out.
 func (p *Process) Feed(ctx context.Context, client Recorder, handleRefusal func(error)) error {
 	f := &feeder{
-		format:    format{p.Config.Deployment.Timing, p.Location, p.IsRegister || p.P1Path != ""},
-		converter: &fractionCarrier{checkReading: client.CheckReading},
-		client:    client, storage: p.wrapStorage(), readClocks: p.ReadClocks, handleRefusal: handleRefusal,
-	}
-	if f.isRegister {
-		latest, err := decodeCheckpoint(f.storage.Get(checkpointKey))
-		if err != nil {
-			return err
-		}
-		f.savedInterval, f.converter = latest.Interval, &registerSubtractor{
-			rolloverWh: p.RolloverWh, maxReadingWh: cmp.Or(p.Config.MaxReadingWh, meter.DefaultMaxReadingWh),
-			getCurrentInterval: func() uint32 { return f.timing.IntervalAt(f.readClocks().Wall) }, latest: latest,
-		}
+		format: format{p.Config.Deployment.Timing, p.Location}, client: client, maxReadingWh: p.Config.MaxReadingWh,
+		readClocks: p.ReadClocks, handleRefusal: handleRefusal,
 	}
 	switch {
 	case p.ReadingsPath != "":
@@ -60,22 +44,11 @@ func (p *Process) Feed(ctx context.Context, client Recorder, handleRefusal func(
 	return f.feedLines(ctx, p.Input)
 }
 
-// recordSample records the reading of a live source's sample, or returns why there is none.
-func (f *feeder) recordSample(s sample, next []energy.Channel) error {
-	reading, err := f.convertSample(s, next)
-	return f.storage.saveCheckpoint(f.encodeCheckpoint(), func() error {
-		if err != nil {
-			return err
-		}
-		return addRemedy(f.client.Record(reading))
-	})
-}
-
 // reportError returns err if the meter has stopped, and otherwise reports it as a refusal at position.
 func (f *feeder) reportError(position string, err error) error {
 	if isStopped(err) {
 		return err
-	} else if err != nil && !errors.Is(err, errSkipped) {
+	} else if err != nil {
 		f.handleRefusal(fmt.Errorf("%s: %w", position, err))
 	}
 	return nil
@@ -87,7 +60,7 @@ func isStopped(err error) bool {
 
 func addRemedy(err error) error {
 	if errors.Is(err, meter.ErrOutOfRange) {
-		return fmt.Errorf("%w; pass --register for a cumulative register, or raise --max-reading-wh", err)
+		return fmt.Errorf("%w; a reading is no cumulative register; for a real load, raise --max-reading-wh", err)
 	}
 	return err
 }

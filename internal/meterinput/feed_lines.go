@@ -23,7 +23,6 @@ var (
 // feedLines records one reading per line of input, until its end. It continues after a bad line.
 func (f *feeder) feedLines(ctx context.Context, input io.Reader) error {
 	reader := bufio.NewReaderSize(input, maxLineSize)
-	detector := &cumulativeDetector{minRiseCount: minLineRiseCount, minStepRatio: minLineStepRatio}
 	for lineNumber := 1; ; lineNumber++ {
 		position := fmt.Sprint("line ", lineNumber)
 		line, err := readLine(ctx, reader)
@@ -33,17 +32,14 @@ func (f *feeder) feedLines(ctx context.Context, input io.Reader) error {
 		case errors.Is(err, errLongLine), errors.Is(err, errUnterminated):
 		case err != nil:
 			return fmt.Errorf("%s: %w", position, err)
-		case f.isTornLine(line):
+		case isTornLine(line):
 			err = errTornLine
-		case f.isHeader(line):
-			if err := f.checkHeader(line); err != nil {
+		case isHeader(line):
+			if err := checkHeader(line); err != nil {
 				return fmt.Errorf("%s: %w", position, err)
 			}
 		case line != "":
-			var s sample
-			if s, err = f.parseLine(line); err == nil {
-				err = f.recordLine(s, detector)
-			}
+			err = f.recordLine(line)
 		}
 		if err := f.reportError(position, err); err != nil {
 			return err
@@ -52,16 +48,16 @@ func (f *feeder) feedLines(ctx context.Context, input io.Reader) error {
 }
 
 // recordLine refuses the reading of an interval that has only begun, by the clock that its source shares.
-func (f *feeder) recordLine(s sample, detector *cumulativeDetector) error {
-	remaining := f.timing.CloseTime(s.Interval).Sub(f.readClocks().Wall)
-	if remaining > f.timing.Interval/2 {
-		return fmt.Errorf("%w: it closes in %s; %s must be that of an interval that has closed",
-			meter.ErrFuture, remaining.Round(time.Second), f.listLineFields()[0])
+func (f *feeder) recordLine(line string) error {
+	reading, err := f.parseLine(line)
+	if err != nil {
+		return err
 	}
-	if detector.addSample(s); !f.isRegister && s.channels[0].Wh > maxUnconfirmedWh && detector.isCumulative() {
-		return errCumulative
+	if remaining := f.timing.CloseTime(reading.Interval).Sub(f.readClocks().Wall); remaining > f.timing.Interval/2 {
+		return fmt.Errorf("%w: it closes in %s; interval_start must be that of an interval that has closed",
+			meter.ErrFuture, remaining.Round(time.Second))
 	}
-	return f.recordSample(s, nil)
+	return addRemedy(f.client.Record(reading))
 }
 
 // readLine returns the next line, trimmed. It observes ctx while it blocks.

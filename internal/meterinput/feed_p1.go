@@ -18,7 +18,7 @@ import (
 const (
 	p1BaudRate  = 115_200
 	reopenDelay = time.Second
-	// maxClockOffset exceeds the error of a meter's clock, and exposes a wrong DST flag.
+	// maxClockOffset exceeds the error of a meter's clock, and exposes a wrong DST flag or time zone.
 	maxClockOffset = 5 * time.Minute
 	// telegramQueueSize keeps arrival times exact while a commit blocks the consumer.
 	telegramQueueSize = 64
@@ -26,8 +26,9 @@ const (
 
 // p1Result is a telegram, or why there is none.
 type p1Result struct {
-	arrival
-	err error
+	telegram dsmr.Telegram
+	clocks   meter.Time
+	err      error
 }
 
 // p1Feeder passes the telegrams of one port to a feeder.
@@ -38,8 +39,16 @@ type p1Feeder struct {
 	quietUntil time.Duration
 }
 
+func (f *feeder) newP1Feeder() *p1Feeder {
+	// A lower maxReadingWh bounds an interval's energy, and says nothing about a short peak within it.
+	maxWhPerSecond := float64(max(f.maxReadingWh, meter.DefaultMaxReadingWh)) / f.timing.Interval.Seconds()
+	return &p1Feeder{
+		feeder: f, sampler: telegramSampler{timing: f.timing, checker: registerChecker{maxWhPerSecond: maxWhPerSecond}},
+	}
+}
+
 func (f *feeder) feedTelegrams(ctx context.Context, input io.Reader) error {
-	err := (&p1Feeder{feeder: f, sampler: telegramSampler{format: f.format}}).feedStream(ctx, input)
+	err := f.newP1Feeder().feedStream(ctx, input)
 	if errors.Is(err, io.EOF) {
 		return nil
 	}
@@ -49,7 +58,7 @@ func (f *feeder) feedTelegrams(ctx context.Context, input io.Reader) error {
 // feedPort reads the port at path until ctx is done. It reopens a port that fails, as when
 // its cable is unplugged, because the meter must keep answering share requests.
 func (f *feeder) feedPort(ctx context.Context, path string) error {
-	p := &p1Feeder{feeder: f, sampler: telegramSampler{format: f.format}}
+	p := f.newP1Feeder()
 	port, opened, err := openPort(path)
 	if err != nil {
 		return fmt.Errorf("P1 port: %w", err)
@@ -112,7 +121,7 @@ func (p *p1Feeder) feedStream(ctx context.Context, input io.Reader) error {
 				p.reportFault(result.clocks, result.err)
 			} else if result.err != nil {
 				return result.err
-			} else if err := p.addTelegram(&result.arrival); err != nil {
+			} else if err := p.addTelegram(result.telegram, result.clocks); err != nil {
 				return err
 			}
 		}
@@ -120,10 +129,10 @@ func (p *p1Feeder) feedStream(ctx context.Context, input io.Reader) error {
 }
 
 func (p *p1Feeder) readTelegrams(ctx context.Context, input io.Reader, results chan<- p1Result) {
-	for reader := dsmr.NewReader(input); ; {
+	for reader := dsmr.NewReader(input, p.location); ; {
 		telegram, err := reader.ReadTelegram()
 		select {
-		case results <- p1Result{arrival{Telegram: telegram, clocks: p.readClocks()}, err}:
+		case results <- p1Result{telegram, p.readClocks(), err}:
 		case <-ctx.Done():
 			return
 		}
@@ -133,22 +142,24 @@ func (p *p1Feeder) readTelegrams(ctx context.Context, input io.Reader, results c
 	}
 }
 
-func (p *p1Feeder) addTelegram(next *arrival) error {
-	if offset := next.Time.Sub(next.clocks.Wall); offset.Abs() > maxClockOffset {
-		p.reportFault(next.clocks, fmt.Errorf(
-			"the telegram's time differs from the system clock by %s, expected at most %s",
-			offset.Round(time.Second), maxClockOffset))
+func (p *p1Feeder) addTelegram(telegram dsmr.Telegram, now meter.Time) error {
+	if offset := telegram.Time.Sub(now.Wall); offset.Abs() > maxClockOffset {
+		p.reportFault(now, fmt.Errorf(
+			"the telegram's time differs from the system clock by %s, expected at most %s; check --time-zone (%s)",
+			offset.Round(time.Second), maxClockOffset, p.location))
 		return nil
 	}
-	s, isSelected := p.sampler.addTelegram(next)
-	if !isSelected {
+	reading, err := p.sampler.addTelegram(&arrival{Telegram: telegram, readAt: now.Monotonic})
+	if reading == nil {
+		if err != nil {
+			p.reportFault(now, err)
+		}
 		return nil
 	}
-	err := p.recordSample(s, next.listChannels())
-	if errors.Is(err, meter.ErrDuration) && s.Duration == 0 {
-		err = fmt.Errorf("%w: this process did not read this meter at its start", meter.ErrDuration)
+	if err == nil {
+		err = p.client.Record(*reading)
 	}
-	return p.reportError("interval "+p.timing.StartTime(s.Interval).UTC().Format(time.RFC3339), err)
+	return p.reportError("interval "+p.timing.StartTime(reading.Interval).Format(time.RFC3339), addRemedy(err))
 }
 
 func (p *p1Feeder) reportFault(now meter.Time, err error) {

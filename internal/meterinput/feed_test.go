@@ -1,6 +1,7 @@
 package meterinput
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"fogsum.example/fogsum/internal/meterinput/dsmr/dsmrtest"
 	"fogsum.example/fogsum/meter"
 )
 
@@ -60,15 +62,12 @@ func formatRows(header string, values ...string) string {
 	return header
 }
 
-// feedInput runs the source of p, on an empty storage unless p has one.
+// feedInput runs the source of p.
 func feedInput(t *testing.T, p Process, client Recorder) (refusals []error, err error) {
 	t.Helper()
-	p.Config.Deployment, p.Location = &meter.Deployment{Timing: timing}, time.FixedZone("CET", 3600)
+	p.Config.Deployment, p.Location = &meter.Deployment{Timing: timing}, cmp.Or(p.Location, dsmrtest.Location)
 	if p.ReadClocks == nil {
 		p.ReadClocks = ReadSystemClocks
-	}
-	if p.Config.Storage == nil {
-		p.Config.Storage = meter.NewMemoryStorage()
 	}
 	err = p.Feed(t.Context(), client, func(err error) { refusals = append(refusals, err) })
 	return refusals, err
@@ -93,9 +92,7 @@ func writeText(t *testing.T, text string) (path string) {
 }
 
 func TestSources(t *testing.T) {
-	register := Process{IsRegister: true, RolloverWh: 100_000_000}
 	for name, test := range map[string]struct {
-		process                       Process
 		isFile                        bool
 		text, readings, expectedError string
 		refusalCount                  int
@@ -116,20 +113,7 @@ func TestSources(t *testing.T) {
 		},
 		"register as readings": {
 			isFile: true, text: formatRows("interval_start,kwh", "5310.120", "5310.310", "5310.475", "-5310.475"),
-			expectedError: "pass --register",
-		},
-		"register with a gap and resets": {
-			process: Process{IsRegister: true}, isFile: true,
-			text: formatRows("read_at,kwh", "5310.120", "5310.3104", "5310.4748", "", "5311", "5311.1", "0.05",
-				"0.3", "900"),
-			readings: "0:190 1:165 4:100 6:250", refusalCount: 3,
-		},
-		"registers that roll over": {
-			process: register,
-			text: formatRows("read_at,import_wh,export_wh", "99999900,99999000,900,0", "50,99999000,900,0",
-				"60,700,900,0",
-				"0,0,900,0", "-5,0,900,0", "100000000,0,900,0", "9,0,900,0", "20,1,900,0"),
-			readings: "0:150 1:-1690 6:10", refusalCount: 4,
+			expectedError: "no cumulative register",
 		},
 		"lines without a duration": {
 			text: formatRows("interval_start,wh", "410", "411,,0", "415,900,0"), readings: "2:415", refusalCount: 2,
@@ -137,65 +121,20 @@ func TestSources(t *testing.T) {
 		"lines without a stated outage": {
 			text: formatRows("", "0,900", "-9,900,", "0,900,0", "10,900"), readings: "2:0", refusalCount: 3,
 		},
-		"header with tariffs": {
-			process: register, text: "read_at,import_t1_wh,import_t2_wh,duration_s", expectedError: "header is",
+		"file of registers": {
+			isFile: true, text: formatRows("read_at,import_kwh", "182.4", "182.65"), expectedError: "interval_start",
 		},
-		"transient zero": {
-			process: Process{IsRegister: true}, isFile: true,
-			text:     formatRows("read_at,import_kwh,export_kwh", "182.4,0", "182.65,0", "0,0", "183.1,0", "183.4,0"),
-			readings: "0:250 3:300", refusalCount: 2,
+		"lines of registers": {text: formatRows("", "2400,900,900,0", "2650,905,900,0"), refusalCount: 2},
+		"header of registers": {
+			text: "read_at,import_wh,export_wh,duration_s,outage_s", expectedError: "header is",
 		},
-		"two transient zeros": {
-			process: Process{IsRegister: true},
-			text: formatRows("", "2400,0,900,0", "2650,0,900,0", "0,0,900,0", "0,0,900,0", "3100,0,900,0",
-				"3400,0,900,0"),
-			readings: "0:250 4:300", refusalCount: 3,
+		"empty export": {
+			isFile: true, text: formatRows("interval_start,import_kwh,export_kwh", "0.3,", "0.4,"),
+			expectedError: "export_kwh is empty",
 		},
-		"zero as the first sample": {
-			process: Process{IsRegister: true}, isFile: true,
-			text: formatRows("read_at,kwh", "0", "183.1", "183.4"), readings: "1:300", refusalCount: 1,
-		},
-		"zero near the rollover": {
-			process:  register,
-			text:     formatRows("", "99990000,0,900,0", "0,0,900,0", "99990600,0,900,0", "99990900,0,900,0"),
-			readings: "2:300", refusalCount: 2,
-		},
-		"dip that may be a spike before it": {
-			process: Process{IsRegister: true}, isFile: true,
-			text:     formatRows("read_at,import_kwh", "7310.5", "7310.8", "7310.7", "7311.0", "7311.2"),
-			readings: "3:200", refusalCount: 3,
-		},
-		"negative register": {
-			process: Process{IsRegister: true}, isFile: true,
-			text:     formatRows("read_at,import_kwh", "27.1", "27.5", "-21474836.13", "28.3", "28.5"),
-			readings: "0:400 3:200", refusalCount: 2,
-		},
-		"lower repeat": {
-			process: Process{IsRegister: true},
-			text: formatRows("", "51000,0,900,0", "51300,0,900,0") +
-				formatRows("", "", "51100,0,900,0", "51600,0,900,0"),
-			readings: "0:300 1:300", refusalCount: 1,
-		},
-		"late samples": {
-			process: Process{IsRegister: true},
-			text: formatRows("", "", "", "900,0,900,0", "950,0,900,0") +
-				formatRows("", "100,0,900,0", "400,0,900,0", "900,0,900,0"),
-			readings: "2:50 0:300 1:500",
-		},
-		"large customer": {
-			process:  Process{IsRegister: true},
-			text:     formatRows("", "1000,0,900,0", "81000,0,900,0", "171000,0,900,0", "371000,0,900,0"),
-			readings: "1:90000 2:200000", refusalCount: 1,
-		},
-		"readings as a register": {
-			process: Process{IsRegister: true}, isFile: true,
-			text: formatRows("time,wh", "300", "200", "250", "100", "400", "350"), expectedError: "expected cumulative",
-		},
-		"tariff registers": {
-			process: Process{IsRegister: true}, isFile: true,
-			text: formatRows("read_at,Export T2 (kWh),import_kwh,export_t1_wh", "500,5000.3,310", "500.9,5000.4,310",
-				"501.6,5000.4,410"),
-			readings: "0:-800 1:-800",
+		"midnight as 24:00": {
+			isFile: true, readings: "51:200 52:300",
+			text: "interval_start,kwh\n2021-01-18 23:45,0.2\n2021-01-18 24:00,0.3",
 		},
 		"both directions by tariff": {
 			isFile: true, readings: "0:-750", refusalCount: 1,
@@ -210,25 +149,12 @@ func TestSources(t *testing.T) {
 		"kWh as Wh": {
 			isFile: true, text: formatRows("interval_start,wh", "0.412", "1.234", "388"), expectedError: "the unit",
 		},
-		"kWh as a Wh register": {
-			process: Process{IsRegister: true}, isFile: true,
-			text: formatRows("read_at,wh", "5310.12", "5310.31"), expectedError: "the unit",
-		},
 		"outage without a unit": {
 			isFile: true, text: formatRows("interval_start,wh,outage", "412,0"), expectedError: `column "outage"`,
 		},
 		"empty outage": {
 			isFile: true, text: formatRows("interval_start,wh,outage_s,Notes", "412,,new", "0,900", "300,"),
 			readings: "0:412 2:300", refusalCount: 1,
-		},
-		"empty export": {
-			process: Process{IsRegister: true}, isFile: true,
-			text:          formatRows("read_at,import_kwh,export_kwh", "5000.3,", "5000.4,"),
-			expectedError: "export_kwh is empty",
-		},
-		"midnight as 24:00": {
-			process: Process{IsRegister: true}, isFile: true, readings: "51:200 52:300",
-			text: "read_at,kwh\n2021-01-18 23:45,10.0\n2021-01-18 24:00,10.2\n2021-01-19 00:15,10.5",
 		},
 		"one long row": {
 			isFile: true, text: formatRows("interval_start,wh", "1", "2,3", "4"), readings: "0:1 2:4", refusalCount: 1,
@@ -248,7 +174,7 @@ func TestSources(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			client := &fakeRecorder{}
-			refusals, err := feedText(t, test.process, client, test.isFile, test.text)
+			refusals, err := feedText(t, Process{}, client, test.isFile, test.text)
 			if (err == nil) != (test.expectedError == "") || !strings.Contains(fmt.Sprint(err), test.expectedError) {
 				t.Errorf("error is %v, expected %q", err, test.expectedError)
 			}

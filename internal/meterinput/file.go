@@ -14,26 +14,28 @@ import (
 	"fogsum.example/fogsum/meter"
 )
 
-func (f format) listColumns() []table.Column {
-	columns := []table.Column{{Name: "interval_start"}, {Name: "interval_end", Optional: true}}
-	if f.isRegister {
-		columns = []table.Column{{Name: "read_at", Synonyms: []string{"interval_end", "timestamp", "time"}}}
-	}
+var errDisputedRow = errors.New("another row has the same time and other values")
+
+func listColumns() []table.Column {
 	meterColumn := energy.MeterColumn
 	meterColumn.Optional = true
-	return append(columns, energy.Column, meterColumn, table.Column{
-		Name: "duration_s", Aliases: []string{"duration", "duration_sec", "duration_seconds"}, Optional: true,
-	}, table.Column{Name: "outage_s", Aliases: []string{"outage_sec", "outage_seconds"}, Optional: true})
+	return []table.Column{
+		{Name: "interval_start"},
+		{Name: "interval_end", Optional: true},
+		energy.Column, meterColumn,
+		{Name: "duration_s", Aliases: []string{"duration", "duration_sec", "duration_seconds"}, Optional: true},
+		{Name: "outage_s", Aliases: []string{"outage_sec", "outage_seconds"}, Optional: true},
+	}
 }
 
-// fileSample is a sample and the row that states it.
-type fileSample struct {
-	sample
+// sample is one row of a file.
+type sample struct {
+	// Reading lacks its Wh until channels are summed and rounded.
+	meter.Reading
+	channels  []energy.Channel
 	rowNumber int
 	// err is why the other rows make this one unusable.
 	err error
-	// isContradicted means that a later register is lower, or an earlier one higher.
-	isContradicted bool
 }
 
 // fileReader collects the rows of one CSV file.
@@ -42,7 +44,7 @@ type fileReader struct {
 	path, meterID string
 	layout        *energy.Layout
 	// samples includes the rows without a value.
-	samples   map[uint32]fileSample
+	samples   map[uint32]sample
 	rowErrors []error
 	// statesLength means that a column has each row's duration or end.
 	statesLength bool
@@ -55,11 +57,11 @@ type fileReader struct {
 // readFile returns the valid samples in the CSV file at path, in ascending order of interval,
 // and an error for each invalid row. A row without a value is skipped, and without a
 // duration_s column each row covers its whole interval.
-func (f format) readFile(path string) (samples []fileSample, rowErrors []error, err error) {
-	r := &fileReader{format: f, path: path, samples: map[uint32]fileSample{}, isSplit: map[uint32]bool{}}
+func (f format) readFile(path string) (samples []sample, rowErrors []error, err error) {
+	r := &fileReader{format: f, path: path, samples: map[uint32]sample{}, isSplit: map[uint32]bool{}}
 	var rows []table.Row
 	if err := (table.Format{
-		Columns: f.listColumns(), Ignored: energy.HarmlessPattern,
+		Columns: listColumns(), Ignored: energy.HarmlessPattern,
 		HandleLongRow: func(err error) { r.rowErrors = append(r.rowErrors, err) },
 	}).ReadFile(path, func(row table.Row) error {
 		rows = append(rows, row.Clone())
@@ -69,7 +71,7 @@ func (f format) readFile(path string) (samples []fileSample, rowErrors []error, 
 	}
 	r.repeatedTimes = f.resolveRepeatedTimes(rows)
 	if len(rows) > 0 {
-		if r.layout, err = energy.NewLayout(rows[0], r.isRegister); err != nil {
+		if r.layout, err = energy.NewLayout(rows[0]); err != nil {
 			return nil, nil, fmt.Errorf("%s: %w", path, err)
 		}
 		r.layout.FindCostFractions(rows)
@@ -114,9 +116,9 @@ func (r *fileReader) addRow(row table.Row) error {
 	}
 	switch earlier := r.samples[s.Interval]; {
 	case earlier.channels == nil:
-		r.samples[s.Interval] = fileSample{sample: s, rowNumber: row.Number}
+		r.samples[s.Interval] = s
 	case s.channels != nil && (earlier.Reading != s.Reading || !slices.Equal(earlier.channels, s.channels)):
-		earlier.isDisputed = true
+		earlier.err = errDisputedRow
 		r.samples[s.Interval] = earlier
 		r.rowErrors = append(r.rowErrors, row.Errorf("%w: row %d has the same time, so neither is used",
 			meter.ErrConflict, earlier.rowNumber))
@@ -139,13 +141,14 @@ func (r *fileReader) parseRow(row table.Row) (s sample, err error) {
 	}
 	instant, isResolved := r.repeatedTimes[row.Number]
 	if !isResolved {
-		instants, err := r.listInstants(row, r.listLineFields()[0])
+		instants, err := r.listInstants(row, "interval_start")
 		if err != nil {
 			return s, err
 		}
 		instant = instants[0]
 	}
-	if s, err = r.newSample(instant); err != nil {
+	s.rowNumber = row.Number
+	if s.Reading, err = r.newReading(instant); err != nil {
 		if r.layout.HasValue(row) {
 			r.isSplit[r.timing.IntervalAt(instant)] = true
 		}
@@ -173,7 +176,7 @@ func (r *fileReader) parseRow(row table.Row) (s sample, err error) {
 			}
 		}
 		if row.Has(column) {
-			if err := s.setSeconds(column, seconds); err != nil {
+			if err := setSeconds(&s.Reading, column, seconds); err != nil {
 				return s, row.Errorf("%w", err)
 			}
 		}

@@ -14,10 +14,7 @@ type fractionCarrier struct {
 	carryWh      float64
 }
 
-func (c *fractionCarrier) convertSample(s sample, _ []energy.Channel) (meter.Reading, error) {
-	if s.isDisputed {
-		return s.Reading, errSkipped
-	}
+func (c *fractionCarrier) roundSample(s sample) meter.Reading {
 	netWh := energy.ComputeNet(s.channels)
 	lowerWh, upperWh := int64(math.Floor(netWh)), int64(math.Ceil(netWh))
 	s.Wh = min(max(int64(math.Round(netWh+c.carryWh)), lowerWh), upperWh)
@@ -25,8 +22,5 @@ func (c *fractionCarrier) convertSample(s sample, _ []energy.Channel) (meter.Rea
 		s.Wh = lowerWh + upperWh - s.Wh // An earlier process may have had another remainder.
 	}
 	c.carryWh += netWh - float64(s.Wh)
-	return s.Reading, nil
+	return s.Reading
 }
-
-// encodeCheckpoint omits the remainder, which is part of a reading.
-func (*fractionCarrier) encodeCheckpoint() []byte { return nil }

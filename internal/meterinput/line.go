@@ -10,7 +10,11 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/meterinput/energy"
+	"fogsum.example/fogsum/meter"
 )
+
+// lineFields are the fields of a line.
+var lineFields = []string{"interval_start", "wh", "duration_s", "outage_s"}
 
 // wordsPattern matches a line with several fields, each of which starts with a letter.
 var wordsPattern = regexp.MustCompile(`^\W*\pL[^,;\t]*([,;\t]["' ]*(\pL[^,;\t]*)?)+$`)
@@ -31,10 +35,10 @@ var outageFieldPattern = regexp.MustCompile(`(?i),\W*outage[\W_]+s(ec(onds)?)?\W
 var namesPattern = regexp.MustCompile(`^"?\pL[^\s,=:]*(,[^\s,=:]*\pL[^\s,=:]*)+$`)
 
 // isHeader reports whether line names columns, and is no log message.
-func (f format) isHeader(line string) bool {
+func isHeader(line string) bool {
 	distinctCount := len(slices.Compact(slices.Sorted(slices.Values(splitLine(line)))))
-	namesTime, hasAllFields := timeFieldPattern.MatchString(line), len(splitLine(line)) >= len(f.listLineFields())
-	hasOnlyNames := namesPattern.MatchString(line) && distinctCount >= len(f.listLineFields())
+	namesTime, hasAllFields := timeFieldPattern.MatchString(line), len(splitLine(line)) >= len(lineFields)
+	hasOnlyNames := namesPattern.MatchString(line) && distinctCount >= len(lineFields)
 	if hasAllFields && (namesTime || outageFieldPattern.MatchString(line) || hasOnlyNames) {
 		return true
 	}
@@ -42,17 +46,9 @@ func (f format) isHeader(line string) bool {
 		(namesTime || hasAllFields && !amountPattern.MatchString(line))
 }
 
-// listLineFields returns the fields of a line.
-func (f format) listLineFields() []string {
-	if f.isRegister {
-		return []string{"read_at", "import_wh", "export_wh", "duration_s", "outage_s"}
-	}
-	return []string{"interval_start", "wh", "duration_s", "outage_s"}
-}
-
 // isTornLine reports whether the header of a restarted source follows the start of another line.
-func (f format) isTornLine(line string) bool {
-	fragment, hasHeader := strings.CutSuffix(normalizeHeader(line), strings.Join(f.listLineFields(), ","))
+func isTornLine(line string) bool {
+	fragment, hasHeader := strings.CutSuffix(normalizeHeader(line), strings.Join(lineFields, ","))
 	return hasHeader && fragment != ""
 }
 
@@ -61,8 +57,8 @@ func normalizeHeader(line string) string {
 }
 
 // checkHeader fails for a header such as interval_start,kwh, below which every line would be misread.
-func (f format) checkHeader(line string) error {
-	expected := strings.Join(f.listLineFields(), ",")
+func checkHeader(line string) error {
+	expected := strings.Join(lineFields, ",")
 	if !strings.HasPrefix(expected+",", normalizeHeader(line)+",") {
 		return fmt.Errorf("header is not %s; pass a CSV file with --readings", expected)
 	}
@@ -83,25 +79,21 @@ var errNoDuration = errors.New("duration_s is missing; measure it on a timer tha
 	"adjust, such as CLOCK_MONOTONIC_RAW")
 
 // parseLine decodes a line. Programs write this format, so it has one spelling.
-func (f format) parseLine(line string) (s sample, err error) {
-	names, fields := f.listLineFields(), splitLine(line)
-	durationIndex := slices.Index(names, "duration_s")
-	if len(fields) < durationIndex || len(fields) > len(names) {
-		return s, fmt.Errorf("%d comma-separated fields, expected %s", len(fields), strings.Join(names, ","))
+func (f format) parseLine(line string) (reading meter.Reading, err error) {
+	const durationIndex, outageIndex = 2, 3
+	fields := splitLine(line)
+	if len(fields) < durationIndex || len(fields) > len(lineFields) {
+		return reading, fmt.Errorf("%d comma-separated fields, expected %s", len(fields), strings.Join(lineFields, ","))
 	}
 	instant, err := time.Parse(time.RFC3339, fields[0])
 	if err != nil {
-		return s, fmt.Errorf("%s is not an RFC 3339 time such as 2027-01-08T10:15:00Z", names[0])
+		return reading, errors.New("interval_start is not an RFC 3339 time such as 2027-01-08T10:15:00Z")
 	}
-	if s, err = f.newSample(instant); err != nil {
-		return s, err
+	if reading, err = f.newReading(instant); err != nil {
+		return reading, err
 	}
-	for index := 1; index < durationIndex; index++ {
-		wh, err := strconv.ParseInt(fields[index], 10, energy.Bits)
-		if err != nil {
-			return s, fmt.Errorf("%s is not a whole number of at most 14 digits, without a unit", names[index])
-		}
-		s.channels = append(s.channels, energy.Channel{Wh: float64(wh), IsExport: names[index] == "export_wh"})
+	if reading.Wh, err = strconv.ParseInt(fields[1], 10, energy.Bits); err != nil {
+		return reading, errors.New("wh is not a whole number of at most 14 digits, without a unit")
 	}
 	for len(fields) > durationIndex && fields[len(fields)-1] == "" {
 		fields = fields[:len(fields)-1]
@@ -109,16 +101,16 @@ func (f format) parseLine(line string) (s sample, err error) {
 	for index := durationIndex; index < len(fields); index++ {
 		seconds, err := strconv.ParseFloat(fields[index], 64)
 		if err != nil {
-			return s, fmt.Errorf("%s is not a number", names[index])
+			return reading, fmt.Errorf("%s is not a number", lineFields[index])
 		}
-		if err := s.setSeconds(names[index], seconds); err != nil {
-			return s, err
+		if err := setSeconds(&reading, lineFields[index], seconds); err != nil {
+			return reading, err
 		}
 	}
 	if len(fields) == durationIndex {
-		return s, errNoDuration
-	} else if len(fields) < len(names) {
-		return s, errors.New("outage_s is missing; state the seconds without supply, or 0")
+		return reading, errNoDuration
+	} else if len(fields) <= outageIndex {
+		return reading, errors.New("outage_s is missing; state the seconds without supply, or 0")
 	}
-	return s, nil
+	return reading, nil
 }

@@ -3,7 +3,6 @@ package meterinput
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -34,10 +33,6 @@ func TestInputCutAtAnyByteGivesNoWrongReading(t *testing.T) {
 
 func TestMisleadingFileGivesOnlyTrueReadings(t *testing.T) {
 	for name, text := range map[string]string{
-		"leading zeros":         formatRows("read_at,wh", "0", "0", "120824", "121236"),
-		"spike twice":           formatRows("read_at,wh", "9800000", "9800412", "9999999", "9999999", "9801648"),
-		"stuck import":          formatRows("read_at,import_wh,export_wh", "9000,30", "9442,60", "0,90", "0,120"),
-		"sentinel":              formatRows("read_at,wh", "9000", "9412", "4294967295", "4294967295"),
 		"comma before a note":   formatRows("interval_start,kwh,note", "0.412", "0,412"),
 		"comma":                 formatRows("interval_start,wh,note", "412,", "1,412,"),
 		"thousands, no cost":    formatRows("interval_start,wh,cost", "412", "1,412"),
@@ -60,12 +55,11 @@ func TestMisleadingFileGivesOnlyTrueReadings(t *testing.T) {
 		"hourly part with a gap": formatRows("interval_start,wh", "412", "824", "", "824", "", "", "", "824"),
 		"split interval": formatRows("interval_start,wh", "412", "150", "412") +
 			"\n2021-01-18T10:20:00Z,262",
-		"thousands point":             formatRows("interval_start,wh", "412", "412", "1.412"),
-		"register with a failed read": formatRows("interval_start,wh", slices.Insert(listRegisters(12, ""), 5, "0")...),
-		"part in kWh":                 formatRows("interval_start,wh", "412", "412", "412", "0.412", "0.412", "0.412"),
+		"thousands point": formatRows("interval_start,wh", "412", "412", "1.412"),
+		"part in kWh":     formatRows("interval_start,wh", "412", "412", "412", "0.412", "0.412", "0.412"),
 	} {
 		client := &fakeRecorder{}
-		refusals, err := feedText(t, Process{IsRegister: strings.HasPrefix(text, "read_at")}, client, true, text)
+		refusals, err := feedText(t, Process{}, client, true, text)
 		if actual := client.formatReadings(); strings.Count(actual+" ", ":412 ") != len(client.readings) ||
 			err == nil && refusals == nil {
 			t.Errorf("%s: readings are %q and refusals %v, expected only 412 and a refusal", name, actual, refusals)
@@ -122,12 +116,11 @@ func TestOrdinaryFileIsNotTakenForAMisleadingOne(t *testing.T) {
 	}
 }
 
-// Each file is also the text of a fault: a register that is given as readings, rows of 30 minutes, or a decimal comma.
+// Each file is also the text of a fault: rows of 30 minutes, or a decimal comma.
 func TestTrueFileThatEqualsAMisleadingOneIsRecorded(t *testing.T) {
 	for errorPattern, text := range map[string]string{
-		"as a cumulative register does": formatRows("interval_start,wh", listRegisters(3, "")...),
-		"several intervals apart":       formatRows("interval_start,wh", "824", "824", "", "824", "", "", "", "824"),
-		"can be one number":             formatRows("interval_start,kwh,cost", "2,150", "2,150", "1.912,143.4"),
+		"several intervals apart": formatRows("interval_start,wh", "824", "824", "", "824", "", "", "", "824"),
+		"can be one number":       formatRows("interval_start,kwh,cost", "2,150", "2,150", "1.912,143.4"),
 	} {
 		knownbug.Expect(t, "ambiguous-rows-refused", errorPattern, func() error {
 			refusals, err := feedText(t, Process{}, &fakeRecorder{}, true, text)
@@ -136,28 +129,23 @@ func TestTrueFileThatEqualsAMisleadingOneIsRecorded(t *testing.T) {
 	}
 }
 
-// listRegisters returns count values of a register that rises by 412 Wh, each followed by suffix.
-func listRegisters(count int, suffix string) (values []string) {
-	for index := range count {
-		values = append(values, fmt.Sprint(120_000+412*index, suffix))
-	}
-	return values
-}
-
-func TestFailedReadLetsNoRegisterPassForReadings(t *testing.T) {
-	client, values := &fakeRecorder{}, slices.Insert(listRegisters(15, ",900,0"), 12, "0,900,0")
-	if _, err := feedText(t, Process{}, client, false, formatRows("", values...)); err != nil ||
-		client.formatReadings() != "0:120000 1:120412 12:0" {
-		t.Errorf("readings are %q with error %v, expected no register after the second", client.formatReadings(), err)
-	}
-}
-
-func TestRegisterLineOfTheNextCloseIsRefused(t *testing.T) {
-	now, client := meter.Time{Wall: testStart.Add(timing.Interval + time.Second)}, &fakeRecorder{}
-	refusals, _ := feedText(t, Process{IsRegister: true, ReadClocks: func() meter.Time { return now }}, client, false,
-		formatRows("", listRegisters(3, ",0,900,0")...))
-	if client.formatReadings() != "0:412" || !errors.Is(errors.Join(refusals...), meter.ErrFuture) {
-		t.Errorf("readings are %q with refusals %v, expected only the first", client.formatReadings(), refusals)
+// A steadily rising load and a small register that is given as readings are the same input, so both are recorded.
+func TestLoadOfAnySizeIsRecorded(t *testing.T) {
+	for _, loadWh := range [][]int64{
+		{120_000, 120_412, 120_824, 121_236, 121_648}, {300, 300, 250_000, 300, -250_000, 0},
+	} {
+		var values, expected []string
+		for index, wh := range loadWh {
+			values, expected = append(values, fmt.Sprint(wh, ",900,0")), append(expected, fmt.Sprint(index, ":", wh))
+		}
+		for _, isFile := range []bool{false, true} {
+			client := &fakeRecorder{}
+			refusals, err := feedText(t, Process{}, client, isFile,
+				formatRows("interval_start,wh,duration_s,outage_s", values...))
+			if actual := client.formatReadings(); actual != strings.Join(expected, " ") {
+				t.Errorf("readings are %q, expected %q: %v, %v", actual, expected, refusals, err)
+			}
+		}
 	}
 }
 

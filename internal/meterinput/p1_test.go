@@ -3,12 +3,14 @@ package meterinput
 import (
 	"cmp"
 	"fmt"
+	"math/rand/v2"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/meterinput/dsmr"
 	"fogsum.example/fogsum/internal/meterinput/dsmr/dsmrtest"
 	"fogsum.example/fogsum/meter"
@@ -55,7 +57,7 @@ func TestTelegrams(t *testing.T) {
 		"no fault":                 {readings: all},
 		"short silence":            {16, 23, nil, all, ""},
 		"long silence":             {16, 24, nil, withoutSecond, "outage"},
-		"silence at a close":       {29, 31, nil, "0:1800 3:1800", "not read at the start"},
+		"silence at a close":       {29, 31, nil, "0:1800 3:1800", "accepted at its start"},
 		"start after a close":      {-1, 5, nil, "1:1800 2:1800 3:1800", ""},
 		"start just after a close": {-1, 0, nil, "1:1800 2:1800 3:1800", ""},
 		"open breaker":             {16, 24, func(e *p1Event) { e.IsDisconnected = true }, withoutSecond, "outage"},
@@ -75,7 +77,34 @@ func TestTelegrams(t *testing.T) {
 		},
 		"replaced meter": {20, 99, func(e *p1Event) {
 			e.EquipmentID, e.ImportWh[0] = "4531", e.ImportWh[0]+500
-		}, withoutSecond, "did not read this meter"},
+		}, withoutSecond, "different meters"},
+		"replaced by a new meter": {20, 99, func(e *p1Event) {
+			e.EquipmentID, e.ImportWh[0], e.ExportWh[0] = "4531", 7, 0
+		}, withoutSecond, "different meters"},
+		"replaced just after a close": {
+			15.1, 99, func(e *p1Event) { e.EquipmentID = "4531" }, "2:1800 3:1800", "different meters",
+		},
+		"rollover": {
+			20, 99, func(e *p1Event) { e.ExportWh[1] -= 10_200 }, withoutSecond, "decreased or jumped within it",
+		},
+		"jump that stays": {
+			20, 99, func(e *p1Event) { e.ExportWh[1] += 50_000 }, withoutSecond, "decreased or jumped within it",
+		},
+		"stuck at zero":      {16, 99, func(e *p1Event) { e.ExportWh[1] = 0 }, "0:1800", "has not counted since"},
+		"stuck high":         {16, 99, func(e *p1Event) { e.ExportWh[1] = 20_000 }, "0:1800", "has not counted since"},
+		"stuck a few Wh low": {16, 99, func(e *p1Event) { e.ExportWh[1] = 9950 }, "0:1800", "has not counted since"},
+		"zero for a while":   {16, 19, func(e *p1Event) { e.ImportWh[0] = 0 }, all, "has not counted since"},
+		"zero over a close":  {25, 35, func(e *p1Event) { e.ImportWh[0] = 0 }, "0:1800 3:1800", "at its start"},
+		"load of 900 kW": {15, 99, func(e *p1Event) {
+			e.ImportWh[1] += 250 * (min(int64(e.elapsed.Seconds()), 1803) - 903)
+		}, "0:1800 1:226800 2:1800 3:1800", ""},
+		// The limit of the rule: these inputs equal those of a real home, and meters are trusted to measure correctly.
+		"register that stops at its true value": {
+			15, 99, func(e *p1Event) { e.ExportWh[1] = 9903 }, "0:1800 1:2700 2:2700 3:2700", "",
+		},
+		"register that counts double": {15, 99, func(e *p1Event) {
+			e.ExportWh[1] += int64(e.elapsed.Seconds()) - 903
+		}, "0:1800 1:900 2:900 3:900", ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			events := slices.DeleteFunc(makeP1Events(10*time.Second), func(e p1Event) bool {
@@ -86,7 +115,7 @@ func TestTelegrams(t *testing.T) {
 					test.changeEvent(&events[index])
 				}
 			}
-			readings, refusals := feedEvents(t, events, meter.NewMemoryStorage())
+			readings, refusals := feedEvents(t, events)
 			if readings != test.readings || (test.refusal == "") != (len(refusals) == 0) || len(refusals) > 3 ||
 				!strings.Contains(fmt.Sprint(refusals), test.refusal) {
 				t.Errorf("readings are %q and refusals %q, expected %q and %q", readings, refusals, test.readings,
@@ -96,7 +125,7 @@ func TestTelegrams(t *testing.T) {
 	}
 }
 
-func feedEvents(t *testing.T, events []p1Event, storage meter.Storage) (readings string, refusals []error) {
+func feedEvents(t *testing.T, events []p1Event) (readings string, refusals []error) {
 	t.Helper()
 	stream, client := &dsmrtest.Stream{}, &fakeRecorder{}
 	for _, event := range events {
@@ -104,7 +133,7 @@ func feedEvents(t *testing.T, events []p1Event, storage meter.Storage) (readings
 			cmp.Or(event.text, dsmrtest.Encode(42, event.Telegram)))
 	}
 	refusals, err := feedInput(t, Process{
-		Config: meter.Config{Storage: storage}, P1Path: StandardInputPath, Input: stream, ReadClocks: stream.ReadClocks,
+		P1Path: StandardInputPath, Input: stream, ReadClocks: stream.ReadClocks,
 	}, client)
 	if err != nil {
 		t.Fatal(err)
@@ -120,7 +149,7 @@ func TestBadTelegramAtACloseOnlyDelaysIt(t *testing.T) {
 			events := makeP1Events(period)
 			index := slices.IndexFunc(events, func(e p1Event) bool { return e.elapsed >= 2*timing.Interval })
 			events[index].ImportWh[0] += errorWh
-			readings, _ := feedEvents(t, events, meter.NewMemoryStorage())
+			readings, _ := feedEvents(t, events)
 			if !regexp.MustCompile("^" + expected + "$").MatchString(readings) {
 				t.Errorf("an error of %d Wh gives readings %q, expected %q", errorWh, readings, expected)
 			}
@@ -129,11 +158,62 @@ func TestBadTelegramAtACloseOnlyDelaysIt(t *testing.T) {
 }
 
 func TestRestartCostsItsInterval(t *testing.T) {
-	events, storage := makeP1Events(10*time.Second), meter.NewMemoryStorage()
+	events := makeP1Events(10 * time.Second)
 	index := slices.IndexFunc(events, func(e p1Event) bool { return e.elapsed >= 20*time.Minute })
-	before, _ := feedEvents(t, events[:index], storage)
-	after, refusals := feedEvents(t, events[index:], storage)
-	if before != "0:1800" || after != "2:1800 3:1800" || len(refusals) != 1 {
+	before, _ := feedEvents(t, events[:index])
+	after, refusals := feedEvents(t, events[index:])
+	if before != "0:1800" || after != "2:1800 3:1800" {
 		t.Errorf("readings are %q and %q with refusals %q, expected all but the second", before, after, refusals)
+	}
+}
+
+func TestMeterWithoutAnIdentifierHasNoReadingAcrossASilence(t *testing.T) {
+	events := slices.DeleteFunc(makeP1Events(10*time.Second), func(e p1Event) bool { return e.isBetween(20, 23) })
+	for index := range events {
+		if events[index].EquipmentID = ""; events[index].isBetween(23, 99) {
+			events[index].ImportWh[0] += 4000
+		}
+	}
+	if readings, refusals := feedEvents(t, events); readings != "0:1800 2:1800 3:1800" {
+		t.Errorf("readings are %q with refusals %q, expected all but the second", readings, refusals)
+	}
+}
+
+// Each run of wrong values shows as a decrease or a jump. Each reading must be the true difference between two
+// telegrams near its closes, and the fault may cost only the intervals that it touches.
+func TestVisibleRegisterFaultGivesNoWrongReading(t *testing.T) {
+	const period = 10 * time.Second
+	for seed := range uint64(60) {
+		random, events := rand.New(rand.NewPCG(seed, 39)), makeP1Events(period)
+		first := 3 + random.IntN(len(events)-3)
+		end := min(len(events), first+1+random.IntN([]int{3, 30, 400}[random.IntN(3)]))
+		kind, staleWh := random.IntN(6), events[first-3].ExportWh[1]
+		for index := first; index < end; index++ {
+			wh := &events[index].ExportWh[1]
+			*wh = []int64{0, staleWh, staleWh + 20_000, *wh + 100_000, *wh - 8000, 1<<32 - 1}[kind]
+		}
+		readings, _ := feedEvents(t, events)
+		expectedCount := 0
+		for interval := range 4 {
+			from := time.Duration(interval) * timing.Interval
+			if events[end-1].elapsed < from-2*period || events[first].elapsed > from+timing.Interval+2*period {
+				expectedCount++
+			}
+		}
+		// The home uses 2 Wh a second, and each boundary can be up to two telegrams late.
+		isTrue := regexp.MustCompile(`^(\d:(17[68]0|18[024]0) ?)*$`).MatchString(readings)
+		if !isTrue || len(strings.Fields(readings)) < expectedCount {
+			t.Errorf("seed %d: fault %d in telegrams %d to %d gives readings %q, expected %d true ones or more",
+				seed, kind, first, end, readings, expectedCount)
+		}
+	}
+}
+
+func TestRegisterCheckpointOfAnEarlierReleaseIsErased(t *testing.T) {
+	storage := meter.NewMemoryStorage()
+	schemetest.Must(0, storage.Commit(meter.Entry{Key: 1<<64 - 2, Value: []byte{2}}))
+	process := Process{Config: meter.Config{Deployment: &meter.Deployment{Timing: timing}, Storage: storage}}
+	if err := process.Run(t.Context()); err == nil || len(storage.List(0, 1<<64-1)) != 0 {
+		t.Errorf("error is %v, expected that of a meter without a key, and an empty storage", err)
 	}
 }

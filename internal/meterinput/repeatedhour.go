@@ -25,7 +25,7 @@ func (f format) resolveRepeatedTimes(rows []table.Row) map[int]time.Time {
 func (f format) resolveInAscendingOrder(rows []table.Row) map[int]time.Time {
 	candidates, rowCounts := make([][]time.Time, len(rows)), map[time.Time]int{}
 	for index, row := range rows {
-		if candidates[index], _ = f.listInstants(row, f.listLineFields()[0]); len(candidates[index]) > 1 {
+		if candidates[index], _ = f.listInstants(row, "interval_start"); len(candidates[index]) > 1 {
 			// Other rows lie between the two passes, so an adjacent row with this time is a duplicate, and
 			// leaves it unresolved.
 			isDuplicate := index > 0 && slices.EqualFunc(candidates[index], candidates[index-1], time.Time.Equal)

@@ -42,7 +42,7 @@ func TestRepeatedHourIsResolvedByTheOrderOfTheRows(t *testing.T) {
 				t.Errorf("%s: row %d has %v Wh, expected %d", name, s.rowNumber, s.channels[0].Wh, expected)
 			}
 		}
-		if refusals, err := listRefusals(path, make([]fileStep, len(samples)), rowErrors, 0); err != nil ||
+		if refusals, err := listRefusals(path, make([]fileStep, len(samples)), rowErrors); err != nil ||
 			len(refusals) != test.ambiguousCount {
 			t.Errorf("%s: refusals are %v with error %v, expected one for each ambiguous row", name, refusals, err)
 		}

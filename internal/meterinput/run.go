@@ -22,13 +22,9 @@ type Process struct {
 	// ReadingsPath names a CSV file, and P1Path a serial port or a pipe of DSMR telegrams.
 	// If both are empty, lines are read from Input.
 	ReadingsPath, P1Path string
-	// Location applies to the file's times that have no UTC offset.
+	// Location applies to the times of telegrams, and to a file's times that have no UTC offset.
 	Location *time.Location
 	Input    io.Reader
-	// IsRegister means that the source gives cumulative registers. They restart from
-	// zero at RolloverWh, unless that is zero.
-	IsRegister bool
-	RolloverWh int64
 	// ReadClocks is ReadSystemClocks, except in tests.
 	ReadClocks func() meter.Time
 	// Output receives one JSON object per event.
@@ -43,23 +39,13 @@ func ReadSystemClocks() meter.Time {
 	return meter.Time{Wall: time.Now().Round(0), Monotonic: meter.ReadRawTimer()}
 }
 
-// wrapStorage makes Config.Storage one that the meter and the source can share.
-func (p *Process) wrapStorage() *checkpointStorage {
-	storage, isWrapped := p.Config.Storage.(*checkpointStorage)
-	if !isWrapped {
-		storage = &checkpointStorage{
-			storage: p.Config.Storage, timing: p.Config.Deployment.Timing, readClocks: p.ReadClocks,
-		}
-		p.Config.Storage = storage
-	}
-	return storage
-}
-
 // Run runs the meter until ctx is done or an error occurs.
 func (p *Process) Run(ctx context.Context) (err error) {
 	log := &eventLog{output: p.Output, timing: p.Config.Deployment.Timing}
 	defer log.flush()
-	p.wrapStorage()
+	if err := purgeRegisterCheckpoint(p.Config.Storage); err != nil {
+		return err
+	}
 	client, err := meter.NewClient(p.Config, p.Socket, log.writeEvent)
 	if err != nil {
 		return err

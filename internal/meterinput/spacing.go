@@ -20,9 +20,9 @@ var (
 )
 
 // markPartialSamples marks the row of each interval in which another row starts.
-func (r *fileReader) markPartialSamples(samples []fileSample) {
+func (r *fileReader) markPartialSamples(samples []sample) {
 	for index := range samples {
-		if !r.isRegister && !r.statesLength && r.isSplit[samples[index].Interval] {
+		if !r.statesLength && r.isSplit[samples[index].Interval] {
 			samples[index].err = errPartialRow
 		}
 	}
@@ -34,8 +34,8 @@ func hasCommonFactor(a, b uint32) bool {
 
 // markSparseSamples marks the rows before two successive gaps that are multiples of one longer spacing, as in an
 // hourly part of a file. The row after those gaps is marked too, unless the next interval has a value.
-func (r *fileReader) markSparseSamples(samples []fileSample) {
-	for index := 2; index < len(samples) && !r.isRegister && !r.statesLength; index++ {
+func (r *fileReader) markSparseSamples(samples []sample) {
+	for index := 2; index < len(samples) && !r.statesLength; index++ {
 		first, second, third := &samples[index-2], &samples[index-1], &samples[index]
 		if hasCommonFactor(second.Interval-first.Interval, third.Interval-second.Interval) {
 			first.err, second.err = errSparseRow, errSparseRow
@@ -49,7 +49,7 @@ func (r *fileReader) markSparseSamples(samples []fileSample) {
 // checkSpacing fails for hourly rows, for example, each of which has the energy of four intervals.
 func (r *fileReader) checkSpacing() error {
 	intervals := slices.Sorted(maps.Keys(r.samples))
-	if r.isRegister || r.statesLength || len(intervals) < minSpacingEvidence {
+	if r.statesLength || len(intervals) < minSpacingEvidence {
 		return nil
 	}
 	for index := 1; index < len(intervals); index++ {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/meterinput/dsmr"
-	"fogsum.example/fogsum/internal/meterinput/energy"
 	"fogsum.example/fogsum/meter"
 )
 
@@ -19,79 +18,94 @@ const maxTelegramGap = 30 * time.Second
 // maxLoggedOutage keeps the sum of a log's placeholder entries from overflowing.
 const maxLoggedOutage = 24 * time.Hour
 
-// arrival is a telegram and the clocks when it was read.
+// arrival is a telegram and the raw timer's value when it was read.
 type arrival struct {
 	dsmr.Telegram
-	clocks meter.Time
-	// totalOutage is the outage from the first telegram to this one.
-	totalOutage time.Duration
+	readAt time.Duration
+	// totalOutage is the outage from the first telegram to this one, and silenceCount
+	// the number of gaps above maxTelegramGap.
+	totalOutage  time.Duration
+	silenceCount int
 }
 
-func (a *arrival) listChannels() (channels []energy.Channel) {
-	for index, wh := range slices.Concat(a.ImportWh, a.ExportWh) {
-		channels = append(channels, energy.Channel{Wh: float64(wh), IsExport: index >= len(a.ImportWh)})
+// accumulateOutage sets the totals of a from those of the previous telegram.
+func (a *arrival) accumulateOutage(previous *arrival) {
+	var outage time.Duration
+	gap := a.readAt - previous.readAt
+	if a.silenceCount = previous.silenceCount; gap > maxTelegramGap {
+		a.silenceCount++
 	}
-	return channels
-}
-
-// precedes reports whether next can be a later telegram of the same meter.
-func (a *arrival) precedes(next *arrival) bool {
-	return a.EquipmentID == next.EquipmentID && !next.Time.Before(a.Time) &&
-		slices.EqualFunc(a.listChannels(), next.listChannels(), func(earlier, later energy.Channel) bool {
-			return earlier.IsExport == later.IsExport && earlier.Wh <= later.Wh
-		})
-}
-
-// measureOutage returns the time without supply that next reveals.
-func (a *arrival) measureOutage(next *arrival) (outage time.Duration) {
-	if gap := next.clocks.Monotonic - a.clocks.Monotonic; gap > maxTelegramGap ||
-		next.FailureCount != a.FailureCount || a.IsDisconnected || next.IsDisconnected {
+	if gap > maxTelegramGap || a.FailureCount != previous.FailureCount || a.IsDisconnected || previous.IsDisconnected {
 		outage = gap
 	}
 	// The log is by the adjustable clock, so it can only lengthen the outage.
-	for _, failure := range next.Failures {
-		if !slices.Contains(a.Failures, failure) {
+	for _, failure := range a.Failures {
+		if !slices.Contains(previous.Failures, failure) {
 			outage = max(outage, min(failure.Duration, maxLoggedOutage))
 		}
 	}
-	return outage
+	a.totalOutage = previous.totalOutage + outage
 }
 
-// telegramSampler selects the first telegram after each close that both of its neighbors confirm.
+// telegramSampler ends each interval at the first accepted telegram after its close.
 type telegramSampler struct {
-	format
-	previous, candidate *arrival
-	// start is the selected telegram of the latest close.
+	timing  meter.Timing
+	checker registerChecker
+	// latest is the last telegram, and candidate is the same if checker has accepted it.
+	latest, candidate *arrival
+	// confirmedTime is that of the last confirmed telegram, and is zero after a discontinuity. An interval that had
+	// begun by the first telegram after one has no start, because its first energy is unknown.
+	confirmedTime time.Time
+	// start is the telegram that ended the latest interval, or nil.
 	start *arrival
-	// firstTime is the earliest time of any telegram. An interval that had begun by then has no start.
-	firstTime time.Time
+	// discontinuity is why no difference from start is a reading, or nil.
+	discontinuity error
 }
 
-// addTelegram returns the sample of the telegram before next, if that is selected.
-func (t *telegramSampler) addTelegram(next *arrival) (s sample, isSelected bool) {
-	previous, candidate := t.previous, t.candidate
-	if t.previous, t.candidate = candidate, next; candidate != nil {
-		next.totalOutage = candidate.totalOutage + candidate.measureOutage(next)
+// addTelegram returns the reading that the telegram before next ends, if any. With an error,
+// a reading has only its Interval. An error without a reading concerns next.
+func (t *telegramSampler) addTelegram(next *arrival) (reading *meter.Reading, err error) {
+	if t.latest != nil {
+		next.accumulateOutage(t.latest)
 	}
-	if candidate == nil || next.Time.Before(t.firstTime) {
-		t.firstTime = next.Time
+	if t.candidate != nil && t.checker.isConfirmed(t.candidate, next) {
+		if !t.confirmedTime.IsZero() && t.isFirstAfterClose(t.confirmedTime, t.candidate.Time) {
+			reading, err = t.closeInterval(t.candidate)
+		}
+		t.confirmedTime = t.candidate.Time
 	}
-	if previous == nil || !previous.precedes(candidate) || !candidate.precedes(next) {
-		return s, false
+	isAccepted, discontinuity := t.checker.checkTelegram(t.latest, next)
+	if discontinuity != nil {
+		t.confirmedTime, t.discontinuity = time.Time{}, discontinuity
 	}
-	interval := t.timing.IntervalAt(candidate.Time)
+	if t.latest, t.candidate = next, next; !isAccepted {
+		t.candidate, err = nil, errFaultyRegister // No candidate was confirmed, so reading is nil.
+	}
+	return reading, err
+}
+
+// isFirstAfterClose is false when a clock that was stepped back passes the latest close again.
+func (t *telegramSampler) isFirstAfterClose(previous, current time.Time) bool {
+	interval := t.timing.IntervalAt(current)
 	closeTime := t.timing.StartTime(interval)
-	s, err := t.newSample(closeTime)
-	if err != nil || candidate.Time.Sub(closeTime) > min(maxTelegramGap, t.timing.Interval/2) ||
-		t.firstTime.After(closeTime) || t.start != nil && t.timing.IntervalAt(t.start.Time) == interval {
-		return s, false
+	return previous.Before(closeTime) && current.Sub(closeTime) <= min(maxTelegramGap, t.timing.Interval/2) &&
+		(t.start == nil || t.timing.IntervalAt(t.start.Time) != interval)
+}
+
+// closeInterval makes end the start of the next interval, so that no energy counts in two readings.
+func (t *telegramSampler) closeInterval(end *arrival) (*meter.Reading, error) {
+	start, discontinuity := t.start, t.discontinuity
+	t.start, t.discontinuity = end, nil
+	reading := &meter.Reading{Interval: t.timing.IntervalAt(end.Time) - 1}
+	switch {
+	case start == nil:
+		return nil, nil
+	case discontinuity != nil:
+		return reading, discontinuity
+	case t.timing.IntervalAt(start.Time) != reading.Interval:
+		return reading, errNoStart
 	}
-	// The meter refuses a duration of 0: no timer of this process saw the interval start.
-	s.channels, s.Duration = candidate.listChannels(), 0
-	if t.start != nil && t.start.EquipmentID == candidate.EquipmentID {
-		s.Duration = candidate.clocks.Monotonic - t.start.clocks.Monotonic
-		s.Outage = min(candidate.totalOutage-t.start.totalOutage, s.Duration)
-	}
-	t.start = candidate
-	return s, true
+	reading.Wh, reading.Duration = end.ComputeNetWh()-start.ComputeNetWh(), end.readAt-start.readAt
+	reading.Outage = min(end.totalOutage-start.totalOutage, reading.Duration)
+	return reading, nil
 }

@@ -12,6 +12,7 @@ import (
 	"testing/iotest"
 	"time"
 
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/meterinput/dsmr"
 	"fogsum.example/fogsum/internal/meterinput/dsmr/dsmrtest"
 )
@@ -24,6 +25,7 @@ var baseLines = []string{
 func makeBaseTelegram() dsmr.Telegram {
 	return dsmr.Telegram{
 		Time:     time.Date(2026, 10, 25, 0, 30, 0, 0, time.UTC),
+		Model:    dsmrtest.Model,
 		ImportWh: []int64{4127001, 20}, ExportWh: []int64{0, 999999999},
 	}
 }
@@ -31,7 +33,7 @@ func makeBaseTelegram() dsmr.Telegram {
 // readAll returns the valid telegrams of text, and the errors for the others.
 func readAll(t *testing.T, text string) (telegrams []dsmr.Telegram, failures []error) {
 	t.Helper()
-	for reader := dsmr.NewReader(iotest.HalfReader(strings.NewReader(text))); ; {
+	for reader := dsmr.NewReader(iotest.HalfReader(strings.NewReader(text)), dsmrtest.Location); ; {
 		switch telegram, err := reader.ReadTelegram(); {
 		case err == nil:
 			telegrams = append(telegrams, telegram)
@@ -58,8 +60,18 @@ func TestObjects(t *testing.T) {
 
 		"0-0:96.3.10(1) 1-0:32.7.0(000.0*V) 1-0:52.7.0(230.1*V)": nil,
 
-		"0-0:96.3.10(0)": disconnect,
-		"0-0:96.3.10(2)": disconnect,
+		"0-0:96.3.10(ON) 0-0:96.50.68(ON) 0-1:96.3.10(0) 0-0:96.7.21() 0-0:96.14.0(TARIFF)": nil,
+		"0-0:96.1.1() 1-0:0.0.0(00000000) 0-0:96.1.0(30303030) 0-1:96.1.0(47)":              nil,
+
+		"0-0:96.3.10(OFF)":                        disconnect,
+		"0-0:96.50.68(OFF)":                       disconnect,
+		"1-0:32.7.0(0000.000*kV)":                 disconnect,
+		"0-0:42.0.0(ABC71) 0-0:96.1.0(71)":        func(t *dsmr.Telegram) { t.EquipmentID = "71 ABC71" },
+		"0-0:0.0.0(3537)":                         func(t *dsmr.Telegram) { t.EquipmentID = "3537" },
+		"1-0:0.0.0*255(0272)":                     func(t *dsmr.Telegram) { t.EquipmentID = "0272" },
+		"1-0:1.8.12(000000.005*KWh)":              func(t *dsmr.Telegram) { t.ImportWh = append(t.ImportWh, 5) },
+		"0-0:96.3.10(0)":                          disconnect,
+		"0-0:96.3.10(2)":                          disconnect,
 		"1-0:32.7.0(000.0*V) 1-0:52.7.0(000.0*V)": disconnect,
 		"0-0:96.1.1(4530)":                        func(t *dsmr.Telegram) { t.EquipmentID = "4530" },
 		"0-0:96.7.21(00004) 0-0:96.7.9(00002)":    func(t *dsmr.Telegram) { t.FailureCount = 6 },
@@ -96,6 +108,35 @@ func TestTimestampsAcrossDSTChanges(t *testing.T) {
 	}
 }
 
+func TestTimestampsOfOtherCountries(t *testing.T) {
+	for _, test := range []struct{ zone, timestamp, expected string }{
+		{"Europe/Stockholm", "260701120000W", "2026-07-01 11:00:00"},
+		{"Europe/Helsinki", "260701120000W", "2026-07-01 10:00:00"},
+		{"Europe/Vilnius", "260701120000S", "2026-07-01 09:00:00"},
+		{"Europe/Dublin", "260101120000W", "2026-01-01 12:00:00"},
+		{"Europe/Dublin", "260701120000S", "2026-07-01 11:00:00"},
+		{"Australia/Sydney", "260101120000S", "2026-01-01 01:00:00"},
+		{"Europe/Warsaw", "260701120000", "2026-07-01 10:00:00"},
+		{"Europe/Warsaw", "261025023000", "daylight saving"},
+	} {
+		text := dsmrtest.AppendChecksum(append([]string{"0-0:1.0.0(" + test.timestamp + ")"}, baseLines[1:]...)...)
+		location := schemetest.Must(time.LoadLocation(test.zone))
+		telegram, err := dsmr.NewReader(strings.NewReader(text), location).ReadTelegram()
+		if !strings.Contains(fmt.Sprint(telegram.Time, err), test.expected) {
+			t.Errorf("%+v gives %s and error %v", test, telegram.Time, err)
+		}
+	}
+}
+
+func TestRegistersOfChannel1AndAHeaderWithoutAnEmptyLine(t *testing.T) {
+	body := strings.ReplaceAll(strings.Join(baseLines, "\r\n"), "1-0:", "1-1:")
+	text := "/" + dsmrtest.Model + "\r\n" + body + "\r\n!"
+	actual, failures := readAll(t, fmt.Sprintf("%s%X\r\n", text, dsmr.ComputeChecksum([]byte(text))))
+	if expected := []dsmr.Telegram{makeBaseTelegram()}; !reflect.DeepEqual(actual, expected) {
+		t.Errorf("the telegrams are %+v and the errors %v, expected %+v", actual, failures, expected)
+	}
+}
+
 func TestReaderContinuesAfterInvalidInput(t *testing.T) {
 	valid := dsmrtest.AppendChecksum(baseLines...)
 	replace := func(old, replacement string) string {
@@ -106,10 +147,11 @@ func TestReaderContinuesAfterInvalidInput(t *testing.T) {
 		"DSMR 4 or later":        valid[:strings.Index(valid, "!")+1] + "\r\n",
 		"no header":              valid[40:],
 		"115,200 baud":           strings.Repeat("\xff", dsmr.MaxTelegramSize+1),
-		"with a time":            replace("000S", "000X"),
+		"YYMMDDhhmmss":           replace("000S", "000X"),
 		"no register 1-0:2.8.1":  replace("2.8.", "4.8."),
 		"one 1-0:1.8.1":          replace("1.8.2", "1.8.1"),
 		"1-0:1.8.1 with a num":   replace("001*kWh", "001*MWh"),
+		"no state of a breaker":  dsmrtest.AppendChecksum(append(slices.Clone(baseLines), "0-0:96.3.10(?)")...),
 		"96.7.21 is not a count": dsmrtest.AppendChecksum(append(slices.Clone(baseLines), "0-0:96.7.21(x)")...),
 	} {
 		// The stream starts within a telegram, and has a truncated one and one without carriage returns.

@@ -1,5 +1,5 @@
-// Package dsmr reads the telegrams of a smart meter's P1 port, as the P1 Companion Standard
-// of DSMR 4 and 5 defines them. Its errors contain no value of a telegram.
+// Package dsmr reads the telegrams of a smart meter's P1 port, as the P1 Companion Standard of DSMR 4 and 5
+// defines them, and as other countries have adapted it. Its errors contain no value of a telegram.
 package dsmr
 
 import (
@@ -10,6 +10,7 @@ import (
 	"io"
 	"regexp"
 	"strconv"
+	"time"
 )
 
 // MaxTelegramSize exceeds a telegram with the longest text message and four M-Bus devices.
@@ -20,19 +21,21 @@ const parityBit = 0x80
 // ErrInvalid is wrapped by each error after which a Reader can continue.
 var ErrInvalid = errors.New("invalid P1 telegram")
 
-// headerPattern matches the identification line and the empty line after it.
-var headerPattern = regexp.MustCompile(`/[^/\r\n]*\r\n\r\n`)
+// headerPattern matches the identification line. Without the empty line after it, that must start as in IEC 62056-21.
+var headerPattern = regexp.MustCompile(`/[^/\r\n]*\r\n\r\n|/[A-Za-z]{3}\d[^/()\r\n]*\r\n`)
 
 // Reader splits a stream into telegrams.
 type Reader struct {
-	input *bufio.Reader
+	input    *bufio.Reader
+	location *time.Location
 	// hasSeenEnd is false during the first telegram, whose start the stream may lack.
 	hasSeenEnd bool
 }
 
-// NewReader returns a reader of input, which may start within a telegram.
-func NewReader(input io.Reader) *Reader {
-	return &Reader{input: bufio.NewReaderSize(input, MaxTelegramSize)}
+// NewReader returns a reader of input, which may start within a telegram. The meter's clock shows
+// the time of location.
+func NewReader(input io.Reader, location *time.Location) *Reader {
+	return &Reader{input: bufio.NewReaderSize(input, MaxTelegramSize), location: location}
 }
 
 // ReadTelegram returns the next telegram as soon as its last line has arrived. It skips
@@ -52,13 +55,14 @@ func (r *Reader) ReadTelegram() (Telegram, error) {
 		}
 		headers, isFirst := headerPattern.FindAllIndex(text, -1), !r.hasSeenEnd
 		if r.hasSeenEnd = true; headers != nil {
-			return decodeTelegram(append(text[headers[len(headers)-1][0]:], '!'), string(checksum))
+			return r.decodeTelegram(append(text[headers[len(headers)-1][0]:], '!'), string(checksum))
 		} else if !isFirst {
 			return Telegram{}, fmt.Errorf("%w: it has no header", ErrInvalid)
 		}
 		text = nil
 	}
-	return Telegram{}, fmt.Errorf("%w: no end within %d bytes; expected 115,200 baud, 8N1 and an inverting cable",
+	return Telegram{}, fmt.Errorf("%w: no end within %d bytes; expected 115,200 baud, 8N1, an inverting cable "+
+		"and no encryption",
 		ErrInvalid, MaxTelegramSize)
 }
 
@@ -75,14 +79,14 @@ func stripParity(line []byte) []byte {
 	return stripped
 }
 
-func decodeTelegram(text []byte, checksum string) (Telegram, error) {
+func (r *Reader) decodeTelegram(text []byte, checksum string) (Telegram, error) {
 	if checksum == "" {
 		return Telegram{}, fmt.Errorf("%w: it has no checksum, expected DSMR 4 or later", ErrInvalid)
 	}
 	if stated, err := strconv.ParseUint(checksum, 16, 16); err != nil || uint16(stated) != ComputeChecksum(text) {
 		return Telegram{}, fmt.Errorf("%w: checksum mismatch", ErrInvalid)
 	}
-	telegram, err := parseTelegram(string(text))
+	telegram, err := parseTelegram(string(text), r.location)
 	if err != nil {
 		return Telegram{}, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}

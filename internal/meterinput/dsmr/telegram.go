@@ -10,34 +10,42 @@ import (
 	"time"
 )
 
-// OBIS references. Those of the registers end in a tariff, or in 0 for the sum of all.
+// OBIS references.
 const (
 	obisTime             = "0-0:1.0.0"
-	obisEquipmentID      = "0-0:96.1.1"
-	obisImportPrefix     = "1-0:1.8."
-	obisExportPrefix     = "1-0:2.8."
 	obisFailureCount     = "0-0:96.7.21"
 	obisLongFailureCount = "0-0:96.7.9"
 	obisFailureLog       = "1-0:99.97.0"
-	obisBreaker          = "0-0:96.3.10"
 )
 
+// maxTariff is the highest of IEC 62056-61. A register's reference ends in its tariff, or in 0 for the sum of all.
+const maxTariff = 63
+
 var (
-	obisVoltages = []string{"1-0:32.7.0", "1-0:52.7.0", "1-0:72.7.0"}
+	// obisIdentifiers are the serial numbers and device names of the electricity meter. Those of
+	// the channels 0-1 to 0-4 belong to gas and water meters.
+	obisIdentifiers = []string{
+		"0-0:96.1.1", "0-0:96.1.0", "0-0:96.1.2", "0-0:96.1.255", "0-0:42.0.0", "0-0:0.0.0", "1-0:0.0.0", "1-1:0.0.0",
+		"1-0:96.1.0",
+	}
+	obisBreakers = []string{"0-0:96.3.10", "0-0:96.50.68"}
 
-	objectPattern   = regexp.MustCompile(`(?m)^(\d+-\d+:\d+\.\d+\.\d+)\((.*)\)\r$`)
-	registerPattern = regexp.MustCompile(`^(\d{1,10}(?:\.\d+)?)\*(k?Wh)$`)
-	failurePattern  = regexp.MustCompile(`\((\d{12}[SW])\)\((\d{1,10})\*s`)
-	zeroVoltPattern = regexp.MustCompile(`^[0.]+\*V$`)
-
-	// utcOffsets maps the DST flag of a timestamp to its offset in Dutch time.
-	utcOffsets = map[string]string{"W": "+01", "S": "+02"}
+	objectPattern   = regexp.MustCompile(`(?m)^(\d+-\d+:\d+\.\d+\.\d+)(?:[*.]255)?\((.*)\) *\r$`)
+	registerPattern = regexp.MustCompile(`(?i)^(\d{1,12}(?:\.\d+)?)\*(k?)Wh$`)
+	failurePattern  = regexp.MustCompile(`\((\d{12}[SW]?)\)\((\d{1,10})\*s`)
+	zeroVoltPattern = regexp.MustCompile(`(?i)^[0.]+\*k?V$`)
+	// A breaker is 0 if open, 1 if closed, and 2 if open but released for closing.
+	closedBreakerPattern = regexp.MustCompile(`(?i)^(0*1|on|connected|)$`)
+	openBreakerPattern   = regexp.MustCompile(`(?i)^(0*[02]|off|disconnected)$`)
 )
 
 // Telegram is the part of a P1 message that concerns electrical energy and supply.
 type Telegram struct {
 	// Time is by the meter's clock, which the grid operator sets.
-	Time        time.Time
+	Time time.Time
+	// Model is the identification line, without its slash.
+	Model string
+	// EquipmentID joins all identifiers of the meter. It is empty if there is none, as in Sweden and Finland.
 	EquipmentID string
 	// ImportWh and ExportWh have the register of each tariff, or one for all tariffs.
 	ImportWh, ExportWh []int64
@@ -47,6 +55,17 @@ type Telegram struct {
 	Failures []PowerFailure
 	// IsDisconnected means that the breaker is open, or that no phase has a voltage.
 	IsDisconnected bool
+}
+
+// ComputeNetWh returns the import registers minus the export registers.
+func (t *Telegram) ComputeNetWh() (netWh int64) {
+	for _, wh := range t.ImportWh {
+		netWh += wh
+	}
+	for _, wh := range t.ExportWh {
+		netWh -= wh
+	}
+	return netWh
 }
 
 // PowerFailure is an entry of the log, by the meter's clock.
@@ -60,68 +79,91 @@ type objects map[string][]string
 
 func (o objects) getValue(reference string) string { return strings.Join(o[reference], "\n") }
 
-func parseTelegram(text string) (t Telegram, err error) {
+func parseTelegram(text string, location *time.Location) (t Telegram, err error) {
 	o := objects{}
 	for _, match := range objectPattern.FindAllStringSubmatch(text, -1) {
 		o[match[1]] = append(o[match[1]], match[2])
 	}
-	if t.Time, err = parseTimestamp(o.getValue(obisTime)); err != nil {
-		return t, fmt.Errorf("expected one %s with a time YYMMDDhhmmss and S or W", obisTime)
+	if t.Time, err = parseTimestamp(o.getValue(obisTime), location); err != nil {
+		return t, fmt.Errorf("%s: %w", obisTime, err)
 	}
-	if t.ImportWh, err = o.parseRegisters(obisImportPrefix); err != nil {
+	channel := "1-0:"
+	if o.listRegisters(channel+"1.8.") == nil && o.listRegisters("1-1:1.8.") != nil {
+		channel = "1-1:" // Swiss meters use it.
+	}
+	if t.ImportWh, err = o.parseRegisters(channel + "1.8."); err != nil {
 		return t, err
 	}
-	if t.ExportWh, err = o.parseRegisters(obisExportPrefix); err != nil {
+	if t.ExportWh, err = o.parseRegisters(channel + "2.8."); err != nil {
 		return t, err
 	}
-	for _, reference := range []string{obisFailureCount, obisLongFailureCount} {
-		for _, value := range o[reference] {
-			count, err := strconv.ParseUint(value, 10, 24)
-			if err != nil {
-				return t, fmt.Errorf("%s is not a count", reference)
-			}
-			t.FailureCount += int(count)
-		}
+	if t.FailureCount, err = o.countFailures(); err != nil {
+		return t, err
 	}
-	t.EquipmentID, t.Failures, t.IsDisconnected = o.getValue(obisEquipmentID), o.listFailures(), o.isDisconnected()
-	return t, nil
+	t.Model, _, _ = strings.Cut(text[1:], "\r")
+	t.EquipmentID, t.Failures = o.joinIdentifiers(), o.listFailures(location)
+	t.IsDisconnected, err = o.isDisconnected(channel)
+	return t, err
 }
 
-// parseTimestamp reads a local time. Its DST flag makes the repeated hour in October unambiguous.
-func parseTimestamp(text string) (time.Time, error) {
-	flagIndex := max(len(text)-1, 0)
-	instant, err := time.Parse("20060102150405-07", "20"+text[:flagIndex]+utcOffsets[text[flagIndex:]])
-	return instant.UTC(), err
+// joinIdentifiers omits the zeros that some meters send in place of an identifier.
+func (o objects) joinIdentifiers() string {
+	var identifiers []string
+	for _, reference := range obisIdentifiers {
+		if value := o.getValue(reference); strings.Trim(strings.ReplaceAll(value, "30", ""), "0 ") != "" {
+			identifiers = append(identifiers, value)
+		}
+	}
+	return strings.Join(identifiers, " ")
+}
+
+// listRegisters returns the reference of the sum of all tariffs if there is one, and otherwise that of each tariff.
+func (o objects) listRegisters(prefix string) (references []string) {
+	for tariff := range maxTariff + 1 {
+		if reference := prefix + strconv.Itoa(tariff); o[reference] != nil {
+			if references = append(references, reference); tariff == 0 {
+				break
+			}
+		}
+	}
+	return references
 }
 
 func (o objects) parseRegisters(prefix string) (registersWh []int64, err error) {
-	for tariff := range 10 {
-		reference := prefix + strconv.Itoa(tariff)
-		if o[reference] == nil {
-			continue
-		}
+	for _, reference := range o.listRegisters(prefix) {
 		match := registerPattern.FindStringSubmatch(o.getValue(reference))
 		if match == nil {
 			return nil, fmt.Errorf("expected one %s with a number of kWh or Wh", reference)
 		}
 		wh, _ := strconv.ParseFloat(match[1], 64) // The pattern has checked the syntax.
-		if match[2] == "kWh" {
+		if match[2] != "" {
 			wh *= 1000
 		}
-		if registersWh = append(registersWh, int64(math.Round(wh))); tariff == 0 {
-			break
-		}
+		registersWh = append(registersWh, int64(math.Round(wh)))
 	}
 	if registersWh == nil {
-		return nil, fmt.Errorf("it has no register %s1", prefix)
+		return nil, fmt.Errorf("it has no register %s1 or %[1]s0", prefix)
 	}
 	return registersWh, nil
 }
 
+func (o objects) countFailures() (sum int, err error) {
+	for _, reference := range []string{obisFailureCount, obisLongFailureCount} {
+		for _, value := range o[reference] {
+			count, err := strconv.ParseUint("0"+value, 10, 24) // An unused counter can be empty.
+			if err != nil {
+				return 0, fmt.Errorf("%s is not a count", reference)
+			}
+			sum += int(count)
+		}
+	}
+	return sum, nil
+}
+
 // listFailures skips the placeholders without a valid time that some meters put in the log.
-func (o objects) listFailures() (failures []PowerFailure) {
+func (o objects) listFailures(location *time.Location) (failures []PowerFailure) {
 	for _, match := range failurePattern.FindAllStringSubmatch(o.getValue(obisFailureLog), -1) {
-		if end, err := parseTimestamp(match[1]); err == nil {
+		if end, err := parseTimestamp(match[1], location); err == nil {
 			seconds, _ := strconv.ParseUint(match[2], 10, 32) // An overflow gives the maximum.
 			failures = append(failures, PowerFailure{end, time.Duration(seconds) * time.Second})
 		}
@@ -129,14 +171,14 @@ func (o objects) listFailures() (failures []PowerFailure) {
 	return failures
 }
 
-func (o objects) isDisconnected() bool {
-	// The breaker is 0 if open, 1 if closed, and 2 if open but released for closing.
-	if breaker := strings.TrimLeft(o.getValue(obisBreaker), "0"); o.getValue(obisBreaker) != "" && breaker != "1" {
-		return true
+func (o objects) isDisconnected(channel string) (bool, error) {
+	for _, reference := range obisBreakers {
+		if state := o.getValue(reference); openBreakerPattern.MatchString(state) {
+			return true, nil
+		} else if !closedBreakerPattern.MatchString(state) {
+			return false, fmt.Errorf("%s is no state of a breaker, expected 0, 1, 2, ON or OFF", reference)
+		}
 	}
-	var voltages []string
-	for _, reference := range obisVoltages {
-		voltages = append(voltages, o[reference]...)
-	}
-	return voltages != nil && len(slices.DeleteFunc(voltages, zeroVoltPattern.MatchString)) == 0
+	voltages := slices.Concat(o[channel+"32.7.0"], o[channel+"52.7.0"], o[channel+"72.7.0"])
+	return len(voltages) > 0 && len(slices.DeleteFunc(voltages, zeroVoltPattern.MatchString)) == 0, nil
 }

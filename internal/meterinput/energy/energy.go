@@ -33,7 +33,7 @@ var (
 		`^(address|street|customer|name|neighbou?rhood|feeder|substation|currency|(cost|price|temperature|voltage).*)$`)
 )
 
-// Channel is the value of one energy column or register.
+// Channel is the value of one energy column.
 type Channel struct {
 	Wh       float64
 	IsExport bool
@@ -59,8 +59,7 @@ func removeBinaryError(wh float64) float64 {
 
 // Layout is the energy columns of one file: imports before exports, each in order of tariff.
 type Layout struct {
-	columns    []column
-	isRegister bool
+	columns []column
 	// runLength counts the latest rows that have some energy, but under 1 Wh.
 	runLength, maxRunLength int
 }
@@ -73,10 +72,9 @@ type column struct {
 	hasCostFraction      bool
 }
 
-// NewLayout returns the layout of the file that has row. Its values are cumulative
-// if isRegister is true. Errors do not name the file.
-func NewLayout(row table.Row, isRegister bool) (*Layout, error) {
-	layout := &Layout{isRegister: isRegister}
+// NewLayout returns the layout of the file that has row. Errors do not name the file.
+func NewLayout(row table.Row) (*Layout, error) {
+	layout := &Layout{}
 	for _, header := range row.ListMatches(Column.Name) {
 		groups := map[string]string{}
 		for index, text := range headerPattern.FindStringSubmatch(table.NormalizeName(header)) {
@@ -110,7 +108,7 @@ func (l *Layout) checkColumns() error {
 			return fmt.Errorf("column %q names both import and export", c.header)
 		case index > 0 && previous.isExport == c.isExport && (previous.tariff == "" || previous.tariff == c.tariff):
 			return fmt.Errorf("the columns %q and %q count the same energy; delete one", previous.header, c.header)
-		case !l.isRegister && last.isExport && !c.isImport && !c.isExport:
+		case last.isExport && !c.isImport && !c.isExport:
 			return fmt.Errorf("column %q may already have %q subtracted; rename it to import_%s if not, or else "+
 				"delete %[2]q", c.header, last.header, c.unit)
 		}
@@ -146,14 +144,14 @@ func (l *Layout) ParseRow(row table.Row) ([]Channel, error) {
 			return nil, row.Errorf("%s and the next cell can be one number; quote a number that has a comma", c.header)
 		case math.Abs(wh) >= 1<<(Bits-1):
 			return nil, row.Errorf("%s: reading is out of range", c.header)
-		case wh < 0 && (l.isRegister || c.isImport || c.isExport):
+		case wh < 0 && (c.isImport || c.isExport):
 			return nil, row.Errorf("%s is negative, expected the energy of one direction", c.header)
 		}
 		channels[index] = Channel{Wh: removeBinaryError(wh), IsExport: c.isExport}
 	}
 	for index, channel := range channels {
 		c := &l.columns[index]
-		c.evidence.addValue(channel.Wh, l.isRegister)
+		c.evidence.addValue(channel.Wh)
 		c.evidence.addSpelling(row.Text(c.header), channel.Wh)
 		c.commas.addCells(row.Text(c.header), channel.Wh, c.unit, row.FindIgnoredCell(c.header))
 	}

@@ -18,8 +18,7 @@ var groupedPattern = regexp.MustCompile(`^\D?[1-9]\d?\.\d{3}$`)
 
 // unitEvidence collects the signs that a column's values are read 1,000 times too small.
 type unitEvidence struct {
-	hasFraction, hasPrevious bool
-	previousWh               float64
+	hasFraction bool
 	// The counts omit zeros, which both units have.
 	smallCount, largeCount int
 	// These classify the text of the values.
@@ -37,19 +36,15 @@ func (e *unitEvidence) addSpelling(text string, wh float64) {
 	}
 }
 
-func (e *unitEvidence) addValue(wh float64, isRegister bool) {
-	magnitude := math.Abs(wh)
-	if isRegister {
-		magnitude = math.Abs(wh - e.previousWh)
-	}
-	switch {
-	case magnitude == 0 || isRegister && !e.hasPrevious:
+func (e *unitEvidence) addValue(wh float64) {
+	switch magnitude := math.Abs(wh); {
+	case magnitude == 0:
 	case magnitude < maxTypicalKWh:
 		e.smallCount++
 	default:
 		e.largeCount++
 	}
-	e.hasFraction, e.hasPrevious, e.previousWh = e.hasFraction || wh != math.Trunc(wh), true, wh
+	e.hasFraction = e.hasFraction || wh != math.Trunc(wh)
 }
 
 // addRow extends or ends the run of rows with a tiny amount of energy.
@@ -58,7 +53,7 @@ func (l *Layout) addRow(channels []Channel) {
 	for _, channel := range channels {
 		grossWh += math.Abs(channel.Wh)
 	}
-	if l.runLength++; l.isRegister || grossWh == 0 || grossWh >= 1 {
+	if l.runLength++; grossWh == 0 || grossWh >= 1 {
 		l.runLength = 0
 	}
 	l.maxRunLength = max(l.maxRunLength, l.runLength)

@@ -82,7 +82,7 @@ func loadFileReadings(path string) (*fileReadings, error) {
 	var layout *energy.Layout
 	err := readingsFormat.ReadFile(path, func(row table.Row) (err error) {
 		if layout == nil {
-			if layout, err = energy.NewLayout(row, false); err != nil {
+			if layout, err = energy.NewLayout(row); err != nil {
 				return fmt.Errorf("%s: %w", path, err)
 			}
 		}

@@ -80,10 +80,10 @@ var mutations = []struct{ rule, directory, pattern, replacement string }{
 	{"purge", "meter", "«change.Purge»", "false"},
 	{"supply", "meter", "«reading.Outage > reading.Duration/2»", "false"},
 	{"stated-duration", "internal/meterinput", "«len(fields) == durationIndex»", "false"},
-	{"stated-outage", "internal/meterinput", "} else if «len(fields) < len(names)» {", "false"},
+	{"stated-outage", "internal/meterinput", "} else if «len(fields) <= outageIndex» {", "false"},
 	{
-		"raw-timer", "internal/meterinput", "«candidate.clocks.Monotonic - t.start.clocks.Monotonic»",
-		"candidate.Time.Sub(t.start.Time)",
+		"raw-timer", "internal/meterinput", "«end.readAt-start.readAt»",
+		"end.Time.Sub(start.Time)",
 	},
 	{"monotonic-counter", "meter", "«slices.Equal(stored, encodeCounter(value))»", "true"},
 	{"conclusive-fence", "internal/center/ledger", "«record.Status != outcome.Published» &&", "false"},

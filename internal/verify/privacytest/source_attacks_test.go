@@ -65,7 +65,7 @@ func shortenLines(otherFields string) attackFunc {
 func stepP1Clocks(f *fixture) (*int64, int64) {
 	const period = 10 * time.Second
 	timing := f.deployment.Timing
-	process := meterinput.Process{P1Path: meterinput.StandardInputPath}
+	process := meterinput.Process{P1Path: meterinput.StandardInputPath, Location: dsmrtest.Location}
 	return feedHomes(f, process, func(stream *dsmrtest.Stream, wh int64, isVictim bool) {
 		var elapsed time.Duration
 		runClocks := func(from, to, truePeriod time.Duration) {

@@ -10,7 +10,6 @@ from .processes import SetupError
 TIMING = {"interval_s": 3, "cutoff_s": 1.5, "deadline_s": 2.8}
 TRUE_WH = 412
 BACKLOG_COUNT = 16
-REGISTER_HEADER = "read_at,import_wh,export_wh,duration_s,outage_s"
 
 
 @dataclass
@@ -25,12 +24,6 @@ class Case:
     get_true_wh: Callable[[int], int | None] = lambda index: TRUE_WH
     # The meter may refuse any reading but these.
     required_indexes: Sequence[int] = ()
-
-
-def make_register_case(indexes, get_registers, is_file, header=REGISTER_HEADER):
-    """get_registers returns the Wh of two registers at an index."""
-    rows = [(index, "{},{},3,0".format(*get_registers(index))) for index in indexes]
-    return Case(header, rows, "--register", line_delay=None if is_file else 0)
 
 
 def start_neighborhoods(cluster, names, size=10):

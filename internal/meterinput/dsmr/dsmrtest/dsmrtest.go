@@ -5,23 +5,26 @@ import (
 	"fmt"
 	"strings"
 	"time"
-	_ "time/tzdata" // for Europe/Amsterdam
 
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/meterinput/dsmr"
 )
 
-var location = schemetest.Must(time.LoadLocation("Europe/Amsterdam"))
+// Model is the identification line of each telegram.
+const Model = "XMX5LGBBFG1009325446"
+
+// Location is the time zone of each telegram.
+var Location = schemetest.Must(time.LoadLocation(dsmr.DefaultTimeZone))
 
 // FormatTimestamp returns instant in Dutch time, with its DST flag.
 func FormatTimestamp(instant time.Time) string {
-	local := instant.In(location)
+	local := instant.In(Location)
 	return local.Format("060102150405") + map[bool]string{false: "W", true: "S"}[local.IsDST()]
 }
 
 // AppendChecksum returns a telegram with a header, lines and a checksum.
 func AppendChecksum(lines ...string) string {
-	text := "/XMX5LGBBFG1009325446\r\n\r\n" + strings.Join(lines, "\r\n") + "\r\n!"
+	text := "/" + Model + "\r\n\r\n" + strings.Join(lines, "\r\n") + "\r\n!"
 	return fmt.Sprintf("%s%04X\r\n", text, dsmr.ComputeChecksum([]byte(text)))
 }
 
