@@ -14,8 +14,11 @@ func (m *Mesh) IsPaused() bool {
 	return !slices.ContainsFunc(m.collectors, func(c *Collector) bool { return !c.monitor.IsSilent() })
 }
 
-// HasNeverAnswered reports whether the meter is silent, and this leader has had no datagram from it in its epoch.
-func (meter *Meter) HasNeverAnswered() bool { return meter.isSilent() && meter.heardAt == longAgo }
+// HasNeverAnswered reports whether this leader has had no datagram from the meter in its epoch, although the meter or
+// its whole collector has been asked in vain. A collector that is down gets only echoes, which count no miss.
+func (meter *Meter) HasNeverAnswered() bool {
+	return meter.heardAt == longAgo && (meter.isSilent() || meter.collector.monitor.IsDown())
+}
 
 // IsCutOff reports whether a request to the meter should count as lost without being sent: it is not
 // reachable, or its collector is down through two gateways while another is not silent. Waiting for its window

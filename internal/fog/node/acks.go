@@ -43,8 +43,9 @@ type waitingReply struct {
 	meter    meter
 	to       path
 	interval uint32
-	// batch holds the report of a receipt.
-	batch uint64
+	// status is that of a reply that waits until a majority has fsynced batch.
+	status wire.Status
+	batch  uint64
 }
 
 // announcement is the acks of one total that no meter has asked for.
@@ -83,7 +84,7 @@ func (l *leader) advanceAcks() {
 			}
 			continue // the meter retries
 		}
-		l.reply(reply.meter, reply.to, reply.interval, wire.StatusReceipt)
+		l.reply(reply.meter, reply.to, reply.interval, reply.status)
 	}
 }
 
@@ -204,8 +205,8 @@ func (l *leader) tryReplyWithStatus(reply waitingReply) (isSent bool) {
 	return isKnown
 }
 
-// queueReceipt lets receipts share an fsync, for a small part of the time after which a meter retries.
-func (l *leader) queueReceipt(reply waitingReply) {
+// queueDurableReply lets replies share an fsync, for a small part of the time after which a meter retries.
+func (l *leader) queueDurableReply(reply waitingReply) {
 	if len(l.acks.receipts) < maxWaitingReplies {
 		reply.batch = l.node.log.GetBatch() + 1
 		l.acks.receipts = append(l.acks.receipts, reply)

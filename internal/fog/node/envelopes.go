@@ -162,7 +162,7 @@ func (n *Node) addLeaderStatus(p *peer.Peer, envelope *rpc.Envelope) {
 			envelope.AwaitsDisk = envelope.AwaitsDisk || m.leader.awaitsDisks()
 		}
 	}
-	if len(envelope.Meshes) > 0 && !p.HasMessages() {
+	if n.hasLeader(func(*leader) bool { return true }) && !p.HasMessages() {
 		envelope.Batch = n.log.GetBatch()
 	}
 }

@@ -218,7 +218,7 @@ func (l *leader) replyToReport(u uplink, interval uint32, disposition Dispositio
 		l.replyWithStatus(u.meter, u.from, interval)
 	// Under an old state or assignment, another leader may freeze the total, or may have done so.
 	case g.HasMergedMajority() && !l.hasOldState(g) && !l.node.mayBeFormerReplica():
-		l.queueReceipt(waitingReply{meter: u.meter, to: u.from, interval: interval})
+		l.queueDurableReply(waitingReply{meter: u.meter, to: u.from, interval: interval, status: wire.StatusReceipt})
 	case l.collection.IsOverdue(interval): // Until then the meter's retries may find a better leader.
 		l.replyWithStatus(u.meter, u.from, interval)
 	}
@@ -241,10 +241,15 @@ func (u uplink) parseOffsets() (_ wire.Offsets, isValid bool) {
 		offsets.ContextPrefix == [wire.ContextPrefixSize]byte(context[:])
 }
 
-// handleOffsets replies without waiting for an fsync: a leader that lacks them asks again.
+// handleOffsets ends the meter's retries only once a majority has its address. A next leader without that could not
+// ask it for its first report. The offsets themselves need no fsync, because a leader that lacks them asks again.
 func (l *leader) handleOffsets(u uplink, offsets wire.Offsets) Disposition {
 	key := u.epoch.getTableKey(store.KindOffsets)
 	isNew := u.group.storeRecord(store.Record{TableKey: key, Slot: u.slot, Value: offsets.Payload})
-	l.reply(u.meter, u.from, 0, wire.StatusOffsetsStored)
+	if !l.collection.HasNAT && u.group.HasMergedMajority() {
+		l.queueDurableReply(waitingReply{meter: u.meter, to: u.from, status: wire.StatusOffsetsStored})
+	} else {
+		l.reply(u.meter, u.from, 0, wire.StatusOffsetsStored)
+	}
 	return selectDisposition(isNew)
 }

@@ -61,6 +61,10 @@ func (s *servedEpoch) queueRouteNotice(state *collection.Meter) {
 	if notice == nil || s.leader.collection.HasNAT || !state.IsReachable() {
 		return
 	}
+	if state.GetCollector().IsSilent() { // Its queues wait for an answer, which may need this notice.
+		s.leader.send(s.getMeter(int(state.Slot)), wire.TypeSyncReply, notice)
+		return
+	}
 	state.GetCollector().Setup.Add(fmt.Sprint("route", state.GetID()), func() {
 		s.leader.send(s.getMeter(int(state.Slot)), wire.TypeSyncReply, notice)
 		state.AddOneWay(wire.Overhead + len(notice))

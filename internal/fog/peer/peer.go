@@ -41,6 +41,8 @@ type Peer struct {
 	isConnected bool
 	// registered is the last Heartbeat with an incarnation from the center, or nil.
 	registered *rpc.Envelope
+	// answeredBatch is the DurableBatch of the last envelope without messages.
+	answeredBatch uint64
 
 	// session changes whenever either node may have missed a message. resetCount counts the
 	// changes that this node noticed first.
@@ -72,6 +74,10 @@ func (p *Peer) GetRegisteredIncarnation() uint64 { return p.registered.GetIncarn
 func (p *Peer) Reaches(node uint32) bool {
 	return p.IsReachable() && slices.Contains(p.Heartbeat.Reachable, node)
 }
+
+// HasAnswered reports whether every reply to the messages that were sent before the end of batch has arrived. The
+// peer queues a reply before it confirms the batch, so an envelope with that confirmation and no message follows them.
+func (p *Peer) HasAnswered(batch uint64) bool { return p.IsReachable() && p.answeredBatch >= batch }
 
 // GetSession returns a number that stays the same for as long as no message is lost.
 func (p *Peer) GetSession() uint64 { return p.session }
@@ -122,6 +128,9 @@ func (p *Peer) Receive(now time.Duration, incarnation uint64, envelope *rpc.Enve
 		p.roundTrip += (sample - p.roundTrip) / 4
 	}
 	messages := envelope.Messages
+	if len(messages) == 0 {
+		p.answeredBatch = envelope.DurableBatch
+	}
 	envelope.Messages = nil
 	p.Heartbeat, p.isConnected, p.receivedAt = envelope, isConnected, now
 	if envelope.Incarnation&provisionalFlag == 0 {
@@ -149,7 +158,7 @@ func (p *Peer) isOutdated(now time.Duration, envelope *rpc.Envelope) bool {
 
 // Disconnect makes the peer unreachable until its next envelope.
 func (p *Peer) Disconnect() {
-	p.isConnected, p.expiresAt, p.outbox = false, 0, nil
+	p.isConnected, p.expiresAt, p.outbox, p.answeredBatch = false, 0, nil, 0
 	p.ResetSession()
 }
 

@@ -39,6 +39,8 @@ type follower struct {
 	*peer.Peer
 	// session is the peer's session in which the last Sync was sent.
 	session uint64
+	// requestBatch is the batch that was open when the last Sync was sent.
+	requestBatch uint64
 	// progressAt is the time of the first Sync of that session, or of the last reply with further records.
 	progressAt time.Duration
 	// received lists the records of the truncated replies so far. The leader may have deleted them as obsolete.
@@ -187,7 +189,7 @@ func (g *Group) startSync(now time.Duration, f *follower) {
 }
 
 func (g *Group) sendSync(f *follower) {
-	f.session, f.syncedBatch, f.hasRefused = f.GetSession(), 0, false
+	f.session, f.requestBatch, f.syncedBatch, f.hasRefused = f.GetSession(), g.log.batch+1, 0, false
 	sync := &rpc.Sync{Fence: g.fence, Inventory: listInventory(g.Records, f.received), Certificate: g.Certificate}
 	f.Send(&rpc.GroupMessage{Neighborhood: g.neighborhood, Kind: &rpc.GroupMessage_Sync{Sync: sync}})
 	f.Expedite()

@@ -8,7 +8,7 @@ import (
 	"fogsum.example/fogsum/internal/fog/store"
 )
 
-// replyTimeout bounds the wait for a reachable replica that neither answers nor refuses a Sync. On a slow
+// replyTimeout bounds the wait for a connected replica whose reply to a Sync may still be in transit. On a slow
 // backhaul, a reply can follow the chunks of all other neighborhoods.
 const replyTimeout = 15 * time.Minute
 
@@ -48,7 +48,8 @@ func (g *Group) invalidateMerge(f *follower) {
 }
 
 // GetMergeTime returns the time from which the leader may act as if it had the records of
-// every connected replica. One that refuses a Sync is awaited only for as long as it needs to poll the center.
+// every connected replica. One that refuses or ignores a Sync is awaited only for as long as it needs
+// to poll the center.
 func (g *Group) GetMergeTime() (at time.Duration) {
 	for index := range g.followers {
 		at = max(at, g.followers[index].getMergeTime())
@@ -60,7 +61,7 @@ func (f *follower) getMergeTime() time.Duration {
 	switch {
 	case !f.IsConnected() || f.isMerged:
 		return 0
-	case f.hasRefused:
+	case f.hasRefused || f.HasAnswered(f.requestBatch):
 		return f.progressAt + 4*f.GetTimeout()
 	}
 	return f.progressAt + replyTimeout

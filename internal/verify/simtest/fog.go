@@ -127,6 +127,9 @@ func (f *fogNode) stepMachine() {
 }
 
 func (f *fogNode) sendEnvelope(peer *fogNode, envelope *rpc.Envelope) {
+	if intercept := f.sim.network.interceptEnvelope; intercept != nil {
+		intercept(f, envelope)
+	}
 	if len(envelope.Messages) > 0 && f.sim.isTracing() {
 		f.sim.tracef("%s -> %s: %.300s", f.name, peer.name, envelope)
 	}

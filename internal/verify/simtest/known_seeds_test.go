@@ -24,7 +24,3 @@ func TestLeaderThatLosesItsMetersAndTwoCenterNodesAddsAtMostThreeSeconds(t *test
 func TestRelayGetsTheFinalAckOfItsOwnReportAfterFogCrashes(t *testing.T) {
 	expectFailingSeed(t, "relay-lacks-final-ack", "^liveness .* has no final answer", 14022694)
 }
-
-func TestMeterJoinsItsFirstTotalIfItsFogNodeFailsJustAfterKeySetup(t *testing.T) {
-	expectFailingSeed(t, "first-address-lost", "^inclusion .* without the healthy", 14016818)
-}
