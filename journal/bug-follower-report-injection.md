@@ -22,3 +22,8 @@ and would take nothing from the attacker: any replica can ask to lead, and then 
 
 **Test.** `TestLeaderTakesNoAppendUnderItsOwnFence` in `internal/fog/node`, and `TestReportOfAMeterReplacesOneThatAFollowerInvented` in `internal/verify/simtest`, which fails without the fix.
 It replaces a test of that name that compared the stored bytes, and requires the exact total instead. `TestInventedReportOfADarkMeterCostsNoTotal` is expected to fail.
+
+**Closed as a limit.** The row moved from the known issues to the threat model. Each node now remembers, in memory, from which replica it got each report: as a gateway, in a merge, or from its leader.
+An undecodable outcome stores the suppliers of the reports that no meter confirmed, and `fogsum explain` names them. That costs a follower one map update per report.
+The name is a hint and no proof: after a failover it can be the earlier leader, a restart forgets it, and a malicious leader can name anyone. So nothing is drained automatically.
+`TestInventedReportOfADarkMeterWithholdsItsTotalAndNamesTheSupplier` replaces the expected failure.

@@ -10,6 +10,7 @@ import (
 
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 )
@@ -24,6 +25,8 @@ type Record struct {
 	IsFrozen bool
 	// FaultyHolders lists committee indexes.
 	FaultyHolders []uint32
+	// UnconfirmedReports lists, by fog node, the reports of an undecodable total that may have been invented.
+	UnconfirmedReports []*rpc.SuppliedReports
 	// IncludedIDs replaces Slots in an imported outcome whose roster is not stored.
 	IncludedIDs []string
 	// CountedUnixMs is the time of a provisional total's count, or 0.
@@ -35,7 +38,7 @@ type Record struct {
 func (r *Record) Encode() []byte {
 	detail := &ledgerpb.OutcomeDetail{
 		Epoch: r.Epoch, RosterVersion: r.RosterVersion, Frozen: r.IsFrozen,
-		FaultyHolders: r.FaultyHolders, IncludedIds: r.IncludedIDs,
+		FaultyHolders: r.FaultyHolders, IncludedIds: r.IncludedIDs, UnconfirmedReports: r.UnconfirmedReports,
 	}
 	var gap uint32
 	for slot := range r.Slots.All() {
@@ -67,6 +70,7 @@ func parseRecord(neighborhood, interval uint32, data []byte) (*Record, error) {
 	return &Record{
 		Outcome: parsed, Epoch: detail.Epoch, RosterVersion: detail.RosterVersion, Slots: slots,
 		IsFrozen: detail.Frozen, FaultyHolders: detail.FaultyHolders, IncludedIDs: detail.IncludedIds,
+		UnconfirmedReports: detail.UnconfirmedReports,
 	}, nil
 }
 

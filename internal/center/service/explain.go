@@ -153,6 +153,10 @@ func (s *Service) Explain(
 		response.FaultyHolderIds = listHolderIDs(r, record.FaultyHolders)
 	}
 	response.Detail = strings.TrimSpace(record.Reason.Description() + " " + describeCause(state, group, record, r))
+	if len(record.UnconfirmedReports) > 0 {
+		response.Detail += " " + describeUnconfirmedReports(state, r, record.UnconfirmedReports)
+		response.Remedy += " " + unconfirmedReportsRemedy
+	}
 	if record.IsProvisional {
 		response.Detail += " " + s.describeProvisional(interval)
 		if record.Reason != outcome.ReasonNoRoster {

@@ -194,6 +194,7 @@ func (s *Service) decryptFrozen(
 		return err
 	case request.Conclusive:
 		record.Status, record.Reason = outcome.Withheld, outcome.ReasonUndecodable
+		record.UnconfirmedReports = s.selectUnconfirmedReports(record.Slots, request.UnconfirmedReports)
 	default:
 		settle.DecryptionFailed = true
 		return nil

@@ -152,7 +152,11 @@ func (l *leader) acceptReport(m meter, from path, report wire.Report, isFirstAtt
 	}
 	record := store.Record{TableKey: s.getReportKey(report.Interval), Slot: m.slot, Value: report.Payload}
 	if t == nil {
-		return selectDisposition(m.group.storeRecord(record))
+		isNew := m.group.storeRecord(record)
+		if isNew && from.gateway != l.node.Node {
+			m.group.RecordSupplier(record, from.gateway)
+		}
+		return selectDisposition(isNew)
 	}
 	isIncluded, err := l.aggregateReport(t, m.slot, report.Payload, offsets)
 	if err != nil {
@@ -162,6 +166,8 @@ func (l *leader) acceptReport(m meter, from path, report wire.Report, isFirstAtt
 	isNew := t.storeReport(record)
 	if isNew && from.gateway == l.node.Node {
 		t.directSlots.Add(m.slot)
+	} else if isNew {
+		m.group.RecordSupplier(record, from.gateway)
 	}
 	if !isIncluded {
 		t.RemoveReports(slotset.New(m.slot))

@@ -95,6 +95,9 @@ func (l *leader) submitAttempt(t *total) {
 		publish := &rpc.Publish{
 			Fence: l.fence, Interval: t.interval, Unmasked: attempt.Unmasked, Conclusive: attempt.Conclusive,
 		}
+		if r.verification != nil {
+			publish.UnconfirmedReports = r.verification.suppliers
+		}
 		for _, holder := range attempt.FaultyHolders {
 			publish.FaultyHolders = append(publish.FaultyHolders, uint32(holder))
 		}

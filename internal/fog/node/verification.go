@@ -8,6 +8,7 @@ import (
 	"bytes"
 	"time"
 
+	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
@@ -24,6 +25,8 @@ type verification struct {
 	// corrections holds, by slot, the payloads that differ from the stored ones.
 	corrections map[int][]byte
 	isFinished  bool
+	// suppliers holds the replicas that have supplied the reports that stayed unverified.
+	suppliers []*rpc.SuppliedReports
 }
 
 // verifyReports reports whether t may be given up. It restarts the recovery if a meter has corrected a report.
@@ -46,6 +49,7 @@ func (l *leader) verifyReports(t *total) (isConclusive bool) {
 		l.node.wakeBy(v.endAt)
 		return false
 	}
+	v.suppliers = t.group.ListSuppliers(t.epoch.served.getReportKey(t.interval), v.unverified)
 	v.isFinished, v.unverified = true, nil
 	return len(v.corrections) == 0 || !l.correctAggregate(t)
 }

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"fmt"
+	"maps"
 	"time"
 
 	"fogsum.example/fogsum/internal/fog/peer"
@@ -22,6 +23,8 @@ type Group struct {
 	leader *peer.Peer
 	// settledBefore is the interval below which reports are obsolete.
 	settledBefore uint32
+	// supplied holds the slots of the reports that came from other replicas.
+	supplied map[supplyKey]slotset.Set
 
 	// The leader's fields.
 	isLeader    bool
@@ -145,6 +148,7 @@ func (g *Group) SetSettledBefore(interval uint32) {
 		g.Records.DeleteTables(func(key store.TableKey) bool {
 			return key.Kind.IsPerTotal() && key.Interval < interval
 		})
+		maps.DeleteFunc(g.supplied, func(key supplyKey, _ slotset.Set) bool { return key.Interval < interval })
 		g.markUnflushed()
 	}
 }
@@ -247,7 +251,7 @@ func (g *Group) handleSyncReply(now time.Duration, p *peer.Peer, reply *rpc.Sync
 		return nil
 	}
 	rejectedCount := g.rejectedCount
-	if err := store.ForEachRecord(reply.Records, g.mergeRecord); err != nil {
+	if err := g.putRecords(reply.Records, p.Node, g.mergeRecord); err != nil {
 		f.hasRefused = true
 		return err
 	}
@@ -277,7 +281,7 @@ func (g *Group) handleAppend(p *peer.Peer, message *rpc.Append) error {
 		p.ResetSession()
 		return nil
 	}
-	if err := store.ForEachRecord(message.GetRecords(), g.Records.Put); err != nil {
+	if err := g.putRecords(message.GetRecords(), p.Node, g.Records.Put); err != nil {
 		p.ResetSession()
 		return err
 	}

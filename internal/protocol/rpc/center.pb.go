@@ -1705,9 +1705,11 @@ type Publish struct {
 	// Committee indexes.
 	FaultyHolders []uint32 `protobuf:"varint,4,rep,packed,name=faulty_holders,json=faultyHolders,proto3" json:"faulty_holders,omitempty"`
 	// The center honors conclusive only from the leader under the current fence.
-	Fence         uint64 `protobuf:"varint,5,opt,name=fence,proto3" json:"fence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Fence uint64 `protobuf:"varint,5,opt,name=fence,proto3" json:"fence,omitempty"`
+	// If conclusive, the included reports that came from other replicas, and that their meters have not confirmed.
+	UnconfirmedReports []*SuppliedReports `protobuf:"bytes,6,rep,name=unconfirmed_reports,json=unconfirmedReports,proto3" json:"unconfirmed_reports,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Publish) Reset() {
@@ -1775,6 +1777,66 @@ func (x *Publish) GetFence() uint64 {
 	return 0
 }
 
+func (x *Publish) GetUnconfirmedReports() []*SuppliedReports {
+	if x != nil {
+		return x.UnconfirmedReports
+	}
+	return nil
+}
+
+// SuppliedReports are the reports that a leader got from the fog node node, and not from their meters.
+type SuppliedReports struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Slots         []byte                 `protobuf:"bytes,2,opt,name=slots,proto3" json:"slots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SuppliedReports) Reset() {
+	*x = SuppliedReports{}
+	mi := &file_center_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SuppliedReports) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SuppliedReports) ProtoMessage() {}
+
+func (x *SuppliedReports) ProtoReflect() protoreflect.Message {
+	mi := &file_center_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SuppliedReports.ProtoReflect.Descriptor instead.
+func (*SuppliedReports) Descriptor() ([]byte, []int) {
+	return file_center_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *SuppliedReports) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *SuppliedReports) GetSlots() []byte {
+	if x != nil {
+		return x.Slots
+	}
+	return nil
+}
+
 type Result struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Code   Code                   `protobuf:"varint,1,opt,name=code,proto3,enum=fogsum.v1.Code" json:"code,omitempty"`
@@ -1798,7 +1860,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_center_proto_msgTypes[21]
+	mi := &file_center_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1810,7 +1872,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[21]
+	mi := &file_center_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1823,7 +1885,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{21}
+	return file_center_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Result) GetCode() Code {
@@ -1892,7 +1954,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_center_proto_msgTypes[22]
+	mi := &file_center_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +1966,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[22]
+	mi := &file_center_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +1979,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{22}
+	return file_center_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Member) GetNode() uint32 {
@@ -1953,7 +2015,7 @@ type GroupState struct {
 
 func (x *GroupState) Reset() {
 	*x = GroupState{}
-	mi := &file_center_proto_msgTypes[23]
+	mi := &file_center_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1965,7 +2027,7 @@ func (x *GroupState) String() string {
 func (*GroupState) ProtoMessage() {}
 
 func (x *GroupState) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[23]
+	mi := &file_center_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1978,7 +2040,7 @@ func (x *GroupState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupState.ProtoReflect.Descriptor instead.
 func (*GroupState) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{23}
+	return file_center_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GroupState) GetRevision() uint64 {
@@ -2034,7 +2096,7 @@ type NeighborhoodConfig struct {
 
 func (x *NeighborhoodConfig) Reset() {
 	*x = NeighborhoodConfig{}
-	mi := &file_center_proto_msgTypes[24]
+	mi := &file_center_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2046,7 +2108,7 @@ func (x *NeighborhoodConfig) String() string {
 func (*NeighborhoodConfig) ProtoMessage() {}
 
 func (x *NeighborhoodConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[24]
+	mi := &file_center_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2059,7 +2121,7 @@ func (x *NeighborhoodConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NeighborhoodConfig.ProtoReflect.Descriptor instead.
 func (*NeighborhoodConfig) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{24}
+	return file_center_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *NeighborhoodConfig) GetVersion() uint64 {
@@ -2111,7 +2173,7 @@ type EpochConfig struct {
 
 func (x *EpochConfig) Reset() {
 	*x = EpochConfig{}
-	mi := &file_center_proto_msgTypes[25]
+	mi := &file_center_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2123,7 +2185,7 @@ func (x *EpochConfig) String() string {
 func (*EpochConfig) ProtoMessage() {}
 
 func (x *EpochConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[25]
+	mi := &file_center_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2136,7 +2198,7 @@ func (x *EpochConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochConfig.ProtoReflect.Descriptor instead.
 func (*EpochConfig) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{25}
+	return file_center_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *EpochConfig) GetRoster() []byte {
@@ -2177,7 +2239,7 @@ type Frozen struct {
 
 func (x *Frozen) Reset() {
 	*x = Frozen{}
-	mi := &file_center_proto_msgTypes[26]
+	mi := &file_center_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2189,7 +2251,7 @@ func (x *Frozen) String() string {
 func (*Frozen) ProtoMessage() {}
 
 func (x *Frozen) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[26]
+	mi := &file_center_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2202,7 +2264,7 @@ func (x *Frozen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frozen.ProtoReflect.Descriptor instead.
 func (*Frozen) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{26}
+	return file_center_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Frozen) GetInterval() uint32 {
@@ -2379,7 +2441,7 @@ const file_center_proto_rawDesc = "" +
 	"\binterval\x18\x01 \x01(\rR\binterval\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1a\n" +
 	"\breported\x18\x03 \x01(\fR\breported\x12\x14\n" +
-	"\x05fence\x18\x04 \x01(\x04R\x05fence\"\x9e\x01\n" +
+	"\x05fence\x18\x04 \x01(\x04R\x05fence\"\xeb\x01\n" +
 	"\aPublish\x12\x1a\n" +
 	"\binterval\x18\x01 \x01(\rR\binterval\x12\x1a\n" +
 	"\bunmasked\x18\x02 \x01(\fR\bunmasked\x12\x1e\n" +
@@ -2387,7 +2449,11 @@ const file_center_proto_rawDesc = "" +
 	"conclusive\x18\x03 \x01(\bR\n" +
 	"conclusive\x12%\n" +
 	"\x0efaulty_holders\x18\x04 \x03(\rR\rfaultyHolders\x12\x14\n" +
-	"\x05fence\x18\x05 \x01(\x04R\x05fence\"\xb7\x02\n" +
+	"\x05fence\x18\x05 \x01(\x04R\x05fence\x12K\n" +
+	"\x13unconfirmed_reports\x18\x06 \x03(\v2\x1a.fogsum.v1.SuppliedReportsR\x12unconfirmedReports\";\n" +
+	"\x0fSuppliedReports\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
+	"\x05slots\x18\x02 \x01(\fR\x05slots\"\xb7\x02\n" +
 	"\x06Result\x12#\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x0f.fogsum.v1.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12+\n" +
@@ -2447,7 +2513,7 @@ func file_center_proto_rawDescGZIP() []byte {
 }
 
 var file_center_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_center_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_center_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_center_proto_goTypes = []any{
 	(Code)(0),                    // 0: fogsum.v1.Code
 	(*ExchangeRequest)(nil),      // 1: fogsum.v1.ExchangeRequest
@@ -2471,33 +2537,34 @@ var file_center_proto_goTypes = []any{
 	(*Freeze)(nil),               // 19: fogsum.v1.Freeze
 	(*Count)(nil),                // 20: fogsum.v1.Count
 	(*Publish)(nil),              // 21: fogsum.v1.Publish
-	(*Result)(nil),               // 22: fogsum.v1.Result
-	(*Member)(nil),               // 23: fogsum.v1.Member
-	(*GroupState)(nil),           // 24: fogsum.v1.GroupState
-	(*NeighborhoodConfig)(nil),   // 25: fogsum.v1.NeighborhoodConfig
-	(*EpochConfig)(nil),          // 26: fogsum.v1.EpochConfig
-	(*Frozen)(nil),               // 27: fogsum.v1.Frozen
-	(*LinkMeasurement)(nil),      // 28: fogsum.v1.LinkMeasurement
-	(*CopyCursor)(nil),           // 29: fogsum.v1.CopyCursor
-	(*OutcomeCopies)(nil),        // 30: fogsum.v1.OutcomeCopies
-	(*CopyInventory)(nil),        // 31: fogsum.v1.CopyInventory
-	(*CopyPage)(nil),             // 32: fogsum.v1.CopyPage
-	(*HeldRange)(nil),            // 33: fogsum.v1.HeldRange
-	(*SetDiagnosis)(nil),         // 34: fogsum.v1.SetDiagnosis
-	(*CheckDiagnostic)(nil),      // 35: fogsum.v1.CheckDiagnostic
-	(*Diagnosis)(nil),            // 36: fogsum.v1.Diagnosis
+	(*SuppliedReports)(nil),      // 22: fogsum.v1.SuppliedReports
+	(*Result)(nil),               // 23: fogsum.v1.Result
+	(*Member)(nil),               // 24: fogsum.v1.Member
+	(*GroupState)(nil),           // 25: fogsum.v1.GroupState
+	(*NeighborhoodConfig)(nil),   // 26: fogsum.v1.NeighborhoodConfig
+	(*EpochConfig)(nil),          // 27: fogsum.v1.EpochConfig
+	(*Frozen)(nil),               // 28: fogsum.v1.Frozen
+	(*LinkMeasurement)(nil),      // 29: fogsum.v1.LinkMeasurement
+	(*CopyCursor)(nil),           // 30: fogsum.v1.CopyCursor
+	(*OutcomeCopies)(nil),        // 31: fogsum.v1.OutcomeCopies
+	(*CopyInventory)(nil),        // 32: fogsum.v1.CopyInventory
+	(*CopyPage)(nil),             // 33: fogsum.v1.CopyPage
+	(*HeldRange)(nil),            // 34: fogsum.v1.HeldRange
+	(*SetDiagnosis)(nil),         // 35: fogsum.v1.SetDiagnosis
+	(*CheckDiagnostic)(nil),      // 36: fogsum.v1.CheckDiagnostic
+	(*Diagnosis)(nil),            // 37: fogsum.v1.Diagnosis
 }
 var file_center_proto_depIdxs = []int32{
 	11, // 0: fogsum.v1.ExchangeRequest.operations:type_name -> fogsum.v1.Operation
-	28, // 1: fogsum.v1.ExchangeRequest.measurements:type_name -> fogsum.v1.LinkMeasurement
-	29, // 2: fogsum.v1.ExchangeRequest.copy_cursor:type_name -> fogsum.v1.CopyCursor
-	30, // 3: fogsum.v1.ExchangeRequest.returned_copies:type_name -> fogsum.v1.OutcomeCopies
-	31, // 4: fogsum.v1.ExchangeRequest.copy_inventory:type_name -> fogsum.v1.CopyInventory
+	29, // 1: fogsum.v1.ExchangeRequest.measurements:type_name -> fogsum.v1.LinkMeasurement
+	30, // 2: fogsum.v1.ExchangeRequest.copy_cursor:type_name -> fogsum.v1.CopyCursor
+	31, // 3: fogsum.v1.ExchangeRequest.returned_copies:type_name -> fogsum.v1.OutcomeCopies
+	32, // 4: fogsum.v1.ExchangeRequest.copy_inventory:type_name -> fogsum.v1.CopyInventory
 	3,  // 5: fogsum.v1.ExchangeResponse.assignment:type_name -> fogsum.v1.Assignment
-	22, // 6: fogsum.v1.ExchangeResponse.results:type_name -> fogsum.v1.Result
-	32, // 7: fogsum.v1.ExchangeResponse.copy_page:type_name -> fogsum.v1.CopyPage
-	33, // 8: fogsum.v1.ExchangeResponse.held_range:type_name -> fogsum.v1.HeldRange
-	30, // 9: fogsum.v1.ExchangeResponse.missing_copies:type_name -> fogsum.v1.OutcomeCopies
+	23, // 6: fogsum.v1.ExchangeResponse.results:type_name -> fogsum.v1.Result
+	33, // 7: fogsum.v1.ExchangeResponse.copy_page:type_name -> fogsum.v1.CopyPage
+	34, // 8: fogsum.v1.ExchangeResponse.held_range:type_name -> fogsum.v1.HeldRange
+	31, // 9: fogsum.v1.ExchangeResponse.missing_copies:type_name -> fogsum.v1.OutcomeCopies
 	9,  // 10: fogsum.v1.Assignment.neighborhoods:type_name -> fogsum.v1.AssignedNeighborhood
 	10, // 11: fogsum.v1.Assignment.peers:type_name -> fogsum.v1.FogPeer
 	8,  // 12: fogsum.v1.Assignment.meshes:type_name -> fogsum.v1.MeshState
@@ -2505,7 +2572,7 @@ var file_center_proto_depIdxs = []int32{
 	7,  // 14: fogsum.v1.Mesh.radio:type_name -> fogsum.v1.Radio
 	6,  // 15: fogsum.v1.Mesh.expected_previous:type_name -> fogsum.v1.Mesh
 	6,  // 16: fogsum.v1.MeshState.mesh:type_name -> fogsum.v1.Mesh
-	23, // 17: fogsum.v1.MeshState.members:type_name -> fogsum.v1.Member
+	24, // 17: fogsum.v1.MeshState.members:type_name -> fogsum.v1.Member
 	5,  // 18: fogsum.v1.AssignedNeighborhood.certificate:type_name -> fogsum.v1.ReplicaCertificate
 	13, // 19: fogsum.v1.Operation.get_state:type_name -> fogsum.v1.GetState
 	14, // 20: fogsum.v1.Operation.get_config:type_name -> fogsum.v1.GetConfig
@@ -2517,21 +2584,22 @@ var file_center_proto_depIdxs = []int32{
 	17, // 26: fogsum.v1.Operation.store_addresses:type_name -> fogsum.v1.AddressBackup
 	18, // 27: fogsum.v1.Operation.locate_meter:type_name -> fogsum.v1.LocateMeter
 	12, // 28: fogsum.v1.Operation.lead:type_name -> fogsum.v1.Lead
-	34, // 29: fogsum.v1.Operation.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
-	35, // 30: fogsum.v1.Operation.check_diagnostic:type_name -> fogsum.v1.CheckDiagnostic
-	23, // 31: fogsum.v1.Lead.members:type_name -> fogsum.v1.Member
-	0,  // 32: fogsum.v1.Result.code:type_name -> fogsum.v1.Code
-	24, // 33: fogsum.v1.Result.state:type_name -> fogsum.v1.GroupState
-	25, // 34: fogsum.v1.Result.config:type_name -> fogsum.v1.NeighborhoodConfig
-	27, // 35: fogsum.v1.Result.frozen:type_name -> fogsum.v1.Frozen
-	36, // 36: fogsum.v1.GroupState.diagnoses:type_name -> fogsum.v1.Diagnosis
-	26, // 37: fogsum.v1.NeighborhoodConfig.epochs:type_name -> fogsum.v1.EpochConfig
-	17, // 38: fogsum.v1.NeighborhoodConfig.address_backups:type_name -> fogsum.v1.AddressBackup
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	35, // 29: fogsum.v1.Operation.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
+	36, // 30: fogsum.v1.Operation.check_diagnostic:type_name -> fogsum.v1.CheckDiagnostic
+	24, // 31: fogsum.v1.Lead.members:type_name -> fogsum.v1.Member
+	22, // 32: fogsum.v1.Publish.unconfirmed_reports:type_name -> fogsum.v1.SuppliedReports
+	0,  // 33: fogsum.v1.Result.code:type_name -> fogsum.v1.Code
+	25, // 34: fogsum.v1.Result.state:type_name -> fogsum.v1.GroupState
+	26, // 35: fogsum.v1.Result.config:type_name -> fogsum.v1.NeighborhoodConfig
+	28, // 36: fogsum.v1.Result.frozen:type_name -> fogsum.v1.Frozen
+	37, // 37: fogsum.v1.GroupState.diagnoses:type_name -> fogsum.v1.Diagnosis
+	27, // 38: fogsum.v1.NeighborhoodConfig.epochs:type_name -> fogsum.v1.EpochConfig
+	17, // 39: fogsum.v1.NeighborhoodConfig.address_backups:type_name -> fogsum.v1.AddressBackup
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_center_proto_init() }
@@ -2562,7 +2630,7 @@ func file_center_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_center_proto_rawDesc), len(file_center_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,19 +1,20 @@
 package simtest
 
 import (
-	"fmt"
+	"regexp"
+	"strings"
 	"testing"
 	"time"
 
+	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/wire"
-	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
-// checkInventedReport makes a follower pass on a report of meter0 that it has tagged with its own link key.
+// runWithInventedReport makes a follower pass on a report of meter0 that it has tagged with its own link key.
 // If isMerged, the leader then fails, and fog1, which was cut off, gets the report in its merge with fog2.
-func checkInventedReport(t *testing.T, isMeterDark, isMerged bool) error {
+func runWithInventedReport(t *testing.T, isMeterDark, isMerged bool) (*simulation, *ledger.Record) {
 	s := newFaultyRun(scheme.ElGamal, faultyRunMeterCount)
 	rewriteBodies(s, func(wire.Header, []byte) {}) // The checkers then expect a faulty participant.
 	closeTime := s.getCloseTime(firstInterval)
@@ -37,26 +38,33 @@ func checkInventedReport(t *testing.T, isMeterDark, isMerged bool) error {
 		follower.handleInput(func() { follower.machine.HandleDatagram(m.address, datagram) })
 	})
 	requireNoViolation(t, s)
-	record := s.history.totals[totalID{0, firstInterval}].record
-	if record.Status != outcome.Published || record.ReportedCount != faultyRunMeterCount {
-		return fmt.Errorf("the total is %s (%s) with %d meters, expected published with %d",
-			record.Status, record.Reason, record.ReportedCount, faultyRunMeterCount)
-	}
-	return nil
+	return s, s.history.totals[totalID{0, firstInterval}].record
 }
 
 func TestReportOfAMeterReplacesOneThatAFollowerInvented(t *testing.T) {
 	t.Parallel()
 	for _, isMerged := range []bool{false, true} {
-		if err := checkInventedReport(t, false, isMerged); err != nil {
-			t.Errorf("isMerged %t: %v", isMerged, err)
+		_, record := runWithInventedReport(t, false, isMerged)
+		if record.Status != outcome.Published || record.ReportedCount != faultyRunMeterCount {
+			t.Errorf("isMerged %t: the total is %s (%s) with %d meters, expected published with %d",
+				isMerged, record.Status, record.Reason, record.ReportedCount, faultyRunMeterCount)
 		}
 	}
 }
 
-func TestInventedReportOfADarkMeterCostsNoTotal(t *testing.T) {
+// An honest follower with the only copy of a dark meter's report gives the leader the same input.
+func TestInventedReportOfADarkMeterWithholdsItsTotalAndNamesTheSupplier(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "follower-report-injection", "undecodable", func() error {
-		return checkInventedReport(t, true, false)
-	})
+	for _, isMerged := range []bool{false, true} {
+		s, record := runWithInventedReport(t, true, isMerged)
+		expectUndecodable(t, record)
+		c := s.centers[0]
+		explanation := requireValue(c.service.Explain(c.raft.Reader(), s.history.state.GetGroup(0).Id, firstInterval,
+			c.clock.Now()))
+		expected := regexp.MustCompile(`needs \d+\. Fog node 2 [^.]* have not confirmed: meter0\.$`)
+		if !expected.MatchString(explanation.Detail) || !strings.Contains(explanation.Remedy, "fogsum node drain") {
+			t.Errorf("isMerged %t: the explanation is %q with the remedy %q, expected it to name only fog node 2",
+				isMerged, explanation.Detail, explanation.Remedy)
+		}
+	}
 }

@@ -1714,9 +1714,11 @@ type OutcomeDetail struct {
 	Gaps          []uint32 `protobuf:"varint,6,rep,packed,name=gaps,proto3" json:"gaps,omitempty"`
 	FaultyHolders []uint32 `protobuf:"varint,7,rep,packed,name=faulty_holders,json=faultyHolders,proto3" json:"faulty_holders,omitempty"`
 	// Replaces the slots of an imported outcome whose roster is not stored.
-	IncludedIds   []string `protobuf:"bytes,8,rep,name=included_ids,json=includedIds,proto3" json:"included_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IncludedIds []string `protobuf:"bytes,8,rep,name=included_ids,json=includedIds,proto3" json:"included_ids,omitempty"`
+	// Only in an undecodable outcome, from cluster version 5 on.
+	UnconfirmedReports []*rpc.SuppliedReports `protobuf:"bytes,9,rep,name=unconfirmed_reports,json=unconfirmedReports,proto3" json:"unconfirmed_reports,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *OutcomeDetail) Reset() {
@@ -1801,6 +1803,13 @@ func (x *OutcomeDetail) GetFaultyHolders() []uint32 {
 func (x *OutcomeDetail) GetIncludedIds() []string {
 	if x != nil {
 		return x.IncludedIds
+	}
+	return nil
+}
+
+func (x *OutcomeDetail) GetUnconfirmedReports() []*rpc.SuppliedReports {
+	if x != nil {
+		return x.UnconfirmedReports
 	}
 	return nil
 }
@@ -1951,7 +1960,7 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\rRosterVersion\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12%\n" +
-	"\x0efirst_interval\x18\x03 \x01(\rR\rfirstInterval\"\xf9\x01\n" +
+	"\x0efirst_interval\x18\x03 \x01(\rR\rfirstInterval\"\xc6\x02\n" +
 	"\rOutcomeDetail\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12%\n" +
 	"\x0eroster_version\x18\x02 \x01(\rR\rrosterVersion\x12\x16\n" +
@@ -1961,7 +1970,8 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"slot_count\x18\x05 \x01(\rR\tslotCount\x12\x12\n" +
 	"\x04gaps\x18\x06 \x03(\rR\x04gaps\x12%\n" +
 	"\x0efaulty_holders\x18\a \x03(\rR\rfaultyHolders\x12!\n" +
-	"\fincluded_ids\x18\b \x03(\tR\vincludedIdsB6Z4fogsum.example/fogsum/internal/protocol/rpc/ledgerpbb\x06proto3"
+	"\fincluded_ids\x18\b \x03(\tR\vincludedIds\x12K\n" +
+	"\x13unconfirmed_reports\x18\t \x03(\v2\x1a.fogsum.v1.SuppliedReportsR\x12unconfirmedReportsB6Z4fogsum.example/fogsum/internal/protocol/rpc/ledgerpbb\x06proto3"
 
 var (
 	file_ledgerpb_ledger_proto_rawDescOnce sync.Once
@@ -1977,38 +1987,39 @@ func file_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 
 var file_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_ledgerpb_ledger_proto_goTypes = []any{
-	(*Command)(nil),            // 0: fogsum.ledger.v1.Command
-	(*Timing)(nil),             // 1: fogsum.ledger.v1.Timing
-	(*Exchange)(nil),           // 2: fogsum.ledger.v1.Exchange
-	(*Write)(nil),              // 3: fogsum.ledger.v1.Write
-	(*Settle)(nil),             // 4: fogsum.ledger.v1.Settle
-	(*Upload)(nil),             // 5: fogsum.ledger.v1.Upload
-	(*Expire)(nil),             // 6: fogsum.ledger.v1.Expire
-	(*Finalize)(nil),           // 7: fogsum.ledger.v1.Finalize
-	(*ImportOutcomes)(nil),     // 8: fogsum.ledger.v1.ImportOutcomes
-	(*ImportedOutcome)(nil),    // 9: fogsum.ledger.v1.ImportedOutcome
-	(*Metadata)(nil),           // 10: fogsum.ledger.v1.Metadata
-	(*FogNode)(nil),            // 11: fogsum.ledger.v1.FogNode
-	(*Mesh)(nil),               // 12: fogsum.ledger.v1.Mesh
-	(*Group)(nil),              // 13: fogsum.ledger.v1.Group
-	(*Count)(nil),              // 14: fogsum.ledger.v1.Count
-	(*Withheld)(nil),           // 15: fogsum.ledger.v1.Withheld
-	(*RosterVersion)(nil),      // 16: fogsum.ledger.v1.RosterVersion
-	(*OutcomeDetail)(nil),      // 17: fogsum.ledger.v1.OutcomeDetail
-	(*rpc.Freeze)(nil),         // 18: fogsum.v1.Freeze
-	(*Format2_Withhold)(nil),   // 19: fogsum.ledger.v1.Format2.Withhold
-	(*rpc.Lead)(nil),           // 20: fogsum.v1.Lead
-	(*rpc.Count)(nil),          // 21: fogsum.v1.Count
-	(*rpc.SetDiagnosis)(nil),   // 22: fogsum.v1.SetDiagnosis
-	(*rpc.StoreEpochKey)(nil),  // 23: fogsum.v1.StoreEpochKey
-	(*rpc.AddressBackup)(nil),  // 24: fogsum.v1.AddressBackup
-	(*Format1_Clock)(nil),      // 25: fogsum.ledger.v1.Format1.Clock
-	(*rpc.FogNode)(nil),        // 26: fogsum.v1.FogNode
-	(*rpc.Mesh)(nil),           // 27: fogsum.v1.Mesh
-	(*rpc.Member)(nil),         // 28: fogsum.v1.Member
-	(*rpc.GroupState)(nil),     // 29: fogsum.v1.GroupState
-	(*Format1_GroupState)(nil), // 30: fogsum.ledger.v1.Format1.GroupState
-	(*rpc.SiteChange)(nil),     // 31: fogsum.v1.SiteChange
+	(*Command)(nil),             // 0: fogsum.ledger.v1.Command
+	(*Timing)(nil),              // 1: fogsum.ledger.v1.Timing
+	(*Exchange)(nil),            // 2: fogsum.ledger.v1.Exchange
+	(*Write)(nil),               // 3: fogsum.ledger.v1.Write
+	(*Settle)(nil),              // 4: fogsum.ledger.v1.Settle
+	(*Upload)(nil),              // 5: fogsum.ledger.v1.Upload
+	(*Expire)(nil),              // 6: fogsum.ledger.v1.Expire
+	(*Finalize)(nil),            // 7: fogsum.ledger.v1.Finalize
+	(*ImportOutcomes)(nil),      // 8: fogsum.ledger.v1.ImportOutcomes
+	(*ImportedOutcome)(nil),     // 9: fogsum.ledger.v1.ImportedOutcome
+	(*Metadata)(nil),            // 10: fogsum.ledger.v1.Metadata
+	(*FogNode)(nil),             // 11: fogsum.ledger.v1.FogNode
+	(*Mesh)(nil),                // 12: fogsum.ledger.v1.Mesh
+	(*Group)(nil),               // 13: fogsum.ledger.v1.Group
+	(*Count)(nil),               // 14: fogsum.ledger.v1.Count
+	(*Withheld)(nil),            // 15: fogsum.ledger.v1.Withheld
+	(*RosterVersion)(nil),       // 16: fogsum.ledger.v1.RosterVersion
+	(*OutcomeDetail)(nil),       // 17: fogsum.ledger.v1.OutcomeDetail
+	(*rpc.Freeze)(nil),          // 18: fogsum.v1.Freeze
+	(*Format2_Withhold)(nil),    // 19: fogsum.ledger.v1.Format2.Withhold
+	(*rpc.Lead)(nil),            // 20: fogsum.v1.Lead
+	(*rpc.Count)(nil),           // 21: fogsum.v1.Count
+	(*rpc.SetDiagnosis)(nil),    // 22: fogsum.v1.SetDiagnosis
+	(*rpc.StoreEpochKey)(nil),   // 23: fogsum.v1.StoreEpochKey
+	(*rpc.AddressBackup)(nil),   // 24: fogsum.v1.AddressBackup
+	(*Format1_Clock)(nil),       // 25: fogsum.ledger.v1.Format1.Clock
+	(*rpc.FogNode)(nil),         // 26: fogsum.v1.FogNode
+	(*rpc.Mesh)(nil),            // 27: fogsum.v1.Mesh
+	(*rpc.Member)(nil),          // 28: fogsum.v1.Member
+	(*rpc.GroupState)(nil),      // 29: fogsum.v1.GroupState
+	(*Format1_GroupState)(nil),  // 30: fogsum.ledger.v1.Format1.GroupState
+	(*rpc.SiteChange)(nil),      // 31: fogsum.v1.SiteChange
+	(*rpc.SuppliedReports)(nil), // 32: fogsum.v1.SuppliedReports
 }
 var file_ledgerpb_ledger_proto_depIdxs = []int32{
 	2,  // 0: fogsum.ledger.v1.Command.exchange:type_name -> fogsum.ledger.v1.Exchange
@@ -2038,11 +2049,12 @@ var file_ledgerpb_ledger_proto_depIdxs = []int32{
 	30, // 24: fogsum.ledger.v1.Group.format1:type_name -> fogsum.ledger.v1.Format1.GroupState
 	31, // 25: fogsum.ledger.v1.Group.site_changes:type_name -> fogsum.v1.SiteChange
 	15, // 26: fogsum.ledger.v1.Group.last_withheld:type_name -> fogsum.ledger.v1.Withheld
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	32, // 27: fogsum.ledger.v1.OutcomeDetail.unconfirmed_reports:type_name -> fogsum.v1.SuppliedReports
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_ledgerpb_ledger_proto_init() }
