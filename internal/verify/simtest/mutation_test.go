@@ -28,8 +28,8 @@ type mutation struct {
 var mutations = []mutation{
 	{
 		"ack_before_the_outcome", "fog/node/acks.go",
-		"reply.interval, wire.StatusReceipt)",
-		"reply.interval, wire.StatusIncluded)",
+		"reply.interval, reply.status)",
+		"reply.interval, map[bool]wire.Status{false: reply.status, true: wire.StatusIncluded}[reply.interval != 0])",
 		DurableAcks,
 	},
 	{
@@ -52,8 +52,8 @@ var mutations = []mutation{
 	},
 	{
 		"freeze_without_a_merge", "fog/replication/group.go",
-		"store.ForEachRecord(reply.Records, g.mergeRecord)",
-		"store.ForEachRecord(nil, g.mergeRecord)",
+		"g.putRecords(reply.Records, p.Node, g.mergeRecord)",
+		"g.putRecords(nil, p.Node, g.mergeRecord)",
 		DurableReceipts,
 	},
 	{
