@@ -104,6 +104,24 @@ func (l *leader) resolveAnnouncement(a *announcement) (isResolved bool) {
 			state.QueueAck()
 		}
 	}
+	s.addAnnouncement(a)
+	return true
+}
+
+// repeatAck queues the ack of interval for a meter that still keeps that report, and so has missed the first ack.
+func (s *servedEpoch) repeatAck(slot int, interval uint32) {
+	a := &announcement{epoch: s, interval: interval}
+	hasInterval := func(a *announcement) bool { return a.interval == interval }
+	if index := slices.IndexFunc(s.announcements, hasInterval); index >= 0 {
+		a = s.announcements[index]
+	}
+	a.slots.Add(slot)
+	s.addAnnouncement(a)
+	s.GetMeter(slot).QueueAck()
+}
+
+// addAnnouncement replaces the one of a.interval, and keeps the newest first.
+func (s *servedEpoch) addAnnouncement(a *announcement) {
 	s.announcements = slices.DeleteFunc(s.announcements, func(other *announcement) bool {
 		return other.interval == a.interval || other.slots.Count() == 0
 	})
@@ -111,7 +129,6 @@ func (l *leader) resolveAnnouncement(a *announcement) (isResolved bool) {
 		return int(int64(b.interval) - int64(a.interval))
 	})
 	s.announcements = slices.Insert(s.announcements, index, a)
-	return true
 }
 
 // SendAck implements collection.Source. One ack covers consecutive intervals with the same final status.

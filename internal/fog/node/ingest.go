@@ -94,6 +94,8 @@ func (l *leader) handleAnswer(u uplink, answer *wire.Answer) (disposition Dispos
 	// No announcement covers a report that the leader has never had, and a relay's own retry may be intervals away.
 	if status, _ := l.findMeterStatus(u.meter, answer.Previous); isFresh && status == wire.StatusExcluded {
 		l.replyWithStatus(u.meter, u.from, answer.Previous)
+	} else if isFresh && status == wire.StatusIncluded {
+		u.epoch.served.repeatAck(u.slot, answer.Previous)
 	}
 	return disposition, isFresh
 }
