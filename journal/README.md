@@ -136,7 +136,7 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 
 ## Bugs
 
-Each entry says who found the bug, its cause, the fix with its cost, and the test. The [README](../README.md#known-issues) lists those that are open.
+Each entry says who found the bug, its cause, the fix with its cost, and the test. [The known issues](../docs/known-issues.md) list those that are open.
 [loosened-tests](loosened-tests.md) judges each test that was changed, and [leads](leads.md) lists what nobody has traced.
 
 | Entry | Bug |

@@ -1,4 +1,4 @@
-// Package knownbug marks a test as expected to fail. The README's section "Known issues" lists each such bug.
+// Package knownbug marks a test as expected to fail. docs/known-issues.md lists each such bug.
 package knownbug
 
 import (
@@ -12,7 +12,7 @@ func Expect(t testing.TB, name, errorPattern string, check func() error) {
 	t.Helper()
 	switch err := check(); {
 	case err == nil:
-		t.Errorf("known bug %s did not show: make this an ordinary test, and remove the bug from README.md", name)
+		t.Errorf("known bug %s did not show: make this an ordinary test, and remove it from docs/known-issues.md", name)
 	case !regexp.MustCompile(errorPattern).MatchString(err.Error()):
 		t.Errorf("known bug %s: error %q does not match %q", name, err, errorPattern)
 	default:
