@@ -22,3 +22,18 @@ The seal still waits for the others' tests until the last moment. An attacker ga
 
 **Test.** In `internal/verify/simtest`, `TestSuspectWithASlowTestJoinsItsTotal` has 93 of 99 meters without the fix. `TestSuspectWithASlowTestJoinsItsTotalAfterASharedFault` is expected to fail.
 `TestFaultThatSeveralMetersShareCostsOneTotalDespiteSlowTests` differs from it only in one ciphertext, and needs the opposite choice by the deadline.
+
+## Second attempt: always wait
+
+The seal already waits up to one more deadline if the floor needs the suspects. Waiting in every case would remove that decision and its flag, so we measured it with
+`TestDiagnosis/(keys|meters)-100kbps -diagnosis-seeds 6`, which has ten faulty meters among 500.
+
+| Rule | Of 12 seeds, those with a total that is `pending` at its deadline | Meters in those three totals |
+| --- | --- | --- |
+| Leave out untested suspects at the last moment | 0 | 465, 465, 464 |
+| Wait for them | 3, published after 126, 132 and 137 s | 466, 466, 465 |
+
+Waiting gains one meter in each, and breaks the promise of freshness, which the brief makes, for an inclusion that it does not promise. Such a report has no receipt. So the rule stays.
+
+A test before the close would add the missing input, but not in these runs: the suspects return just as the next interval closes. In the scripted test the holders' answers are lost until the deadline,
+so no design has a verdict in time. What is left to gain is time. The tests take about 15 s and start once the total meets its floor, so a faster collection should be measured against this case.
