@@ -17,7 +17,7 @@ import (
 
 func TestDemo(t *testing.T) {
 	markClusterTest(t)
-	demo := startSimulation(t, "Interval 0", "demo")
+	demo := startFogsum(t, "demo")
 	demo.expectExitCode(t, 0)
 	output := demo.getOutput()
 	if strings.Count(output, "verified") != 16 || strings.Count(output, "230 of 250") != 4 ||
@@ -66,7 +66,7 @@ func TestSavedFleetIsReused(t *testing.T) {
 	markClusterTest(t)
 	directory, state := createOutputDirectory(t), filepath.Join(t.TempDir(), "state")
 	startScenario(t, writeScenario(t, ""), directory, "--state", state).expectExitCode(t, 0)
-	path := writeScenario(t, "seed: 2\nfaults: [{action: kill, fog: [0], at: 500ms}]")
+	path := writeScenario(t, "seed: 2\nfaults: [{action: kill, fog: [0], at: 7500ms}]")
 	startScenario(t, path, directory, "--state", state).expectExitCode(t, 0)
 	// A meter may still upload its next epoch key. Its share offsets alone would exceed this.
 	const maxSetupBytes = 160 * 400

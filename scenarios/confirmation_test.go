@@ -10,9 +10,9 @@ import (
 // A simulated meter must behave as TestMeterEncryptsItsFirstTwoIntervalsWithoutAnAck shows for a real one.
 func TestSimulatedMetersEncryptTheirFirstTwoIntervalsWithoutAnAck(t *testing.T) {
 	markClusterTest(t)
-	const partitionMs, intervalMs = 15_000, 5000
+	const partitionMs, intervalMs = 225_000, 75_000
 	directory := createOutputDirectory(t)
-	path := writeScenario(t, "faults: [{action: partition, fog: [0, 1, 2, 3], from: [meters], at: -6s, for: 21s}]")
+	path := writeScenario(t, "faults: [{action: partition, fog: [0, 1, 2, 3], from: [meters], at: -90s, for: 315s}]")
 	startScenario(t, path, directory).expectExitCode(t, 0)
 	readings, err := record.ReadAllLines[record.Reading](filepath.Join(directory, record.MetersFile))
 	if err != nil || len(readings) != 320 {

@@ -10,39 +10,19 @@ import (
 	"strings"
 	"testing"
 
-	"golang.org/x/sync/semaphore"
-
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/sim/record"
 	"fogsum.example/fogsum/internal/sim/scenario"
 )
 
-const (
-	// maxFailoverDelayMs bounds the added latency when one fog node fails at peak.
-	maxFailoverDelayMs = 3000
-	// maxMemoryGrowthBytes is what the garbage collector may need under overload.
-	// The junk that a node receives in the overload scenario is twice as much.
-	maxMemoryGrowthBytes = 16 << 20
+// maxMemoryGrowthBytes is what the garbage collector may need under overload. The junk that a node receives in the
+// overload scenario is 30 times as much.
+const maxMemoryGrowthBytes = 16 << 20
+
+var (
+	allSchemes = flag.Bool("all-schemes", runtime.GOMAXPROCS(0) >= 8, "run the fault scenarios with every scheme")
+	runsLong   = flag.Bool("long", false, "run the scenarios in long/, which take up to 95 minutes")
 )
-
-var allSchemes = flag.Bool("all-schemes", runtime.GOMAXPROCS(0) >= 8, "run the fault scenarios with every scheme")
-
-// freeCores counts in the share of a core that a usual run needs.
-var freeCores = semaphore.NewWeighted(int64(runsPerCore * runtime.GOMAXPROCS(0)))
-
-// reserveCores waits until the scenario name has its share of the CPU, for the rest of t. The diagnosis in
-// wrong-holders takes seconds of CPU between the cutoff and the deadline, which a short timing does not reduce.
-func reserveCores(t *testing.T, name string) {
-	t.Helper()
-	weight := int64(1)
-	if name == "wrong-holders" {
-		weight = int64(runsPerCore * min(runtime.GOMAXPROCS(0), 2))
-	}
-	if err := freeCores.Acquire(t.Context(), weight); err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { freeCores.Release(weight) })
-}
 
 func listScenarios(t *testing.T, pattern string) []string {
 	t.Helper()
@@ -63,8 +43,6 @@ func TestEveryScenarioIsValidAndHasAnExpectation(t *testing.T) {
 	}
 }
 
-// TestFaults relies on the exit code, which covers the promises and the
-// scenario's own expectation.
 func TestFaults(t *testing.T) {
 	markClusterTest(t)
 	for _, path := range listScenarios(t, "faults/*.yaml") {
@@ -76,18 +54,15 @@ func TestFaults(t *testing.T) {
 				}
 				path := adaptScenario(t, path, schemeName)
 				t.Parallel()
-				reserveCores(t, name)
 				directory := createOutputDirectory(t)
-				startScenario(t, path, directory, "--scheme", schemeName, "--sample-period", "4s").expectExitCode(t, 0)
-				summary := readSummary(t, directory)
+				summary := checkScenario(t, path, directory, "--scheme", schemeName, "--sample-period", "4s")
 				if summary.Scheme != schemeName || len(summary.UnreadCenters) > 0 {
 					t.Errorf("%s: scheme is %s, and the final read failed on center nodes %v",
 						directory, summary.Scheme, summary.UnreadCenters)
 				}
-				if strings.HasPrefix(name, "fog-") &&
-					(summary.Eligible != summary.Published || summary.AddedMaxMs > maxFailoverDelayMs) {
-					t.Errorf("%s: figures are %+v, expected every total at most %d ms after it was ready",
-						directory, summary.Figures, maxFailoverDelayMs)
+				if strings.HasPrefix(name, "fog-") && summary.Eligible != summary.Published {
+					t.Errorf("%s: expect.max_added covers %d of %d totals, expected all",
+						directory, summary.Eligible, summary.Published)
 				}
 				if name == "overload" {
 					checkMemoryIsFlat(t, directory, summary.FogPeakRSSBytes)
@@ -122,16 +97,35 @@ func adaptScenario(t *testing.T, path, schemeName string) string {
 }
 
 // TestLinks uses the default scheme, for whose report size the scenarios' bandwidths are chosen.
-func TestLinks(t *testing.T) {
+func TestLinks(t *testing.T) { runScenarios(t, "links/*.yaml") }
+
+func TestLongScenarios(t *testing.T) {
+	if !*runsLong {
+		t.Skip("needs -long; TestScenarios of simtest runs these files in virtual time")
+	}
+	runScenarios(t, "long/*.yaml")
+}
+
+func runScenarios(t *testing.T, pattern string) {
+	t.Helper()
 	markClusterTest(t)
-	for _, path := range listScenarios(t, "links/*.yaml") {
-		name := strings.TrimSuffix(filepath.Base(path), ".yaml")
-		t.Run(name, func(t *testing.T) {
+	for _, path := range listScenarios(t, pattern) {
+		t.Run(strings.TrimSuffix(filepath.Base(path), ".yaml"), func(t *testing.T) {
 			t.Parallel()
-			reserveCores(t, name)
-			startScenario(t, path, createOutputDirectory(t)).expectExitCode(t, 0)
+			checkScenario(t, path, createOutputDirectory(t))
 		})
 	}
+}
+
+// checkScenario relies on the exit code, which covers the promises and the scenario's own expectation.
+func checkScenario(t *testing.T, path, outputDirectory string, flags ...string) record.Summary {
+	t.Helper()
+	startScenario(t, path, outputDirectory, flags...).expectExitCode(t, 0)
+	summary := readSummary(t, outputDirectory)
+	t.Logf("slowest total: %d ms after its close, %d ms added; %.2f%% of live meters included; %.0f s of CPU",
+		summary.PublishMaxMs, summary.AddedMaxMs, 100*summary.LiveIncludedFraction,
+		summary.FogCPUS+summary.CenterCPUS+summary.SimulatorCPUS)
+	return summary
 }
 
 func checkMemoryIsFlat(t *testing.T, directory string, peakBytes int64) {

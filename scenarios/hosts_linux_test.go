@@ -17,7 +17,7 @@ import (
 // meters, the next three a center node each, and the last four a fog node each.
 func TestSeveralHosts(t *testing.T) {
 	markClusterTest(t)
-	path := writeScenario(t, "faults: [{action: pause, center: [leader], interval: 1, at: 500ms, for: 2s}]")
+	path := writeScenario(t, "faults: [{action: pause, center: [leader], interval: 1, at: 7500ms, for: 30s}]")
 	root, subnet := createOutputDirectory(t), fmt.Sprintf("127.%d.%d.", 1+rand.IntN(250), rand.IntN(250))
 	var names, outputDirectories []string
 	for index := range 9 {

@@ -19,8 +19,9 @@ import (
 	_ "fogsum.example/fogsum/internal/sim"
 )
 
-// A run mostly waits, and uses about a quarter of a core.
-const runsPerCore, maxParallelRuns = 2, 16
+// runsPerCore bounds the clusters that run at once. At production timing a cluster mostly waits, so that from 9 cores
+// on all of them run together. See journal/production-timing-tests.md.
+const runsPerCore = 12
 
 var binaryPath string
 
@@ -32,7 +33,7 @@ func TestMain(m *testing.M) {
 }
 
 func runTests(m *testing.M) error {
-	err := flag.Set("test.parallel", strconv.Itoa(min(runsPerCore*runtime.GOMAXPROCS(0), maxParallelRuns)))
+	err := flag.Set("test.parallel", strconv.Itoa(runsPerCore*runtime.GOMAXPROCS(0)))
 	if err != nil {
 		return err
 	}
@@ -96,24 +97,21 @@ func startFogsum(t *testing.T, arguments ...string) *process {
 	return p
 }
 
-// setupSlots bounds the concurrent key setups, which are CPU-bound and would
-// delay the totals of the other runs.
-var setupSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/8))
+// startupSlots bounds the clusters that generate keys and start their nodes at once. That is CPU-bound, and would delay
+// the totals of the other runs.
+var startupSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
 
-// startSimulation is startFogsum, and returns when the output contains readyText.
-func startSimulation(t *testing.T, readyText string, arguments ...string) *process {
-	t.Helper()
-	setupSlots <- struct{}{}
-	defer func() { <-setupSlots }()
-	p := startFogsum(t, arguments...)
-	p.waitForOutput(t, readyText)
-	return p
-}
-
+// startScenario returns when the meters of the scenario at path have finished key setup.
 func startScenario(t *testing.T, path, outputDirectory string, flags ...string) *process {
 	t.Helper()
-	return startSimulation(t, "key setup is complete",
-		append([]string{"sim", "run", path, "--output", outputDirectory}, flags...)...)
+	startupSlots <- struct{}{}
+	releaseSlot := sync.OnceFunc(func() { <-startupSlots })
+	defer releaseSlot()
+	p := startFogsum(t, append([]string{"sim", "run", path, "--output", outputDirectory}, flags...)...)
+	p.waitForOutput(t, "the meters begin key setup")
+	releaseSlot()
+	p.waitForOutput(t, "key setup is complete")
+	return p
 }
 
 func (p *process) waitForOutput(t *testing.T, text string) {
@@ -125,7 +123,7 @@ func (p *process) waitForOutput(t *testing.T, text string) {
 		select {
 		case <-p.exited:
 			hasExited = true
-		case <-time.After(20 * time.Millisecond):
+		case <-time.After(100 * time.Millisecond):
 		}
 	}
 }
@@ -170,8 +168,8 @@ func writeScenario(t *testing.T, additionalYAML string) string {
 neighborhoods: [{count: 4, meters: 40}]
 fog_nodes: 4
 intervals: 2
-timing: {interval: 5s, cutoff: 3s, deadline: 9s}
-arrivals: {burst: 1s}
+timing: {interval: 75s, cutoff: 45s, deadline: 120s}
+arrivals: {burst: 15s}
 `+additionalYAML), 0o600); err != nil {
 		t.Fatal(err)
 	}

@@ -4,10 +4,10 @@ seed: 123
 neighborhoods: [{count: 3, meters: 40}]
 fog_nodes: 3
 intervals: 25
-timing: {interval: 1s, cutoff: 3s, deadline: 5s}
-arrivals: {burst: 300ms}
-radio: {delay: 90ms}
+timing: {interval: 15s, cutoff: 45s, deadline: 75s}
+arrivals: {burst: 4500ms}
+radio: {delay: 1350ms}
 faults:
-  - {interval: 0, at: -100ms, for: 24s, action: kill, fog: [0, 1]}
-  - {interval: 24, at: 9s, for: 30s, action: kill, fog: [0]}
+  - {interval: 0, at: -1500ms, for: 360s, action: kill, fog: [0, 1]}
+  - {interval: 24, at: 135s, for: 450s, action: kill, fog: [0]}
 expect: {published: 75}

@@ -5,9 +5,9 @@ scheme: elgamal
 neighborhoods: [{count: 1, meters: 500}, {count: 1, meters: 37}, {count: 1, meters: 210}, {count: 1, meters: 12}, {count: 1, meters: 120}]
 fog_nodes: 3
 intervals: 4
-timing: {interval: 13s, cutoff: 4500ms, deadline: 12s}
-arrivals: {burst: 3s, straggler_fraction: 0.02, straggler_max: 7s, dropout_fraction: 0.005}
-radio: {loss: 0.02, duplicate: 0.01, delay: 6ms, jitter: 10ms}
+timing: {interval: 130s, cutoff: 45s, deadline: 120s}
+arrivals: {burst: 30s, straggler_fraction: 0.02, straggler_max: 70s, dropout_fraction: 0.005}
+radio: {loss: 0.02, duplicate: 0.01, delay: 60ms, jitter: 100ms}
 faults:
-  - {interval: 0, at: -100ms, action: corrupt_reports, neighborhoods: [0, 3], count: 1}
+  - {interval: 0, at: -1s, action: corrupt_reports, neighborhoods: [0, 3], count: 1}
 expect: {pending: 0, max_withheld: 2}

@@ -5,10 +5,10 @@ neighborhoods: [{count: 3, meters: 80}]
 fog_nodes: 3
 readings: {min_wh: 8388608, max_wh: 8388608}
 intervals: 2
-timing: {interval: 8s, cutoff: 3s, deadline: 7500ms}
-arrivals: {burst: 1500ms}
-radio: {loss: 0.01, duplicate: 0.01, delay: 30ms, jitter: 30ms}
+timing: {interval: 120s, cutoff: 45s, deadline: 112500ms}
+arrivals: {burst: 22500ms}
+radio: {loss: 0.01, duplicate: 0.01, delay: 450ms, jitter: 450ms}
 faults:
-  - {interval: 0, at: -100ms, for: 7s, action: meters_repeat, fraction: 1, copies: 10}
-  - {interval: 1, at: -1s, for: 7s, action: flood, fog: [0, 1, 2], rate: 5000}
+  - {interval: 0, at: -1500ms, for: 105s, action: meters_repeat, fraction: 1, copies: 10}
+  - {interval: 1, at: -15s, for: 105s, action: flood, fog: [0, 1, 2], rate: 5000}
 expect: {published: 6, min_included_fraction: 1}

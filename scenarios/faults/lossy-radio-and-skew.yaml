@@ -2,14 +2,14 @@
 seed: 117
 neighborhoods: [{count: 3, meters: 80}]
 fog_nodes: 3
-clock_skew: 300ms
-node_clock_skew: 300ms
+clock_skew: 4500ms
+node_clock_skew: 4500ms
 intervals: 4
-timing: {interval: 8s, cutoff: 3s, deadline: 7500ms}
-arrivals: {burst: 1500ms, straggler_fraction: 0.02, straggler_max: 4s}
-radio: {loss: 0.15, duplicate: 0.05, delay: 20ms, jitter: 60ms}
+timing: {interval: 120s, cutoff: 45s, deadline: 112500ms}
+arrivals: {burst: 22500ms, straggler_fraction: 0.02, straggler_max: 60s}
+radio: {loss: 0.15, duplicate: 0.05, delay: 300ms, jitter: 900ms}
 faults:
-  - {interval: 1, at: 700ms, for: 6s, action: clock_step, fog: [0], offset: 1h}
-  - {interval: 2, at: 700ms, for: 6s, action: clock_step, fog: [1], offset: -1h}
-  - {interval: 3, at: 700ms, for: 6s, action: clock_step, center: [leader], offset: 1h}
+  - {interval: 1, at: 10500ms, for: 90s, action: clock_step, fog: [0], offset: 15h}
+  - {interval: 2, at: 10500ms, for: 90s, action: clock_step, fog: [1], offset: -15h}
+  - {interval: 3, at: 10500ms, for: 90s, action: clock_step, center: [leader], offset: 15h}
 expect: {published: 12}

@@ -11,12 +11,12 @@ neighborhoods:
 fog_nodes: 3
 readings: {min_wh: -8388608, max_wh: 8388608}
 intervals: 2
-timing: {interval: 14s, cutoff: 3s, deadline: 13s}
-arrivals: {burst: 1500ms}
-radio: {loss: 0.01, duplicate: 0.01, delay: 30ms, jitter: 30ms}
+timing: {interval: 210s, cutoff: 45s, deadline: 120s}
+arrivals: {burst: 22500ms}
+radio: {loss: 0.01, duplicate: 0.01, delay: 450ms, jitter: 450ms}
 faults:
-  - {interval: 1, at: -100ms, action: meters_dark, neighborhoods: [2, 3], count: 1}
-  - {interval: 1, at: -100ms, action: meters_dark, neighborhoods: [4], count: 2}
-  - {interval: 1, at: -100ms, action: meters_dark, neighborhoods: [5], count: 10}
-  - {interval: 1, at: -100ms, action: meters_dark, neighborhoods: [6], count: 11}
+  - {interval: 1, at: -1500ms, action: meters_dark, neighborhoods: [2, 3], count: 1}
+  - {interval: 1, at: -1500ms, action: meters_dark, neighborhoods: [4], count: 2}
+  - {interval: 1, at: -1500ms, action: meters_dark, neighborhoods: [5], count: 10}
+  - {interval: 1, at: -1500ms, action: meters_dark, neighborhoods: [6], count: 11}
 expect: {published: 7, withheld: 7}
