@@ -65,8 +65,10 @@ func TestRunKeepsFilesThatItDidNotWrite(t *testing.T) {
 func TestSavedFleetIsReused(t *testing.T) {
 	markClusterTest(t)
 	directory, state := createOutputDirectory(t), filepath.Join(t.TempDir(), "state")
-	startScenario(t, writeScenario(t, ""), directory, "--state", state).expectExitCode(t, 0)
-	path := writeScenario(t, "seed: 2\nfaults: [{action: kill, fog: [0], at: 7500ms}]")
+	// maxSetupBytes holds for this timing. Its deadline leaves over 6 s for a pause of the host.
+	const timing = "timing: {interval: 5s, cutoff: 3s, deadline: 9s}\narrivals: {burst: 1s}\n"
+	startScenario(t, writeUntimedScenario(t, timing), directory, "--state", state).expectExitCode(t, 0)
+	path := writeUntimedScenario(t, timing+"seed: 2\nfaults: [{action: kill, fog: [0], at: 500ms}]")
 	startScenario(t, path, directory, "--state", state).expectExitCode(t, 0)
 	// A meter may still upload its next epoch key. Its share offsets alone would exceed this.
 	const maxSetupBytes = 160 * 400
@@ -74,8 +76,8 @@ func TestSavedFleetIsReused(t *testing.T) {
 		t.Errorf("reused fleet published %d totals after %d bytes of key setup, expected 8 and at most %d",
 			summary.Published, summary.SetupBytes, maxSetupBytes)
 	}
-	mismatch := startFogsum(t, "sim", "run", writeScenario(t, "center_nodes: 5"), "--output", directory, "--state",
-		state)
+	mismatch := startFogsum(t, "sim", "run", writeUntimedScenario(t, timing+"center_nodes: 5"),
+		"--output", directory, "--state", state)
 	mismatch.expectExitCode(t, 1)
 	mismatch.waitForOutput(t, "use another --state directory")
 }

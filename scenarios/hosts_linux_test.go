@@ -36,8 +36,13 @@ func TestSeveralHosts(t *testing.T) {
 	}
 	hosts[0].waitForOutput(t, "key setup is complete")
 
-	// The host of fog node 0 restarts, and that of center node 0 is replaced.
-	const centerHost, fogHost = 2, 5
+	// Shortly before the first close, the host of fog node 0 restarts, and that of center node 0 is replaced.
+	const centerHost, fogHost, faultLeadMs = 2, 5, 5700
+	var topology record.Topology
+	if err := record.ReadJSON(outputDirectories[0], record.TopologyFile, &topology); err != nil {
+		t.Fatal(err)
+	}
+	time.Sleep(time.Until(time.UnixMilli(topology.IntervalCloseMs[0] - faultLeadMs)))
 	startMs := time.Now().UnixMilli()
 	for _, index := range []int{centerHost, fogHost} {
 		if err := hosts[index].command.Process.Kill(); err != nil {

@@ -19,9 +19,9 @@ import (
 	_ "fogsum.example/fogsum/internal/sim"
 )
 
-// runsPerCore bounds the clusters that run at once. At production timing a cluster mostly waits, so that from 9 cores
-// on all of them run together. See journal/production-timing-tests.md.
-const runsPerCore = 12
+// runsPerCore bounds the clusters that run at once. At production timing a cluster mostly waits, and needs under a
+// tenth of a core. See journal/production-timing-tests.md.
+const runsPerCore = 6
 
 var binaryPath string
 
@@ -159,17 +159,21 @@ func readSummary(t *testing.T, directory string) (summary record.Summary) {
 	return summary
 }
 
-// writeScenario writes a scenario of 2 intervals, 4 neighborhoods of 40 meters and
-// 4 fog nodes, with additional keys.
+// writeScenario writes a scenario of 2 intervals, 4 neighborhoods of 40 meters and 4 fog nodes, with the production
+// cutoff and deadline, and with additional keys.
 func writeScenario(t *testing.T, additionalYAML string) string {
+	t.Helper()
+	const timing = "timing: {interval: 75s, cutoff: 45s, deadline: 120s}\narrivals: {burst: 15s}\n"
+	return writeUntimedScenario(t, timing+additionalYAML)
+}
+
+func writeUntimedScenario(t *testing.T, additionalYAML string) string {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "scenario.yaml")
 	if err := os.WriteFile(path, []byte(`
 neighborhoods: [{count: 4, meters: 40}]
 fog_nodes: 4
 intervals: 2
-timing: {interval: 75s, cutoff: 45s, deadline: 120s}
-arrivals: {burst: 15s}
 `+additionalYAML), 0o600); err != nil {
 		t.Fatal(err)
 	}

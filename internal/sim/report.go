@@ -8,32 +8,43 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
+	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/sim/checker"
 	"fogsum.example/fogsum/internal/sim/record"
 	"fogsum.example/fogsum/internal/sim/scenario"
 )
 
-func (r *run) writeTopology() error {
-	s := r.Scenario
+// BuildTopology describes a run of s whose interval 0 is firstInterval, and closes at firstClose. neighborhoods are
+// those of this host.
+func BuildTopology(
+	s *scenario.Scenario, neighborhoods []scenario.Neighborhood, id scheme.ID, firstInterval uint32, firstClose time.Time,
+) record.Topology {
 	topology := record.Topology{
-		FormatVersion: record.FormatVersion, Scheme: r.schemeID.String(), FirstInterval: r.plan.FirstInterval,
+		FormatVersion: record.FormatVersion, Scheme: id.String(), FirstInterval: firstInterval,
 		CutoffMs: s.Timing.Cutoff.Milliseconds(), DeadlineMs: s.Timing.Deadline.Milliseconds(),
 		IntervalMs: s.Timing.Interval.Milliseconds(), MeterClockSkewMs: s.ClockSkew.Milliseconds(),
 		CenterNodes: s.CenterNodes, NeighborhoodCount: len(s.ListNeighborhoods()),
 		Neighborhoods: []record.Neighborhood{},
 	}
 	for interval := range s.Intervals {
-		topology.IntervalCloseMs = append(topology.IntervalCloseMs, r.getCloseTime(interval).UnixMilli())
+		closeTime := firstClose.Add(time.Duration(interval) * s.Timing.Interval)
+		topology.IntervalCloseMs = append(topology.IntervalCloseMs, closeTime.UnixMilli())
 	}
-	for _, n := range r.neighborhoods {
+	for _, n := range neighborhoods {
 		committeeSize := min(n.MeterCount, roster.MaxCommitteeSize)
 		topology.Neighborhoods = append(topology.Neighborhoods, record.Neighborhood{
 			ID: n.ID, MeterCount: n.MeterCount, Fog: n.Fog,
 			SpareHolders: committeeSize - roster.ComputeThreshold(committeeSize),
 		})
 	}
+	return topology
+}
+
+func (r *run) writeTopology() error {
+	topology := BuildTopology(r.Scenario, r.neighborhoods, r.schemeID, r.plan.FirstInterval, r.firstClose)
 	if err := record.WriteJSON(r.recordDirectory, record.TopologyFile, topology); err != nil ||
 		r.recordDirectory == r.OutputDirectory {
 		return err

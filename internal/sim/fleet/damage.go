@@ -3,10 +3,10 @@ package fleet
 import (
 	"fmt"
 
-	"fogsum.example/fogsum/internal/crypto/curve"
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/wire"
+	"fogsum.example/fogsum/internal/sim/reports"
 	"fogsum.example/fogsum/internal/sim/scenario"
 )
 
@@ -35,7 +35,7 @@ func (m *simulatedMeter) damageDatagram(datagram []byte, action scenario.Action)
 		return err
 	}
 	for _, value := range values {
-		damageValue(value)
+		reports.DamageValue(value)
 	}
 	for _, report := range relayed {
 		copy(report, wire.AppendTag(wire.StripTag(report), &relayKey))
@@ -70,19 +70,4 @@ func (m *simulatedMeter) deriveTagKeys(datagram []byte) (linkKey, relayKey keys.
 		}
 	}
 	return linkKey, relayKey, fmt.Errorf("the destination is not among the %d initial replicas", len(route.Replicas))
-}
-
-// damageValue alters one byte of the ciphertext or share at the start of value. A curve point
-// stays one, because a fog node would otherwise discard it, and the fault would have no effect.
-func damageValue(value []byte) {
-	const damagedIndex = 8
-	isPoint := func() bool {
-		_, err := curve.DecodePoint(value[:min(len(value), curve.PointSize)])
-		return err == nil
-	}
-	wasPoint := isPoint()
-	value[damagedIndex]++
-	for wasPoint && !isPoint() {
-		value[damagedIndex]++
-	}
 }

@@ -17,10 +17,13 @@ var errWriteFailed = errors.New("injected write failure")
 // diskLatency decides when a fog or center node's fsync completes.
 type diskLatency struct {
 	stalledUntil time.Duration
+	// syncDelay is added to each fsync.
+	syncDelay time.Duration
 }
 
 func (d *diskLatency) drawSyncTime(s *simulation) time.Duration {
-	return max(s.now, d.stalledUntil) + drawLogDuration(s.random, 200*time.Microsecond, 20*time.Millisecond)
+	return max(s.now, d.stalledUntil) + d.syncDelay +
+		drawLogDuration(s.random, 200*time.Microsecond, 20*time.Millisecond)
 }
 
 // fogDisk is a crashable in-memory file system whose writes can fail.

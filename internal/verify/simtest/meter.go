@@ -135,9 +135,12 @@ func (m *meterNode) scheduleReading(interval uint32) {
 }
 
 func (m *meterNode) recordReading(interval uint32) {
+	m.recordValue(interval, m.sim.random.Int64N(8001)-2000)
+}
+
+func (m *meterNode) recordValue(interval uint32, wh int64) {
 	s := m.sim
 	m.callMachine(func(now meter.Time, output *meter.Output) error {
-		wh := s.random.Int64N(8001) - 2000
 		err := m.machine.Record(now, meter.Reading{Interval: interval, Wh: wh, Duration: s.Timing.Interval}, output)
 		if errors.Is(err, meter.ErrFuture) && m.clockStep < 0 {
 			return nil

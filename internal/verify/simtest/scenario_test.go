@@ -1,0 +1,239 @@
+package simtest
+
+// This file runs the scenario files of `fogsum sim run` in virtual time. Their records go to the checker of that
+// command, and must meet the same expectations. The checks after every step apply as well.
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/sim"
+	"fogsum.example/fogsum/internal/sim/checker"
+	"fogsum.example/fogsum/internal/sim/record"
+	"fogsum.example/fogsum/internal/sim/scenario"
+)
+
+const (
+	scenarioDirectory = "../../../scenarios"
+	// Key setup must end within scenarioSetupTime. One interval of readings without faults follows it, in which the
+	// meters confirm their rosters as those of a running deployment have.
+	scenarioSetupTime = 5 * time.Minute
+)
+
+func TestScenarios(t *testing.T) {
+	for _, directory := range []string{"faults", "links", "long"} {
+		paths := requireValue(filepath.Glob(filepath.Join(scenarioDirectory, directory, "*.yaml")))
+		if len(paths) == 0 {
+			t.Fatalf("%s has no scenario", directory)
+		}
+		for _, path := range paths {
+			t.Run(directory+"/"+strings.TrimSuffix(filepath.Base(path), ".yaml"), func(t *testing.T) {
+				t.Parallel()
+				loaded := requireValue(scenario.Load(path))
+				summary := runScenario(t, loaded)
+				var text strings.Builder
+				sim.PrintSummary(&text, summary)
+				if err := sim.CheckSummary(summary, loaded.Expect); err != nil {
+					t.Fatalf("%v\n%s", err, &text)
+				}
+				t.Logf("slowest total: %d ms after its close, %d ms added; %.2f%% of live meters included",
+					summary.PublishMaxMs, summary.AddedMaxMs, 100*summary.LiveIncludedFraction)
+			})
+		}
+	}
+}
+
+// scenarioRun is a simulation whose topology, readings and faults come from a scenario.
+type scenarioRun struct {
+	*simulation
+	scenario *scenario.Scenario
+	// lastEvent is the last close, or the end of the last fault that heals.
+	lastEvent time.Duration
+	// senderFaults holds the active faults that alter what a meter sends.
+	senderFaults     map[*meterNode][]*scenario.Fault
+	nodeFaults       []record.Fault
+	meterFaults      []record.MeterFault
+	setupLeaderCount int
+}
+
+func runScenario(t *testing.T, loaded *scenario.Scenario) *record.Summary {
+	t.Helper()
+	r := &scenarioRun{
+		simulation: newTestSimulation(buildScenarioPlan(loaded)), scenario: loaded,
+		senderFaults: map[*meterNode][]*scenario.Fault{},
+	}
+	if violation := r.catchViolation(r.runIntervals).Violation; violation != nil {
+		t.Fatal(violation)
+	}
+	directory := t.TempDir()
+	r.writeRecord(directory)
+	return &requireValue(checker.Check([]string{directory}, nil)).Summary
+}
+
+func buildScenarioPlan(s *scenario.Scenario) Plan {
+	p := NewFaultFreePlan(uint64(s.Seed) + *firstSeed)
+	p.Timing, p.Scheme = s.Timing, requireValue(scheme.ParseID(cmp.Or(s.Scheme, scheme.Default.String())))
+	p.ReplicaCount, p.FogCount, p.CenterCount, p.MeshCount, p.MeterCounts = s.Replicas, s.FogNodes, s.CenterNodes, 0, nil
+	for _, n := range s.ListNeighborhoods() {
+		p.MeterCounts, p.MeshCount = append(p.MeterCounts, n.MeterCount), max(p.MeshCount, n.GetMeshNumber())
+	}
+	for _, n := range s.ListNeighborhoods() {
+		if n.Fog[0] != n.Number%p.MeshCount {
+			panic(fmt.Sprintf("%s has the primary %d, which a Plan cannot express", n.ID, n.Fog[0]))
+		}
+	}
+	p.SetupIntervalCount = int(scenarioSetupTime / s.Timing.Interval)
+	// The links lose nothing after IntervalCount, which must therefore lie beyond the run.
+	p.IntervalCount, p.HasScriptedOutage = p.SetupIntervalCount+1+s.Intervals+int(time.Hour/s.Timing.Interval), true
+	p.MaxClockSkew, p.MaxMeterClockSkew, p.KeepsPorts, p.SkipsReceiptChecks = s.NodeClockSkew, s.ClockSkew, true, true
+	link := s.Radio
+	p.Radio = newUniformLink(link.Delay, link.Jitter, int(math.Round(100*link.Loss)))
+	p.Backhaul.BaseDelay = s.Backhaul.RoundTrip / 2
+	p.Mesh = MeshLink{
+		BitsPerSecond: int(1000 * link.BandwidthKbps), FrameOverheadBytes: link.FrameOverheadBytes, Queue: link.Queue,
+		Duplicate: link.Duplicate, NATTimeout: link.NATTimeout,
+	}
+	if link.Multihop != nil {
+		p.Mesh.Multihop = *link.Multihop
+	}
+	if !link.CapSetup {
+		p.LinkLimitTime = time.Duration(p.SetupIntervalCount+2)*s.Timing.Interval - s.ClockSkew
+	}
+	return p
+}
+
+// getInterval returns the deployment's number of the scenario's interval at offset.
+func (r *scenarioRun) getInterval(offset int) uint32 {
+	return r.getFirstRosterInterval() + uint32(1+offset)
+}
+
+func (r *scenarioRun) runIntervals() {
+	r.provisionServers()
+	r.runUntil(r.now + startUpDuration)
+	r.prepareMeters(r.meters)
+	r.installAllMeters()
+	r.scheduleReads()
+	firstClose := r.getCloseTime(r.getInterval(0))
+	r.lastEvent = r.getCloseTime(r.getInterval(r.scenario.Intervals - 1))
+	r.scheduleScenarioFaults(r.now, firstClose)
+	for offset := -1; offset < r.scenario.Intervals; offset++ {
+		r.scheduleAt(r.getCloseTime(r.getInterval(offset))-r.scenario.ClockSkew, func() { r.takeReadings(offset) })
+	}
+	for slices.ContainsFunc(r.meters, func(m *meterNode) bool { return !m.isRunning || !m.machine.IsSetUp() }) {
+		if r.runUntil(r.now + time.Second); r.now >= scenarioSetupTime {
+			r.failf(Liveness, "%d of %d meters have finished key setup", r.counts["meter/set_up"], len(r.meters))
+		}
+	}
+	r.setupLeaderCount = r.counts["leaderships"]
+	isPending := func(id totalID) bool { return !r.history.isSettled(id) }
+	for ids := r.listScenarioTotals(); slices.ContainsFunc(ids, isPending) && r.now < r.lastEvent+2*r.Timing.Deadline; {
+		r.runUntil(r.now + time.Second)
+	}
+}
+
+// prepareMeters gives meters the scenario's clocks, and leaves their readings to takeReadings.
+func (r *scenarioRun) prepareMeters(meters []*meterNode) {
+	for _, m := range meters {
+		m.clockSkew, m.isSourceStalled = r.scenario.DrawMeterSkew(m.index), true
+		m.config.MaxReadingWh = r.scenario.GetMaxReadingWh()
+	}
+}
+
+func (r *scenarioRun) listScenarioTotals() []totalID {
+	return slices.DeleteFunc(r.listTotalIDs(r.getInterval(r.scenario.Intervals)), func(id totalID) bool {
+		return id.interval < r.getInterval(0)
+	})
+}
+
+// takeReadings follows package fleet: a meter without a reading is dark for the interval.
+func (r *scenarioRun) takeReadings(offset int) {
+	interval := r.getInterval(offset)
+	for neighborhood := range uint32(len(r.MeterCounts)) {
+		for _, m := range r.history.listEnrolledMeters(totalID{neighborhood, interval}) {
+			localClose := r.getCloseTime(interval) - m.clockSkew
+			if wh, ok := r.scenario.DrawReading(m.index, max(offset, 0)); ok || offset < 0 {
+				r.scheduleAt(localClose+r.scenario.DrawArrival(m.index, offset), func() { m.recordValue(interval, wh) })
+			} else {
+				r.applyFault(MeterDark, &m.process, localClose+r.Timing.Interval-r.now)
+			}
+		}
+	}
+}
+
+// convertTime returns the time of a record, or nil for an instant that the run does not reach.
+func convertTime(instant time.Duration) *int64 {
+	if instant >= permanent {
+		return nil
+	}
+	return new(instant.Milliseconds())
+}
+
+// writeRecord omits the acks, because checkFinalAck has compared each one with the committed outcome.
+func (r *scenarioRun) writeRecord(directory string) {
+	var readings []record.Reading
+	var finals, provisionals []record.Total
+	for _, id := range r.listScenarioTotals() {
+		neighborhoodID, offset := r.operator.neighborhoods[id.neighborhood].definition.Id, int(id.interval-r.getInterval(0))
+		for _, m := range r.history.listEnrolledMeters(id) {
+			if taken := m.readings[id.interval]; taken != nil {
+				readings = append(readings, taken.buildRecord(neighborhoodID, m.name, offset))
+			}
+		}
+		if w := r.history.withholdings[id]; w != nil {
+			provisionals = append(provisionals, record.Total{
+				Neighborhood: neighborhoodID, Interval: offset, ObservedMs: w.firstAt.Milliseconds(),
+				Status: record.StatusWithheld, Reason: w.record.Reason.String(), IsPendingAgain: !r.isWithheldProvisionally(id),
+			})
+		}
+		if r.history.isSettled(id) {
+			finals = append(finals, r.history.totals[id].buildRecord(neighborhoodID, offset))
+		}
+	}
+	topology := sim.BuildTopology(r.scenario, r.scenario.ListNeighborhoods(), r.Scheme, r.getInterval(0),
+		time.Unix(0, int64(r.getCloseTime(r.getInterval(0)))))
+	usage := record.Usage{EndMs: r.now.Milliseconds(), LeaderChanges: new(r.counts["leaderships"] - r.setupLeaderCount)}
+	requireNoError(cmp.Or(
+		record.WriteJSON(directory, record.TopologyFile, topology),
+		record.WriteJSON(directory, record.UsageFile, usage),
+		record.WriteLines(directory, record.MetersFile, false, readings),
+		record.WriteLines(directory, record.TotalsFile, false, finals),
+		record.WriteLines(directory, record.ProvisionalFile, false, provisionals),
+		record.WriteLines(directory, record.FaultsFile, false, r.nodeFaults),
+		record.WriteLines(directory, record.MeterFaultsFile, false, r.meterFaults)))
+}
+
+func (r *reading) buildRecord(neighborhoodID, meterID string, offset int) record.Reading {
+	line := record.Reading{
+		Neighborhood: neighborhoodID, Meter: meterID, Interval: offset, Wh: r.wh, AvailableMs: convertTime(r.availableAt),
+	}
+	if r.report != nil && line.AvailableMs != nil {
+		line.FirstSentMs = line.AvailableMs
+	}
+	if r.receiptedAt != 0 {
+		line.ReceiptedMs = convertTime(r.receiptedAt)
+	}
+	return line
+}
+
+func (t *total) buildRecord(neighborhoodID string, offset int) record.Total {
+	line := record.Total{
+		Neighborhood: neighborhoodID, Interval: offset, ObservedMs: t.settledAt.Milliseconds(),
+		Status: t.record.Status.String(),
+	}
+	if line.Status != record.StatusPublished {
+		line.Reason = t.record.Reason.String()
+		return line
+	}
+	line.TotalWh = &t.record.TotalWh
+	for _, m := range t.meters {
+		line.Included = append(line.Included, m.name)
+	}
+	return line
+}
