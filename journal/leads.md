@@ -1,6 +1,6 @@
 # Leads that nobody has traced
 
-The models that tested the fixes left these. [scenarios/finds](../scenarios/finds) has the scripts of their finds.
+The models that tested the fixes left these. The scripts of their finds are [now Go tests](reproduction-scripts.md).
 [adapted.patch](adapted.patch) changes the history checker, and seven earlier scripts whose set-up a fix has made impossible. Those are not in this repository.
 
 - Late totals lacked meters that had returned together with included ones, at a cutoff of 1 s on busy cores. At 4 s they did not.
