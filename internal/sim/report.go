@@ -20,7 +20,8 @@ import (
 // BuildTopology describes a run of s whose interval 0 is firstInterval, and closes at firstClose. neighborhoods are
 // those of this host.
 func BuildTopology(
-	s *scenario.Scenario, neighborhoods []scenario.Neighborhood, id scheme.ID, firstInterval uint32, firstClose time.Time,
+	s *scenario.Scenario, neighborhoods []scenario.Neighborhood, id scheme.ID,
+	firstInterval uint32, firstClose time.Time,
 ) record.Topology {
 	topology := record.Topology{
 		FormatVersion: record.FormatVersion, Scheme: id.String(), FirstInterval: firstInterval,

@@ -240,7 +240,8 @@ func (r *scenarioRun) startSenderFault(fault *scheduledFault, m *meterNode) {
 	}
 	r.senderFaults[m] = append(r.senderFaults[m], fault.Fault)
 	r.scheduleAt(fault.end, func() {
-		r.senderFaults[m] = slices.DeleteFunc(r.senderFaults[m], func(f *scenario.Fault) bool { return f == fault.Fault })
+		isHealed := func(active *scenario.Fault) bool { return active == fault.Fault }
+		r.senderFaults[m] = slices.DeleteFunc(r.senderFaults[m], isHealed)
 	})
 }
 
@@ -285,7 +286,8 @@ func (r *scenarioRun) changeRosters(fault *scheduledFault) {
 		for _, m := range leaving {
 			joining := r.createMeter()
 			r.prepareMeters([]*meterNode{joining})
-			amendment.Remove, amendment.Add = append(amendment.Remove, m.name), append(amendment.Add, joining.getMember())
+			amendment.Remove = append(amendment.Remove, m.name)
+			amendment.Add = append(amendment.Add, joining.getMember())
 		}
 		request.Rosters = append(request.Rosters, r.signRoster(requireValue(current.Amend(amendment))))
 	}

@@ -80,7 +80,8 @@ func runScenario(t *testing.T, loaded *scenario.Scenario) *record.Summary {
 func buildScenarioPlan(s *scenario.Scenario) Plan {
 	p := NewFaultFreePlan(uint64(s.Seed) + *firstSeed)
 	p.Timing, p.Scheme = s.Timing, requireValue(scheme.ParseID(cmp.Or(s.Scheme, scheme.Default.String())))
-	p.ReplicaCount, p.FogCount, p.CenterCount, p.MeshCount, p.MeterCounts = s.Replicas, s.FogNodes, s.CenterNodes, 0, nil
+	p.ReplicaCount, p.FogCount, p.CenterCount = s.Replicas, s.FogNodes, s.CenterNodes
+	p.MeshCount, p.MeterCounts = 0, nil
 	for _, n := range s.ListNeighborhoods() {
 		p.MeterCounts, p.MeshCount = append(p.MeterCounts, n.MeterCount), max(p.MeshCount, n.GetMeshNumber())
 	}
@@ -180,7 +181,8 @@ func (r *scenarioRun) writeRecord(directory string) {
 	var readings []record.Reading
 	var finals, provisionals []record.Total
 	for _, id := range r.listScenarioTotals() {
-		neighborhoodID, offset := r.operator.neighborhoods[id.neighborhood].definition.Id, int(id.interval-r.getInterval(0))
+		neighborhoodID := r.operator.neighborhoods[id.neighborhood].definition.Id
+		offset := int(id.interval - r.getInterval(0))
 		for _, m := range r.history.listEnrolledMeters(id) {
 			if taken := m.readings[id.interval]; taken != nil {
 				readings = append(readings, taken.buildRecord(neighborhoodID, m.name, offset))
@@ -189,7 +191,8 @@ func (r *scenarioRun) writeRecord(directory string) {
 		if w := r.history.withholdings[id]; w != nil {
 			provisionals = append(provisionals, record.Total{
 				Neighborhood: neighborhoodID, Interval: offset, ObservedMs: w.firstAt.Milliseconds(),
-				Status: record.StatusWithheld, Reason: w.record.Reason.String(), IsPendingAgain: !r.isWithheldProvisionally(id),
+				Status: record.StatusWithheld, Reason: w.record.Reason.String(),
+				IsPendingAgain: !r.isWithheldProvisionally(id),
 			})
 		}
 		if r.history.isSettled(id) {
@@ -211,7 +214,8 @@ func (r *scenarioRun) writeRecord(directory string) {
 
 func (r *reading) buildRecord(neighborhoodID, meterID string, offset int) record.Reading {
 	line := record.Reading{
-		Neighborhood: neighborhoodID, Meter: meterID, Interval: offset, Wh: r.wh, AvailableMs: convertTime(r.availableAt),
+		Neighborhood: neighborhoodID, Meter: meterID, Interval: offset, Wh: r.wh,
+		AvailableMs: convertTime(r.availableAt),
 	}
 	if r.report != nil && line.AvailableMs != nil {
 		line.FirstSentMs = line.AvailableMs
