@@ -34,6 +34,8 @@ from state import State
 
 RETRY_TICKS = 7
 MAX_UNANSWERED_COUNT = 6
+CAPABILITY_BASE = 0x0001
+CAPABILITIES_STORED = 0x8000
 OUTCOME_STATUSES = (Status.INCLUDED, Status.EXCLUDED, Status.WITHHELD)
 
 
@@ -270,6 +272,8 @@ class Meter:
                 reply = self.serve_datagram(remaining_s)
                 if self.link is not link and request.type == Type.SYNC_REQUEST:
                     raise RouteReplacedError
+                if reply and reply.type == Type.SYNC_REPLY:
+                    reply = reply._replace(epoch=reply.epoch & ~CAPABILITIES_STORED)
                 if reply and reply[:2] == (reply_type, request.epoch) and reply.body.startswith(reply_prefix):
                     return reply.body.removeprefix(reply_prefix)
 
@@ -277,7 +281,8 @@ class Meter:
         data, section_size = b"", 1
         while len(data) < section_size:
             selector = struct.pack(">BHI", section, section_id, len(data))
-            request = Message(Type.SYNC_REQUEST, 0, 0, self.state.identity.public + selector + signed_key)
+            body = self.state.identity.public + selector + signed_key
+            request = Message(Type.SYNC_REQUEST, CAPABILITY_BASE, 0, body)
             reply = self.send_request(request, Type.SYNC_REPLY, selector)
             data, section_size = data + reply[4:], int.from_bytes(reply[:4], "big")
         return data

@@ -38,6 +38,8 @@ type group struct {
 
 	// forwards holds the forward routes that outlast a change of the rosters.
 	forwards map[keys.Public][]byte
+	// ignoresCapabilities makes the sync replies those of cluster version 4.
+	ignoresCapabilities bool
 	// skew is the error of the time section.
 	skew time.Duration
 	// medianSkew, if set, is the error of the meters' time in that section.
@@ -292,6 +294,9 @@ func (g *group) makeReplies(d *device, node uint32, datagram []byte) (replies []
 			body = rostersync.MakeTimeReply(body, times)
 		} else {
 			body = requireValue(g.server.Respond(requireValue(rostersync.RequestKey(body)), body))
+		}
+		if !g.ignoresCapabilities {
+			header = header.ConfirmCapabilities()
 		}
 		return []message{makeMessage(header, wire.TypeSyncReply, body)}
 	case wire.TypeAnswer:

@@ -122,6 +122,7 @@ type Meter struct {
 	refusals    refusalState
 
 	connection      connection
+	statement       capabilityStatement
 	droppedCount    uint64
 	hasEmittedSetUp bool
 	wakeup          time.Duration
@@ -156,7 +157,7 @@ func New(config Config) (*Meter, error) {
 	}
 	for _, load := range []func() error{
 		m.loadKey, m.upgradeState, m.checkDeployment, m.loadUptime, m.loadNeighborhoods, m.loadEpochs, m.loadHistory,
-		m.loadPendingReports, m.loadAnswers, m.loadSchedule, m.loadClock,
+		m.loadPendingReports, m.loadAnswers, m.loadCapabilityStatement, m.loadSchedule, m.loadClock,
 	} {
 		if err := load(); err != nil {
 			return nil, err
@@ -229,6 +230,7 @@ func (m *Meter) performDueWork(now Time, out *Output) error {
 	}
 	if !m.isQuiet(now) {
 		m.syncForIgnoredReport(now)
+		m.syncForCapabilities(now)
 		for _, n := range m.neighborhoods {
 			m.scheduleResetCheck(now, n)
 			m.sendSyncRequests(now, n, out)
@@ -314,7 +316,7 @@ func (m *Meter) dispatchMessage(
 			return m.handleReportRequest(now, n, replica, header, request, out)
 		}
 	case wire.TypeSyncReply:
-		return m.handleSyncReply(now, n, replica, body, out)
+		return m.handleSyncReply(now, n, replica, header, body, out)
 	case wire.TypeDiagnosisRequest:
 		e := n.findEpochByNumber(header.Epoch)
 		if request, err := wire.ParseDiagnosisRequest(body); err == nil && e != nil && e.slot == int(header.Slot) {

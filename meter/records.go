@@ -62,6 +62,7 @@ const (
 	kindConfirmation  // ID neighborhood: see storeConfirmation
 	kindClock         // ID 0: see makeClockRecord. ID timeBoundID: see provendue.go.
 	kindServedFrom    // ID neighborhood: neighborhood.servedFrom
+	kindCapabilities  // ID 0: the wire.Capabilities that the center has
 )
 
 // epochKinds lists the records that are erased with their epoch.

@@ -347,14 +347,19 @@ func (m *Meter) sendSyncRequests(now Time, n *neighborhood, out *Output) {
 		s.timer.due = min(s.timer.due, now.Monotonic+m.drawUrgentBackoff()+m.getTiming().RadioTimeout())
 		m.scheduleWakeup(s.timer.due)
 	}
-	header := wire.Header{Type: wire.TypeSyncRequest, Neighborhood: n.route.Neighborhood, Slot: m.hook.SyncSlot}
+	header := wire.Header{
+		Type: wire.TypeSyncRequest, Neighborhood: n.route.Neighborhood, Epoch: uint16(capabilities),
+		Slot: m.hook.SyncSlot,
+	}
 	for s.download.HasRequest() {
 		untagged := s.download.AppendRequest(startDatagram(header, rostersync.RequestSize), m.publicKey)
 		out.Datagrams = append(out.Datagrams, m.finishDatagram(n, replica, untagged))
 	}
 }
 
-func (m *Meter) handleSyncReply(now Time, n *neighborhood, replica int, body []byte, out *Output) error {
+func (m *Meter) handleSyncReply(
+	now Time, n *neighborhood, replica int, header wire.Header, body []byte, out *Output,
+) error {
 	if epochNumber, count, isNotice := rostersync.ParseLateKeyNotice(body); isNotice {
 		if e := n.findEpochByNumber(epochNumber); e.isHolder() && count > len(e.lateKeys) {
 			m.ensureSync(n)
@@ -377,6 +382,9 @@ func (m *Meter) handleSyncReply(now Time, n *neighborhood, replica int, body []b
 	isNew, err := s.download.HandleReply(body)
 	if !isNew && err == nil {
 		return nil
+	}
+	if err := m.observeCapabilities(n, header); err != nil {
+		return err
 	}
 	n.leader, s.timer.retryTimer, s.hasProgress = uint8(replica), retryTimer{}, true
 	if err != nil {

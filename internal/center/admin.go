@@ -13,9 +13,11 @@ import (
 	"fogsum.example/fogsum/internal/center/api"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/platform/config"
+	"fogsum.example/fogsum/internal/platform/host"
 	"fogsum.example/fogsum/internal/platform/pki"
 	"fogsum.example/fogsum/internal/platform/telemetry"
 	"fogsum.example/fogsum/internal/platform/transport"
+	"fogsum.example/fogsum/internal/protocol/clusterversion"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
 )
@@ -31,6 +33,7 @@ const (
 type adminServer struct {
 	rpcgrpc.UnimplementedAdminServer
 	*node
+	host      host.Host
 	startTime time.Time
 }
 
@@ -199,7 +202,7 @@ func (s *adminServer) GetStatus(ctx context.Context, request *rpc.GetStatusReque
 		response.Cluster = raftStatus.Cluster
 	}
 	response.UptimeMs = new(time.Since(s.startTime).Milliseconds())
-	response.Version = telemetry.GetVersion()
+	response.Version, response.LatestClusterVersion = telemetry.GetVersion(), uint32(clusterversion.Latest)
 	if raftStatus.HasLeader {
 		response.Leader = &raftStatus.Leader
 	}

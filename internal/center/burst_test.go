@@ -133,7 +133,7 @@ func (r *burst) sendRequest(node uint32, operations []*rpc.Operation) *rpc.Excha
 	response := schemetest.Must(retryUnavailable(r.tb, func() (*rpc.ExchangeResponse, error) {
 		return fog.client.Exchange(r.tb.Context(), &rpc.ExchangeRequest{
 			Incarnation: fog.incarnation, AssignmentVersion: fog.assignmentVersion, Operations: operations,
-			CopyCursor: cmp.Or(fog.copyCursor, &rpc.CopyCursor{}),
+			CopyCursor: cmp.Or(fog.copyCursor, &rpc.CopyCursor{}), Version: centertest.FogVersion,
 		})
 	}))
 	fog.assignmentVersion = max(fog.assignmentVersion, response.Assignment.GetVersion())

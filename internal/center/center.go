@@ -136,7 +136,7 @@ func runService(
 	isFirstRun := n.getState().Metadata.IsRestorePending
 	rpcgrpc.RegisterCenterServer(rpcServer, &exchangeServer{node: n, isFirstRun: isFirstRun})
 	rpcgrpc.RegisterClockServer(rpcServer, &clockServer{node: n})
-	rpcgrpc.RegisterAdminServer(rpcServer, &adminServer{node: n, startTime: time.Now()})
+	rpcgrpc.RegisterAdminServer(rpcServer, &adminServer{node: n, host: h, startTime: time.Now()})
 	logger.Info("center node started", "node", c.Node, "rpc_address", rpcListener.Addr().String(), "api_address",
 		apiListener.Addr().String())
 

@@ -11,6 +11,7 @@ import (
 	"fogsum.example/fogsum/internal/platform/host"
 	"fogsum.example/fogsum/internal/platform/pki"
 	"fogsum.example/fogsum/internal/platform/transport"
+	"fogsum.example/fogsum/internal/protocol/clusterversion"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
 )
@@ -31,6 +32,7 @@ func (s *clockServer) ReadClocks(
 		return nil, err
 	}
 	response := s.clock.ReadClocks()
+	response.LatestClusterVersion = uint32(clusterversion.Latest)
 	response.Measurements, response.MeasurementRevision = s.service.ListMeasurements(request.MeasurementRevision)
 	return response, nil
 }

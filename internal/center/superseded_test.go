@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"fogsum.example/fogsum/internal/center/centertest"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/platform/pki"
 	"fogsum.example/fogsum/internal/protocol/rpc"
@@ -45,7 +46,7 @@ func TestOfflineBackupOfARestoredNodeHasAHigherHistory(t *testing.T) {
 func TestSupersededCenterRefusesAFogNodeOfTheRestoredOne(t *testing.T) {
 	c := newPublishingCluster(t)
 	register := func(history uint64) (*rpc.ExchangeResponse, error) {
-		return c.newRotatingExchange()(0, &rpc.ExchangeRequest{History: history})
+		return c.newRotatingExchange()(0, &rpc.ExchangeRequest{History: history, Version: centertest.FogVersion})
 	}
 	directories, _ := c.restoreElsewhere(t)
 	c.startNodes(0, 1, 2)
@@ -70,7 +71,9 @@ func TestSupersededCenterRefusesAFogNodeOfTheRestoredOne(t *testing.T) {
 func (c *cluster) registerAtFirstNode(fogNode uint32, history uint64) (*rpc.ExchangeResponse, error) {
 	client := rpcgrpc.NewCenterClient(c.dialNode(0, pki.Identity{Role: pki.RoleFog, Node: fogNode}))
 	return retryUnavailable(c.tb, func() (*rpc.ExchangeResponse, error) {
-		return client.Exchange(c.tb.Context(), &rpc.ExchangeRequest{History: history, RegistrationNonce: 1})
+		return client.Exchange(c.tb.Context(), &rpc.ExchangeRequest{
+			History: history, RegistrationNonce: 1, Version: centertest.FogVersion,
+		})
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/client"
+	"fogsum.example/fogsum/internal/protocol/clusterversion"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
@@ -25,11 +26,12 @@ func (s *server) serveFogNodes(c *call) error {
 	}
 	return sendList(c, s.Store.ListFogNodes(), func(status *rpc.FogNodeStatus) *client.FogNode {
 		node := status.GetNode()
+		softwareVersion, _ := clusterversion.ParseProgram(status.Version)
 		row := &client.FogNode{
 			Node: node.GetNode(), Name: node.GetName(), FailureDomain: node.GetFailureDomain(),
 			State:         classifyFogNode(status),
 			Neighborhoods: append([]string{}, neighborhoodsByNode[node.GetNode()]...),
-			MemberCount:   int(status.MemberCount), LeaderCount: int(status.LeaderCount), Version: status.Version,
+			MemberCount:   int(status.MemberCount), LeaderCount: int(status.LeaderCount), Version: softwareVersion,
 		}
 		if status.LastContactUnixMs != 0 {
 			row.LastContact = time.UnixMilli(status.LastContactUnixMs).UTC()

@@ -135,6 +135,7 @@ func (f *fleet) leadMeshes(ctx context.Context) {
 func (fog *fogNode) sendRequest(ctx context.Context, operations []*rpc.Operation) *rpc.ExchangeResponse {
 	request := &rpc.ExchangeRequest{
 		Incarnation: fog.incarnation, AssignmentVersion: fog.assignmentVersion, Operations: operations,
+		Version: centertest.FogVersion,
 	}
 	response := callUntilAvailable(func() (*rpc.ExchangeResponse, error) {
 		response, err := fog.clients[fog.clientIndex%len(fog.clients)].Exchange(ctx, request)

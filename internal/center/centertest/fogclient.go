@@ -44,7 +44,7 @@ func RequireOK(result *rpc.Result) *rpc.Result {
 // RegisterNodes starts or restarts nodes.
 func (c *FogClient) RegisterNodes(nodes ...uint32) {
 	for _, node := range nodes {
-		c.Incarnations[node] = schemetest.Must(c.Exchange(node, &rpc.ExchangeRequest{})).Incarnation
+		c.Incarnations[node] = schemetest.Must(c.Exchange(node, &rpc.ExchangeRequest{Version: FogVersion})).Incarnation
 	}
 }
 

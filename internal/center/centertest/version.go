@@ -22,3 +22,6 @@ func (c *Center) FinalizeUpgrade() {
 	command := &ledgerpb.Command{Kind: &ledgerpb.Command_Finalize{Finalize: &ledgerpb.Finalize{}}}
 	schemetest.Must(c.ProposeCommand(context.Background(), command))
 }
+
+// FogVersion is the ExchangeRequest.Version of a fog node that supports every cluster version.
+var FogVersion = clusterversion.DescribeProgram("test")

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"fogsum.example/fogsum/internal/protocol/clusterversion"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
@@ -83,11 +84,19 @@ func (u *update) applyWrite(caller *rpc.Member, operation *ledgerpb.Write) *rpc.
 	case *ledgerpb.Write_Settle:
 		result = u.settleFrozen(group, caller, kind.Settle)
 	default:
-		result = Failf(rpc.Code_CODE_INVALID, "operation has no known kind")
+		result = u.applyV5Write(group, operation)
 	}
 	if result == nil {
 		result = &rpc.Result{}
 	}
 	result.State = u.GetGroup(operation.Neighborhood).State
 	return result
+}
+
+// applyV5Write applies the kinds of write that cluster version 5 adds.
+func (u *update) applyV5Write(group *Group, operation *ledgerpb.Write) *rpc.Result {
+	if request := operation.GetStoreCapabilities(); request != nil && u.HasVersion(clusterversion.V5) {
+		return u.storeCapabilities(group, request)
+	}
+	return Failf(rpc.Code_CODE_INVALID, "operation has no known kind")
 }

@@ -25,6 +25,7 @@ const (
 	// neighborhood, epoch, first interval: a roster that has outcomes, and that a later certificate has replaced
 	prefixRevokedRoster = 0x23
 	prefixAddresses     = 0x28 // neighborhood, first slot: rpc.AddressBackup
+	prefixCapabilities  = 0x2c // neighborhood, meterKeyPrefix: wire.Capabilities
 	prefixOutcome       = 0x30 // block, neighborhood, interval within the block: outcome record
 	prefixFeed          = 0x31 // sequence of the last entry: neighborhood and interval of each
 )

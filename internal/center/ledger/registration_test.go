@@ -13,7 +13,9 @@ func TestOnlyCopiesOfOneRegistrationShareAnIncarnation(t *testing.T) {
 	previous := c.Incarnations[0]
 	checkRegistration := func(name string, nonce uint64, expectsNew bool) {
 		t.Helper()
-		actual := schemetest.Must(c.Exchange(0, &rpc.ExchangeRequest{RegistrationNonce: nonce})).Incarnation
+		actual := schemetest.Must(c.Exchange(0, &rpc.ExchangeRequest{
+			RegistrationNonce: nonce, Version: centertest.FogVersion,
+		})).Incarnation
 		if actual < previous || (actual > previous) != expectsNew {
 			t.Errorf("%s: incarnation is %d after %d, expected a new one: %t", name, actual, previous, expectsNew)
 		}

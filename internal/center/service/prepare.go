@@ -61,6 +61,9 @@ func (s *Service) Prepare(
 		exchange.Version = request.Version
 	}
 	state := s.ledger.GetState()
+	if err := checkFogSupport(state, node, request); err != nil {
+		return nil, err
+	}
 	var computations []func() error
 	for index, operation := range request.Operations {
 		if size := proto.Size(operation); size > MaxOperationSize {
@@ -154,6 +157,8 @@ func convertWrite(operation *rpc.Operation) *ledgerpb.Write {
 	case *rpc.Operation_StoreEpochKey:
 		unverified := &rpc.StoreEpochKey{MeterKey: kind.StoreEpochKey.GetMeterKey()}
 		write.Kind = &ledgerpb.Write_StoreEpochKey{StoreEpochKey: unverified}
+	case *rpc.Operation_StoreCapabilities:
+		write.Kind = &ledgerpb.Write_StoreCapabilities{StoreCapabilities: kind.StoreCapabilities}
 	case *rpc.Operation_StoreAddresses:
 		write.Kind = &ledgerpb.Write_StoreAddresses{StoreAddresses: kind.StoreAddresses}
 	case *rpc.Operation_Publish:

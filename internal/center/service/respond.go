@@ -169,12 +169,19 @@ func (s *Service) buildConfig(
 	if config.AddressBackups, err = ledger.ReadAddressBackups(reader, group.Number); err != nil {
 		return nil, err
 	}
+	capabilities, err := ledger.ReadCapabilities(reader, group.Number)
+	if err != nil {
+		return nil, err
+	}
 	for _, r := range group.Rosters {
 		k, err := s.getKeys(r)
 		if err != nil {
 			return nil, err
 		}
-		epoch := &rpc.EpochConfig{Grants: make([]byte, len(r.Members)*centerlink.GrantSize)}
+		epoch := &rpc.EpochConfig{
+			Grants:       make([]byte, len(r.Members)*centerlink.GrantSize),
+			Capabilities: listSlotCapabilities(capabilities, r),
+		}
 		for slot := range r.Members {
 			if r.CanReport(slot) {
 				copy(epoch.Grants[slot*centerlink.GrantSize:],

@@ -42,6 +42,8 @@ type epoch struct {
 	scheme scheme.Epoch
 	sizes  scheme.Sizes
 	grants []byte
+	// capabilities holds the wire.Capabilities of the first slots.
+	capabilities []uint32
 	// linkKeys is indexed by slot. A zero key has not been derived yet, and all
 	// keys below derivedCount have been.
 	linkKeys     []keys.Symmetric
@@ -173,7 +175,10 @@ func (n *Node) parseConfig(encoded *rpc.NeighborhoodConfig) (*neighborhoodConfig
 		if err != nil {
 			return nil, err
 		}
-		e := &epoch{roster: parsed, grants: encodedEpoch.Grants, linkKeys: make([]keys.Symmetric, len(parsed.Members))}
+		e := &epoch{
+			roster: parsed, grants: encodedEpoch.Grants, linkKeys: make([]keys.Symmetric, len(parsed.Members)),
+			capabilities: slices.Clone(encodedEpoch.Capabilities),
+		}
 		// A closing epoch has no slots, so no datagram or total refers to its scheme.
 		if !parsed.IsClosing() {
 			if e.scheme, err = schemes.NewEpoch(parsed.SchemeParams(n.Deployment)); err != nil {

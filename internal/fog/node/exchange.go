@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"fogsum.example/fogsum/internal/protocol/clusterversion"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
@@ -23,6 +24,7 @@ const (
 	operationCheckDiagnostic
 	operationStoreEpochKey
 	operationStoreAddresses
+	operationStoreCapabilities
 )
 
 // operationKey identifies an operation that is in flight at most once.
@@ -138,6 +140,8 @@ type centerClient struct {
 	recoveredAt time.Duration
 	// wallOrigin is the clock's as of the last response.
 	wallOrigin time.Time
+	// clusterVersion is the highest in any response to this incarnation, or 0.
+	clusterVersion clusterversion.Version
 	// redirectDueAt limits the rate of redirectMeter.
 	redirectDueAt time.Duration
 	backlog       backlogWindow
@@ -204,7 +208,7 @@ func (n *Node) sendExchange(kind exchangeKind, queue []queuedOperation, limit in
 		NowUnixMs: n.clock.wallOrigin.Add(n.now).UnixMilli(),
 	}
 	if n.incarnation == 0 {
-		request.Version = n.Version
+		request.Version = clusterversion.DescribeProgram(n.Version)
 	}
 	request.Measurements, c.measurements = c.measurements, nil
 	count := min(len(queue), limit)
@@ -278,6 +282,7 @@ func (n *Node) handleResponse(exchange pendingExchange, response *rpc.ExchangeRe
 		n.incarnation, n.peers = response.Incarnation, nil
 		n.Logger.Info("registered", "incarnation", n.incarnation)
 	}
+	c.clusterVersion = max(c.clusterVersion, clusterversion.Decode(response.ClusterVersion))
 	if response.Assignment.GetVersion() > n.assignmentVersion {
 		n.applyAssignment(response.Assignment)
 	}

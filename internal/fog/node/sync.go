@@ -91,6 +91,7 @@ func (g *group) serveRoster(u uplink, send func(wire.Header, []byte)) Dispositio
 	if e == nil {
 		return UnknownMeter
 	}
+	send = g.storeCapabilities(u, send)
 	if rostersync.GetUploadedKey(u.body) != nil {
 		g.uploadEpochKey(u, send)
 		return Accepted

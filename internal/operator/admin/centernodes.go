@@ -94,13 +94,16 @@ const (
 	centerStateNotReady = "not ready"
 )
 
+func listAddresses(members []*rpc.CenterNode) (addresses []string) {
+	for _, member := range members {
+		addresses = append(addresses, member.RpcAddress)
+	}
+	return addresses
+}
+
 // probeMembers returns the state and the software version of each of members.
 func (c *Client) probeMembers(ctx context.Context, members []*rpc.CenterNode) (states, versions []string) {
-	addresses := make([]string, len(members))
-	for index, member := range members {
-		addresses[index] = member.RpcAddress
-	}
-	for index, probe := range c.probeCenters(ctx, addresses, 0, handshakeWait) {
+	for index, probe := range c.probeCenters(ctx, listAddresses(members), 0, handshakeWait) {
 		state := centerStateReady
 		if probe.err != nil || probe.status.Node != members[index].Node {
 			state = "unreachable"

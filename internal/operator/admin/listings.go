@@ -14,6 +14,7 @@ import (
 	"fogsum.example/fogsum/internal/operator/provision"
 	"fogsum.example/fogsum/internal/platform/atomicfile"
 	"fogsum.example/fogsum/internal/platform/pki"
+	"fogsum.example/fogsum/internal/protocol/clusterversion"
 	"fogsum.example/fogsum/internal/protocol/roster"
 )
 
@@ -37,9 +38,10 @@ func (c *Client) ListNodes(ctx context.Context) (*Table, error) {
 			nil, nil, nil, nil, nil, versions[index], nil)
 	}
 	for _, fog := range topology.FogNodes {
+		softwareVersion, _ := clusterversion.ParseProgram(fog.Version)
 		table.addRow(newFogIdentity(fog.Node.Node).String(), describeFogState(fog), fog.Node.RpcAddress,
 			fog.Node.Name, fog.Node.FailureDomain, fog.ReplicaCount, fog.MemberCount, fog.LeaderCount,
-			fog.Version, makeTimeCell(fog.LastContactUnixMs))
+			softwareVersion, makeTimeCell(fog.LastContactUnixMs))
 	}
 	return table, nil
 }

@@ -3,7 +3,10 @@
 // See docs/upgrading.md.
 package clusterversion
 
-import "fmt"
+import (
+	"fmt"
+	"strings"
+)
 
 // Version is a cluster version.
 type Version uint32
@@ -30,4 +33,22 @@ func (v Version) Require(required Version, feature string) error {
 	}
 	return fmt.Errorf("%s needs cluster version %d, and the cluster is at version %d: upgrade every center and "+
 		"fog node, then run fogsum upgrade finalize", feature, required, v)
+}
+
+const programFormat = "(cluster version %d)"
+
+// DescribeProgram returns the text with which a fog node registers: its software version, and Latest.
+// A center node of V4 stores that text unchanged, but would drop a new field.
+func DescribeProgram(softwareVersion string) string {
+	return softwareVersion + " " + fmt.Sprintf(programFormat, Latest)
+}
+
+// ParseProgram is the inverse of DescribeProgram. latest is V4 if description does not state it.
+func ParseProgram(description string) (softwareVersion string, latest Version) {
+	if index := strings.LastIndex(description, " ("); index >= 0 {
+		if _, err := fmt.Sscanf(description[index+1:], programFormat, &latest); err == nil {
+			return description[:index], latest
+		}
+	}
+	return description, V4
 }

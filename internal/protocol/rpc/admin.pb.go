@@ -2079,6 +2079,8 @@ type GetStatusResponse struct {
 	UptimeMs *int64 `protobuf:"varint,30,opt,name=uptime_ms,json=uptimeMs,proto3,oneof" json:"uptime_ms,omitempty"`
 	// The software version.
 	Version string `protobuf:"bytes,31,opt,name=version,proto3" json:"version,omitempty"`
+	// The highest cluster version that the node supports. See package clusterversion.
+	LatestClusterVersion uint32 `protobuf:"varint,32,opt,name=latest_cluster_version,json=latestClusterVersion,proto3" json:"latest_cluster_version,omitempty"`
 	// The ID of the Raft cluster to which the node's data belongs, or zero for an empty
 	// node. Every restore starts a new cluster.
 	Cluster uint64 `protobuf:"varint,60,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -2204,6 +2206,13 @@ func (x *GetStatusResponse) GetVersion() string {
 		return x.Version
 	}
 	return ""
+}
+
+func (x *GetStatusResponse) GetLatestClusterVersion() uint32 {
+	if x != nil {
+		return x.LatestClusterVersion
+	}
+	return 0
 }
 
 func (x *GetStatusResponse) GetCluster() uint64 {
@@ -3160,7 +3169,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x16ImportOutcomesResponse\x12*\n" +
 	"\x11new_outcome_count\x18\x01 \x01(\rR\x0fnewOutcomeCount\"7\n" +
 	"\x10GetStatusRequest\x12#\n" +
-	"\rfinding_limit\x18\x01 \x01(\rR\ffindingLimit\"\x9c\t\n" +
+	"\rfinding_limit\x18\x01 \x01(\rR\ffindingLimit\"\xd2\t\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1b\n" +
 	"\x06leader\x18\x02 \x01(\rH\x00R\x06leader\x88\x01\x01\x12\x14\n" +
@@ -3170,7 +3179,8 @@ const file_admin_proto_rawDesc = "" +
 	"\fcenter_nodes\x18\x06 \x03(\v2\x15.fogsum.v1.CenterNodeR\vcenterNodes\x12\x1e\n" +
 	"\vnow_unix_ms\x18\a \x01(\x03R\tnowUnixMs\x12 \n" +
 	"\tuptime_ms\x18\x1e \x01(\x03H\x01R\buptimeMs\x88\x01\x01\x12\x18\n" +
-	"\aversion\x18\x1f \x01(\tR\aversion\x12\x18\n" +
+	"\aversion\x18\x1f \x01(\tR\aversion\x124\n" +
+	"\x16latest_cluster_version\x18  \x01(\rR\x14latestClusterVersion\x12\x18\n" +
 	"\acluster\x18< \x01(\x04R\acluster\x12(\n" +
 	"\x10restored_unix_ms\x18= \x01(\x03R\x0erestoredUnixMs\x12$\n" +
 	"\x0efog_node_count\x18\b \x01(\rR\ffogNodeCount\x12-\n" +

@@ -101,7 +101,7 @@ type ExchangeRequest struct {
 	RegistrationNonce uint64 `protobuf:"fixed64,4,opt,name=registration_nonce,json=registrationNonce,proto3" json:"registration_nonce,omitempty"`
 	// The node's wall clock, only so that the center can report a wrong one.
 	NowUnixMs int64 `protobuf:"varint,6,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"`
-	// In a registration: the node's software version.
+	// In a registration: the node's clusterversion.DescribeProgram.
 	Version string `protobuf:"bytes,7,opt,name=version,proto3" json:"version,omitempty"`
 	// From the leader of a mesh, about once per interval.
 	Measurements []*LinkMeasurement `protobuf:"bytes,8,rep,name=measurements,proto3" json:"measurements,omitempty"`
@@ -954,6 +954,7 @@ type Operation struct {
 	//	*Operation_Count
 	//	*Operation_StoreEpochKey
 	//	*Operation_StoreAddresses
+	//	*Operation_StoreCapabilities
 	//	*Operation_LocateMeter
 	//	*Operation_Lead
 	//	*Operation_SetDiagnosis
@@ -1079,6 +1080,15 @@ func (x *Operation) GetStoreAddresses() *AddressBackup {
 	return nil
 }
 
+func (x *Operation) GetStoreCapabilities() *StoreCapabilities {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_StoreCapabilities); ok {
+			return x.StoreCapabilities
+		}
+	}
+	return nil
+}
+
 func (x *Operation) GetLocateMeter() *LocateMeter {
 	if x != nil {
 		if x, ok := x.Kind.(*Operation_LocateMeter); ok {
@@ -1153,6 +1163,10 @@ type Operation_StoreAddresses struct {
 	StoreAddresses *AddressBackup `protobuf:"bytes,40,opt,name=store_addresses,json=storeAddresses,proto3,oneof"`
 }
 
+type Operation_StoreCapabilities struct {
+	StoreCapabilities *StoreCapabilities `protobuf:"bytes,60,opt,name=store_capabilities,json=storeCapabilities,proto3,oneof"`
+}
+
 type Operation_LocateMeter struct {
 	// A read.
 	LocateMeter *LocateMeter `protobuf:"bytes,11,opt,name=locate_meter,json=locateMeter,proto3,oneof"`
@@ -1188,6 +1202,8 @@ func (*Operation_Count) isOperation_Kind() {}
 func (*Operation_StoreEpochKey) isOperation_Kind() {}
 
 func (*Operation_StoreAddresses) isOperation_Kind() {}
+
+func (*Operation_StoreCapabilities) isOperation_Kind() {}
 
 func (*Operation_LocateMeter) isOperation_Kind() {}
 
@@ -2166,7 +2182,9 @@ type EpochConfig struct {
 	// centerlink.GrantSize bytes for each slot, all zero if it has no epoch key.
 	Grants []byte `protobuf:"bytes,2,opt,name=grants,proto3" json:"grants,omitempty"`
 	// In the latest epoch: the slots whose key for the next epoch is stored.
-	NextKeySlots  []byte `protobuf:"bytes,10,opt,name=next_key_slots,json=nextKeySlots,proto3" json:"next_key_slots,omitempty"`
+	NextKeySlots []byte `protobuf:"bytes,10,opt,name=next_key_slots,json=nextKeySlots,proto3" json:"next_key_slots,omitempty"`
+	// The wire.Capabilities of each slot, or empty. A change of these does not raise the version.
+	Capabilities  []uint32 `protobuf:"varint,60,rep,packed,name=capabilities,proto3" json:"capabilities,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2218,6 +2236,13 @@ func (x *EpochConfig) GetGrants() []byte {
 func (x *EpochConfig) GetNextKeySlots() []byte {
 	if x != nil {
 		return x.NextKeySlots
+	}
+	return nil
+}
+
+func (x *EpochConfig) GetCapabilities() []uint32 {
+	if x != nil {
+		return x.Capabilities
 	}
 	return nil
 }
@@ -2314,7 +2339,7 @@ var File_center_proto protoreflect.FileDescriptor
 const file_center_proto_rawDesc = "" +
 	"\n" +
 	"\fcenter.proto\x12\tfogsum.v1\x1a\x0fdiagnosis.proto\x1a\n" +
-	"link.proto\x1a\x13outcomecopies.proto\"\x9d\x04\n" +
+	"link.proto\x1a\x13outcomecopies.proto\x1a\x0eversions.proto\"\x9d\x04\n" +
 	"\x0fExchangeRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12-\n" +
 	"\x12assignment_version\x18\x02 \x01(\x04R\x11assignmentVersion\x124\n" +
@@ -2391,7 +2416,7 @@ const file_center_proto_rawDesc = "" +
 	"\aFogPeer\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1f\n" +
 	"\vrpc_address\x18\x02 \x01(\tR\n" +
-	"rpcAddress\"\xe2\x05\n" +
+	"rpcAddress\"\xb1\x06\n" +
 	"\tOperation\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x122\n" +
 	"\tget_state\x18\x02 \x01(\v2\x13.fogsum.v1.GetStateH\x00R\bgetState\x125\n" +
@@ -2404,7 +2429,8 @@ const file_center_proto_rawDesc = "" +
 	" \x01(\v2\x12.fogsum.v1.PublishH\x00R\apublish\x12(\n" +
 	"\x05count\x18\r \x01(\v2\x10.fogsum.v1.CountH\x00R\x05count\x12B\n" +
 	"\x0fstore_epoch_key\x18\x1e \x01(\v2\x18.fogsum.v1.StoreEpochKeyH\x00R\rstoreEpochKey\x12C\n" +
-	"\x0fstore_addresses\x18( \x01(\v2\x18.fogsum.v1.AddressBackupH\x00R\x0estoreAddresses\x12;\n" +
+	"\x0fstore_addresses\x18( \x01(\v2\x18.fogsum.v1.AddressBackupH\x00R\x0estoreAddresses\x12M\n" +
+	"\x12store_capabilities\x18< \x01(\v2\x1c.fogsum.v1.StoreCapabilitiesH\x00R\x11storeCapabilities\x12;\n" +
 	"\flocate_meter\x18\v \x01(\v2\x16.fogsum.v1.LocateMeterH\x00R\vlocateMeter\x12%\n" +
 	"\x04lead\x18\f \x01(\v2\x0f.fogsum.v1.LeadH\x00R\x04lead\x12>\n" +
 	"\rset_diagnosis\x18\x14 \x01(\v2\x17.fogsum.v1.SetDiagnosisH\x00R\fsetDiagnosis\x12G\n" +
@@ -2478,12 +2504,13 @@ const file_center_proto_rawDesc = "" +
 	"\x05route\x18\x02 \x01(\fR\x05route\x12.\n" +
 	"\x06epochs\x18\x03 \x03(\v2\x16.fogsum.v1.EpochConfigR\x06epochs\x12(\n" +
 	"\x10mesh_private_key\x18\x04 \x01(\fR\x0emeshPrivateKey\x12A\n" +
-	"\x0faddress_backups\x18( \x03(\v2\x18.fogsum.v1.AddressBackupR\x0eaddressBackups\"c\n" +
+	"\x0faddress_backups\x18( \x03(\v2\x18.fogsum.v1.AddressBackupR\x0eaddressBackups\"\x87\x01\n" +
 	"\vEpochConfig\x12\x16\n" +
 	"\x06roster\x18\x01 \x01(\fR\x06roster\x12\x16\n" +
 	"\x06grants\x18\x02 \x01(\fR\x06grants\x12$\n" +
 	"\x0enext_key_slots\x18\n" +
-	" \x01(\fR\fnextKeySlots\"\xc3\x01\n" +
+	" \x01(\fR\fnextKeySlots\x12\"\n" +
+	"\fcapabilities\x18< \x03(\rR\fcapabilities\"\xc3\x01\n" +
 	"\x06Frozen\x12\x1a\n" +
 	"\binterval\x18\x01 \x01(\rR\binterval\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12%\n" +
@@ -2550,9 +2577,10 @@ var file_center_proto_goTypes = []any{
 	(*CopyInventory)(nil),        // 32: fogsum.v1.CopyInventory
 	(*CopyPage)(nil),             // 33: fogsum.v1.CopyPage
 	(*HeldRange)(nil),            // 34: fogsum.v1.HeldRange
-	(*SetDiagnosis)(nil),         // 35: fogsum.v1.SetDiagnosis
-	(*CheckDiagnostic)(nil),      // 36: fogsum.v1.CheckDiagnostic
-	(*Diagnosis)(nil),            // 37: fogsum.v1.Diagnosis
+	(*StoreCapabilities)(nil),    // 35: fogsum.v1.StoreCapabilities
+	(*SetDiagnosis)(nil),         // 36: fogsum.v1.SetDiagnosis
+	(*CheckDiagnostic)(nil),      // 37: fogsum.v1.CheckDiagnostic
+	(*Diagnosis)(nil),            // 38: fogsum.v1.Diagnosis
 }
 var file_center_proto_depIdxs = []int32{
 	11, // 0: fogsum.v1.ExchangeRequest.operations:type_name -> fogsum.v1.Operation
@@ -2582,24 +2610,25 @@ var file_center_proto_depIdxs = []int32{
 	20, // 24: fogsum.v1.Operation.count:type_name -> fogsum.v1.Count
 	16, // 25: fogsum.v1.Operation.store_epoch_key:type_name -> fogsum.v1.StoreEpochKey
 	17, // 26: fogsum.v1.Operation.store_addresses:type_name -> fogsum.v1.AddressBackup
-	18, // 27: fogsum.v1.Operation.locate_meter:type_name -> fogsum.v1.LocateMeter
-	12, // 28: fogsum.v1.Operation.lead:type_name -> fogsum.v1.Lead
-	35, // 29: fogsum.v1.Operation.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
-	36, // 30: fogsum.v1.Operation.check_diagnostic:type_name -> fogsum.v1.CheckDiagnostic
-	24, // 31: fogsum.v1.Lead.members:type_name -> fogsum.v1.Member
-	22, // 32: fogsum.v1.Publish.unconfirmed_reports:type_name -> fogsum.v1.SuppliedReports
-	0,  // 33: fogsum.v1.Result.code:type_name -> fogsum.v1.Code
-	25, // 34: fogsum.v1.Result.state:type_name -> fogsum.v1.GroupState
-	26, // 35: fogsum.v1.Result.config:type_name -> fogsum.v1.NeighborhoodConfig
-	28, // 36: fogsum.v1.Result.frozen:type_name -> fogsum.v1.Frozen
-	37, // 37: fogsum.v1.GroupState.diagnoses:type_name -> fogsum.v1.Diagnosis
-	27, // 38: fogsum.v1.NeighborhoodConfig.epochs:type_name -> fogsum.v1.EpochConfig
-	17, // 39: fogsum.v1.NeighborhoodConfig.address_backups:type_name -> fogsum.v1.AddressBackup
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	35, // 27: fogsum.v1.Operation.store_capabilities:type_name -> fogsum.v1.StoreCapabilities
+	18, // 28: fogsum.v1.Operation.locate_meter:type_name -> fogsum.v1.LocateMeter
+	12, // 29: fogsum.v1.Operation.lead:type_name -> fogsum.v1.Lead
+	36, // 30: fogsum.v1.Operation.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
+	37, // 31: fogsum.v1.Operation.check_diagnostic:type_name -> fogsum.v1.CheckDiagnostic
+	24, // 32: fogsum.v1.Lead.members:type_name -> fogsum.v1.Member
+	22, // 33: fogsum.v1.Publish.unconfirmed_reports:type_name -> fogsum.v1.SuppliedReports
+	0,  // 34: fogsum.v1.Result.code:type_name -> fogsum.v1.Code
+	25, // 35: fogsum.v1.Result.state:type_name -> fogsum.v1.GroupState
+	26, // 36: fogsum.v1.Result.config:type_name -> fogsum.v1.NeighborhoodConfig
+	28, // 37: fogsum.v1.Result.frozen:type_name -> fogsum.v1.Frozen
+	38, // 38: fogsum.v1.GroupState.diagnoses:type_name -> fogsum.v1.Diagnosis
+	27, // 39: fogsum.v1.NeighborhoodConfig.epochs:type_name -> fogsum.v1.EpochConfig
+	17, // 40: fogsum.v1.NeighborhoodConfig.address_backups:type_name -> fogsum.v1.AddressBackup
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_center_proto_init() }
@@ -2610,6 +2639,7 @@ func file_center_proto_init() {
 	file_diagnosis_proto_init()
 	file_link_proto_init()
 	file_outcomecopies_proto_init()
+	file_versions_proto_init()
 	file_center_proto_msgTypes[10].OneofWrappers = []any{
 		(*Operation_GetState)(nil),
 		(*Operation_GetConfig)(nil),
@@ -2619,6 +2649,7 @@ func file_center_proto_init() {
 		(*Operation_Count)(nil),
 		(*Operation_StoreEpochKey)(nil),
 		(*Operation_StoreAddresses)(nil),
+		(*Operation_StoreCapabilities)(nil),
 		(*Operation_LocateMeter)(nil),
 		(*Operation_Lead)(nil),
 		(*Operation_SetDiagnosis)(nil),

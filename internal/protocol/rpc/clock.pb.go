@@ -77,8 +77,10 @@ type ReadClocksResponse struct {
 	// The measurements that the node has stored since the request's measurement_revision.
 	Measurements        []*LinkMeasurement `protobuf:"bytes,3,rep,name=measurements,proto3" json:"measurements,omitempty"`
 	MeasurementRevision uint64             `protobuf:"varint,4,opt,name=measurement_revision,json=measurementRevision,proto3" json:"measurement_revision,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The highest cluster version that the answering node supports. See package clusterversion.
+	LatestClusterVersion uint32 `protobuf:"varint,10,opt,name=latest_cluster_version,json=latestClusterVersion,proto3" json:"latest_cluster_version,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ReadClocksResponse) Reset() {
@@ -135,6 +137,13 @@ func (x *ReadClocksResponse) GetMeasurements() []*LinkMeasurement {
 func (x *ReadClocksResponse) GetMeasurementRevision() uint64 {
 	if x != nil {
 		return x.MeasurementRevision
+	}
+	return 0
+}
+
+func (x *ReadClocksResponse) GetLatestClusterVersion() uint32 {
+	if x != nil {
+		return x.LatestClusterVersion
 	}
 	return 0
 }
@@ -216,12 +225,14 @@ const file_clock_proto_rawDesc = "" +
 	"\vclock.proto\x12\tfogsum.v1\x1a\n" +
 	"link.proto\"F\n" +
 	"\x11ReadClocksRequest\x121\n" +
-	"\x14measurement_revision\x18\x01 \x01(\x04R\x13measurementRevision\"\xd9\x01\n" +
+	"\x14measurement_revision\x18\x01 \x01(\x04R\x13measurementRevision\"\x8f\x02\n" +
 	"\x12ReadClocksResponse\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x127\n" +
 	"\tfog_nodes\x18\x02 \x03(\v2\x1a.fogsum.v1.FogClockReadingR\bfogNodes\x12>\n" +
 	"\fmeasurements\x18\x03 \x03(\v2\x1a.fogsum.v1.LinkMeasurementR\fmeasurements\x121\n" +
-	"\x14measurement_revision\x18\x04 \x01(\x04R\x13measurementRevision\"\x84\x01\n" +
+	"\x14measurement_revision\x18\x04 \x01(\x04R\x13measurementRevision\x124\n" +
+	"\x16latest_cluster_version\x18\n" +
+	" \x01(\rR\x14latestClusterVersion\"\x84\x01\n" +
 	"\x0fFogClockReading\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x15\n" +

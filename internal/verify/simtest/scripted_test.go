@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"fogsum.example/fogsum/internal/protocol/clusterversion"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/rpc"
@@ -127,7 +128,8 @@ func TestHealthyMeshOnASlowBackhaulKeepsItsLeader(t *testing.T) {
 func TestFollowerRecoversFromADuplicateRegistration(t *testing.T) {
 	s := newScriptedRun(shortTiming, 2)
 	s.scheduleAt(5*time.Second, func() {
-		s.centers[0].serveExchange(2, &rpc.ExchangeRequest{}, func(_ *rpc.ExchangeResponse, err error) {
+		registration := &rpc.ExchangeRequest{Version: clusterversion.DescribeProgram("")}
+		s.centers[0].serveExchange(2, registration, func(_ *rpc.ExchangeResponse, err error) {
 			requireNoError(err)
 		})
 	})

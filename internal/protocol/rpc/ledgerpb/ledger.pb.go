@@ -358,6 +358,7 @@ type Write struct {
 	//	*Write_SetDiagnosis
 	//	*Write_StoreEpochKey
 	//	*Write_StoreAddresses
+	//	*Write_StoreCapabilities
 	Kind          isWrite_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -479,6 +480,15 @@ func (x *Write) GetStoreAddresses() *rpc.AddressBackup {
 	return nil
 }
 
+func (x *Write) GetStoreCapabilities() *rpc.StoreCapabilities {
+	if x != nil {
+		if x, ok := x.Kind.(*Write_StoreCapabilities); ok {
+			return x.StoreCapabilities
+		}
+	}
+	return nil
+}
+
 type isWrite_Kind interface {
 	isWrite_Kind()
 }
@@ -516,6 +526,10 @@ type Write_StoreAddresses struct {
 	StoreAddresses *rpc.AddressBackup `protobuf:"bytes,40,opt,name=store_addresses,json=storeAddresses,proto3,oneof"`
 }
 
+type Write_StoreCapabilities struct {
+	StoreCapabilities *rpc.StoreCapabilities `protobuf:"bytes,60,opt,name=store_capabilities,json=storeCapabilities,proto3,oneof"`
+}
+
 func (*Write_Freeze) isWrite_Kind() {}
 
 func (*Write_Format2Withhold) isWrite_Kind() {}
@@ -531,6 +545,8 @@ func (*Write_SetDiagnosis) isWrite_Kind() {}
 func (*Write_StoreEpochKey) isWrite_Kind() {}
 
 func (*Write_StoreAddresses) isWrite_Kind() {}
+
+func (*Write_StoreCapabilities) isWrite_Kind() {}
 
 // Settle is a Publish that the proposer has decrypted.
 type Settle struct {
@@ -1818,7 +1834,7 @@ var File_ledgerpb_ledger_proto protoreflect.FileDescriptor
 
 const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x15ledgerpb/ledger.proto\x12\x10fogsum.ledger.v1\x1a\vadmin.proto\x1a\fcenter.proto\x1a\x0fdiagnosis.proto\x1a\x16ledgerpb/upgrade.proto\"\xe9\x03\n" +
+	"\x15ledgerpb/ledger.proto\x12\x10fogsum.ledger.v1\x1a\vadmin.proto\x1a\fcenter.proto\x1a\x0fdiagnosis.proto\x1a\x16ledgerpb/upgrade.proto\x1a\x0eversions.proto\"\xe9\x03\n" +
 	"\aCommand\x12\x1e\n" +
 	"\vnow_unix_ms\x18\x01 \x01(\x03R\tnowUnixMs\x128\n" +
 	"\bexchange\x18\x02 \x01(\v2\x1a.fogsum.ledger.v1.ExchangeH\x00R\bexchange\x120\n" +
@@ -1843,7 +1859,7 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x06writes\x18\x03 \x03(\v2\x17.fogsum.ledger.v1.WriteR\x06writes\x12-\n" +
 	"\x12registration_nonce\x18\x04 \x01(\x06R\x11registrationNonce\x12.\n" +
 	"\x13format2_signing_key\x18\x05 \x01(\fR\x11format2SigningKey\x12\x18\n" +
-	"\aversion\x18\x06 \x01(\tR\aversion\"\x85\x04\n" +
+	"\aversion\x18\x06 \x01(\tR\aversion\"\xd4\x04\n" +
 	"\x05Write\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12+\n" +
 	"\x06freeze\x18\x05 \x01(\v2\x11.fogsum.v1.FreezeH\x00R\x06freeze\x12O\n" +
@@ -1853,7 +1869,8 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x05count\x18\t \x01(\v2\x10.fogsum.v1.CountH\x00R\x05count\x12>\n" +
 	"\rset_diagnosis\x18\x14 \x01(\v2\x17.fogsum.v1.SetDiagnosisH\x00R\fsetDiagnosis\x12B\n" +
 	"\x0fstore_epoch_key\x18\x1e \x01(\v2\x18.fogsum.v1.StoreEpochKeyH\x00R\rstoreEpochKey\x12C\n" +
-	"\x0fstore_addresses\x18( \x01(\v2\x18.fogsum.v1.AddressBackupH\x00R\x0estoreAddressesB\x06\n" +
+	"\x0fstore_addresses\x18( \x01(\v2\x18.fogsum.v1.AddressBackupH\x00R\x0estoreAddresses\x12M\n" +
+	"\x12store_capabilities\x18< \x01(\v2\x1c.fogsum.v1.StoreCapabilitiesH\x00R\x11storeCapabilitiesB\x06\n" +
 	"\x04kindJ\x04\b\x02\x10\x05\"\x7f\n" +
 	"\x06Settle\x12\x1a\n" +
 	"\binterval\x18\x01 \x01(\rR\binterval\x12\x16\n" +
@@ -1987,39 +2004,40 @@ func file_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 
 var file_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_ledgerpb_ledger_proto_goTypes = []any{
-	(*Command)(nil),             // 0: fogsum.ledger.v1.Command
-	(*Timing)(nil),              // 1: fogsum.ledger.v1.Timing
-	(*Exchange)(nil),            // 2: fogsum.ledger.v1.Exchange
-	(*Write)(nil),               // 3: fogsum.ledger.v1.Write
-	(*Settle)(nil),              // 4: fogsum.ledger.v1.Settle
-	(*Upload)(nil),              // 5: fogsum.ledger.v1.Upload
-	(*Expire)(nil),              // 6: fogsum.ledger.v1.Expire
-	(*Finalize)(nil),            // 7: fogsum.ledger.v1.Finalize
-	(*ImportOutcomes)(nil),      // 8: fogsum.ledger.v1.ImportOutcomes
-	(*ImportedOutcome)(nil),     // 9: fogsum.ledger.v1.ImportedOutcome
-	(*Metadata)(nil),            // 10: fogsum.ledger.v1.Metadata
-	(*FogNode)(nil),             // 11: fogsum.ledger.v1.FogNode
-	(*Mesh)(nil),                // 12: fogsum.ledger.v1.Mesh
-	(*Group)(nil),               // 13: fogsum.ledger.v1.Group
-	(*Count)(nil),               // 14: fogsum.ledger.v1.Count
-	(*Withheld)(nil),            // 15: fogsum.ledger.v1.Withheld
-	(*RosterVersion)(nil),       // 16: fogsum.ledger.v1.RosterVersion
-	(*OutcomeDetail)(nil),       // 17: fogsum.ledger.v1.OutcomeDetail
-	(*rpc.Freeze)(nil),          // 18: fogsum.v1.Freeze
-	(*Format2_Withhold)(nil),    // 19: fogsum.ledger.v1.Format2.Withhold
-	(*rpc.Lead)(nil),            // 20: fogsum.v1.Lead
-	(*rpc.Count)(nil),           // 21: fogsum.v1.Count
-	(*rpc.SetDiagnosis)(nil),    // 22: fogsum.v1.SetDiagnosis
-	(*rpc.StoreEpochKey)(nil),   // 23: fogsum.v1.StoreEpochKey
-	(*rpc.AddressBackup)(nil),   // 24: fogsum.v1.AddressBackup
-	(*Format1_Clock)(nil),       // 25: fogsum.ledger.v1.Format1.Clock
-	(*rpc.FogNode)(nil),         // 26: fogsum.v1.FogNode
-	(*rpc.Mesh)(nil),            // 27: fogsum.v1.Mesh
-	(*rpc.Member)(nil),          // 28: fogsum.v1.Member
-	(*rpc.GroupState)(nil),      // 29: fogsum.v1.GroupState
-	(*Format1_GroupState)(nil),  // 30: fogsum.ledger.v1.Format1.GroupState
-	(*rpc.SiteChange)(nil),      // 31: fogsum.v1.SiteChange
-	(*rpc.SuppliedReports)(nil), // 32: fogsum.v1.SuppliedReports
+	(*Command)(nil),               // 0: fogsum.ledger.v1.Command
+	(*Timing)(nil),                // 1: fogsum.ledger.v1.Timing
+	(*Exchange)(nil),              // 2: fogsum.ledger.v1.Exchange
+	(*Write)(nil),                 // 3: fogsum.ledger.v1.Write
+	(*Settle)(nil),                // 4: fogsum.ledger.v1.Settle
+	(*Upload)(nil),                // 5: fogsum.ledger.v1.Upload
+	(*Expire)(nil),                // 6: fogsum.ledger.v1.Expire
+	(*Finalize)(nil),              // 7: fogsum.ledger.v1.Finalize
+	(*ImportOutcomes)(nil),        // 8: fogsum.ledger.v1.ImportOutcomes
+	(*ImportedOutcome)(nil),       // 9: fogsum.ledger.v1.ImportedOutcome
+	(*Metadata)(nil),              // 10: fogsum.ledger.v1.Metadata
+	(*FogNode)(nil),               // 11: fogsum.ledger.v1.FogNode
+	(*Mesh)(nil),                  // 12: fogsum.ledger.v1.Mesh
+	(*Group)(nil),                 // 13: fogsum.ledger.v1.Group
+	(*Count)(nil),                 // 14: fogsum.ledger.v1.Count
+	(*Withheld)(nil),              // 15: fogsum.ledger.v1.Withheld
+	(*RosterVersion)(nil),         // 16: fogsum.ledger.v1.RosterVersion
+	(*OutcomeDetail)(nil),         // 17: fogsum.ledger.v1.OutcomeDetail
+	(*rpc.Freeze)(nil),            // 18: fogsum.v1.Freeze
+	(*Format2_Withhold)(nil),      // 19: fogsum.ledger.v1.Format2.Withhold
+	(*rpc.Lead)(nil),              // 20: fogsum.v1.Lead
+	(*rpc.Count)(nil),             // 21: fogsum.v1.Count
+	(*rpc.SetDiagnosis)(nil),      // 22: fogsum.v1.SetDiagnosis
+	(*rpc.StoreEpochKey)(nil),     // 23: fogsum.v1.StoreEpochKey
+	(*rpc.AddressBackup)(nil),     // 24: fogsum.v1.AddressBackup
+	(*rpc.StoreCapabilities)(nil), // 25: fogsum.v1.StoreCapabilities
+	(*Format1_Clock)(nil),         // 26: fogsum.ledger.v1.Format1.Clock
+	(*rpc.FogNode)(nil),           // 27: fogsum.v1.FogNode
+	(*rpc.Mesh)(nil),              // 28: fogsum.v1.Mesh
+	(*rpc.Member)(nil),            // 29: fogsum.v1.Member
+	(*rpc.GroupState)(nil),        // 30: fogsum.v1.GroupState
+	(*Format1_GroupState)(nil),    // 31: fogsum.ledger.v1.Format1.GroupState
+	(*rpc.SiteChange)(nil),        // 32: fogsum.v1.SiteChange
+	(*rpc.SuppliedReports)(nil),   // 33: fogsum.v1.SuppliedReports
 }
 var file_ledgerpb_ledger_proto_depIdxs = []int32{
 	2,  // 0: fogsum.ledger.v1.Command.exchange:type_name -> fogsum.ledger.v1.Exchange
@@ -2038,23 +2056,24 @@ var file_ledgerpb_ledger_proto_depIdxs = []int32{
 	22, // 13: fogsum.ledger.v1.Write.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
 	23, // 14: fogsum.ledger.v1.Write.store_epoch_key:type_name -> fogsum.v1.StoreEpochKey
 	24, // 15: fogsum.ledger.v1.Write.store_addresses:type_name -> fogsum.v1.AddressBackup
-	9,  // 16: fogsum.ledger.v1.ImportOutcomes.outcomes:type_name -> fogsum.ledger.v1.ImportedOutcome
-	25, // 17: fogsum.ledger.v1.Metadata.format1_clocks:type_name -> fogsum.ledger.v1.Format1.Clock
-	1,  // 18: fogsum.ledger.v1.Metadata.timing:type_name -> fogsum.ledger.v1.Timing
-	26, // 19: fogsum.ledger.v1.FogNode.definition:type_name -> fogsum.v1.FogNode
-	27, // 20: fogsum.ledger.v1.Mesh.definition:type_name -> fogsum.v1.Mesh
-	28, // 21: fogsum.ledger.v1.Mesh.members:type_name -> fogsum.v1.Member
-	29, // 22: fogsum.ledger.v1.Group.state:type_name -> fogsum.v1.GroupState
-	16, // 23: fogsum.ledger.v1.Group.roster_versions:type_name -> fogsum.ledger.v1.RosterVersion
-	30, // 24: fogsum.ledger.v1.Group.format1:type_name -> fogsum.ledger.v1.Format1.GroupState
-	31, // 25: fogsum.ledger.v1.Group.site_changes:type_name -> fogsum.v1.SiteChange
-	15, // 26: fogsum.ledger.v1.Group.last_withheld:type_name -> fogsum.ledger.v1.Withheld
-	32, // 27: fogsum.ledger.v1.OutcomeDetail.unconfirmed_reports:type_name -> fogsum.v1.SuppliedReports
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	25, // 16: fogsum.ledger.v1.Write.store_capabilities:type_name -> fogsum.v1.StoreCapabilities
+	9,  // 17: fogsum.ledger.v1.ImportOutcomes.outcomes:type_name -> fogsum.ledger.v1.ImportedOutcome
+	26, // 18: fogsum.ledger.v1.Metadata.format1_clocks:type_name -> fogsum.ledger.v1.Format1.Clock
+	1,  // 19: fogsum.ledger.v1.Metadata.timing:type_name -> fogsum.ledger.v1.Timing
+	27, // 20: fogsum.ledger.v1.FogNode.definition:type_name -> fogsum.v1.FogNode
+	28, // 21: fogsum.ledger.v1.Mesh.definition:type_name -> fogsum.v1.Mesh
+	29, // 22: fogsum.ledger.v1.Mesh.members:type_name -> fogsum.v1.Member
+	30, // 23: fogsum.ledger.v1.Group.state:type_name -> fogsum.v1.GroupState
+	16, // 24: fogsum.ledger.v1.Group.roster_versions:type_name -> fogsum.ledger.v1.RosterVersion
+	31, // 25: fogsum.ledger.v1.Group.format1:type_name -> fogsum.ledger.v1.Format1.GroupState
+	32, // 26: fogsum.ledger.v1.Group.site_changes:type_name -> fogsum.v1.SiteChange
+	15, // 27: fogsum.ledger.v1.Group.last_withheld:type_name -> fogsum.ledger.v1.Withheld
+	33, // 28: fogsum.ledger.v1.OutcomeDetail.unconfirmed_reports:type_name -> fogsum.v1.SuppliedReports
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_ledgerpb_ledger_proto_init() }
@@ -2080,6 +2099,7 @@ func file_ledgerpb_ledger_proto_init() {
 		(*Write_SetDiagnosis)(nil),
 		(*Write_StoreEpochKey)(nil),
 		(*Write_StoreAddresses)(nil),
+		(*Write_StoreCapabilities)(nil),
 	}
 	file_ledgerpb_ledger_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}

@@ -25,7 +25,7 @@ var File_rpcgrpc_admin_proto protoreflect.FileDescriptor
 
 const file_rpcgrpc_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x13rpcgrpc/admin.proto\x12\tfogsum.v1\x1a\vadmin.proto2\xf5\t\n" +
+	"\x13rpcgrpc/admin.proto\x12\tfogsum.v1\x1a\vadmin.proto\x1a\x0eversions.proto2\xac\v\n" +
 	"\x05Admin\x12L\n" +
 	"\vGetRevision\x12\x1d.fogsum.v1.GetRevisionRequest\x1a\x1e.fogsum.v1.GetRevisionResponse\x12B\n" +
 	"\vApplyStream\x12\x17.fogsum.v1.ApplyRequest\x1a\x18.fogsum.v1.ApplyResponse(\x01\x12O\n" +
@@ -38,7 +38,9 @@ const file_rpcgrpc_admin_proto_rawDesc = "" +
 	"\n" +
 	"ListTokens\x12\x1c.fogsum.v1.ListTokensRequest\x1a\x1d.fogsum.v1.ListTokensResponse\x12R\n" +
 	"\rAddCenterNode\x12\x1f.fogsum.v1.AddCenterNodeRequest\x1a .fogsum.v1.AddCenterNodeResponse\x12[\n" +
-	"\x10RemoveCenterNode\x12\".fogsum.v1.RemoveCenterNodeRequest\x1a#.fogsum.v1.RemoveCenterNodeResponse\x12?\n" +
+	"\x10RemoveCenterNode\x12\".fogsum.v1.RemoveCenterNodeRequest\x1a#.fogsum.v1.RemoveCenterNodeResponse\x12X\n" +
+	"\x0fFinalizeUpgrade\x12!.fogsum.v1.FinalizeUpgradeRequest\x1a\".fogsum.v1.FinalizeUpgradeResponse\x12[\n" +
+	"\x10ListCapabilities\x12\".fogsum.v1.ListCapabilitiesRequest\x1a#.fogsum.v1.ListCapabilitiesResponse\x12?\n" +
 	"\x06Backup\x12\x18.fogsum.v1.BackupRequest\x1a\x19.fogsum.v1.BackupResponse0\x01\x12R\n" +
 	"\rConfirmBackup\x12\x1f.fogsum.v1.ConfirmBackupRequest\x1a .fogsum.v1.ConfirmBackupResponse\x12U\n" +
 	"\x0eImportOutcomes\x12 .fogsum.v1.ImportOutcomesRequest\x1a!.fogsum.v1.ImportOutcomesResponse\x12F\n" +
@@ -57,28 +59,32 @@ var file_rpcgrpc_admin_proto_goTypes = []any{
 	(*rpc.ListTokensRequest)(nil),         // 7: fogsum.v1.ListTokensRequest
 	(*rpc.AddCenterNodeRequest)(nil),      // 8: fogsum.v1.AddCenterNodeRequest
 	(*rpc.RemoveCenterNodeRequest)(nil),   // 9: fogsum.v1.RemoveCenterNodeRequest
-	(*rpc.BackupRequest)(nil),             // 10: fogsum.v1.BackupRequest
-	(*rpc.ConfirmBackupRequest)(nil),      // 11: fogsum.v1.ConfirmBackupRequest
-	(*rpc.ImportOutcomesRequest)(nil),     // 12: fogsum.v1.ImportOutcomesRequest
-	(*rpc.GetStatusRequest)(nil),          // 13: fogsum.v1.GetStatusRequest
-	(*rpc.ExplainRequest)(nil),            // 14: fogsum.v1.ExplainRequest
-	(*rpc.FindMeterRequest)(nil),          // 15: fogsum.v1.FindMeterRequest
-	(*rpc.GetRevisionResponse)(nil),       // 16: fogsum.v1.GetRevisionResponse
-	(*rpc.ApplyResponse)(nil),             // 17: fogsum.v1.ApplyResponse
-	(*rpc.ListFogNodesResponse)(nil),      // 18: fogsum.v1.ListFogNodesResponse
-	(*rpc.ListMeshesResponse)(nil),        // 19: fogsum.v1.ListMeshesResponse
-	(*rpc.ListNeighborhoodsResponse)(nil), // 20: fogsum.v1.ListNeighborhoodsResponse
-	(*rpc.ListRostersResponse)(nil),       // 21: fogsum.v1.ListRostersResponse
-	(*rpc.ListEpochKeysResponse)(nil),     // 22: fogsum.v1.ListEpochKeysResponse
-	(*rpc.ListTokensResponse)(nil),        // 23: fogsum.v1.ListTokensResponse
-	(*rpc.AddCenterNodeResponse)(nil),     // 24: fogsum.v1.AddCenterNodeResponse
-	(*rpc.RemoveCenterNodeResponse)(nil),  // 25: fogsum.v1.RemoveCenterNodeResponse
-	(*rpc.BackupResponse)(nil),            // 26: fogsum.v1.BackupResponse
-	(*rpc.ConfirmBackupResponse)(nil),     // 27: fogsum.v1.ConfirmBackupResponse
-	(*rpc.ImportOutcomesResponse)(nil),    // 28: fogsum.v1.ImportOutcomesResponse
-	(*rpc.GetStatusResponse)(nil),         // 29: fogsum.v1.GetStatusResponse
-	(*rpc.ExplainResponse)(nil),           // 30: fogsum.v1.ExplainResponse
-	(*rpc.FindMeterResponse)(nil),         // 31: fogsum.v1.FindMeterResponse
+	(*rpc.FinalizeUpgradeRequest)(nil),    // 10: fogsum.v1.FinalizeUpgradeRequest
+	(*rpc.ListCapabilitiesRequest)(nil),   // 11: fogsum.v1.ListCapabilitiesRequest
+	(*rpc.BackupRequest)(nil),             // 12: fogsum.v1.BackupRequest
+	(*rpc.ConfirmBackupRequest)(nil),      // 13: fogsum.v1.ConfirmBackupRequest
+	(*rpc.ImportOutcomesRequest)(nil),     // 14: fogsum.v1.ImportOutcomesRequest
+	(*rpc.GetStatusRequest)(nil),          // 15: fogsum.v1.GetStatusRequest
+	(*rpc.ExplainRequest)(nil),            // 16: fogsum.v1.ExplainRequest
+	(*rpc.FindMeterRequest)(nil),          // 17: fogsum.v1.FindMeterRequest
+	(*rpc.GetRevisionResponse)(nil),       // 18: fogsum.v1.GetRevisionResponse
+	(*rpc.ApplyResponse)(nil),             // 19: fogsum.v1.ApplyResponse
+	(*rpc.ListFogNodesResponse)(nil),      // 20: fogsum.v1.ListFogNodesResponse
+	(*rpc.ListMeshesResponse)(nil),        // 21: fogsum.v1.ListMeshesResponse
+	(*rpc.ListNeighborhoodsResponse)(nil), // 22: fogsum.v1.ListNeighborhoodsResponse
+	(*rpc.ListRostersResponse)(nil),       // 23: fogsum.v1.ListRostersResponse
+	(*rpc.ListEpochKeysResponse)(nil),     // 24: fogsum.v1.ListEpochKeysResponse
+	(*rpc.ListTokensResponse)(nil),        // 25: fogsum.v1.ListTokensResponse
+	(*rpc.AddCenterNodeResponse)(nil),     // 26: fogsum.v1.AddCenterNodeResponse
+	(*rpc.RemoveCenterNodeResponse)(nil),  // 27: fogsum.v1.RemoveCenterNodeResponse
+	(*rpc.FinalizeUpgradeResponse)(nil),   // 28: fogsum.v1.FinalizeUpgradeResponse
+	(*rpc.ListCapabilitiesResponse)(nil),  // 29: fogsum.v1.ListCapabilitiesResponse
+	(*rpc.BackupResponse)(nil),            // 30: fogsum.v1.BackupResponse
+	(*rpc.ConfirmBackupResponse)(nil),     // 31: fogsum.v1.ConfirmBackupResponse
+	(*rpc.ImportOutcomesResponse)(nil),    // 32: fogsum.v1.ImportOutcomesResponse
+	(*rpc.GetStatusResponse)(nil),         // 33: fogsum.v1.GetStatusResponse
+	(*rpc.ExplainResponse)(nil),           // 34: fogsum.v1.ExplainResponse
+	(*rpc.FindMeterResponse)(nil),         // 35: fogsum.v1.FindMeterResponse
 }
 var file_rpcgrpc_admin_proto_depIdxs = []int32{
 	0,  // 0: fogsum.v1.Admin.GetRevision:input_type -> fogsum.v1.GetRevisionRequest
@@ -91,30 +97,34 @@ var file_rpcgrpc_admin_proto_depIdxs = []int32{
 	7,  // 7: fogsum.v1.Admin.ListTokens:input_type -> fogsum.v1.ListTokensRequest
 	8,  // 8: fogsum.v1.Admin.AddCenterNode:input_type -> fogsum.v1.AddCenterNodeRequest
 	9,  // 9: fogsum.v1.Admin.RemoveCenterNode:input_type -> fogsum.v1.RemoveCenterNodeRequest
-	10, // 10: fogsum.v1.Admin.Backup:input_type -> fogsum.v1.BackupRequest
-	11, // 11: fogsum.v1.Admin.ConfirmBackup:input_type -> fogsum.v1.ConfirmBackupRequest
-	12, // 12: fogsum.v1.Admin.ImportOutcomes:input_type -> fogsum.v1.ImportOutcomesRequest
-	13, // 13: fogsum.v1.Admin.GetStatus:input_type -> fogsum.v1.GetStatusRequest
-	14, // 14: fogsum.v1.Admin.Explain:input_type -> fogsum.v1.ExplainRequest
-	15, // 15: fogsum.v1.Admin.FindMeter:input_type -> fogsum.v1.FindMeterRequest
-	16, // 16: fogsum.v1.Admin.GetRevision:output_type -> fogsum.v1.GetRevisionResponse
-	17, // 17: fogsum.v1.Admin.ApplyStream:output_type -> fogsum.v1.ApplyResponse
-	18, // 18: fogsum.v1.Admin.ListFogNodes:output_type -> fogsum.v1.ListFogNodesResponse
-	19, // 19: fogsum.v1.Admin.ListMeshes:output_type -> fogsum.v1.ListMeshesResponse
-	20, // 20: fogsum.v1.Admin.ListNeighborhoods:output_type -> fogsum.v1.ListNeighborhoodsResponse
-	21, // 21: fogsum.v1.Admin.ListRosters:output_type -> fogsum.v1.ListRostersResponse
-	22, // 22: fogsum.v1.Admin.ListEpochKeys:output_type -> fogsum.v1.ListEpochKeysResponse
-	23, // 23: fogsum.v1.Admin.ListTokens:output_type -> fogsum.v1.ListTokensResponse
-	24, // 24: fogsum.v1.Admin.AddCenterNode:output_type -> fogsum.v1.AddCenterNodeResponse
-	25, // 25: fogsum.v1.Admin.RemoveCenterNode:output_type -> fogsum.v1.RemoveCenterNodeResponse
-	26, // 26: fogsum.v1.Admin.Backup:output_type -> fogsum.v1.BackupResponse
-	27, // 27: fogsum.v1.Admin.ConfirmBackup:output_type -> fogsum.v1.ConfirmBackupResponse
-	28, // 28: fogsum.v1.Admin.ImportOutcomes:output_type -> fogsum.v1.ImportOutcomesResponse
-	29, // 29: fogsum.v1.Admin.GetStatus:output_type -> fogsum.v1.GetStatusResponse
-	30, // 30: fogsum.v1.Admin.Explain:output_type -> fogsum.v1.ExplainResponse
-	31, // 31: fogsum.v1.Admin.FindMeter:output_type -> fogsum.v1.FindMeterResponse
-	16, // [16:32] is the sub-list for method output_type
-	0,  // [0:16] is the sub-list for method input_type
+	10, // 10: fogsum.v1.Admin.FinalizeUpgrade:input_type -> fogsum.v1.FinalizeUpgradeRequest
+	11, // 11: fogsum.v1.Admin.ListCapabilities:input_type -> fogsum.v1.ListCapabilitiesRequest
+	12, // 12: fogsum.v1.Admin.Backup:input_type -> fogsum.v1.BackupRequest
+	13, // 13: fogsum.v1.Admin.ConfirmBackup:input_type -> fogsum.v1.ConfirmBackupRequest
+	14, // 14: fogsum.v1.Admin.ImportOutcomes:input_type -> fogsum.v1.ImportOutcomesRequest
+	15, // 15: fogsum.v1.Admin.GetStatus:input_type -> fogsum.v1.GetStatusRequest
+	16, // 16: fogsum.v1.Admin.Explain:input_type -> fogsum.v1.ExplainRequest
+	17, // 17: fogsum.v1.Admin.FindMeter:input_type -> fogsum.v1.FindMeterRequest
+	18, // 18: fogsum.v1.Admin.GetRevision:output_type -> fogsum.v1.GetRevisionResponse
+	19, // 19: fogsum.v1.Admin.ApplyStream:output_type -> fogsum.v1.ApplyResponse
+	20, // 20: fogsum.v1.Admin.ListFogNodes:output_type -> fogsum.v1.ListFogNodesResponse
+	21, // 21: fogsum.v1.Admin.ListMeshes:output_type -> fogsum.v1.ListMeshesResponse
+	22, // 22: fogsum.v1.Admin.ListNeighborhoods:output_type -> fogsum.v1.ListNeighborhoodsResponse
+	23, // 23: fogsum.v1.Admin.ListRosters:output_type -> fogsum.v1.ListRostersResponse
+	24, // 24: fogsum.v1.Admin.ListEpochKeys:output_type -> fogsum.v1.ListEpochKeysResponse
+	25, // 25: fogsum.v1.Admin.ListTokens:output_type -> fogsum.v1.ListTokensResponse
+	26, // 26: fogsum.v1.Admin.AddCenterNode:output_type -> fogsum.v1.AddCenterNodeResponse
+	27, // 27: fogsum.v1.Admin.RemoveCenterNode:output_type -> fogsum.v1.RemoveCenterNodeResponse
+	28, // 28: fogsum.v1.Admin.FinalizeUpgrade:output_type -> fogsum.v1.FinalizeUpgradeResponse
+	29, // 29: fogsum.v1.Admin.ListCapabilities:output_type -> fogsum.v1.ListCapabilitiesResponse
+	30, // 30: fogsum.v1.Admin.Backup:output_type -> fogsum.v1.BackupResponse
+	31, // 31: fogsum.v1.Admin.ConfirmBackup:output_type -> fogsum.v1.ConfirmBackupResponse
+	32, // 32: fogsum.v1.Admin.ImportOutcomes:output_type -> fogsum.v1.ImportOutcomesResponse
+	33, // 33: fogsum.v1.Admin.GetStatus:output_type -> fogsum.v1.GetStatusResponse
+	34, // 34: fogsum.v1.Admin.Explain:output_type -> fogsum.v1.ExplainResponse
+	35, // 35: fogsum.v1.Admin.FindMeter:output_type -> fogsum.v1.FindMeterResponse
+	18, // [18:36] is the sub-list for method output_type
+	0,  // [0:18] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

@@ -30,6 +30,8 @@ const (
 	Admin_ListTokens_FullMethodName        = "/fogsum.v1.Admin/ListTokens"
 	Admin_AddCenterNode_FullMethodName     = "/fogsum.v1.Admin/AddCenterNode"
 	Admin_RemoveCenterNode_FullMethodName  = "/fogsum.v1.Admin/RemoveCenterNode"
+	Admin_FinalizeUpgrade_FullMethodName   = "/fogsum.v1.Admin/FinalizeUpgrade"
+	Admin_ListCapabilities_FullMethodName  = "/fogsum.v1.Admin/ListCapabilities"
 	Admin_Backup_FullMethodName            = "/fogsum.v1.Admin/Backup"
 	Admin_ConfirmBackup_FullMethodName     = "/fogsum.v1.Admin/ConfirmBackup"
 	Admin_ImportOutcomes_FullMethodName    = "/fogsum.v1.Admin/ImportOutcomes"
@@ -56,6 +58,9 @@ type AdminClient interface {
 	ListTokens(ctx context.Context, in *rpc.ListTokensRequest, opts ...grpc.CallOption) (*rpc.ListTokensResponse, error)
 	AddCenterNode(ctx context.Context, in *rpc.AddCenterNodeRequest, opts ...grpc.CallOption) (*rpc.AddCenterNodeResponse, error)
 	RemoveCenterNode(ctx context.Context, in *rpc.RemoveCenterNodeRequest, opts ...grpc.CallOption) (*rpc.RemoveCenterNodeResponse, error)
+	// FinalizeUpgrade raises the cluster version, unless a node may lack support for it.
+	FinalizeUpgrade(ctx context.Context, in *rpc.FinalizeUpgradeRequest, opts ...grpc.CallOption) (*rpc.FinalizeUpgradeResponse, error)
+	ListCapabilities(ctx context.Context, in *rpc.ListCapabilitiesRequest, opts ...grpc.CallOption) (*rpc.ListCapabilitiesResponse, error)
 	// Backup sends a consistent copy of the ledger. The concatenated chunks are
 	// the file that `fogsum center restore` reads.
 	Backup(ctx context.Context, in *rpc.BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[rpc.BackupResponse], error)
@@ -198,6 +203,26 @@ func (c *adminClient) RemoveCenterNode(ctx context.Context, in *rpc.RemoveCenter
 	return out, nil
 }
 
+func (c *adminClient) FinalizeUpgrade(ctx context.Context, in *rpc.FinalizeUpgradeRequest, opts ...grpc.CallOption) (*rpc.FinalizeUpgradeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(rpc.FinalizeUpgradeResponse)
+	err := c.cc.Invoke(ctx, Admin_FinalizeUpgrade_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) ListCapabilities(ctx context.Context, in *rpc.ListCapabilitiesRequest, opts ...grpc.CallOption) (*rpc.ListCapabilitiesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(rpc.ListCapabilitiesResponse)
+	err := c.cc.Invoke(ctx, Admin_ListCapabilities_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) Backup(ctx context.Context, in *rpc.BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[rpc.BackupResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Admin_ServiceDesc.Streams[3], Admin_Backup_FullMethodName, cOpts...)
@@ -285,6 +310,9 @@ type AdminServer interface {
 	ListTokens(context.Context, *rpc.ListTokensRequest) (*rpc.ListTokensResponse, error)
 	AddCenterNode(context.Context, *rpc.AddCenterNodeRequest) (*rpc.AddCenterNodeResponse, error)
 	RemoveCenterNode(context.Context, *rpc.RemoveCenterNodeRequest) (*rpc.RemoveCenterNodeResponse, error)
+	// FinalizeUpgrade raises the cluster version, unless a node may lack support for it.
+	FinalizeUpgrade(context.Context, *rpc.FinalizeUpgradeRequest) (*rpc.FinalizeUpgradeResponse, error)
+	ListCapabilities(context.Context, *rpc.ListCapabilitiesRequest) (*rpc.ListCapabilitiesResponse, error)
 	// Backup sends a consistent copy of the ledger. The concatenated chunks are
 	// the file that `fogsum center restore` reads.
 	Backup(*rpc.BackupRequest, grpc.ServerStreamingServer[rpc.BackupResponse]) error
@@ -335,6 +363,12 @@ func (UnimplementedAdminServer) AddCenterNode(context.Context, *rpc.AddCenterNod
 }
 func (UnimplementedAdminServer) RemoveCenterNode(context.Context, *rpc.RemoveCenterNodeRequest) (*rpc.RemoveCenterNodeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RemoveCenterNode not implemented")
+}
+func (UnimplementedAdminServer) FinalizeUpgrade(context.Context, *rpc.FinalizeUpgradeRequest) (*rpc.FinalizeUpgradeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FinalizeUpgrade not implemented")
+}
+func (UnimplementedAdminServer) ListCapabilities(context.Context, *rpc.ListCapabilitiesRequest) (*rpc.ListCapabilitiesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListCapabilities not implemented")
 }
 func (UnimplementedAdminServer) Backup(*rpc.BackupRequest, grpc.ServerStreamingServer[rpc.BackupResponse]) error {
 	return status.Error(codes.Unimplemented, "method Backup not implemented")
@@ -530,6 +564,42 @@ func _Admin_RemoveCenterNode_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_FinalizeUpgrade_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(rpc.FinalizeUpgradeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).FinalizeUpgrade(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_FinalizeUpgrade_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).FinalizeUpgrade(ctx, req.(*rpc.FinalizeUpgradeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_ListCapabilities_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(rpc.ListCapabilitiesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ListCapabilities(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ListCapabilities_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ListCapabilities(ctx, req.(*rpc.ListCapabilitiesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_Backup_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(rpc.BackupRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -665,6 +735,14 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RemoveCenterNode",
 			Handler:    _Admin_RemoveCenterNode_Handler,
+		},
+		{
+			MethodName: "FinalizeUpgrade",
+			Handler:    _Admin_FinalizeUpgrade_Handler,
+		},
+		{
+			MethodName: "ListCapabilities",
+			Handler:    _Admin_ListCapabilities_Handler,
 		},
 		{
 			MethodName: "ConfirmBackup",
