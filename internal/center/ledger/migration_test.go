@@ -48,6 +48,7 @@ func (h releaseHistory) openCenter(appliedCount int) *centertest.Center {
 	return centertest.NewCenter(store)
 }
 
+// releases have ledger formats before cluster version 4.
 var releases = []string{"48555e2", "cd17f01", "511d4af", "f674837"}
 
 // selectHistory returns the records that an upgrade must not change: frozen sets, rosters,
@@ -87,7 +88,7 @@ func TestRecordsOfEveryReleaseAreConvertedWhole(t *testing.T) {
 
 // A crash can leave any number of entries unapplied, of any kind.
 func TestNodesUpgradedAtAnyLogIndexAgreeWithTheRelease(t *testing.T) {
-	for _, commit := range releases {
+	for _, commit := range append(releases, "f674837-changes") {
 		for number, history := range readReleaseHistories(commit) {
 			t.Run(fmt.Sprint(commit, "/", number), func(t *testing.T) {
 				t.Parallel()

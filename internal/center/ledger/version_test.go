@@ -1,8 +1,12 @@
 package ledger_test
 
 import (
+	"fmt"
+	"maps"
 	"strings"
 	"testing"
+
+	"github.com/google/go-cmp/cmp"
 
 	"fogsum.example/fogsum/internal/center/centertest"
 	"fogsum.example/fogsum/internal/center/ledger"
@@ -37,5 +41,40 @@ func TestOnlyTheFinalizationRaisesTheVersion(t *testing.T) {
 	}
 	if err := centertest.NewCenter(c.Store).Ledger().GetState().RequireVersion(clusterversion.V5, "x"); err != nil {
 		t.Error(err)
+	}
+}
+
+// In a rolling upgrade, nodes of both releases apply one log, and exchange snapshots.
+func TestVersion4EntriesHaveTheEffectOfTheRelease(t *testing.T) {
+	for number, history := range readReleaseHistories("20d2da5b") {
+		t.Run(fmt.Sprint(number), func(t *testing.T) {
+			t.Parallel()
+			c := history.openCenter(0)
+			for index, entry := range history.Log {
+				c.CommitEntry(entry)
+				if expected, isStored := history.Stores[index+1]; isStored {
+					if diff := cmp.Diff(expected, dumpStore(c.Store)); diff != "" {
+						t.Fatalf("the records differ from the release's after %d entries (-expected +actual):\n%s",
+							index+1, diff)
+					}
+					c = history.openCenter(index + 1)
+				}
+			}
+		})
+	}
+}
+
+func TestFinalizationKeepsTheHistoryOfTheRelease(t *testing.T) {
+	for _, history := range readReleaseHistories("20d2da5b") {
+		for appliedCount, stored := range history.Stores {
+			c := history.openCenter(appliedCount)
+			c.SetClock(c.Ledger().GetState().Metadata.LatestInterval+1, 0)
+			before := history.openCenter(appliedCount)
+			c.FinalizeUpgrade()
+			checkTransition(t, before, c)
+			if !maps.Equal(selectHistory(stored), selectHistory(dumpStore(c.Store))) {
+				t.Errorf("the finalization after %d entries changed a frozen set, roster or outcome", appliedCount)
+			}
+		}
 	}
 }
