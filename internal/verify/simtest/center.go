@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"strings"
 
 	"fogsum.example/fogsum/internal/center/clock"
 	"fogsum.example/fogsum/internal/center/consensus"
@@ -11,6 +12,7 @@ import (
 	"fogsum.example/fogsum/internal/center/consensus/memnode"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/center/service"
+	"fogsum.example/fogsum/internal/protocol/clusterversion"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
@@ -38,6 +40,7 @@ type observedLedger struct {
 }
 
 func (l observedLedger) Apply(tx consensus.Transaction, index uint64, entry []byte) (any, error) {
+	l.node.checkSupport(clusterversion.Version(entry[0]))
 	result, err := l.Ledger.Apply(tx, index, entry)
 	if err == nil {
 		l.node.sim.observeLogEntry(l.node, tx, index, entry, result.(*ledger.Result))
@@ -134,7 +137,12 @@ func (c *centerNode) serveExchange(
 	propose := func(err error) {
 		var entry []byte
 		if err == nil {
-			entry = requireValue(c.service.Prepare(c.raft.Reader(), fog, request, c.clock.Now()))
+			entry, err = c.service.Prepare(c.raft.Reader(), fog, request, c.clock.Now())
+			if err != nil && c.sim.HasUpgrade && strings.Contains(err.Error(), "upgrade this node") {
+				c.sim.counts["outdated_fog_refusals"]++
+			} else {
+				requireNoError(err)
+			}
 		}
 		if entry != nil {
 			err = c.raft.Propose(entry, finish)

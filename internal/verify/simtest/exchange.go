@@ -34,6 +34,9 @@ func (f *fogNode) startExchange(exchange node.Exchange) {
 	}
 	if exchange.Request.Incarnation == 0 {
 		exchange.Request.RegistrationNonce = s.random.Uint64()
+		if f.isOutdated {
+			exchange.Request.Version = ""
+		}
 	}
 	for _, operation := range exchange.Request.Operations {
 		if freeze := operation.GetFreeze(); freeze != nil {
@@ -96,6 +99,9 @@ func (c *exchangeCall) handleRefusal() {
 func (c *exchangeCall) finishCall(response *rpc.ExchangeResponse) {
 	if f := c.caller; c.isPending() {
 		c.isFinished = true
+		if response != nil && f.isOutdated {
+			response.ClusterVersion = 0
+		}
 		f.observeResponse(response)
 		f.handleInput(func() { f.machine.HandleExchange(c.ID, response) })
 	}

@@ -68,7 +68,9 @@ type Plan struct {
 	KeepsPorts bool
 	// SkipsReceiptChecks is for runs in which reading the disks at each receipt is too slow.
 	SkipsReceiptChecks bool
-	Changes            []Change
+	// HasUpgrade starts the servers with the previous release, and upgrades them among the other faults.
+	HasUpgrade bool
+	Changes    []Change
 }
 
 // Link describes a class of network links.
@@ -118,6 +120,7 @@ func DrawPlan(seed uint64) Plan {
 	default:
 		p.drawMixedFaults(random)
 	}
+	p.HasUpgrade = p.EpisodeCount > 0 && !p.HasHealthyMajority && drawChance(random, 10)
 	return p
 }
 

@@ -25,6 +25,8 @@ type process struct {
 	endpoint int
 
 	isRunning bool
+	// isOutdated means that a server runs the previous release. See upgrade.go.
+	isOutdated bool
 	// startCount invalidates the callbacks of earlier runs of the program.
 	startCount           int
 	startedAt            time.Duration
@@ -38,7 +40,7 @@ type process struct {
 func (s *simulation) newProcess(tier string, index, endpoint int, implementation program) process {
 	return process{
 		sim: s, program: implementation, name: fmt.Sprint(tier, index), endpoint: endpoint,
-		clockSkew: drawSignedDuration(s.random, s.MaxClockSkew),
+		clockSkew: drawSignedDuration(s.random, s.MaxClockSkew), isOutdated: s.HasUpgrade && s.history.state == nil,
 	}
 }
 

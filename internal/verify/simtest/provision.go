@@ -43,6 +43,9 @@ func (s *simulation) provisionServers() {
 	s.createDeployment()
 	s.bootstrapCenters()
 	s.startCenters()
+	if s.HasUpgrade {
+		s.commitOutdatedEntry()
+	}
 	for range min(s.MeshCount, len(s.MeterCounts)) {
 		s.addMesh()
 	}

@@ -83,6 +83,7 @@ type simulation struct {
 	meters        []*meterNode
 	operator      operator
 	history       history
+	upgrade       upgrade
 	// armedEpisodes holds the number of fault episodes that wait for each trigger.
 	armedEpisodes [triggerCount]int
 }
@@ -110,6 +111,7 @@ func (s *simulation) runToEnd() Result {
 		s.provisionCluster()
 		s.scheduleChanges(s.Changes)
 		s.scheduleEpisodes()
+		s.scheduleUpgrade()
 		s.scheduleChecks()
 		s.runUntil(s.getHealTime())
 		s.tracef("all faults have healed")
