@@ -32,6 +32,8 @@ const (
 type trial struct {
 	*testing.T
 	directory, searchPath string
+	// timeout bounds each script.
+	timeout time.Duration
 	// replacer moves the addresses to a loopback subnet that no other run uses.
 	replacer *strings.Replacer
 }
@@ -84,7 +86,7 @@ func newTrialWithProgram(t *testing.T, programDirectory string) *trial {
 	subnet := fmt.Sprintf("127.%d.%d.", 100+reservation.Blocks[0]/256, reservation.Blocks[0]%256)
 	result := &trial{
 		T: t, directory: t.TempDir(), searchPath: programDirectory + ":" + scriptDirectory + ":" + os.Getenv("PATH"),
-		replacer: strings.NewReplacer("127.0.74.", subnet, "192.0.2.", subnet),
+		replacer: strings.NewReplacer("127.0.74.", subnet, "192.0.2.", subnet), timeout: scriptTimeout,
 	}
 	t.Cleanup(result.logNodesOnFailure)
 	return result
@@ -106,7 +108,7 @@ func (t *trial) logNodesOnFailure() {
 // processes that it leaves running are killed when the test ends.
 func (t *trial) runScript(script string) string {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), scriptTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), t.timeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, "bash", "-euc", t.replacer.Replace(script))
 	command.Dir, command.Env = t.directory, append(os.Environ(), "PATH="+t.searchPath)

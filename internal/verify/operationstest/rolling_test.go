@@ -1,0 +1,92 @@
+//go:build linux
+
+package operationstest
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+)
+
+// previousRelease is the commit from which a cluster upgrades without a stop.
+const previousRelease = "20d2da5b"
+
+var upgradeSeed = flag.Uint64("upgrade-seed", 1, "seed of the order of the restarts in TestRollingUpgrade")
+
+// buildPreviousRelease returns a directory with the fogsum and the fogsum-trial of previousRelease.
+func buildPreviousRelease(t *testing.T) string {
+	directory := filepath.Join(buildDirectory, previousRelease)
+	schemetest.Must(0, os.MkdirAll(directory, 0o700))
+	command := exec.Command("bash", "-euo", "pipefail", "-c",
+		`git -C "$1" archive "$2" | tar -x -C "$3"; go build -C "$3" -trimpath -o deploy/ ./cmd/fogsum`,
+		"bash", repositoryRoot, previousRelease, directory)
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Fatalf("build %s, which needs the repository's history: %v\n%s", previousRelease, err, output)
+	}
+	syscall.Sync()
+	return filepath.Join(directory, "deploy")
+}
+
+// TestRollingUpgrade upgrades every node and meter, rolls back every node and some meters, upgrades again and
+// finalizes, in a random order. Meters report, and operators of both releases read and write, throughout.
+func TestRollingUpgrade(test *testing.T) {
+	programDirectory := buildProgram(test, "default")
+	previousDirectory := buildPreviousRelease(test)
+	t := newTrialWithProgram(test, programDirectory)
+	t.timeout = 15 * time.Minute
+
+	metersByNeighborhood := map[string][]string{"elm": listMeters("elm", 10), "oak": listMeters("oak", 10)}
+	nodes := []string{"center-0", "center-1", "center-2", "fog-0", "fog-1", "fog-2"}
+	random := rand.New(rand.NewPCG(*upgradeSeed, 0))
+	shuffleWithNodes := func(meters ...[]string) string {
+		names := slices.Concat(append(meters, nodes)...)
+		random.Shuffle(len(names), func(a, b int) { names[a], names[b] = names[b], names[a] })
+		return strings.Join(names, " ")
+	}
+	// oak-1 to oak-3 end on the previous release.
+	t.Log(t.runScript(fmt.Sprintf("previous=%q\nupgrade_order=(%s)\nrollback_order=(%s)\nfinal_order=(%s)\n%s",
+		previousDirectory, shuffleWithNodes(metersByNeighborhood["elm"], listMeters("oak", 4)),
+		shuffleWithNodes(listMeters("oak", 4)), shuffleWithNodes(listMeters("oak", 10, 1, 2, 3)),
+		t.readFile("testdata/rolling.sh"))))
+
+	const interval, deadline = 15 * time.Second, 14 * time.Second
+	readInterval := func(name string) uint32 {
+		text := strings.TrimSpace(string(t.readFile(filepath.Join(t.directory, name))))
+		return uint32(schemetest.Must(time.Parse(time.RFC3339, text)).Unix() / int64(interval/time.Second))
+	}
+	totals, lastInterval := t.indexExport("final.jsonl")
+	firstInterval := readInterval("first-start")
+	if lastInterval < firstInterval+4 {
+		t.Fatalf("the export has the intervals %d to %d, expected at least 5", firstInterval, lastInterval)
+	}
+	if pending := totals[totalKey{"ash", readInterval("pending-start")}]; len(pending.Included) != 10 {
+		t.Errorf("the total that was pending during the upgrade includes %v, expected 10 meters", pending.Included)
+	}
+	var maxLatency time.Duration
+	missingCount := 0
+	for number := firstInterval; number <= lastInterval; number++ {
+		t.checkTotal(totalKey{"ash", number}, totals[totalKey{"ash", number}], listMeters("ash", 10))
+		for neighborhood, meters := range metersByNeighborhood {
+			key := totalKey{neighborhood, number}
+			total := totals[key]
+			t.checkTotal(key, total, meters)
+			latency := total.SettledAt.Sub(total.Start.Add(interval))
+			if maxLatency = max(maxLatency, latency); latency > deadline {
+				t.Errorf("%v was published %s after its close, expected at most %s", key, latency, deadline)
+			}
+			missingCount += len(meters) - len(total.Included)
+		}
+	}
+	t.Logf("elm and oak have %d totals, the slowest after %s, with %d readings missing",
+		2*(lastInterval-firstInterval+1), maxLatency, missingCount)
+}
