@@ -9,6 +9,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"fogsum.example/fogsum/cmd/internal/cli"
+	"fogsum.example/fogsum/internal/center/site"
 	"fogsum.example/fogsum/internal/operator/admin"
 	"fogsum.example/fogsum/internal/platform/table"
 	"fogsum.example/fogsum/internal/protocol/rpc"
@@ -29,8 +30,8 @@ func init() {
 				count, err := call.client.ExportRoutes(call.Context(), call.arguments[0])
 				return call.confirmf(err, "Route files written to %s: %d.", call.arguments[0], count)
 			}),
-		newNeighborhoodUpdateCommand(), newNeighborhoodRenameCommand(), newNeighborhoodMergeCommand(),
-		newNeighborhoodCloseCommand()))
+		newNeighborhoodUpdateCommand(), newNeighborhoodRenameCommand(), newNeighborhoodWithdrawCommand(),
+		newNeighborhoodMergeCommand(), newNeighborhoodCloseCommand()))
 }
 
 func newNeighborhoodUpdateCommand() *cobra.Command {
@@ -72,36 +73,71 @@ that it has had. Signatures keep covering its permanent ID, which is its first n
 	})
 }
 
+func newNeighborhoodWithdrawCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "withdraw NEIGHBORHOOD --field FIELD --from TIME",
+		Short: "Withdraw a scheduled change of a neighborhood's name, feeder or substation",
+		Args:  cobra.ExactArgs(1),
+	}
+	field := command.Flags().String("field", "", "name, feeder or substation")
+	from := command.Flags().String("from", "", "the `time` of the change, as fogsum neighborhood show lists it")
+	cobra.CheckErr(errors.Join(command.MarkFlagRequired("field"), command.MarkFlagRequired("from")))
+	isForced := addForceFlag(command)
+	return addOperatorFlags(command, func(call operatorCall) error {
+		firstInterval, err := parseFirstInterval(call, *from)
+		if err != nil {
+			return err
+		}
+		call.client.ForcesPlacement = *isForced
+		warnings, err := call.client.WithdrawSiteChange(call.Context(), call.arguments[0], site.Field(*field),
+			firstInterval)
+		if err != nil {
+			return err
+		}
+		return printSites(call, warnings)
+	})
+}
+
 // addSiteFlags gives command a --from flag, and returns the function that applies a
 // change from that time on and prints the result.
 func addSiteFlags(command *cobra.Command) func(operatorCall, *rpc.SiteChange, func(string) error) error {
 	from := command.Flags().String("from", "",
 		"a `time` (UTC unless it has an offset) or a delay such as 48h (default: the start of the open interval)")
-	return func(call operatorCall, change *rpc.SiteChange, askConfirmation func(string) error) error {
+	return func(call operatorCall, change *rpc.SiteChange, askConfirmation func(string) error) (err error) {
 		for _, name := range []*string{&change.Name, &change.Feeder, &change.Substation} {
 			*name = norm.NFC.String(*name)
 		}
 		if change.Name+change.Feeder+change.Substation == "" {
 			return errors.New("the new name is empty")
 		}
-		if timing := call.client.Deployment.Timing; *from != "" {
-			instant, err := parseFromFlag(*from)
-			if err != nil {
+		if *from != "" {
+			if change.FirstInterval, err = parseFirstInterval(call, *from); err != nil {
 				return err
 			}
-			change.FirstInterval = max(1, timing.IntervalAt(instant.Add(timing.Interval-1)))
 		}
 		warnings, err := call.client.ChangeSite(call.Context(), call.arguments[0], change, askConfirmation)
 		if err != nil {
 			return err
 		}
-		admin.WriteWarnings(call.ErrOrStderr(), warnings)
-		description, err := call.client.DescribeNeighborhood(call.Context(), call.arguments[0])
-		if err != nil {
-			return err
-		}
-		return description.WriteText(call.OutOrStdout())
+		return printSites(call, warnings)
 	}
+}
+
+// printSites prints warnings, and describes the neighborhood that call has changed.
+func printSites(call operatorCall, warnings []string) error {
+	admin.WriteWarnings(call.ErrOrStderr(), warnings)
+	description, err := call.client.DescribeNeighborhood(call.Context(), call.arguments[0])
+	if err != nil {
+		return err
+	}
+	return description.WriteText(call.OutOrStdout())
+}
+
+// parseFirstInterval returns the first interval that starts at or after the --from flag.
+func parseFirstInterval(call operatorCall, from string) (uint32, error) {
+	instant, err := parseFromFlag(from)
+	timing := call.client.Deployment.Timing
+	return max(1, timing.IntervalAt(instant.Add(timing.Interval-1))), err
 }
 
 // parseFromFlag accepts a time or a delay.

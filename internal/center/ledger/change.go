@@ -32,6 +32,9 @@ func (u *update) applyChange(change *rpc.ApplyRequest, findEarliestChange func(*
 	if err := u.putNeighborhoods(change.Neighborhoods, change.SiteChanges); err != nil {
 		return err
 	}
+	if err := applyEach(change.SiteWithdrawals, u.withdrawSiteChange); err != nil {
+		return err
+	}
 	if err := u.putRosters(change.Rosters, findEarliestChange); err != nil {
 		return err
 	}

@@ -1,6 +1,8 @@
 package ledger
 
 // Invariants:
+//   - A field has the value of its last entry up to an interval. A SiteChange always sets its entries, and only a
+//     SiteWithdrawal deletes one, so the order of commands for different times does not matter.
 //   - The site of an interval that has an outcome never changes.
 //   - An ID or a name, past or scheduled, belongs to one neighborhood.
 
@@ -12,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fogsum.example/fogsum/internal/center/site"
+	"fogsum.example/fogsum/internal/protocol/clusterversion"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
@@ -47,52 +50,50 @@ func (u *update) changeSite(change *rpc.SiteChange) error {
 	}
 	earliest := u.Metadata.LatestInterval + 1
 	change.FirstInterval = cmp.Or(change.FirstInterval, max(u.timing.IntervalAt(u.now), earliest))
-	if change.FirstInterval < earliest {
-		return Rejectf("neighborhood %q: settled totals never change, so the earliest possible time is %s",
-			group.Id, u.timing.StartTime(earliest).Format(time.RFC3339))
+	if err := u.checkSiteUnsettled(group, change.FirstInterval); err != nil {
+		return err
 	}
 	group = group.clone()
-	if u.Metadata.FormatVersion > 3 {
-		group.withdrawFields(change, earliest)
+	if u.Metadata.FormatVersion == 4 {
+		group.inferFormat4Withdrawal(change, earliest)
 	}
 	u.insertSiteChange(group, change)
 	u.storeGroup(group)
 	return nil
 }
 
-// withdrawFields clears, in change and in the stored change of its interval, each field that change sets back to
-// the previous value. Otherwise that field would undo any change that precedes it. Another field with the previous
-// value is kept, because it may postpone a change from the interval earliest on.
-func (g *Group) withdrawFields(change *rpc.SiteChange, earliest uint32) {
-	index := slices.IndexFunc(g.SiteChanges, func(stored *rpc.SiteChange) bool {
-		return stored.FirstInterval == change.FirstInterval
-	})
-	if index <= 0 {
-		return
+func (u *update) withdrawSiteChange(withdrawal *rpc.SiteWithdrawal) error {
+	if !u.HasVersion(clusterversion.V5) {
+		return nil // A node of version 4 does not know the field.
 	}
-	stored, history := g.SiteChanges[index], site.BuildHistory(g.SiteChanges)
-	// Without a withdrawn change before it, an equal change is a repeated command, and no withdrawal of a return.
-	wasWithdrawn, followsWithdrawal := isWithdrawn(stored), slices.ContainsFunc(g.SiteChanges[1:index], isWithdrawn)
-	withdrawField := func(value, storedValue *string, getField func(*site.Site) string) {
-		if *value == "" || *value != getField(history.FindSite(change.FirstInterval-1)) {
-			return
-		}
-		mayPostpone := slices.ContainsFunc(history, func(s site.Site) bool {
-			return earliest <= s.FirstInterval && s.FirstInterval < change.FirstInterval &&
-				getField(history.FindSite(s.FirstInterval-1)) != *value
-		})
-		if *storedValue != "" && *storedValue != *value ||
-			!mayPostpone && (wasWithdrawn || followsWithdrawal && *storedValue == *value) {
-			*value, *storedValue = "", ""
-		}
+	group := u.GetGroup(withdrawal.Neighborhood)
+	if group == nil {
+		return Rejectf("site_withdrawals: neighborhood %d does not exist", withdrawal.Neighborhood)
 	}
-	withdrawField(&change.Name, &stored.Name, func(s *site.Site) string { return s.Name })
-	withdrawField(&change.Feeder, &stored.Feeder, func(s *site.Site) string { return s.Feeder })
-	withdrawField(&change.Substation, &stored.Substation, func(s *site.Site) string { return s.Substation })
+	field := site.Field(withdrawal.Field)
+	if err := field.Validate(); err != nil {
+		return Rejectf("site_withdrawals: %v", err)
+	}
+	remaining, isFound := site.Withdraw(u.ListSiteChanges(group), field, withdrawal.FirstInterval)
+	if !isFound {
+		return nil
+	}
+	if err := u.checkSiteUnsettled(group, withdrawal.FirstInterval); err != nil {
+		return err
+	}
+	group = group.clone()
+	group.SiteChanges = remaining
+	u.Metadata.DirectoryRevision++
+	u.storeGroup(group)
+	return nil
 }
 
-func isWithdrawn(stored *rpc.SiteChange) bool {
-	return stored.Name+stored.Feeder+stored.Substation == "" && !stored.ClearsFeeder
+func (u *update) checkSiteUnsettled(group *Group, firstInterval uint32) error {
+	if earliest := u.Metadata.LatestInterval + 1; firstInterval < earliest {
+		return Rejectf("neighborhood %q: settled totals never change, so the earliest possible time is %s",
+			group.Id, u.timing.StartTime(earliest).Format(time.RFC3339))
+	}
+	return nil
 }
 
 func validateSiteChange(group *Group, change *rpc.SiteChange) error {

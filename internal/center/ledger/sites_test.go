@@ -2,14 +2,15 @@ package ledger_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
 	"fogsum.example/fogsum/internal/center/centertest"
 	"fogsum.example/fogsum/internal/center/site"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/operator/admin"
 	"fogsum.example/fogsum/internal/protocol/rpc"
-	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 func TestSiteChangesAccumulateInOrderOfTime(t *testing.T) {
@@ -44,81 +45,108 @@ func TestSiteChangesAccumulateInOrderOfTime(t *testing.T) {
 	checkReload(t, c)
 }
 
-func TestWithdrawnSiteChangeUndoesNoLaterOne(t *testing.T) {
-	c := centertest.NewProvisionedCenter(centertest.NewSpec(0, 20))
-	for _, change := range []*rpc.SiteChange{
-		{FirstInterval: 200, Name: "Birch", Feeder: "f2", Substation: "s2"},
-		{FirstInterval: 200, Name: "n0", Feeder: "f0"},
-		{FirstInterval: 300, Feeder: "f2"},
-		{FirstInterval: 300, Feeder: "f0"},
-		{FirstInterval: 300, Feeder: "f0"}, // A repeated withdrawal.
-		{FirstInterval: 150, Name: "Cedar", Feeder: "f3", Substation: "s3"},
-	} {
-		schemetest.Must(c.CommitChange(&rpc.ApplyRequest{SiteChanges: []*rpc.SiteChange{change}}))
-	}
-	expected := site.Site{Name: "Cedar", Feeder: "f3", Substation: "s2"}
-	if actual := findSite(c, 300); actual != expected {
-		t.Errorf("the site is %v, expected %v", actual, expected)
-	}
-	checkReload(t, c)
+func makeSiteChange(entry site.Entry) *rpc.ApplyRequest {
+	change := &rpc.SiteChange{FirstInterval: entry.FirstInterval}
+	values := map[site.Field]*string{"name": &change.Name, "feeder": &change.Feeder, "substation": &change.Substation}
+	*values[entry.Field] = entry.Value
+	return &rpc.ApplyRequest{SiteChanges: []*rpc.SiteChange{change}}
 }
 
-func TestPostponedSiteChangeIsKept(t *testing.T) {
-	c := centertest.NewProvisionedCenter(centertest.NewSpec(0, 20))
-	for _, change := range []*rpc.SiteChange{
-		{FirstInterval: 150, Name: "Birch", Feeder: "f2"},
-		{FirstInterval: 200, Name: "Birch"},
-		{FirstInterval: 200, Feeder: "f2"},
-		{FirstInterval: 200, Feeder: "f2"},
-		{FirstInterval: 150, Name: "n0", Feeder: "f0"},
-	} {
-		schemetest.Must(c.CommitChange(&rpc.ApplyRequest{SiteChanges: []*rpc.SiteChange{change}}))
-	}
-	if actual := findSite(c, 200); actual.Name != "Birch" || actual.Feeder != "f2" {
-		t.Errorf("the site is %v, expected Birch on f2", actual)
+func makeSiteWithdrawal(field site.Field, firstInterval uint32) *rpc.ApplyRequest {
+	return &rpc.ApplyRequest{
+		SiteWithdrawals: []*rpc.SiteWithdrawal{{FirstInterval: firstInterval, Field: string(field)}},
 	}
 }
 
-func TestReturnOfATemporarySiteChangeCanBeWithdrawnOrPostponed(t *testing.T) {
-	for expected, changes := range map[string][]*rpc.SiteChange{
-		"f3": {
-			{FirstInterval: 150, Feeder: "f0"}, {FirstInterval: 200, Feeder: "f0"}, {FirstInterval: 140, Feeder: "f3"},
-		},
-		"f0": {
-			{FirstInterval: 300, Feeder: "f0"}, {FirstInterval: 300, Feeder: "f0"}, {FirstInterval: 200, Feeder: "f2"},
-		},
-	} {
-		temporary := []*rpc.SiteChange{{FirstInterval: 150, Feeder: "f2"}, {FirstInterval: 200, Feeder: "f0"}}
-		if actual := findFeederAfter(append(temporary, changes...)...); actual != expected {
-			t.Errorf("the feeder is %q, expected %q", actual, expected)
-		}
-	}
-}
-
-// findFeederAfter returns the feeder of interval 300 after changes.
-func findFeederAfter(changes ...*rpc.SiteChange) string {
-	c := centertest.NewProvisionedCenter(centertest.NewSpec(0, 20))
-	schemetest.Must(c.CommitChange(&rpc.ApplyRequest{SiteChanges: changes}))
-	return findSite(c, 300).Feeder
-}
-
-func TestRepeatedReturnBeforeItsTemporarySiteChangeIsKept(t *testing.T) {
-	actual := findFeederAfter(&rpc.SiteChange{FirstInterval: 200, Feeder: "f0"},
-		&rpc.SiteChange{FirstInterval: 200, Feeder: "f0"}, &rpc.SiteChange{FirstInterval: 150, Feeder: "f2"})
-	if actual != "f0" {
-		t.Errorf("the feeder is %q, expected f0", actual)
-	}
-}
-
-// The third change equals the repeated withdrawal of TestWithdrawnSiteChangeUndoesNoLaterOne.
 func TestReturnAtTheTimeOfAWithdrawnSiteChangeIsKept(t *testing.T) {
-	knownbug.Expect(t, "repeated-return-dropped", `feeder is "f2"`, func() error {
-		actual := findFeederAfter(&rpc.SiteChange{FirstInterval: 200, Feeder: "f3"},
-			&rpc.SiteChange{FirstInterval: 200, Feeder: "f0"}, &rpc.SiteChange{FirstInterval: 200, Feeder: "f0"},
-			&rpc.SiteChange{FirstInterval: 150, Feeder: "f2"})
-		if actual != "f0" {
-			return fmt.Errorf("the feeder is %q, expected f0", actual)
+	c := centertest.NewProvisionedCenter(centertest.NewSpec(0, 20))
+	setFeeder := func(firstInterval uint32, feeder string) *rpc.ApplyRequest {
+		return makeSiteChange(site.Entry{FirstInterval: firstInterval, Field: site.FieldFeeder, Value: feeder})
+	}
+	for _, request := range []*rpc.ApplyRequest{
+		setFeeder(200, "f3"), makeSiteWithdrawal(site.FieldFeeder, 200), setFeeder(200, "f0"), setFeeder(150, "f2"),
+	} {
+		schemetest.Must(c.CommitChange(request))
+	}
+	if during, after := findSite(c, 199).Feeder, findSite(c, 200).Feeder; during != "f2" || after != "f0" {
+		t.Errorf("the feeders are %q and %q, expected f2 and f0", during, after)
+	}
+}
+
+func TestInvalidSiteWithdrawalIsRejected(t *testing.T) {
+	c := centertest.NewProvisionedCenter(centertest.NewSpec(0, 20))
+	for expectedError, withdrawal := range map[string]*rpc.SiteWithdrawal{
+		"does not exist":              {Neighborhood: 9, FirstInterval: 200, Field: "name"},
+		"expected one of":             {FirstInterval: 200, Field: "Feeder"},
+		"settled totals never change": {Field: "feeder"},
+	} {
+		_, err := c.CommitChange(&rpc.ApplyRequest{SiteWithdrawals: []*rpc.SiteWithdrawal{withdrawal}})
+		if !strings.Contains(fmt.Sprint(err), expectedError) {
+			t.Errorf("withdrawal %v: error is %v, expected %q", withdrawal, err, expectedError)
 		}
-		return nil
-	})
+	}
+}
+
+// siteModel maps a field and a first interval to a value.
+type siteModel map[site.Field]map[uint32]string
+
+func (m siteModel) findValue(field site.Field, interval uint32) string {
+	for m[field][interval] == "" {
+		interval--
+	}
+	return m[field][interval]
+}
+
+// Each sequence has changes, withdrawals, retries and settled totals, before and after the finalization of version 5.
+func TestRandomSiteCommandsMatchAMap(t *testing.T) {
+	const firstInterval, windowSize, stepCount = 100, 6, 60
+	for seed := range uint64(40) {
+		random, c := rand.New(rand.NewPCG(seed, 39)), centertest.NewUnfinalizedCenter(centertest.NewSpec(0, 5))
+		c.LeadMesh(0, 0, 1, 2)
+		publishAtClose(c, firstInterval)
+		model := siteModel{"name": {0: "n0"}, "feeder": {0: "f0"}, "substation": {0: "fog0"}}
+		settled, finalizationStep := uint32(firstInterval), random.IntN(stepCount)
+		for step := range stepCount {
+			if step == finalizationStep {
+				c.FinalizeUpgrade()
+			} else if random.IntN(15) == 0 {
+				settled++
+				publishAtClose(c, settled)
+			}
+			entry := site.Entry{
+				FirstInterval: settled + random.Uint32N(windowSize),
+				Field:         []site.Field{"name", "feeder", "feeder", "substation"}[random.IntN(4)],
+			}
+			isWithdrawal, isAllowed := random.IntN(3) == 0, entry.FirstInterval > settled
+			request := makeSiteWithdrawal(entry.Field, entry.FirstInterval)
+			if isWithdrawal {
+				isAllowed = step >= finalizationStep && (isAllowed || model[entry.Field][entry.FirstInterval] == "")
+			} else {
+				entry.Value = []string{model[entry.Field][0], "x", "y"}[random.IntN(3)]
+				request = makeSiteChange(entry)
+				stored := c.Ledger().GetState().ListSiteChanges(c.GetGroup(0))
+				if step < finalizationStep && admin.CheckSiteChangeAtV4(stored, request.SiteChanges[0]) != nil {
+					continue
+				}
+			}
+			for range 1 + random.IntN(2) {
+				if _, err := c.CommitChange(request); (err == nil) != isAllowed {
+					t.Fatalf("seed %d, step %d: %v gave error %v with %d settled", seed, step, request, err, settled)
+				}
+			}
+			if isAllowed {
+				model[entry.Field][entry.FirstInterval] = entry.Value
+			}
+			for field := range model {
+				for interval := uint32(firstInterval); interval <= settled+windowSize; interval++ {
+					actual := findSite(c, interval)
+					if expected := model.findValue(field, interval); actual.GetValue(field) != expected {
+						t.Fatalf("seed %d, step %d: after %v, interval %d has the site %v, expected the %s %q",
+							seed, step, request, interval, actual, field, expected)
+					}
+				}
+			}
+		}
+		checkReload(t, c)
+	}
 }

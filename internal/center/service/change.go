@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fogsum.example/fogsum/internal/center/ledger"
+	"fogsum.example/fogsum/internal/protocol/clusterversion"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
@@ -27,6 +28,11 @@ func (s *Service) ApplyChange(
 	if change.ExpectedChangeCount != nil {
 		// The ledger recognizes a retry by its encoding, so that must not have the count.
 		upload.ExpectedChangeCount, change.ExpectedChangeCount = change.ExpectedChangeCount, nil
+	}
+	if len(change.SiteWithdrawals) > 0 {
+		if err := s.ledger.GetState().RequireVersion(clusterversion.V5, "a withdrawal"); err != nil {
+			return 0, err
+		}
 	}
 	if err := s.verifyRosters(change.Rosters); err != nil {
 		return 0, err

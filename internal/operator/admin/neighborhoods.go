@@ -1,8 +1,10 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fogsum.example/fogsum/internal/center/site"
+	"fogsum.example/fogsum/internal/protocol/clusterversion"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
@@ -81,11 +84,19 @@ func (c *Client) DescribeNeighborhood(ctx context.Context, name string) (*Descri
 	for _, s := range site.BuildHistory(status.SiteChanges) {
 		table.addRow(c.makeIntervalCell(s.FirstInterval), s.Name, s.Feeder, s.Substation)
 	}
+	// The table of sites omits an entry that changes nothing, which would still end a change that is put before it.
+	scheduled := &Table{columns: []string{"from", "field", "value"}}
+	for _, entry := range site.ListEntries(status.SiteChanges...) {
+		if entry.FirstInterval >= c.getOpenInterval() {
+			scheduled.addRow(c.makeIntervalCell(entry.FirstInterval), string(entry.Field), entry.Value)
+		}
+	}
 	return &Description{fields: []field{
 		{"neighborhood", status.Neighborhood.Id},
 		{"meters", status.EnrolledCount},
 		{"closes", c.makeIntervalCell(status.ClosingInterval)},
 		{"sites", table},
+		{"scheduled", scheduled},
 	}}, nil
 }
 
@@ -121,6 +132,54 @@ func (c *Client) ChangeSite(
 	request := &rpc.ApplyRequest{SiteChanges: []*rpc.SiteChange{change}}
 	if change.Substation != "" && change.Substation != topology.findMesh(n.Mesh).GetMesh().GetName() {
 		if warnings, err = c.moveNeighborhood(topology, status, n, change.Substation); err != nil {
+			return nil, err
+		}
+		request.Neighborhoods = []*rpc.Neighborhood{n}
+	}
+	if version, err := c.GetClusterVersion(ctx); err != nil {
+		return nil, err
+	} else if version < clusterversion.V5 {
+		return warnings, c.applySiteChangeAtV4(ctx, name, request)
+	}
+	return warnings, c.Apply(ctx, request)
+}
+
+// WithdrawSiteChange deletes the entry of field at firstInterval. If that entry has moved the
+// neighborhood to another mesh, it moves to the mesh of its last remaining substation.
+func (c *Client) WithdrawSiteChange(
+	ctx context.Context, name string, field site.Field, firstInterval uint32,
+) (warnings []string, err error) {
+	version, err := c.GetClusterVersion(ctx)
+	if err := cmp.Or(field.Validate(), err, version.Require(clusterversion.V5, "a withdrawal")); err != nil {
+		return nil, err
+	}
+	topology, err := c.FetchTopology(ctx)
+	if err != nil {
+		return nil, err
+	}
+	status, err := topology.FindNeighborhood(name)
+	if err != nil {
+		return nil, err
+	}
+	remaining, isFound := site.Withdraw(status.SiteChanges, field, firstInterval)
+	if !isFound {
+		return nil, fmt.Errorf("neighborhood %q has no change of its %s at %s; fogsum neighborhood show lists "+
+			"the scheduled ones", name, field, c.formatInterval(firstInterval))
+	}
+	n := proto.CloneOf(status.Neighborhood)
+	request := &rpc.ApplyRequest{SiteWithdrawals: []*rpc.SiteWithdrawal{
+		{Neighborhood: n.Number, FirstInterval: firstInterval, Field: string(field)},
+	}}
+	withdrawn := site.BuildHistory(status.SiteChanges).FindSite(firstInterval).Substation
+	last := site.BuildHistory(remaining).FindSite(math.MaxUint32).Substation
+	_, hasFogNode := topology.MapSubstations()[last]
+	hasMoved := withdrawn != last && withdrawn == topology.findMesh(n.Mesh).GetMesh().GetName()
+	switch {
+	case field != site.FieldSubstation || !hasMoved:
+	case !hasFogNode:
+		warnings = []string{fmt.Sprintf("substation %q has no fog node, so %q stays in its mesh", last, name)}
+	default:
+		if warnings, err = c.moveNeighborhood(topology, status, n, last); err != nil {
 			return nil, err
 		}
 		request.Neighborhoods = []*rpc.Neighborhood{n}

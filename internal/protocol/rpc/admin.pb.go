@@ -43,6 +43,8 @@ type ApplyRequest struct {
 	Meshes []*Mesh `protobuf:"bytes,8,rep,name=meshes,proto3" json:"meshes,omitempty"`
 	// Applied after neighborhoods.
 	SiteChanges []*SiteChange `protobuf:"bytes,30,rep,name=site_changes,json=siteChanges,proto3" json:"site_changes,omitempty"`
+	// Applied after site_changes. Needs cluster version 5.
+	SiteWithdrawals []*SiteWithdrawal `protobuf:"bytes,90,rep,name=site_withdrawals,json=siteWithdrawals,proto3" json:"site_withdrawals,omitempty"`
 	// The numbers of neighborhoods whose restore_hold finding ends. The intervals stay held.
 	DismissedHolds []uint32 `protobuf:"varint,50,rep,packed,name=dismissed_holds,json=dismissedHolds,proto3" json:"dismissed_holds,omitempty"`
 	// If set, the request fails with UNAVAILABLE unless this is still the change_count.
@@ -133,6 +135,13 @@ func (x *ApplyRequest) GetMeshes() []*Mesh {
 func (x *ApplyRequest) GetSiteChanges() []*SiteChange {
 	if x != nil {
 		return x.SiteChanges
+	}
+	return nil
+}
+
+func (x *ApplyRequest) GetSiteWithdrawals() []*SiteWithdrawal {
+	if x != nil {
+		return x.SiteWithdrawals
 	}
 	return nil
 }
@@ -340,6 +349,69 @@ func (x *SiteChange) GetClearsFeeder() bool {
 	return false
 }
 
+// SiteWithdrawal deletes one field of the SiteChange at first_interval. If there is none it has no effect,
+// so a request can be retried.
+type SiteWithdrawal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Neighborhood  uint32                 `protobuf:"varint,1,opt,name=neighborhood,proto3" json:"neighborhood,omitempty"`
+	FirstInterval uint32                 `protobuf:"varint,2,opt,name=first_interval,json=firstInterval,proto3" json:"first_interval,omitempty"`
+	// "name", "feeder" or "substation".
+	Field         string `protobuf:"bytes,3,opt,name=field,proto3" json:"field,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SiteWithdrawal) Reset() {
+	*x = SiteWithdrawal{}
+	mi := &file_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SiteWithdrawal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SiteWithdrawal) ProtoMessage() {}
+
+func (x *SiteWithdrawal) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SiteWithdrawal.ProtoReflect.Descriptor instead.
+func (*SiteWithdrawal) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SiteWithdrawal) GetNeighborhood() uint32 {
+	if x != nil {
+		return x.Neighborhood
+	}
+	return 0
+}
+
+func (x *SiteWithdrawal) GetFirstInterval() uint32 {
+	if x != nil {
+		return x.FirstInterval
+	}
+	return 0
+}
+
+func (x *SiteWithdrawal) GetField() string {
+	if x != nil {
+		return x.Field
+	}
+	return ""
+}
+
 type ApplyResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -348,7 +420,7 @@ type ApplyResponse struct {
 
 func (x *ApplyResponse) Reset() {
 	*x = ApplyResponse{}
-	mi := &file_admin_proto_msgTypes[4]
+	mi := &file_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -360,7 +432,7 @@ func (x *ApplyResponse) String() string {
 func (*ApplyResponse) ProtoMessage() {}
 
 func (x *ApplyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[4]
+	mi := &file_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -373,7 +445,7 @@ func (x *ApplyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyResponse.ProtoReflect.Descriptor instead.
 func (*ApplyResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{4}
+	return file_admin_proto_rawDescGZIP(), []int{5}
 }
 
 type FogNode struct {
@@ -395,7 +467,7 @@ type FogNode struct {
 
 func (x *FogNode) Reset() {
 	*x = FogNode{}
-	mi := &file_admin_proto_msgTypes[5]
+	mi := &file_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -407,7 +479,7 @@ func (x *FogNode) String() string {
 func (*FogNode) ProtoMessage() {}
 
 func (x *FogNode) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[5]
+	mi := &file_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -420,7 +492,7 @@ func (x *FogNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FogNode.ProtoReflect.Descriptor instead.
 func (*FogNode) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{5}
+	return file_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FogNode) GetNode() uint32 {
@@ -490,7 +562,7 @@ type Neighborhood struct {
 
 func (x *Neighborhood) Reset() {
 	*x = Neighborhood{}
-	mi := &file_admin_proto_msgTypes[6]
+	mi := &file_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -502,7 +574,7 @@ func (x *Neighborhood) String() string {
 func (*Neighborhood) ProtoMessage() {}
 
 func (x *Neighborhood) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[6]
+	mi := &file_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -515,7 +587,7 @@ func (x *Neighborhood) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Neighborhood.ProtoReflect.Descriptor instead.
 func (*Neighborhood) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{6}
+	return file_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Neighborhood) GetNumber() uint32 {
@@ -568,7 +640,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +652,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +665,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{7}
+	return file_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Token) GetName() string {
@@ -632,7 +704,7 @@ type ListFogNodesRequest struct {
 
 func (x *ListFogNodesRequest) Reset() {
 	*x = ListFogNodesRequest{}
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -644,7 +716,7 @@ func (x *ListFogNodesRequest) String() string {
 func (*ListFogNodesRequest) ProtoMessage() {}
 
 func (x *ListFogNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -657,7 +729,7 @@ func (x *ListFogNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFogNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListFogNodesRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{8}
+	return file_admin_proto_rawDescGZIP(), []int{9}
 }
 
 type ListFogNodesResponse struct {
@@ -669,7 +741,7 @@ type ListFogNodesResponse struct {
 
 func (x *ListFogNodesResponse) Reset() {
 	*x = ListFogNodesResponse{}
-	mi := &file_admin_proto_msgTypes[9]
+	mi := &file_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +753,7 @@ func (x *ListFogNodesResponse) String() string {
 func (*ListFogNodesResponse) ProtoMessage() {}
 
 func (x *ListFogNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[9]
+	mi := &file_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +766,7 @@ func (x *ListFogNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFogNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListFogNodesResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{9}
+	return file_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListFogNodesResponse) GetNodes() []*FogNodeStatus {
@@ -726,7 +798,7 @@ type FogNodeStatus struct {
 
 func (x *FogNodeStatus) Reset() {
 	*x = FogNodeStatus{}
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +810,7 @@ func (x *FogNodeStatus) String() string {
 func (*FogNodeStatus) ProtoMessage() {}
 
 func (x *FogNodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +823,7 @@ func (x *FogNodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FogNodeStatus.ProtoReflect.Descriptor instead.
 func (*FogNodeStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{10}
+	return file_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FogNodeStatus) GetNode() *FogNode {
@@ -818,7 +890,7 @@ type ListMeshesRequest struct {
 
 func (x *ListMeshesRequest) Reset() {
 	*x = ListMeshesRequest{}
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +902,7 @@ func (x *ListMeshesRequest) String() string {
 func (*ListMeshesRequest) ProtoMessage() {}
 
 func (x *ListMeshesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +915,7 @@ func (x *ListMeshesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMeshesRequest.ProtoReflect.Descriptor instead.
 func (*ListMeshesRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{11}
+	return file_admin_proto_rawDescGZIP(), []int{12}
 }
 
 type ListMeshesResponse struct {
@@ -855,7 +927,7 @@ type ListMeshesResponse struct {
 
 func (x *ListMeshesResponse) Reset() {
 	*x = ListMeshesResponse{}
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +939,7 @@ func (x *ListMeshesResponse) String() string {
 func (*ListMeshesResponse) ProtoMessage() {}
 
 func (x *ListMeshesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +952,7 @@ func (x *ListMeshesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMeshesResponse.ProtoReflect.Descriptor instead.
 func (*ListMeshesResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{12}
+	return file_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListMeshesResponse) GetMeshes() []*MeshStatus {
@@ -907,7 +979,7 @@ type MeshStatus struct {
 
 func (x *MeshStatus) Reset() {
 	*x = MeshStatus{}
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +991,7 @@ func (x *MeshStatus) String() string {
 func (*MeshStatus) ProtoMessage() {}
 
 func (x *MeshStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +1004,7 @@ func (x *MeshStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeshStatus.ProtoReflect.Descriptor instead.
 func (*MeshStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{13}
+	return file_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MeshStatus) GetMesh() *Mesh {
@@ -1004,7 +1076,7 @@ type CollectorStatus struct {
 
 func (x *CollectorStatus) Reset() {
 	*x = CollectorStatus{}
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1088,7 @@ func (x *CollectorStatus) String() string {
 func (*CollectorStatus) ProtoMessage() {}
 
 func (x *CollectorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1101,7 @@ func (x *CollectorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectorStatus.ProtoReflect.Descriptor instead.
 func (*CollectorStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{14}
+	return file_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CollectorStatus) GetMesh() string {
@@ -1117,7 +1189,7 @@ type ListNeighborhoodsRequest struct {
 
 func (x *ListNeighborhoodsRequest) Reset() {
 	*x = ListNeighborhoodsRequest{}
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1129,7 +1201,7 @@ func (x *ListNeighborhoodsRequest) String() string {
 func (*ListNeighborhoodsRequest) ProtoMessage() {}
 
 func (x *ListNeighborhoodsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1142,7 +1214,7 @@ func (x *ListNeighborhoodsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNeighborhoodsRequest.ProtoReflect.Descriptor instead.
 func (*ListNeighborhoodsRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{15}
+	return file_admin_proto_rawDescGZIP(), []int{16}
 }
 
 type ListNeighborhoodsResponse struct {
@@ -1154,7 +1226,7 @@ type ListNeighborhoodsResponse struct {
 
 func (x *ListNeighborhoodsResponse) Reset() {
 	*x = ListNeighborhoodsResponse{}
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1238,7 @@ func (x *ListNeighborhoodsResponse) String() string {
 func (*ListNeighborhoodsResponse) ProtoMessage() {}
 
 func (x *ListNeighborhoodsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1251,7 @@ func (x *ListNeighborhoodsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNeighborhoodsResponse.ProtoReflect.Descriptor instead.
 func (*ListNeighborhoodsResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{16}
+	return file_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListNeighborhoodsResponse) GetNeighborhoods() []*NeighborhoodStatus {
@@ -1220,7 +1292,7 @@ type NeighborhoodStatus struct {
 
 func (x *NeighborhoodStatus) Reset() {
 	*x = NeighborhoodStatus{}
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1304,7 @@ func (x *NeighborhoodStatus) String() string {
 func (*NeighborhoodStatus) ProtoMessage() {}
 
 func (x *NeighborhoodStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1317,7 @@ func (x *NeighborhoodStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NeighborhoodStatus.ProtoReflect.Descriptor instead.
 func (*NeighborhoodStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{17}
+	return file_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NeighborhoodStatus) GetNeighborhood() *Neighborhood {
@@ -1342,7 +1414,7 @@ type ListRostersRequest struct {
 
 func (x *ListRostersRequest) Reset() {
 	*x = ListRostersRequest{}
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1426,7 @@ func (x *ListRostersRequest) String() string {
 func (*ListRostersRequest) ProtoMessage() {}
 
 func (x *ListRostersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1439,7 @@ func (x *ListRostersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRostersRequest.ProtoReflect.Descriptor instead.
 func (*ListRostersRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{18}
+	return file_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListRostersRequest) GetNeighborhoodIds() []string {
@@ -1386,7 +1458,7 @@ type ListRostersResponse struct {
 
 func (x *ListRostersResponse) Reset() {
 	*x = ListRostersResponse{}
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1470,7 @@ func (x *ListRostersResponse) String() string {
 func (*ListRostersResponse) ProtoMessage() {}
 
 func (x *ListRostersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1483,7 @@ func (x *ListRostersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRostersResponse.ProtoReflect.Descriptor instead.
 func (*ListRostersResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{19}
+	return file_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListRostersResponse) GetRosters() [][]byte {
@@ -1430,7 +1502,7 @@ type ListEpochKeysRequest struct {
 
 func (x *ListEpochKeysRequest) Reset() {
 	*x = ListEpochKeysRequest{}
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1442,7 +1514,7 @@ func (x *ListEpochKeysRequest) String() string {
 func (*ListEpochKeysRequest) ProtoMessage() {}
 
 func (x *ListEpochKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1455,7 +1527,7 @@ func (x *ListEpochKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEpochKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListEpochKeysRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{20}
+	return file_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListEpochKeysRequest) GetNeighborhoods() []uint32 {
@@ -1475,7 +1547,7 @@ type ListEpochKeysResponse struct {
 
 func (x *ListEpochKeysResponse) Reset() {
 	*x = ListEpochKeysResponse{}
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1559,7 @@ func (x *ListEpochKeysResponse) String() string {
 func (*ListEpochKeysResponse) ProtoMessage() {}
 
 func (x *ListEpochKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1572,7 @@ func (x *ListEpochKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEpochKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListEpochKeysResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{21}
+	return file_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListEpochKeysResponse) GetKeys() []*StoreEpochKey {
@@ -1518,7 +1590,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1530,7 +1602,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1543,7 +1615,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{22}
+	return file_admin_proto_rawDescGZIP(), []int{23}
 }
 
 type ListTokensResponse struct {
@@ -1555,7 +1627,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1567,7 +1639,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1580,7 +1652,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{23}
+	return file_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -1602,7 +1674,7 @@ type AddCenterNodeRequest struct {
 
 func (x *AddCenterNodeRequest) Reset() {
 	*x = AddCenterNodeRequest{}
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +1686,7 @@ func (x *AddCenterNodeRequest) String() string {
 func (*AddCenterNodeRequest) ProtoMessage() {}
 
 func (x *AddCenterNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1627,7 +1699,7 @@ func (x *AddCenterNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddCenterNodeRequest.ProtoReflect.Descriptor instead.
 func (*AddCenterNodeRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{24}
+	return file_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AddCenterNodeRequest) GetNode() uint32 {
@@ -1659,7 +1731,7 @@ type AddCenterNodeResponse struct {
 
 func (x *AddCenterNodeResponse) Reset() {
 	*x = AddCenterNodeResponse{}
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1671,7 +1743,7 @@ func (x *AddCenterNodeResponse) String() string {
 func (*AddCenterNodeResponse) ProtoMessage() {}
 
 func (x *AddCenterNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1684,7 +1756,7 @@ func (x *AddCenterNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddCenterNodeResponse.ProtoReflect.Descriptor instead.
 func (*AddCenterNodeResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{25}
+	return file_admin_proto_rawDescGZIP(), []int{26}
 }
 
 type RemoveCenterNodeRequest struct {
@@ -1698,7 +1770,7 @@ type RemoveCenterNodeRequest struct {
 
 func (x *RemoveCenterNodeRequest) Reset() {
 	*x = RemoveCenterNodeRequest{}
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1782,7 @@ func (x *RemoveCenterNodeRequest) String() string {
 func (*RemoveCenterNodeRequest) ProtoMessage() {}
 
 func (x *RemoveCenterNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1795,7 @@ func (x *RemoveCenterNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveCenterNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveCenterNodeRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{26}
+	return file_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RemoveCenterNodeRequest) GetNode() uint32 {
@@ -1748,7 +1820,7 @@ type RemoveCenterNodeResponse struct {
 
 func (x *RemoveCenterNodeResponse) Reset() {
 	*x = RemoveCenterNodeResponse{}
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1760,7 +1832,7 @@ func (x *RemoveCenterNodeResponse) String() string {
 func (*RemoveCenterNodeResponse) ProtoMessage() {}
 
 func (x *RemoveCenterNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1773,7 +1845,7 @@ func (x *RemoveCenterNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveCenterNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveCenterNodeResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{27}
+	return file_admin_proto_rawDescGZIP(), []int{28}
 }
 
 type BackupRequest struct {
@@ -1784,7 +1856,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1796,7 +1868,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1809,7 +1881,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{28}
+	return file_admin_proto_rawDescGZIP(), []int{29}
 }
 
 type BackupResponse struct {
@@ -1821,7 +1893,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1833,7 +1905,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1846,7 +1918,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{29}
+	return file_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *BackupResponse) GetChunk() []byte {
@@ -1864,7 +1936,7 @@ type ConfirmBackupRequest struct {
 
 func (x *ConfirmBackupRequest) Reset() {
 	*x = ConfirmBackupRequest{}
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +1948,7 @@ func (x *ConfirmBackupRequest) String() string {
 func (*ConfirmBackupRequest) ProtoMessage() {}
 
 func (x *ConfirmBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +1961,7 @@ func (x *ConfirmBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmBackupRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmBackupRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{30}
+	return file_admin_proto_rawDescGZIP(), []int{31}
 }
 
 type ConfirmBackupResponse struct {
@@ -1900,7 +1972,7 @@ type ConfirmBackupResponse struct {
 
 func (x *ConfirmBackupResponse) Reset() {
 	*x = ConfirmBackupResponse{}
-	mi := &file_admin_proto_msgTypes[31]
+	mi := &file_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1912,7 +1984,7 @@ func (x *ConfirmBackupResponse) String() string {
 func (*ConfirmBackupResponse) ProtoMessage() {}
 
 func (x *ConfirmBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[31]
+	mi := &file_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1925,7 +1997,7 @@ func (x *ConfirmBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmBackupResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmBackupResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{31}
+	return file_admin_proto_rawDescGZIP(), []int{32}
 }
 
 type ImportOutcomesRequest struct {
@@ -1938,7 +2010,7 @@ type ImportOutcomesRequest struct {
 
 func (x *ImportOutcomesRequest) Reset() {
 	*x = ImportOutcomesRequest{}
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1950,7 +2022,7 @@ func (x *ImportOutcomesRequest) String() string {
 func (*ImportOutcomesRequest) ProtoMessage() {}
 
 func (x *ImportOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1963,7 +2035,7 @@ func (x *ImportOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*ImportOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{32}
+	return file_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ImportOutcomesRequest) GetOutcomes() [][]byte {
@@ -1983,7 +2055,7 @@ type ImportOutcomesResponse struct {
 
 func (x *ImportOutcomesResponse) Reset() {
 	*x = ImportOutcomesResponse{}
-	mi := &file_admin_proto_msgTypes[33]
+	mi := &file_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1995,7 +2067,7 @@ func (x *ImportOutcomesResponse) String() string {
 func (*ImportOutcomesResponse) ProtoMessage() {}
 
 func (x *ImportOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[33]
+	mi := &file_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2008,7 +2080,7 @@ func (x *ImportOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*ImportOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{33}
+	return file_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ImportOutcomesResponse) GetNewOutcomeCount() uint32 {
@@ -2028,7 +2100,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_admin_proto_msgTypes[34]
+	mi := &file_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2040,7 +2112,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[34]
+	mi := &file_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2053,7 +2125,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{34}
+	return file_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetStatusRequest) GetFindingLimit() uint32 {
@@ -2117,7 +2189,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_admin_proto_msgTypes[35]
+	mi := &file_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2129,7 +2201,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[35]
+	mi := &file_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2142,7 +2214,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{35}
+	return file_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetStatusResponse) GetNode() uint32 {
@@ -2352,7 +2424,7 @@ type CenterNode struct {
 
 func (x *CenterNode) Reset() {
 	*x = CenterNode{}
-	mi := &file_admin_proto_msgTypes[36]
+	mi := &file_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2364,7 +2436,7 @@ func (x *CenterNode) String() string {
 func (*CenterNode) ProtoMessage() {}
 
 func (x *CenterNode) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[36]
+	mi := &file_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2377,7 +2449,7 @@ func (x *CenterNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CenterNode.ProtoReflect.Descriptor instead.
 func (*CenterNode) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{36}
+	return file_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CenterNode) GetNode() uint32 {
@@ -2443,7 +2515,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_admin_proto_msgTypes[37]
+	mi := &file_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2455,7 +2527,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[37]
+	mi := &file_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2468,7 +2540,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{37}
+	return file_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Finding) GetKind() string {
@@ -2530,7 +2602,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_admin_proto_msgTypes[38]
+	mi := &file_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2542,7 +2614,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[38]
+	mi := &file_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2555,7 +2627,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{38}
+	return file_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ExplainRequest) GetNeighborhoodId() string {
@@ -2601,7 +2673,7 @@ type ExplainResponse struct {
 
 func (x *ExplainResponse) Reset() {
 	*x = ExplainResponse{}
-	mi := &file_admin_proto_msgTypes[39]
+	mi := &file_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2613,7 +2685,7 @@ func (x *ExplainResponse) String() string {
 func (*ExplainResponse) ProtoMessage() {}
 
 func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[39]
+	mi := &file_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2626,7 +2698,7 @@ func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainResponse.ProtoReflect.Descriptor instead.
 func (*ExplainResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{39}
+	return file_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ExplainResponse) GetStatus() string {
@@ -2736,7 +2808,7 @@ type FindMeterRequest struct {
 
 func (x *FindMeterRequest) Reset() {
 	*x = FindMeterRequest{}
-	mi := &file_admin_proto_msgTypes[40]
+	mi := &file_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2748,7 +2820,7 @@ func (x *FindMeterRequest) String() string {
 func (*FindMeterRequest) ProtoMessage() {}
 
 func (x *FindMeterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[40]
+	mi := &file_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2761,7 +2833,7 @@ func (x *FindMeterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindMeterRequest.ProtoReflect.Descriptor instead.
 func (*FindMeterRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{40}
+	return file_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *FindMeterRequest) GetMeterId() string {
@@ -2793,7 +2865,7 @@ type FindMeterResponse struct {
 
 func (x *FindMeterResponse) Reset() {
 	*x = FindMeterResponse{}
-	mi := &file_admin_proto_msgTypes[41]
+	mi := &file_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2805,7 +2877,7 @@ func (x *FindMeterResponse) String() string {
 func (*FindMeterResponse) ProtoMessage() {}
 
 func (x *FindMeterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[41]
+	mi := &file_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2818,7 +2890,7 @@ func (x *FindMeterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindMeterResponse.ProtoReflect.Descriptor instead.
 func (*FindMeterResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{41}
+	return file_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *FindMeterResponse) GetEnrollments() []*EnrollmentPeriod {
@@ -2887,7 +2959,7 @@ type MeterTotal struct {
 
 func (x *MeterTotal) Reset() {
 	*x = MeterTotal{}
-	mi := &file_admin_proto_msgTypes[42]
+	mi := &file_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2899,7 +2971,7 @@ func (x *MeterTotal) String() string {
 func (*MeterTotal) ProtoMessage() {}
 
 func (x *MeterTotal) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[42]
+	mi := &file_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2912,7 +2984,7 @@ func (x *MeterTotal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterTotal.ProtoReflect.Descriptor instead.
 func (*MeterTotal) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{42}
+	return file_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *MeterTotal) GetNeighborhoodId() string {
@@ -2970,7 +3042,7 @@ type EnrollmentPeriod struct {
 
 func (x *EnrollmentPeriod) Reset() {
 	*x = EnrollmentPeriod{}
-	mi := &file_admin_proto_msgTypes[43]
+	mi := &file_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2982,7 +3054,7 @@ func (x *EnrollmentPeriod) String() string {
 func (*EnrollmentPeriod) ProtoMessage() {}
 
 func (x *EnrollmentPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[43]
+	mi := &file_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2995,7 +3067,7 @@ func (x *EnrollmentPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrollmentPeriod.ProtoReflect.Descriptor instead.
 func (*EnrollmentPeriod) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{43}
+	return file_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *EnrollmentPeriod) GetNeighborhoodId() string {
@@ -3030,7 +3102,7 @@ var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
 	"\n" +
-	"\vadmin.proto\x12\tfogsum.v1\x1a\fcenter.proto\"\x83\x04\n" +
+	"\vadmin.proto\x12\tfogsum.v1\x1a\fcenter.proto\"\xc9\x04\n" +
 	"\fApplyRequest\x12/\n" +
 	"\tfog_nodes\x18\x01 \x03(\v2\x12.fogsum.v1.FogNodeR\bfogNodes\x12=\n" +
 	"\rneighborhoods\x18\x02 \x03(\v2\x17.fogsum.v1.NeighborhoodR\rneighborhoods\x12\x18\n" +
@@ -3039,7 +3111,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x06tokens\x18\x06 \x03(\v2\x10.fogsum.v1.TokenR\x06tokens\x12.\n" +
 	"\x13revoked_token_names\x18\a \x03(\tR\x11revokedTokenNames\x12'\n" +
 	"\x06meshes\x18\b \x03(\v2\x0f.fogsum.v1.MeshR\x06meshes\x128\n" +
-	"\fsite_changes\x18\x1e \x03(\v2\x15.fogsum.v1.SiteChangeR\vsiteChanges\x12'\n" +
+	"\fsite_changes\x18\x1e \x03(\v2\x15.fogsum.v1.SiteChangeR\vsiteChanges\x12D\n" +
+	"\x10site_withdrawals\x18Z \x03(\v2\x19.fogsum.v1.SiteWithdrawalR\x0fsiteWithdrawals\x12'\n" +
 	"\x0fdismissed_holds\x182 \x03(\rR\x0edismissedHolds\x127\n" +
 	"\x15expected_change_count\x18< \x01(\x04H\x00R\x13expectedChangeCount\x88\x01\x01B\x18\n" +
 	"\x16_expected_change_countJ\x04\b\x04\x10\x05\"\x14\n" +
@@ -3058,7 +3131,11 @@ const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"substation\x18\x05 \x01(\tR\n" +
 	"substation\x12#\n" +
-	"\rclears_feeder\x18\x06 \x01(\bR\fclearsFeeder\"\x15\n" +
+	"\rclears_feeder\x18\x06 \x01(\bR\fclearsFeeder\"q\n" +
+	"\x0eSiteWithdrawal\x12\"\n" +
+	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12%\n" +
+	"\x0efirst_interval\x18\x02 \x01(\rR\rfirstInterval\x12\x14\n" +
+	"\x05field\x18\x03 \x01(\tR\x05field\"\x15\n" +
 	"\rApplyResponseJ\x04\b\x01\x10\x02\"\xd8\x01\n" +
 	"\aFogNode\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x12\n" +
@@ -3282,89 +3359,91 @@ func file_admin_proto_rawDescGZIP() []byte {
 	return file_admin_proto_rawDescData
 }
 
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_admin_proto_goTypes = []any{
 	(*ApplyRequest)(nil),              // 0: fogsum.v1.ApplyRequest
 	(*GetRevisionRequest)(nil),        // 1: fogsum.v1.GetRevisionRequest
 	(*GetRevisionResponse)(nil),       // 2: fogsum.v1.GetRevisionResponse
 	(*SiteChange)(nil),                // 3: fogsum.v1.SiteChange
-	(*ApplyResponse)(nil),             // 4: fogsum.v1.ApplyResponse
-	(*FogNode)(nil),                   // 5: fogsum.v1.FogNode
-	(*Neighborhood)(nil),              // 6: fogsum.v1.Neighborhood
-	(*Token)(nil),                     // 7: fogsum.v1.Token
-	(*ListFogNodesRequest)(nil),       // 8: fogsum.v1.ListFogNodesRequest
-	(*ListFogNodesResponse)(nil),      // 9: fogsum.v1.ListFogNodesResponse
-	(*FogNodeStatus)(nil),             // 10: fogsum.v1.FogNodeStatus
-	(*ListMeshesRequest)(nil),         // 11: fogsum.v1.ListMeshesRequest
-	(*ListMeshesResponse)(nil),        // 12: fogsum.v1.ListMeshesResponse
-	(*MeshStatus)(nil),                // 13: fogsum.v1.MeshStatus
-	(*CollectorStatus)(nil),           // 14: fogsum.v1.CollectorStatus
-	(*ListNeighborhoodsRequest)(nil),  // 15: fogsum.v1.ListNeighborhoodsRequest
-	(*ListNeighborhoodsResponse)(nil), // 16: fogsum.v1.ListNeighborhoodsResponse
-	(*NeighborhoodStatus)(nil),        // 17: fogsum.v1.NeighborhoodStatus
-	(*ListRostersRequest)(nil),        // 18: fogsum.v1.ListRostersRequest
-	(*ListRostersResponse)(nil),       // 19: fogsum.v1.ListRostersResponse
-	(*ListEpochKeysRequest)(nil),      // 20: fogsum.v1.ListEpochKeysRequest
-	(*ListEpochKeysResponse)(nil),     // 21: fogsum.v1.ListEpochKeysResponse
-	(*ListTokensRequest)(nil),         // 22: fogsum.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),        // 23: fogsum.v1.ListTokensResponse
-	(*AddCenterNodeRequest)(nil),      // 24: fogsum.v1.AddCenterNodeRequest
-	(*AddCenterNodeResponse)(nil),     // 25: fogsum.v1.AddCenterNodeResponse
-	(*RemoveCenterNodeRequest)(nil),   // 26: fogsum.v1.RemoveCenterNodeRequest
-	(*RemoveCenterNodeResponse)(nil),  // 27: fogsum.v1.RemoveCenterNodeResponse
-	(*BackupRequest)(nil),             // 28: fogsum.v1.BackupRequest
-	(*BackupResponse)(nil),            // 29: fogsum.v1.BackupResponse
-	(*ConfirmBackupRequest)(nil),      // 30: fogsum.v1.ConfirmBackupRequest
-	(*ConfirmBackupResponse)(nil),     // 31: fogsum.v1.ConfirmBackupResponse
-	(*ImportOutcomesRequest)(nil),     // 32: fogsum.v1.ImportOutcomesRequest
-	(*ImportOutcomesResponse)(nil),    // 33: fogsum.v1.ImportOutcomesResponse
-	(*GetStatusRequest)(nil),          // 34: fogsum.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),         // 35: fogsum.v1.GetStatusResponse
-	(*CenterNode)(nil),                // 36: fogsum.v1.CenterNode
-	(*Finding)(nil),                   // 37: fogsum.v1.Finding
-	(*ExplainRequest)(nil),            // 38: fogsum.v1.ExplainRequest
-	(*ExplainResponse)(nil),           // 39: fogsum.v1.ExplainResponse
-	(*FindMeterRequest)(nil),          // 40: fogsum.v1.FindMeterRequest
-	(*FindMeterResponse)(nil),         // 41: fogsum.v1.FindMeterResponse
-	(*MeterTotal)(nil),                // 42: fogsum.v1.MeterTotal
-	(*EnrollmentPeriod)(nil),          // 43: fogsum.v1.EnrollmentPeriod
-	nil,                               // 44: fogsum.v1.GetStatusResponse.FindingCountsEntry
-	(*Mesh)(nil),                      // 45: fogsum.v1.Mesh
-	(*Radio)(nil),                     // 46: fogsum.v1.Radio
-	(*StoreEpochKey)(nil),             // 47: fogsum.v1.StoreEpochKey
-	(*GroupState)(nil),                // 48: fogsum.v1.GroupState
+	(*SiteWithdrawal)(nil),            // 4: fogsum.v1.SiteWithdrawal
+	(*ApplyResponse)(nil),             // 5: fogsum.v1.ApplyResponse
+	(*FogNode)(nil),                   // 6: fogsum.v1.FogNode
+	(*Neighborhood)(nil),              // 7: fogsum.v1.Neighborhood
+	(*Token)(nil),                     // 8: fogsum.v1.Token
+	(*ListFogNodesRequest)(nil),       // 9: fogsum.v1.ListFogNodesRequest
+	(*ListFogNodesResponse)(nil),      // 10: fogsum.v1.ListFogNodesResponse
+	(*FogNodeStatus)(nil),             // 11: fogsum.v1.FogNodeStatus
+	(*ListMeshesRequest)(nil),         // 12: fogsum.v1.ListMeshesRequest
+	(*ListMeshesResponse)(nil),        // 13: fogsum.v1.ListMeshesResponse
+	(*MeshStatus)(nil),                // 14: fogsum.v1.MeshStatus
+	(*CollectorStatus)(nil),           // 15: fogsum.v1.CollectorStatus
+	(*ListNeighborhoodsRequest)(nil),  // 16: fogsum.v1.ListNeighborhoodsRequest
+	(*ListNeighborhoodsResponse)(nil), // 17: fogsum.v1.ListNeighborhoodsResponse
+	(*NeighborhoodStatus)(nil),        // 18: fogsum.v1.NeighborhoodStatus
+	(*ListRostersRequest)(nil),        // 19: fogsum.v1.ListRostersRequest
+	(*ListRostersResponse)(nil),       // 20: fogsum.v1.ListRostersResponse
+	(*ListEpochKeysRequest)(nil),      // 21: fogsum.v1.ListEpochKeysRequest
+	(*ListEpochKeysResponse)(nil),     // 22: fogsum.v1.ListEpochKeysResponse
+	(*ListTokensRequest)(nil),         // 23: fogsum.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),        // 24: fogsum.v1.ListTokensResponse
+	(*AddCenterNodeRequest)(nil),      // 25: fogsum.v1.AddCenterNodeRequest
+	(*AddCenterNodeResponse)(nil),     // 26: fogsum.v1.AddCenterNodeResponse
+	(*RemoveCenterNodeRequest)(nil),   // 27: fogsum.v1.RemoveCenterNodeRequest
+	(*RemoveCenterNodeResponse)(nil),  // 28: fogsum.v1.RemoveCenterNodeResponse
+	(*BackupRequest)(nil),             // 29: fogsum.v1.BackupRequest
+	(*BackupResponse)(nil),            // 30: fogsum.v1.BackupResponse
+	(*ConfirmBackupRequest)(nil),      // 31: fogsum.v1.ConfirmBackupRequest
+	(*ConfirmBackupResponse)(nil),     // 32: fogsum.v1.ConfirmBackupResponse
+	(*ImportOutcomesRequest)(nil),     // 33: fogsum.v1.ImportOutcomesRequest
+	(*ImportOutcomesResponse)(nil),    // 34: fogsum.v1.ImportOutcomesResponse
+	(*GetStatusRequest)(nil),          // 35: fogsum.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),         // 36: fogsum.v1.GetStatusResponse
+	(*CenterNode)(nil),                // 37: fogsum.v1.CenterNode
+	(*Finding)(nil),                   // 38: fogsum.v1.Finding
+	(*ExplainRequest)(nil),            // 39: fogsum.v1.ExplainRequest
+	(*ExplainResponse)(nil),           // 40: fogsum.v1.ExplainResponse
+	(*FindMeterRequest)(nil),          // 41: fogsum.v1.FindMeterRequest
+	(*FindMeterResponse)(nil),         // 42: fogsum.v1.FindMeterResponse
+	(*MeterTotal)(nil),                // 43: fogsum.v1.MeterTotal
+	(*EnrollmentPeriod)(nil),          // 44: fogsum.v1.EnrollmentPeriod
+	nil,                               // 45: fogsum.v1.GetStatusResponse.FindingCountsEntry
+	(*Mesh)(nil),                      // 46: fogsum.v1.Mesh
+	(*Radio)(nil),                     // 47: fogsum.v1.Radio
+	(*StoreEpochKey)(nil),             // 48: fogsum.v1.StoreEpochKey
+	(*GroupState)(nil),                // 49: fogsum.v1.GroupState
 }
 var file_admin_proto_depIdxs = []int32{
-	5,  // 0: fogsum.v1.ApplyRequest.fog_nodes:type_name -> fogsum.v1.FogNode
-	6,  // 1: fogsum.v1.ApplyRequest.neighborhoods:type_name -> fogsum.v1.Neighborhood
-	7,  // 2: fogsum.v1.ApplyRequest.tokens:type_name -> fogsum.v1.Token
-	45, // 3: fogsum.v1.ApplyRequest.meshes:type_name -> fogsum.v1.Mesh
+	6,  // 0: fogsum.v1.ApplyRequest.fog_nodes:type_name -> fogsum.v1.FogNode
+	7,  // 1: fogsum.v1.ApplyRequest.neighborhoods:type_name -> fogsum.v1.Neighborhood
+	8,  // 2: fogsum.v1.ApplyRequest.tokens:type_name -> fogsum.v1.Token
+	46, // 3: fogsum.v1.ApplyRequest.meshes:type_name -> fogsum.v1.Mesh
 	3,  // 4: fogsum.v1.ApplyRequest.site_changes:type_name -> fogsum.v1.SiteChange
-	46, // 5: fogsum.v1.FogNode.radio:type_name -> fogsum.v1.Radio
-	10, // 6: fogsum.v1.ListFogNodesResponse.nodes:type_name -> fogsum.v1.FogNodeStatus
-	5,  // 7: fogsum.v1.FogNodeStatus.node:type_name -> fogsum.v1.FogNode
-	13, // 8: fogsum.v1.ListMeshesResponse.meshes:type_name -> fogsum.v1.MeshStatus
-	45, // 9: fogsum.v1.MeshStatus.mesh:type_name -> fogsum.v1.Mesh
-	14, // 10: fogsum.v1.MeshStatus.collectors:type_name -> fogsum.v1.CollectorStatus
-	17, // 11: fogsum.v1.ListNeighborhoodsResponse.neighborhoods:type_name -> fogsum.v1.NeighborhoodStatus
-	6,  // 12: fogsum.v1.NeighborhoodStatus.neighborhood:type_name -> fogsum.v1.Neighborhood
-	3,  // 13: fogsum.v1.NeighborhoodStatus.site_changes:type_name -> fogsum.v1.SiteChange
-	47, // 14: fogsum.v1.ListEpochKeysResponse.keys:type_name -> fogsum.v1.StoreEpochKey
-	7,  // 15: fogsum.v1.ListTokensResponse.tokens:type_name -> fogsum.v1.Token
-	36, // 16: fogsum.v1.GetStatusResponse.center_nodes:type_name -> fogsum.v1.CenterNode
-	44, // 17: fogsum.v1.GetStatusResponse.finding_counts:type_name -> fogsum.v1.GetStatusResponse.FindingCountsEntry
-	37, // 18: fogsum.v1.GetStatusResponse.findings:type_name -> fogsum.v1.Finding
-	14, // 19: fogsum.v1.GetStatusResponse.collectors:type_name -> fogsum.v1.CollectorStatus
-	48, // 20: fogsum.v1.ExplainResponse.state:type_name -> fogsum.v1.GroupState
-	13, // 21: fogsum.v1.ExplainResponse.mesh:type_name -> fogsum.v1.MeshStatus
-	37, // 22: fogsum.v1.ExplainResponse.quarantine:type_name -> fogsum.v1.Finding
-	43, // 23: fogsum.v1.FindMeterResponse.enrollments:type_name -> fogsum.v1.EnrollmentPeriod
-	42, // 24: fogsum.v1.FindMeterResponse.recent_totals:type_name -> fogsum.v1.MeterTotal
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	4,  // 5: fogsum.v1.ApplyRequest.site_withdrawals:type_name -> fogsum.v1.SiteWithdrawal
+	47, // 6: fogsum.v1.FogNode.radio:type_name -> fogsum.v1.Radio
+	11, // 7: fogsum.v1.ListFogNodesResponse.nodes:type_name -> fogsum.v1.FogNodeStatus
+	6,  // 8: fogsum.v1.FogNodeStatus.node:type_name -> fogsum.v1.FogNode
+	14, // 9: fogsum.v1.ListMeshesResponse.meshes:type_name -> fogsum.v1.MeshStatus
+	46, // 10: fogsum.v1.MeshStatus.mesh:type_name -> fogsum.v1.Mesh
+	15, // 11: fogsum.v1.MeshStatus.collectors:type_name -> fogsum.v1.CollectorStatus
+	18, // 12: fogsum.v1.ListNeighborhoodsResponse.neighborhoods:type_name -> fogsum.v1.NeighborhoodStatus
+	7,  // 13: fogsum.v1.NeighborhoodStatus.neighborhood:type_name -> fogsum.v1.Neighborhood
+	3,  // 14: fogsum.v1.NeighborhoodStatus.site_changes:type_name -> fogsum.v1.SiteChange
+	48, // 15: fogsum.v1.ListEpochKeysResponse.keys:type_name -> fogsum.v1.StoreEpochKey
+	8,  // 16: fogsum.v1.ListTokensResponse.tokens:type_name -> fogsum.v1.Token
+	37, // 17: fogsum.v1.GetStatusResponse.center_nodes:type_name -> fogsum.v1.CenterNode
+	45, // 18: fogsum.v1.GetStatusResponse.finding_counts:type_name -> fogsum.v1.GetStatusResponse.FindingCountsEntry
+	38, // 19: fogsum.v1.GetStatusResponse.findings:type_name -> fogsum.v1.Finding
+	15, // 20: fogsum.v1.GetStatusResponse.collectors:type_name -> fogsum.v1.CollectorStatus
+	49, // 21: fogsum.v1.ExplainResponse.state:type_name -> fogsum.v1.GroupState
+	14, // 22: fogsum.v1.ExplainResponse.mesh:type_name -> fogsum.v1.MeshStatus
+	38, // 23: fogsum.v1.ExplainResponse.quarantine:type_name -> fogsum.v1.Finding
+	44, // 24: fogsum.v1.FindMeterResponse.enrollments:type_name -> fogsum.v1.EnrollmentPeriod
+	43, // 25: fogsum.v1.FindMeterResponse.recent_totals:type_name -> fogsum.v1.MeterTotal
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -3374,14 +3453,14 @@ func file_admin_proto_init() {
 	}
 	file_center_proto_init()
 	file_admin_proto_msgTypes[0].OneofWrappers = []any{}
-	file_admin_proto_msgTypes[35].OneofWrappers = []any{}
+	file_admin_proto_msgTypes[36].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   45,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -69,7 +69,12 @@ fogsum meter show ash-1
 fogsum neighborhood rename oak 'elm park' || true
 fogsum neighborhood update oak --feeder feeder-9 </dev/null || true
 fogsum neighborhood update oak --feeder feeder-3 --from -1h || true
+fogsum neighborhood withdraw oak --field feeder --from 2040-01-01 || true
 fogsum totals --from "$(date -u -d '-10 minutes' +%FT%TZ)" --neighborhood oak --neighborhood 'Elm Park'
+fogsum neighborhood update oak --substation south --from 2041-01-01
+fogsum neighborhood list
+fogsum neighborhood withdraw oak --field substation --from 2041-01-01
+fogsum neighborhood list
 `)
 	t.Log(output)
 	for _, expected := range []string{
@@ -80,6 +85,9 @@ fogsum totals --from "$(date -u -d '-10 minutes' +%FT%TZ)" --neighborhood oak --
 		`"state": "retired"`,
 		`feeder "feeder-9", so this creates it.*not confirmed`,
 		`settled totals never change`,
+		`(?s)2041-01-01\S+ +substation +south\n.*\noak +feeder-1[ \d]+fog-1 .*\noak +feeder-1[ \d]+fog-0 `,
+		`2040-01-01\S+ +feeder +feeder-3\n`,
+		`"oak" has no change of its feeder at 2040-01-01`,
 		`"elm" has or had the name "Elm Park"`,
 		`(?s)\nelm +feeder-1 [^\n]*published.*\noak +feeder-2 .*\nElm Park +feeder-1 .*\noak +feeder-1 `,
 	} {
