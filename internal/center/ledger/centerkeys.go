@@ -34,9 +34,8 @@ func checkCenterKeys(d *deployment.Deployment, group *Group) error {
 }
 
 // recordCenterKey fixes the signing key of the serial of r, which the proposer has compared with its own.
-// An earlier release did not, so its rosters fix nothing.
 func (u *update) recordCenterKey(r *roster.Roster) {
-	if u.Metadata.FormatVersion <= 3 || r.Format == roster.LegacyFormat {
+	if r.Format == roster.LegacyFormat {
 		return
 	}
 	for len(u.Metadata.CenterSigningKeys) <= int(r.Center.Serial) {

@@ -35,7 +35,9 @@ func (u *update) applyChange(change *rpc.ApplyRequest, findEarliestChange func(*
 	if err := applyEach(change.SiteWithdrawals, u.withdrawSiteChange); err != nil {
 		return err
 	}
-	if err := u.putRosters(change.Rosters, findEarliestChange); err != nil {
+	if err := u.putRosters(change.Rosters, func(next, following *roster.Roster) error {
+		return u.putRoster(next, following, findEarliestChange)
+	}); err != nil {
 		return err
 	}
 	if err := applyEach(change.DismissedHolds, u.dismissHold); err != nil {
@@ -104,35 +106,45 @@ func (u *update) putNeighborhoods(neighborhoods []*rpc.Neighborhood, siteChanges
 }
 
 func (u *update) putNeighborhood(neighborhood *rpc.Neighborhood) error {
-	isFormat1 := u.Metadata.FormatVersion == 1 // It has neither meshes nor site changes.
-	if !isFormat1 {
-		if err := u.resolveMesh(neighborhood); err != nil {
-			return err
-		}
-	}
-	if err := u.validateNeighborhood(neighborhood); err != nil {
+	if err := u.resolveMesh(neighborhood); err != nil {
 		return err
 	}
-	group := u.GetGroup(neighborhood.Number)
-	switch {
-	case group == nil:
-		group = &Group{
-			Group: &ledgerpb.Group{Number: neighborhood.Number, Id: neighborhood.Id, State: &rpc.GroupState{}},
-		}
-	case group.Id != neighborhood.Id:
-		return Rejectf("neighborhood %d has the id %q, which cannot change to %q",
-			group.Number, group.Id, neighborhood.Id)
-	case group.Feeder == neighborhood.Feeder && group.Mesh == neighborhood.Mesh &&
-		slices.Equal(group.Replicas, neighborhood.Replicas):
-		return nil
-	default:
-		group = group.clone()
+	group, err := u.findChangedGroup(neighborhood)
+	if group == nil {
+		return err
 	}
-	if u.GetGroup(group.Number) == nil || isFormat1 {
+	if u.GetGroup(group.Number) == nil {
 		group.Feeder = neighborhood.Feeder
 	} else {
 		group.SiteChanges = u.ListSiteChanges(group) // The first substation outlives a change of mesh.
 	}
+	u.placeGroup(group, neighborhood)
+	return nil
+}
+
+// findChangedGroup returns a new group or a clone for neighborhood, or nil if that is invalid or changes nothing.
+func (s *State) findChangedGroup(neighborhood *rpc.Neighborhood) (*Group, error) {
+	if err := s.validateNeighborhood(neighborhood); err != nil {
+		return nil, err
+	}
+	switch group := s.GetGroup(neighborhood.Number); {
+	case group == nil:
+		return &Group{
+			Group: &ledgerpb.Group{Number: neighborhood.Number, Id: neighborhood.Id, State: &rpc.GroupState{}},
+		}, nil
+	case group.Id != neighborhood.Id:
+		return nil, Rejectf("neighborhood %d has the id %q, which cannot change to %q",
+			group.Number, group.Id, neighborhood.Id)
+	case group.Feeder == neighborhood.Feeder && group.Mesh == neighborhood.Mesh &&
+		slices.Equal(group.Replicas, neighborhood.Replicas):
+		return nil, nil
+	default:
+		return group.clone(), nil
+	}
+}
+
+// placeGroup stores group with the mesh and the replicas of neighborhood.
+func (u *update) placeGroup(group *Group, neighborhood *rpc.Neighborhood) {
 	if group.Mesh != neighborhood.Mesh || !slices.Equal(group.Replicas, neighborhood.Replicas) {
 		u.fenceMove(group.Mesh, neighborhood.Mesh)
 		group.Mesh = neighborhood.Mesh
@@ -146,7 +158,6 @@ func (u *update) putNeighborhood(neighborhood *rpc.Neighborhood) error {
 	}
 	u.Metadata.DirectoryRevision++
 	u.storeGroup(group)
-	return nil
 }
 
 // resolveMesh gives neighborhood the replicas of its mesh. Without one, it joins the mesh
@@ -204,7 +215,7 @@ func (u *update) updateTokens(added []*rpc.Token, revokedNames []string) error {
 		})
 		removeToken(token.Name)
 		switch err := roster.ValidateID(token.Name); {
-		case isNameUsed && u.Metadata.FormatVersion > 3:
+		case isNameUsed:
 			return Rejectf("token %q exists; create one with another name", token.Name)
 		case err != nil:
 			return Rejectf("token name: %v", err)

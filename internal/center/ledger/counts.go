@@ -110,13 +110,10 @@ func (u *update) storeCount(group *Group, request *rpc.Count) *rpc.Result {
 		if !group.IsProvisional(interval) {
 			group.Provisional = insertSorted(group.Provisional, interval)
 		}
-		count := &ledgerpb.Count{Epoch: uint32(current.Epoch), Reported: reported}
-		if u.Metadata.FormatVersion > 3 {
-			count.UnixMs = u.now.UnixMilli()
-		}
+		count := &ledgerpb.Count{Epoch: uint32(current.Epoch), Reported: reported, UnixMs: u.now.UnixMilli()}
 		u.setMessage(makeKey(prefixCount, group.Number, interval), count)
 	}
-	u.advancePassed(group, interval, reported.Count(), enrolledCount)
+	group.advancePassed(interval, reported.Count(), enrolledCount)
 	u.storeGroup(group)
 	return nil
 }

@@ -27,7 +27,7 @@ func decodeTiming(timing *ledgerpb.Timing) deployment.Timing {
 
 // adoptDeployment fixes the ID and the timing with those of command, unless an earlier one has.
 func (u *update) adoptDeployment(command *ledgerpb.Command) error {
-	if u.Metadata.FormatVersion <= 3 || u.Metadata.Timing != nil {
+	if u.Metadata.Timing != nil {
 		return nil
 	}
 	u.Metadata.Timing, u.timing = command.Timing, decodeTiming(command.Timing)

@@ -19,13 +19,11 @@ const maxExpiryCount = 1024
 // advancePassed records that reportedCount of enrolledCount meters have reported interval. One meter
 // may share the wrong clock of the servers, so a minority proves only that one more interval has
 // passed, and only with an interval above all that it has reported before.
-func (u *update) advancePassed(g *Group, interval uint32, reportedCount, enrolledCount int) {
+func (g *Group) advancePassed(interval uint32, reportedCount, enrolledCount int) {
 	switch {
 	case reportedCount == 0:
 	case 2*reportedCount > enrolledCount:
 		g.raisePassed(interval)
-	case u.Metadata.FormatVersion <= 3:
-		g.advanceFormat3Minority(interval)
 	case interval >= g.MinorityCountedBefore:
 		g.MinorityCountedBefore = interval + 1
 		g.MinorityPassedBefore = min(interval, max(g.getExpiryProgress(), g.State.SettledBefore)) + 1

@@ -104,7 +104,11 @@ func (l *Ledger) Apply(tx keyvalue.Transaction, index uint64, entry []byte) (any
 			return nil, fmt.Errorf("convert the ledger at log entry %d: %w", index, err)
 		}
 	}
-	result, err := l.runUpdate(tx, func(u *update) error { return u.applyEntry(entry) })
+	apply := (*update).applyEntry
+	if !l.applied.HasVersion(clusterversion.Oldest) {
+		apply = (*update).replayEntry
+	}
+	result, err := l.runUpdate(tx, func(u *update) error { return apply(u, entry) })
 	if rejection := AsRejection(err); rejection != nil {
 		return &Result{Rejection: rejection}, nil
 	}

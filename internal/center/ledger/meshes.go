@@ -155,7 +155,7 @@ func (u *update) addPrimaryMesh(replicas []uint32) (number uint32, err error) {
 func (u *update) storeMesh(mesh *ledgerpb.Mesh) {
 	number, replicas := mesh.Definition.Number, mesh.Definition.Replicas
 	previous := u.GetMesh(number)
-	hasNewFormat2Link := u.Metadata.FormatVersion == 2 && u.updateFormat2Link(previous, mesh)
+	changesRoutes := u.hooks.prepareMesh != nil && u.hooks.prepareMesh(previous, mesh)
 	if proto.Equal(previous, mesh) {
 		return
 	}
@@ -169,7 +169,7 @@ func (u *update) storeMesh(mesh *ledgerpb.Mesh) {
 	u.indexMesh(mesh)
 	u.setMessage(makeKey(prefixMesh, number), mesh)
 	u.raiseAssignmentVersions(mergeSorted(previousReplicas, replicas))
-	if buildLink(previous) != buildLink(mesh) || hasNewFormat2Link || !slices.Equal(previousReplicas, replicas) {
+	if buildLink(previous) != buildLink(mesh) || changesRoutes || !slices.Equal(previousReplicas, replicas) {
 		u.raiseRouteVersions(u.ListMeshGroups(number))
 	}
 }

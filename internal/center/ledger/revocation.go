@@ -20,17 +20,13 @@ import (
 
 // revokeEpochs removes from group, which is a clone, the epochs that next contradicts.
 func (u *update) revokeEpochs(group *Group, next *roster.Roster) error {
-	latest, amended := group.GetLatestRoster(), group.FindEpoch(uint32(next.Epoch))
-	if latest == nil || !latest.IsRevokedBy(next) || amended != nil && amended.Seed == next.Seed {
-		return nil
-	}
-	if err := roster.CheckCertificateOrder(latest, next); err != nil {
-		return Rejectf("neighborhood %q: %v", group.Id, err)
+	latest, err := group.findRevokedRoster(next)
+	if latest == nil {
+		return err
 	}
 	firstRevoked := next.Epoch
 	// The closure of a neighborhood that never opened blocks nothing, and its removal would revive the cancelled epoch.
-	if latest.IsClosing() && latest.FirstInterval < next.FirstInterval &&
-		(group.HasIntervals() || u.Metadata.FormatVersion <= 3) {
+	if latest.IsClosing() && latest.FirstInterval < next.FirstInterval && group.HasIntervals() {
 		firstRevoked = min(firstRevoked, latest.Epoch)
 	}
 	generationStep := uint16(1)
@@ -40,15 +36,25 @@ func (u *update) revokeEpochs(group *Group, next *roster.Roster) error {
 		if err := u.removeEpochs(group, firstRevoked, usedBefore); err != nil {
 			return err
 		}
-		if u.Metadata.FormatVersion > 3 {
-			generationStep = wire.ResetGenerationStep
-		}
+		generationStep = wire.ResetGenerationStep
 	}
 	if next.Version <= latest.Version || generationStep > 1 {
 		// The generation is the sum of both versions, modulo 256.
 		group.RouteVersion += uint32(uint8(latest.Version - next.Version + generationStep))
 	}
 	return nil
+}
+
+// findRevokedRoster returns the latest roster if next starts an epoch under a certificate that revokes it, or nil.
+func (g *Group) findRevokedRoster(next *roster.Roster) (*roster.Roster, error) {
+	latest, amended := g.GetLatestRoster(), g.FindEpoch(uint32(next.Epoch))
+	if latest == nil || !latest.IsRevokedBy(next) || amended != nil && amended.Seed == next.Seed {
+		return nil, nil
+	}
+	if err := roster.CheckCertificateOrder(latest, next); err != nil {
+		return nil, Rejectf("neighborhood %q: %v", g.Id, err)
+	}
+	return latest, nil
 }
 
 // removeEpochs removes the epochs from firstRevoked on, with everything that refers to their slots. The

@@ -15,35 +15,48 @@ import (
 // putRoster stores a roster whose signature and hashes the proposer has verified. following is the
 // next one of the same change, or nil.
 func (u *update) putRoster(next, following *roster.Roster, findEarliestChange func(*Group) uint32) error {
-	group := u.GetGroup(next.Neighborhood)
-	if group == nil || group.Id != next.NeighborhoodID {
-		return Rejectf("roster of neighborhood %q: no neighborhood has that id and the number %d",
-			next.NeighborhoodID, next.Neighborhood)
-	}
-	signatureKey := makeKey(prefixSignature, group.Number, uint32(next.Version))
-	storedSignature, _, err := u.tx.Get(signatureKey)
-	previous := group.GetLatestRoster()
-	if err != nil || bytes.Equal(storedSignature, next.Signature) ||
-		previous != nil && bytes.Equal(previous.Signature, next.Signature) {
+	group, err := u.findRosterGroup(next)
+	if group == nil {
 		return err
 	}
-	earliestChange := findEarliestChange(group)
-	if u.Metadata.FormatVersion > 3 && group.Rosters.IsBackfill(next, following) {
+	earliestChange, isFirst := findEarliestChange(group), len(group.Rosters) == 0
+	if group.Rosters.IsBackfill(next, following) {
 		earliestChange = min(earliestChange, next.FirstInterval)
 	}
 	group = group.clone()
 	if err := u.revokeEpochs(group, next); err != nil {
 		return err
 	}
+	u.recordCenterKey(next)
+	return u.commitRoster(group, next, earliestChange, isFirst)
+}
+
+// findRosterGroup returns the group of next, or nil if there is none or next is already stored.
+func (u *update) findRosterGroup(next *roster.Roster) (*Group, error) {
+	group := u.GetGroup(next.Neighborhood)
+	if group == nil || group.Id != next.NeighborhoodID {
+		return nil, Rejectf("roster of neighborhood %q: no neighborhood has that id and the number %d",
+			next.NeighborhoodID, next.Neighborhood)
+	}
+	storedSignature, _, err := u.tx.Get(makeKey(prefixSignature, group.Number, uint32(next.Version)))
+	previous := group.GetLatestRoster()
+	if err != nil || bytes.Equal(storedSignature, next.Signature) ||
+		previous != nil && bytes.Equal(previous.Signature, next.Signature) {
+		return nil, err
+	}
+	return group, nil
+}
+
+// commitRoster stores next in group, which is a clone, if it may follow the rosters there.
+func (u *update) commitRoster(group *Group, next *roster.Roster, earliestChange uint32, isFirst bool) error {
 	if err := u.checkRoster(group, next, earliestChange); err != nil {
 		return Rejectf("%v", err)
 	}
-	group.addRoster(next, earliestChange, previous == nil)
+	group.addRoster(next, earliestChange, isFirst)
 	group.ConfigVersion++
 	u.storeGroup(group)
 	u.storeRoster(next)
-	u.recordCenterKey(next)
-	u.setValue(signatureKey, next.Signature)
+	u.setValue(makeKey(prefixSignature, group.Number, uint32(next.Version)), next.Signature)
 	u.Metadata.DirectoryRevision++
 	u.result.Count++
 	return checkCenterKeys(u.signer.Deployment, group)
@@ -52,9 +65,6 @@ func (u *update) putRoster(next, following *roster.Roster, findEarliestChange fu
 func (u *update) checkRoster(group *Group, next *roster.Roster, earliestChange uint32) error {
 	latest, closing := group.GetLatestRoster(), group.GetClosingInterval()
 	switch isNewEpoch := latest != nil && next.Epoch > latest.Epoch; {
-	case latest != nil && u.Metadata.FormatVersion == 1 && next.Epoch != latest.Epoch &&
-		next.FirstInterval <= latest.FirstInterval:
-		return fmt.Errorf("neighborhood %q: a log entry of format 1 cannot precede an epoch", group.Id)
 	case isNewEpoch && group.FirstInterval < closing && closing < next.FirstInterval:
 		return fmt.Errorf("neighborhood %q is closed from interval %d, and its intervals can have no gap",
 			group.Id, closing)
@@ -85,12 +95,10 @@ func (g *Group) addRoster(next *roster.Roster, earliestChange uint32, isFirst bo
 	})
 }
 
-// putRosters stores rosters. Fog nodes serve epochs in ascending order of certificate and
+// putRosters calls putRoster for each of rosters. Fog nodes serve epochs in ascending order of certificate and
 // version, so an amendment must come with a higher version of each later epoch.
-func (u *update) putRosters(rosters [][]byte, findEarliestChange func(*Group) uint32) error {
-	err := applyEachRoster(rosters, func(next, following *roster.Roster) error {
-		return u.putRoster(next, following, findEarliestChange)
-	})
+func (u *update) putRosters(rosters [][]byte, putRoster func(next, following *roster.Roster) error) error {
+	err := applyEachRoster(rosters, putRoster)
 	if err != nil || len(rosters) == 0 {
 		return err
 	}

@@ -169,10 +169,8 @@ func (s *State) loadGroup(reader keyvalue.Reader, value []byte) error {
 			group.Rosters = append(group.Rosters, stored)
 		}
 	}
-	if s.Metadata.FormatVersion == 1 {
-		if err := group.decodeFormat1(); err != nil {
-			return err
-		}
+	if err := s.decodeFormat1(group); err != nil {
+		return err
 	}
 	for _, node := range group.listAssignedNodes() {
 		if s.GetFogNode(node) == nil {
@@ -183,7 +181,7 @@ func (s *State) loadGroup(reader keyvalue.Reader, value []byte) error {
 	if err := s.validateReplicas(group.Replicas); err != nil {
 		return err
 	}
-	if s.Metadata.FormatVersion > 1 && s.GetMesh(group.Mesh) == nil {
+	if group.Format1 == nil && s.GetMesh(group.Mesh) == nil {
 		return fmt.Errorf("mesh %d does not exist", group.Mesh)
 	}
 	s.groupsByMesh.addPair(group.Mesh, group.Number)

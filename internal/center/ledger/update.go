@@ -32,6 +32,7 @@ type update struct {
 	now time.Time
 	// recordsFormerReplicas is that of the command's Upload.
 	recordsFormerReplicas bool
+	hooks                 replayHooks
 
 	writes []write
 	// feedEntries lists the outcomes of this command, in feed record format.
@@ -51,28 +52,38 @@ func AsRejection(err error) *Rejection {
 }
 
 func (u *update) applyEntry(entry []byte) error {
-	var command ledgerpb.Command
-	if !u.acceptsEntry(entry) {
-		return Rejectf("command has no valid format version")
-	}
-	if err := proto.Unmarshal(entry[1:], &command); err != nil {
-		return Rejectf("command is malformed: %v", err)
-	}
-	if err := u.adoptDeployment(&command); err != nil {
+	// An entry that was proposed just before a finalization is applied after it, under the new version.
+	command, err := decodeCommand(entry, uint32(clusterversion.Oldest))
+	if err != nil {
 		return err
 	}
+	if err := u.adoptDeployment(command); err != nil {
+		return err
+	}
+	if err := u.setTime(command); err != nil {
+		return err
+	}
+	u.activateRestore()
+	return u.applyCommand(command)
+}
+
+func decodeCommand(entry []byte, minFormat uint32) (*ledgerpb.Command, error) {
+	if len(entry) == 0 || uint32(entry[0]) < minFormat {
+		return nil, Rejectf("command has no valid format version")
+	}
+	command := &ledgerpb.Command{}
+	if err := proto.Unmarshal(entry[1:], command); err != nil {
+		return nil, Rejectf("command is malformed: %v", err)
+	}
+	return command, nil
+}
+
+func (u *update) setTime(command *ledgerpb.Command) error {
 	u.now = time.UnixMilli(command.NowUnixMs)
 	if command.NowUnixMs < 0 || u.timing.IntervalAt(u.now) > maxInterval {
 		return Rejectf("now_unix_ms %d is out of range", command.NowUnixMs)
 	}
-	switch u.Metadata.FormatVersion {
-	case 1:
-		return u.replayFormat1(&command, entry[1:])
-	case 2:
-		return u.replayFormat2(&command)
-	}
-	u.activateRestore()
-	return u.applyCommand(&command)
+	return nil
 }
 
 func (u *update) applyCommand(command *ledgerpb.Command) error {
@@ -127,9 +138,6 @@ func (u *update) flushWrites() (err error) {
 	if len(u.feedEntries) > 0 {
 		u.setValue(makeFeedKey(u.CountOutcomes()), u.feedEntries)
 	}
-	if u.Metadata.FormatVersion <= 3 { // Their commands carry no ID.
-		u.Metadata.DeploymentId = u.signer.Deployment.ID
-	}
 	u.setMessage(metadataKey, u.Metadata)
 	for _, w := range u.writes {
 		if w.isDeletion {
@@ -168,8 +176,8 @@ func (u *update) raiseAssignmentVersions(nodes []uint32) {
 // from it. The caller does not modify group afterwards.
 func (u *update) storeGroup(group *Group) {
 	previous := u.GetGroup(group.Number)
-	if u.Metadata.FormatVersion == 1 {
-		group.normalizeFormat1(previous)
+	if u.hooks.prepareGroup != nil {
+		u.hooks.prepareGroup(group, previous)
 	}
 	group.dropObsolete()
 	group.cacheEnrollment()

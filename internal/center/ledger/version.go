@@ -48,10 +48,3 @@ func (l *Ledger) EncodeCommand(command *ledgerpb.Command, now time.Time) []byte 
 	}
 	return appendMessage([]byte{byte(version)}, command)
 }
-
-// acceptsEntry reports whether the version of entry permits its application. An entry that was
-// proposed just before a finalization is applied after it, under the new version.
-func (s *State) acceptsEntry(entry []byte) bool {
-	return len(entry) > 0 && entry[0] != emptyFormat &&
-		uint32(entry[0]) >= min(s.Metadata.FormatVersion, uint32(clusterversion.Oldest))
-}

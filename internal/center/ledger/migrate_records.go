@@ -13,28 +13,31 @@ import (
 	"google.golang.org/protobuf/reflect/protorange"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"fogsum.example/fogsum/internal/protocol/clusterversion"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
 )
 
 // convertRecords converts the records to format, one format at a time, as a node that ran every
 // release has. It reads neither u.tx nor u.now.
-func (u *update) convertRecords(format uint32) error {
-	converters := map[uint32]func() error{
-		1: func() error { return u.convertFormat1(format) }, 2: u.convertFormat2,
-		3: func() error { return nil }, // Format 4 only adds fields.
-		4: u.convertFormat4,
-	}
+func (u *update) convertRecords(format uint32) (err error) {
 	u.Metadata.FormatVersion = max(u.Metadata.FormatVersion, 1)
-	for u.Metadata.FormatVersion < format {
-		convert := converters[u.Metadata.FormatVersion]
+	if clusterversion.Version(format) < clusterversion.Oldest { // Its commands carry no ID.
+		u.Metadata.DeploymentId = u.signer.Deployment.ID
+	}
+	for err == nil && u.Metadata.FormatVersion < format {
 		u.Metadata.FormatVersion++
 		u.Metadata.DirectoryRevision++
-		if err := convert(); err != nil {
-			return err
+		switch u.Metadata.FormatVersion - 1 { // Format 4 only adds fields to format 3.
+		case 1:
+			err = u.convertFormat1(format)
+		case 2:
+			err = u.convertFormat2()
+		case 4:
+			err = u.convertFormat4()
 		}
 	}
-	return nil
+	return err
 }
 
 // convertFormat4 prepares the records for cluster version 5, which so far only adds fields.

@@ -1,6 +1,6 @@
 package ledger
 
-// The commands of format 1. See upgrade.go.
+// The commands of format 1. See migrate.go.
 
 import (
 	"slices"
@@ -9,13 +9,14 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fogsum.example/fogsum/internal/protocol/outcome"
+	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
 
-// decodeFormat1 moves the fields that format 1 had in State to Replicas and Format1.
-func (g *Group) decodeFormat1() error {
-	if g.Format1 != nil {
+// decodeFormat1 moves the fields that a stored group of format 1 has in State to Replicas and Format1.
+func (s *State) decodeFormat1(g *Group) error {
+	if s.Metadata.FormatVersion != 1 || g.Format1 != nil {
 		return nil
 	}
 	g.Format1 = &ledgerpb.Format1_GroupState{}
@@ -105,18 +106,37 @@ func (u *update) replayChange(upload *ledgerpb.Upload) error {
 	}
 	removedNodes := change.RemovedFogNodes
 	change.RemovedFogNodes = nil
-	if err := u.applyChange(change, func(group *Group) uint32 {
-		if len(group.Rosters) == 0 {
-			return group.FindEarliestChange(u.timing, u.now)
-		}
-		return max(group.FindEarliestChange(u.timing, u.now), group.Format1.AckHorizon+1)
-	}); err != nil {
+	if err := u.replayFormat3Change(change, u.replayFormat1Neighborhood, u.replayFormat1Roster); err != nil {
 		return err
 	}
 	if err := applyEach(removed.LostFogNodes, u.replayLostNode); err != nil {
 		return err
 	}
 	return applyEach(removedNodes, u.removeFogNode)
+}
+
+// replayFormat1Neighborhood is putNeighborhood without meshes and site changes.
+func (u *update) replayFormat1Neighborhood(neighborhood *rpc.Neighborhood) error {
+	group, err := u.findChangedGroup(neighborhood)
+	if group != nil {
+		group.Feeder = neighborhood.Feeder
+		u.placeGroup(group, neighborhood)
+	}
+	return err
+}
+
+// replayFormat1Roster changes no interval up to the ack horizon, and lets no epoch precede another.
+func (u *update) replayFormat1Roster(next *roster.Roster) error {
+	group := u.GetGroup(next.Neighborhood)
+	if group == nil || len(group.Rosters) == 0 {
+		return u.replayRoster(next, 0)
+	}
+	latest, storedCount := group.GetLatestRoster(), u.result.Count
+	err := u.replayRoster(next, group.Format1.AckHorizon+1)
+	if u.result.Count > storedCount && next.Epoch != latest.Epoch && next.FirstInterval <= latest.FirstInterval {
+		return Rejectf("neighborhood %q: a log entry of format 1 cannot precede an epoch", next.NeighborhoodID)
+	}
+	return err
 }
 
 func (u *update) replayLostNode(node uint32) error {

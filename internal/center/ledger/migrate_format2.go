@@ -1,13 +1,6 @@
 package ledger
 
-// An upgrade stops every node, and each drops the log entries that it has applied. What
-// remains is the end of the log, which a crash or the loss of the quorum left unapplied.
-// Its commands may have been confirmed, and another node may have applied them under the
-// earlier release. So the files upgrade*.go give them exactly that effect, counters included,
-// before migration.go converts the records. Their behavior must never change.
-// See journal/ledger-migration.md.
-//
-// This file has the commands of format 2 whose effect differs from today's. No caller awaits a result.
+// The commands of format 2. See migrate.go.
 
 import (
 	"bytes"
@@ -18,17 +11,11 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"fogsum.example/fogsum/internal/protocol/clusterversion"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 )
-
-// IsOutdated implements consensus.Upgrader.
-func (*Ledger) IsOutdated(entry []byte) bool {
-	return len(entry) > 0 && entry[0] > 0 && clusterversion.Version(entry[0]) < clusterversion.Oldest
-}
 
 func (u *update) replayFormat2(command *ledgerpb.Command) error {
 	switch kind := command.Kind.(type) {
@@ -43,12 +30,12 @@ func (u *update) replayFormat2(command *ledgerpb.Command) error {
 	case *ledgerpb.Command_Expire:
 		return u.replayExpiry()
 	case *ledgerpb.Command_Change:
-		if err := u.applyCommand(command); err != nil {
+		if err := u.replayFormat3(command); err != nil {
 			return err
 		}
 		return u.refreshFormat2Links()
 	}
-	return u.applyCommand(command)
+	return u.replayFormat3(command)
 }
 
 // identifyOutdatedCaller is identifyCaller. Routes listed the signing key of each replica.
