@@ -45,34 +45,36 @@ func buildWithClockLag(t *testing.T) string {
 	return buildProgram(t, "clock-lag", "-overlay", overlayPath)
 }
 
-// extractUpgradeCommands returns the shell blocks of one upgrade in CHANGELOG.md.
-func (t *trial) extractUpgradeCommands(title string) string {
-	heading := "### Upgrade " + title + "\n"
-	_, section, found := strings.Cut(string(t.readFile(repositoryRoot+"/CHANGELOG.md")), heading)
-	if !found {
-		t.Fatalf("CHANGELOG.md has no heading %q", heading)
+// extractUpgradeCommands returns the shell blocks of the sections of docs/upgrading.md for releases.
+func (t *trial) extractUpgradeCommands(releases []string) (commands string) {
+	for _, release := range releases {
+		heading := "\n### From `" + release + "`"
+		_, section, found := strings.Cut(string(t.readFile(repositoryRoot+"/docs/upgrading.md")), heading)
+		if !found {
+			t.Fatalf("docs/upgrading.md has no heading %q", heading)
+		}
+		section, _, _ = strings.Cut(section, "\n#")
+		commands += strings.Join(findCommandBlocks([]byte(section)), "")
 	}
-	section, _, _ = strings.Cut(section, "\n#")
-	return strings.Join(findCommandBlocks([]byte(section)), "")
+	return commands
 }
 
 func TestUpgradeFromProtocolVersion1(t *testing.T) {
-	checkUpgrade(t, "cd17f01", "to protocol version 2", 3)
+	checkUpgrade(t, "cd17f01", 3, "511d4af", "cd17f01")
 }
 
 // The center of this release was killed, and its log ends with an unapplied entry.
-func TestUpgradeFromProtocolVersion2(t *testing.T) {
-	checkUpgrade(t, "511d4af", "to protocol version 3", 2)
-}
+func TestUpgradeFromProtocolVersion2(t *testing.T) { checkUpgrade(t, "511d4af", 2, "511d4af") }
 
 // The center of this release was killed too. One total is provisional, and its missing meter returns.
-func TestUpgradeFromTheFourthRelease(t *testing.T) {
-	checkUpgrade(t, "f674837", "from the fourth release", 2)
-}
+func TestUpgradeFromTheFourthRelease(t *testing.T) { checkUpgrade(t, "f674837", 2, "f674837") }
 
-// checkUpgrade runs the commands of CHANGELOG.md on the files of a cluster that a release left
+// This cluster is in the same state. It has stopped, so the steps with a stop apply.
+func TestUpgradeFromThePreviousRelease(t *testing.T) { checkUpgrade(t, previousRelease, 2, "f674837") }
+
+// checkUpgrade runs the commands of sections on the files of a cluster that a release left
 // with four closed intervals, of which at least two have no outcome. compatibilitytest/testdata/generate.sh made them.
-func checkUpgrade(test *testing.T, release, title string, expectedEpoch int) {
+func checkUpgrade(test *testing.T, release string, expectedEpoch int, sections ...string) {
 	t := newTrialWithProgram(test, buildWithClockLag(test))
 	schemetest.Must(0, os.CopyFS(t.directory, os.DirFS("testdata/"+release)))
 	stored := slices.DeleteFunc(t.readExport("outcomes.jsonl"), func(total client.Total) bool {
@@ -81,9 +83,9 @@ func checkUpgrade(test *testing.T, release, title string, expectedEpoch int) {
 	stopTime := stored[0].Start.Add(50 * time.Second)
 	t.Log(t.runScript(fmt.Sprintf(
 		"export CLOCK_LAG_SECONDS=%d\nrelease=%s first_start=%d stored_count=%d expected_epoch=%d\n"+
-			"follow_changelog() {\n%s}\n%s",
+			"follow_manual() {\n%s}\n%s",
 		time.Since(stopTime)/time.Second, release, stored[0].Start.Unix(), len(stored), expectedEpoch,
-		strings.ReplaceAll(t.extractUpgradeCommands(title), "--from 48h", "--from 35s"),
+		strings.ReplaceAll(t.extractUpgradeCommands(sections), "--from 48h", "--from 35s"),
 		t.readFile("testdata/upgrade.sh"))))
 
 	totals := t.readExport("upgraded.jsonl")

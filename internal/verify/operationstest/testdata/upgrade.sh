@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# shellcheck disable=SC2154 # The test sets release, first_start, stored_count and expected_epoch, and defines follow_changelog.
+# shellcheck disable=SC2154 # The test sets release, first_start, stored_count and expected_epoch, and defines follow_manual.
 export FOGSUM_CONFIG=deployment/operator-0/config.yaml FOGSUM_TOKEN
 FOGSUM_TOKEN=$(<token.txt)
 chmod -R go= .
@@ -42,7 +42,7 @@ systemctl() {
   esac
 }
 
-follow_changelog
+follow_manual
 
 echo '# Totals continue, in an epoch with epoch keys, and every outcome verifies.'
 export_outcomes $(($(get_open_offset) + 6))
