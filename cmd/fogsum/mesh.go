@@ -3,15 +3,12 @@ package main
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"fogsum.example/fogsum/cmd/internal/cli"
 	"fogsum.example/fogsum/internal/operator/admin"
-	"fogsum.example/fogsum/internal/operator/inventory"
 	"fogsum.example/fogsum/internal/platform/pki"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
@@ -62,7 +59,6 @@ func newMeshSetCommand() *cobra.Command {
 	flags.StringSliceVar(&f.nodeNames, "nodes", nil, "the replicas in order of preference, as in fog-4,fog-0,fog-9")
 	replicaCount := flags.Int("replicas", 0, "the number of replicas: 3 or 5")
 	command.MarkFlagsOneRequired("nat", "cutoff", "deadline", "nodes", "replicas")
-	command.SetFlagErrorFunc(explainRemovedFlag)
 	command.MarkFlagsMutuallyExclusive("nodes", "replicas")
 	selectsAll, isForced := flags.Bool("all", false, "change every mesh"), addForceFlag(command)
 	return addOperatorFlags(command, func(call operatorCall) error {
@@ -82,18 +78,6 @@ func newMeshSetCommand() *cobra.Command {
 		admin.WriteWarnings(call.ErrOrStderr(), warnings)
 		return call.confirmf(err, "Updated. Fog nodes follow within seconds, and meters within three intervals.")
 	})
-}
-
-// removedMeshFlags lists the link settings of earlier releases.
-var removedMeshFlags = []string{"rate-kbps", "frame-overhead-bytes", "multicast-group", "multicast-cost"}
-
-func explainRemovedFlag(command *cobra.Command, err error) error {
-	if unknown, ok := errors.AsType[*pflag.NotExistError](err); ok &&
-		slices.Contains(removedMeshFlags, unknown.GetSpecifiedName()) {
-		return fmt.Errorf("--%s: %s; drop the flag, and see the measured rates in fogsum mesh list",
-			unknown.GetSpecifiedName(), inventory.RemovedSettingReason)
-	}
-	return command.Parent().FlagErrorFunc()(command, err)
 }
 
 func (f *meshFlags) parseNodes() (nodes []uint32, err error) {

@@ -170,7 +170,7 @@ func (g *Group) flush() {
 }
 
 func (g *Group) sendAppend(p *peer.Peer, records []byte) {
-	message := &rpc.Append{Records: selectKnownKinds(p, records), SettledBefore: g.settledBefore}
+	message := &rpc.Append{Records: records, SettledBefore: g.settledBefore}
 	p.Send(&rpc.GroupMessage{Neighborhood: g.neighborhood, Kind: &rpc.GroupMessage_Append{Append: message}})
 }
 
@@ -236,7 +236,6 @@ func (g *Group) ReplyToSync(p *peer.Peer, sync *rpc.Sync) {
 	for reply.Records, reply.Truncated = range encodeMissingRecords(g.Records, sync.GetInventory()) {
 		break
 	}
-	reply.Records = selectKnownKinds(p, reply.Records)
 	p.Send(&rpc.GroupMessage{Neighborhood: g.neighborhood, Kind: &rpc.GroupMessage_SyncReply{SyncReply: reply}})
 	p.Expedite()
 }

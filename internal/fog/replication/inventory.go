@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"fogsum.example/fogsum/internal/fog/peer"
 	"fogsum.example/fogsum/internal/fog/store"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/slotset"
@@ -13,20 +12,6 @@ import (
 
 // maxRecordsSize bounds the records of one message.
 const maxRecordsSize = 1 << 20
-
-// selectKnownKinds returns those of the well-formed records that p can parse.
-func selectKnownKinds(p *peer.Peer, records []byte) (selected []byte) {
-	if p.Heartbeat.GetAcceptsFrozenSets() {
-		return records
-	}
-	_ = store.ForEachRecord(records, func(record store.Record) (bool, error) {
-		if record.Kind <= store.KindReport {
-			selected = record.Append(selected)
-		}
-		return false, nil
-	})
-	return selected
-}
 
 // listInventory lists the slots of records and those of received, which may be nil.
 func listInventory(records *store.Group, received map[store.TableKey]slotset.Set) []*rpc.Inventory {

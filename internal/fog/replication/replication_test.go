@@ -9,7 +9,6 @@ import (
 	"fogsum.example/fogsum/internal/fog/peer"
 	"fogsum.example/fogsum/internal/fog/replication"
 	"fogsum.example/fogsum/internal/fog/store"
-	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 const incarnation = 1
@@ -213,24 +212,5 @@ func TestLeaderAwaitsASlowReplyButNoRefusedOne(t *testing.T) {
 	c.lead(1, 3)
 	if c.exchange(1, 2); c.replicas[1].GetMergeTime() != 4*time.Second || c.replicas[1].HasMergedMajority() {
 		t.Errorf("the merge time is %s after a refusal, expected 4s and no merge", c.replicas[1].GetMergeTime())
-	}
-}
-
-func TestPeerOfTheFourthReleaseGetsNoFrozenSet(t *testing.T) {
-	c := newCluster(t)
-	key := store.TableKey{Kind: store.KindFrozenSet, Epoch: 1, Interval: reportKey.Interval}
-	schemetest.Must(c.replicas[0].Put(store.Record{TableKey: key, Value: []byte{1}}))
-	c.putReport(0, 5)
-	c.replicas[0].peers[1].Heartbeat.AcceptsFrozenSets = false
-	c.send(0, 1)()
-	c.send(0, 2)()
-	c.lead(1, 2)
-	c.replicas[1].peers[0].Disconnect()
-	c.replicas[2].peers[1].Heartbeat.AcceptsFrozenSets = false
-	c.replicas[2].ReplyToSync(c.replicas[2].peers[1], &rpc.Sync{Fence: 2})
-	c.send(2, 1)()
-	c.requireReportCount(1, 1)
-	if c.replicas[1].Records.Table(key) != nil || c.replicas[2].Records.Table(key) == nil {
-		t.Error("expected the frozen set on node 2, and not on node 1")
 	}
 }

@@ -11,12 +11,6 @@ import (
 	"fogsum.example/fogsum/internal/platform/table"
 )
 
-// RemovedSettingReason explains the refusal of a link setting of earlier releases.
-const RemovedSettingReason = "this setting was removed, because fog nodes measure each link and use no multicast"
-
-// removedSettingPattern matches headers in lower case, without spaces or punctuation.
-const removedSettingPattern = `(rate|bandwidth)(kbps|kbits)?|frameoverhead(bytes)?|multicast(group|cost)?`
-
 var (
 	meterColumn = table.Column{
 		Name: "meter", Aliases: []string{"meter_id", "new_meter"},
@@ -59,8 +53,7 @@ var (
 	// One file may hold meters, keys and substations, so each format ignores the others' columns.
 	ignoredHeaders = compileHeaders(table.DescriptionPattern,
 		joinHeaders(slices.Concat(changeColumns, substationColumns)))
-	removedHeaders = compileHeaders(removedSettingPattern)
-	timingHeaders  = compileHeaders(`(cutoff|deadline)(s|ms|seconds)?`)
+	timingHeaders = compileHeaders(`(cutoff|deadline)(s|ms|seconds)?`)
 
 	changeFormat = table.Format{Columns: changeColumns, Ignored: ignoredHeaders, Explain: explainHeader}
 	keyFormat    = table.Format{
@@ -96,10 +89,7 @@ func compileHeaders(patterns ...string) *regexp.Regexp {
 }
 
 func explainHeader(header string) string {
-	switch {
-	case removedHeaders.MatchString(header):
-		return RemovedSettingReason + "; delete the column, and keep only nat"
-	case timingHeaders.MatchString(header):
+	if timingHeaders.MatchString(header) {
 		return "no file sets it; delete the column, and use the flag of fogsum init or fogsum mesh set"
 	}
 	return ""

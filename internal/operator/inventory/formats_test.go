@@ -10,9 +10,7 @@ func TestColumnThatCouldChangeARowIsNamed(t *testing.T) {
 		read              func(path string) error
 		content, expected string
 	}{
-		{readSubstations, "substation,ip,rate,behind_nat\na,192.0.2.1,50,TRUE", `"rate": this setting was removed`},
-		{readSubstations, "substation;ip;Rate (kbit/s)\na;192.0.2.1;50", `column "Rate (kbit/s)": this setting was`},
-		{readSubstations, "substation,ip,multicast_group\na,192.0.2.1,x", "delete the column, and keep only nat"},
+		{readSubstations, "substation,ip,rate,behind_nat\na,192.0.2.1,50,TRUE", `unknown column "rate"`},
 		{readSubstations, "substation,ip,cutoff_s\na,192.0.2.1,70", "fogsum mesh set"},
 		{readSubstations, "substation,ip,port,ring\na,192.0.2.1,9000,1", `unknown column "port", "ring"`},
 		{readSubstations, "substation,ip,action\na,192.0.2.1,remove", `action is "remove"`},

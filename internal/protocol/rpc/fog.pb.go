@@ -91,7 +91,7 @@ type Envelope struct {
 	Messages []*GroupMessage `protobuf:"bytes,14,rep,name=messages,proto3" json:"messages,omitempty"`
 	// The sender's, while receiver_incarnation is zero, for the neighborhoods whose records the receiver may have.
 	Certificates []*ReplicaCertificate `protobuf:"bytes,15,rep,name=certificates,proto3" json:"certificates,omitempty"`
-	// False for the fourth release, which refuses a message with such a record.
+	// Always true. A node of cluster version 4 sends no frozen set to a peer without it.
 	AcceptsFrozenSets bool `protobuf:"varint,16,opt,name=accepts_frozen_sets,json=acceptsFrozenSets,proto3" json:"accepts_frozen_sets,omitempty"`
 	// The center nodes that the sender uses: in the first envelope of a stream, and after a change.
 	CenterAddresses []string `protobuf:"bytes,30,rep,name=center_addresses,json=centerAddresses,proto3" json:"center_addresses,omitempty"`
