@@ -2,17 +2,16 @@ package main
 
 import (
 	"errors"
-	"fmt"
 
 	"github.com/spf13/cobra"
 
 	"fogsum.example/fogsum/cmd/internal/cli"
-	"fogsum.example/fogsum/internal/operator/admin"
+	"fogsum.example/fogsum/internal/center/restore"
 )
 
 func init() {
-	rootCommand.AddCommand(cli.NewParentCommand("backup", "Back up the center, and import outcomes after a restore",
-		newBackupCreateCommand(), newBackupImportCommand(), newBackupDismissCommand()))
+	rootCommand.AddCommand(cli.NewParentCommand("backup", "Back up the center, and inspect its archive",
+		newBackupCreateCommand(), newBackupListCommand(), newForgetArchiveCommand(), newBackupDismissCommand()))
 }
 
 func newBackupCreateCommand() *cobra.Command {
@@ -24,33 +23,39 @@ func newBackupCreateCommand() *cobra.Command {
 	})
 }
 
-func newBackupImportCommand() *cobra.Command {
+func newBackupListCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "list ARCHIVE",
+		Short: "List an archive's snapshots, operator changes and last entry, with their log indexes",
+		Long: `List an archive's snapshots, operator changes and last entry, with their log indexes, which
+"fogsum center restore --until" takes. It reads the directory, and needs no center.
+A listed change may have been rejected. The exit status is 1 if the latest log is damaged.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return restore.WriteListing(command.OutOrStdout(), arguments[0])
+		},
+	}
+}
+
+func newForgetArchiveCommand() *cobra.Command {
 	return addOperatorFlags(&cobra.Command{
-		Use:   "import EXPORT...",
-		Short: "Give a restored center the signed outcomes that its backup lacked",
-		Long: `Give a restored center the signed outcomes that its backup lacked, from JSON Lines or
-Parquet exports with meter lists. Each keeps the name, feeder and substation of its
-row. Pending and provisional rows are skipped. If a row or file is invalid, the command
-imports all others, names it, and fails.`,
-		Args: cobra.MinimumNArgs(1),
+		Use:   "forget-archive",
+		Short: "Stop waiting for an archive that has been shut down for good",
+		Args:  cobra.NoArgs,
 	}, func(call operatorCall) error {
-		result, err := call.client.ImportOutcomes(call.Context(), call.arguments)
-		admin.WriteWarnings(call.ErrOrStderr(), result.Warnings)
-		if err != nil {
-			return fmt.Errorf("after %d imported outcomes: %w", result.NewCount, err)
-		}
-		return call.confirmf(nil, "Outcomes imported: %d.", result.NewCount)
+		return call.confirmf(call.client.ForgetArchive(call.Context()),
+			"Changes no longer wait for an archive, until one reports again.")
 	})
 }
 
 func newBackupDismissCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "dismiss NEIGHBORHOOD... | --all",
-		Short: "End the finding restore_hold for intervals that no export has",
-		Long: `End the finding and the alert restore_hold for intervals that no export has.
+		Short: "End the finding restore_hold for intervals that no fog node has",
+		Long: `End the finding and the alert restore_hold for intervals that no fog node has.
 
 Nothing is signed, because the previous center may have published them. They stay
-pending, and "fogsum backup import" still fills them if an export turns up.`,
+pending, and a fog node that returns with their copies still fills them.`,
 	}
 	selectsAll := command.Flags().Bool("all", false, "select every neighborhood")
 	return addOperatorFlags(command, func(call operatorCall) error {

@@ -12,6 +12,8 @@ import (
 	"fogsum.example/fogsum/internal/platform/host"
 )
 
+const defaultCenterConfigPath = "/etc/fogsum/center.yaml"
+
 func init() {
 	command := addCenterConfig(&cobra.Command{
 		Use:   "center",
@@ -26,7 +28,8 @@ center, run "fogsum center bootstrap" first.`,
 		return center.Run(command.Context(), c, host.System(), slog.Default())
 	})
 	command.AddCommand(newCenterBootstrapCommand(), newCenterRestoreCommand(), newCenterBackupCommand(),
-		newCenterRotateKeysCommand(), newCenterRevokeKeysCommand())
+		newCenterArchiveCommand(), newCenterStandbyCommand(), newCenterRotateKeysCommand(),
+		newCenterRevokeKeysCommand())
 	rootCommand.AddCommand(command)
 }
 
@@ -35,7 +38,7 @@ center, run "fogsum center bootstrap" first.`,
 func addCenterConfig(
 	command *cobra.Command, run func(command *cobra.Command, c *config.Center, arguments []string) error,
 ) *cobra.Command {
-	path := command.Flags().String("config", "/etc/fogsum/center.yaml", "configuration `file`")
+	path := command.Flags().String("config", defaultCenterConfigPath, "configuration `file`")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		c, err := config.LoadCenter(*path)
 		if err != nil {

@@ -1,18 +1,24 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"fogsum.example/fogsum/cmd/internal/cli"
 	"fogsum.example/fogsum/internal/center"
 	"fogsum.example/fogsum/internal/center/consensus"
 	"fogsum.example/fogsum/internal/center/consensus/core"
+	"fogsum.example/fogsum/internal/center/restore"
+	"fogsum.example/fogsum/internal/operator/admin"
+	"fogsum.example/fogsum/internal/operator/provision"
 	"fogsum.example/fogsum/internal/platform/atomicfile"
 	"fogsum.example/fogsum/internal/platform/config"
 	"fogsum.example/fogsum/internal/platform/host"
@@ -21,51 +27,116 @@ import (
 
 func newCenterRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "restore BACKUP",
-		Short: "Initialize one center node's empty data directory from a backup",
-		Long: `Initialize one center node's empty data directory from a backup.
+		Use:   "restore ARCHIVE|BACKUP",
+		Short: "Create a new center from an archive directory or a backup file",
+		Long: `Create a new center from an archive directory or a backup file. Stop every center node first.
 
-Stop every center node, run this on exactly one, and start all of them: the others
-with empty data directories.
+With --centers, run it in the deployment directory, with an operator's --config. It writes
+the directory of a center node for each address, the first with the restored data, and
+updates every config.yaml. Install those directories, and start the nodes.
 
-The previous center may have settled intervals after the backup. They stay pending,
-with the reason restore_hold, until a fog node or "fogsum backup import" supplies
-their signed outcomes. The others are published if enough meters have reported, and
-never withheld.
+Without --centers, run it on exactly one center node, with that node's --config. Then start
+all nodes, the others with empty data directories.
 
-Every API token is revoked. Replace them with "fogsum token create".`,
+The previous center may have settled intervals that the source lacks. They stay pending, with
+the reason restore_hold, until a fog node returns their signed outcomes. The others are
+published if enough meters have reported, and never withheld.
+
+Every API token is revoked, unless you pass --keep-tokens.`,
 		Args: cobra.ExactArgs(1),
 	}
-	stoppedText := command.Flags().String("stopped-at", "",
-		"a `time` (UTC unless stated) after which the previous center had no quorum")
-	// The clock of a rebuilt machine may be wrong, so it cannot be the default.
-	cobra.CheckErr(command.MarkFlagRequired("stopped-at"))
-	return addCenterConfig(command, func(command *cobra.Command, c *config.Center, arguments []string) error {
-		stopped, err := table.ParseTime(*stoppedText, time.UTC)
-		if err != nil {
-			return fmt.Errorf("--stopped-at: %w", err)
+	var options restore.Options
+	flags := command.Flags()
+	configPath := flags.String("config", "", "configuration `file`: the node's (default "+defaultCenterConfigPath+
+		"), or with --centers the operator's (default $"+configVariable+")")
+	addresses := flags.StringSlice("centers", nil, "HOST or HOST:PORT of each node of the new center")
+	stoppedText := flags.String("stopped-at", "", "a `time` (UTC unless stated) after which the previous center "+
+		"had no quorum; required for a backup file, and by default that of an archive's last entry")
+	flags.Uint64Var(&options.UntilIndex, "until", 0, "undo the changes after this log `index`, other than rosters, "+
+		"new definitions and outcomes; see fogsum backup list")
+	flags.Uint64Var(&options.AfterHistory, "after-history", 0,
+		"the `history` of an earlier restore that the source does not know, as an error message names it")
+	flags.BoolVar(&options.KeepsTokens, "keep-tokens", false,
+		"keep the API tokens of an archive; only if it is current, and no token was revoked --without-archive")
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		if flags.Changed("stopped-at") {
+			if options.Stopped, err = table.ParseTime(*stoppedText, time.UTC); err != nil {
+				return fmt.Errorf("--stopped-at: %w", err)
+			}
 		}
-		if err := checkDirectoryOwner(c.DataDirectory, os.Geteuid()); err != nil {
+		if flags.Changed("until") && options.UntilIndex == 0 {
+			return errors.New("--until is 0, expected a log index from fogsum backup list")
+		}
+		var result *restore.Result
+		restoreNode := func(c *config.Center) (err error) {
+			if result, err = restore.Run(c, host.System(), arguments[0], options); err != nil {
+				return fmt.Errorf("restore %s: %w", arguments[0], err)
+			}
+			return nil
+		}
+		if flags.Changed("centers") {
+			err = relocateCenter(command, cmp.Or(*configPath, os.Getenv(configVariable)), *addresses, restoreNode)
+		} else {
+			err = restoreInPlace(command, cmp.Or(*configPath, defaultCenterConfigPath), restoreNode)
+		}
+		if err == nil {
+			printRestoreResult(command, result)
+		}
+		return err
+	}
+	return command
+}
+
+func restoreInPlace(command *cobra.Command, configPath string, restoreNode func(*config.Center) error) error {
+	c, err := config.LoadCenter(configPath)
+	if err != nil {
+		return err
+	} else if err := checkDirectoryOwner(c.DataDirectory, os.Geteuid()); err != nil {
+		return err
+	}
+	return cli.Confirmf(command, restoreNode(c), "Restored center node %d.", c.Node)
+}
+
+func relocateCenter(
+	command *cobra.Command, configPath string, addresses []string, restoreNode func(*config.Center) error,
+) error {
+	if configPath == "" {
+		return fmt.Errorf("with --centers, pass --config DEPLOYMENT/operator-0/config.yaml, or set %s", configVariable)
+	}
+	call := operatorCall{Command: command, configPath: configPath}
+	return call.runInDirectory(func(_ operatorCall, directory *provision.Directory) error {
+		if err := checkDirectoryOwner(directory.Path, os.Geteuid()); err != nil {
+			return err
+		} else if err := directory.RelocateCenter(addresses, restoreNode); err != nil {
 			return err
 		}
-		backup, err := os.Open(arguments[0])
-		if err != nil {
-			return err
-		}
-		defer backup.Close()
-		result, err := center.Restore(c, host.System(), backup, nil, stopped)
-		if err != nil {
-			return fmt.Errorf("restore %s: %w", arguments[0], err)
-		}
-		fmt.Fprintf(command.OutOrStdout(),
-			"Restored center node %d.\nOutcomes: %d\nIntervals held until imported or published: %d\n",
-			c.Node, result.State.CountOutcomes(), result.Count)
-		for _, token := range result.RevokedTokens {
-			fmt.Fprintf(command.OutOrStdout(), "Revoked token %q (scopes %s)\n",
-				token.Name, strings.Join(token.Scopes, ","))
+		fmt.Fprintln(command.OutOrStdout(),
+			"Restored the center. Install these directories, and start the nodes without a bootstrap:")
+		for _, node := range directory.Centers {
+			fmt.Fprintf(command.OutOrStdout(), "  %s  %s\n", node.RPCAddress,
+				filepath.Dir(directory.GetCenterConfigPath(node.Node)))
 		}
 		return nil
 	})
+}
+
+func printRestoreResult(command *cobra.Command, result *restore.Result) {
+	output := command.OutOrStdout()
+	admin.WriteWarnings(command.ErrOrStderr(), result.Warnings)
+	if result.LastIndex != 0 {
+		fmt.Fprintf(output, "Last log entry: %d\n", result.LastIndex)
+	}
+	if !result.LastTime.IsZero() {
+		fmt.Fprintf(output, "Last command: %s\n", result.LastTime.UTC().Format(time.RFC3339))
+	}
+	fmt.Fprintf(output, "History: %d\nOutcomes: %d\nIntervals held until imported or published: %d\n",
+		result.State.Metadata.History, result.State.CountOutcomes(), result.Count)
+	if result.SalvagedCount > 0 {
+		fmt.Fprintf(output, "Outcomes kept from after that entry: %d\n", result.SalvagedCount)
+	}
+	for _, token := range result.RevokedTokens {
+		fmt.Fprintf(output, "Revoked token %q (scopes %s)\n", token.Name, strings.Join(token.Scopes, ","))
+	}
 }
 
 func newCenterBackupCommand() *cobra.Command {

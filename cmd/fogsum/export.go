@@ -25,7 +25,7 @@ func newExportCommand() *cobra.Command {
 		Short: "Copy every final outcome into daily files, continuously",
 		Long: `Follow the feed until SIGINT or SIGTERM, and append each final outcome with its meter lists
 to DIRECTORY/YYYY-MM-DD.jsonl, by the UTC day of its interval. Crashes, failovers and
-restores cause no gap and no duplicate. "fogsum backup import" reads these files.
+restores cause no gap and no duplicate.
 
 The token needs the scopes "totals" and "meters".`,
 		Example: "  fogsum export outcomes --url https://center-0:7412,https://center-1:7412 --ca ca.pem",

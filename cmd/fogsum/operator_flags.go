@@ -12,6 +12,7 @@ import (
 	"fogsum.example/fogsum/internal/operator/admin"
 	"fogsum.example/fogsum/internal/operator/provision"
 	"fogsum.example/fogsum/internal/platform/config"
+	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
 )
 
 // configVariable holds the default of an operator command's --config.
@@ -28,7 +29,12 @@ type operatorCall struct {
 // addOperatorFlags gives command the flags that locate the center, and makes it
 // call run.
 func addOperatorFlags(command *cobra.Command, run func(operatorCall) error) *cobra.Command {
+	skipsArchive := command.Flags().Bool("without-archive", false,
+		"confirm a change although the archive lacks it, so that a restore may undo it")
 	return addConfigFlags(command, func(call operatorCall, timeout time.Duration) error {
+		if *skipsArchive {
+			call.SetContext(rpcgrpc.SkipArchive(call.Context()))
+		}
 		operator, err := config.LoadOperator(call.configPath)
 		if err != nil {
 			return err

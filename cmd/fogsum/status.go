@@ -33,6 +33,7 @@ committees and the slowest collectors. The exit status is 1 if the center has no
 		if err != nil {
 			return err
 		}
+		call.client.CheckAPICertificates(call.Context(), status)
 		if *printsJSON {
 			err = call.printJSON(status)
 		} else {

@@ -73,7 +73,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "Neighborhood {{ $labels.neighborhood }} lacks outcomes since a restore. Run fogsum backup import."
+          summary: "Neighborhood {{ $labels.neighborhood }} lacks outcomes since a restore. Start every fog node, and run fogsum backup dismiss for what remains."
       - alert: FogsumTotalsBelowFloor
         expr: max by (neighborhood, subject, reason) (fogsum_center_finding{kind="below_floor"} and on (instance) fogsum_center_is_leader == 1) > 0
         for: 1m
@@ -101,17 +101,23 @@ groups:
           summary: "The {{ $labels.subject }} keeps missing its deadline, or comes close to it. Run fogsum mesh list."
       # A center node forgets these two times when it restarts, so the rules look back. Both fire until the first success.
       - alert: FogsumBackupMissing
-        expr: time() - max(max_over_time(fogsum_center_last_backup_timestamp_seconds[2d])) > 26 * 3600
+        expr: time() - max(max_over_time(fogsum_center_last_backup_timestamp_seconds[2d])) > 26 * 3600 unless time() - max(max_over_time(fogsum_center_archive_snapshot_timestamp_seconds[2d])) <= 26 * 3600
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "No backup has succeeded for 26 hours. Read the log of fogsum-backup.service."
+          summary: "No snapshot or backup has succeeded for 26 hours. Read the log of fogsum-archive.service or fogsum-backup.service."
+      - alert: FogsumArchiveBehind
+        expr: min(fogsum_center_archive_lag_seconds) > 300 and max(fogsum_center_archive_expected) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The archive has lacked the center's latest entries for 5 minutes, so changes are refused. Read the log of fogsum-archive.service."
       - alert: FogsumExportStalled
         expr: time() - (max(max_over_time(fogsum_api_feed_caught_up_timestamp_seconds{token=~"export.*"}[1h])) or vector(0)) > 30 * 60
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "The export has not caught up for 30 minutes, so a restore could lose totals. Read the log of fogsum-export.service."
+          summary: "The export has not caught up for 30 minutes. Read the log of fogsum-export.service."
       - alert: FogsumNodeDown
         expr: up{job="fogsum"} == 0
         for: 5m

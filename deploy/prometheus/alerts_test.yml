@@ -27,6 +27,8 @@ tests:
       - {series: 'fogsum_api_feed_caught_up_timestamp_seconds{instance="leader",token="export"}', values: 0+60x40 2400x180}
       - {series: 'fogsum_api_feed_caught_up_timestamp_seconds{instance="follower",token="export-2"}', values: _x41 2460+60x79 7200x100}
       - {series: 'fogsum_api_feed_caught_up_timestamp_seconds{instance="leader",token="billing"}', values: 0+60x220}
+      - {series: 'fogsum_center_archive_expected{instance="leader"}', values: 1x220}
+      - {series: 'fogsum_center_archive_lag_seconds{instance="leader"}', values: 0x120 60+60x99}
       - {series: 'up{job="fogsum"}', values: 1x120 0x100}
       - {series: 'fogsum_center_ready', values: 1x120 0x100}
       - {series: 'fogsum_fog_center_unreachable', values: 0x120 1x100}
@@ -37,7 +39,7 @@ tests:
     promql_expr_test:
       - {eval_time: 119m, expr: ALERTS, exp_samples: []}
       # Every rule but FogsumCenterHasNoLeader.
-      - {eval_time: 195m, expr: 'count(ALERTS{alertstate="firing"})', exp_samples: [{value: 24}]}
+      - {eval_time: 195m, expr: 'count(ALERTS{alertstate="firing"})', exp_samples: [{value: 25}]}
       - {eval_time: 210m, expr: 'count(ALERTS{alertstate="firing",alertname="FogsumCenterHasNoLeader"})', exp_samples: [{value: 1}]}
     alert_rule_test:
       - eval_time: 195m

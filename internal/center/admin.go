@@ -93,6 +93,20 @@ func (s *adminServer) applyChange(ctx context.Context, change *rpc.ApplyRequest)
 	if err := s.service.CheckIssueTimes(change.Rosters, s.now()); err != nil {
 		return err
 	}
+	if change.HasArchive != nil || change.Standby != nil {
+		if err := s.getState().RequireVersion(clusterversion.V5, "a setting for restores"); err != nil {
+			return err
+		}
+	}
+	for _, address := range change.Standby.GetAddresses() {
+		if _, _, err := config.SplitAddress(address); err != nil {
+			return ledger.Rejectf("standby: %v", err)
+		}
+	}
+	// This first wait keeps an archive that is down from leaving the change applied and unconfirmed.
+	if err := s.awaitArchive(ctx); err != nil {
+		return err
+	}
 	logger := s.logger.With("fog_node_count", len(change.FogNodes), "neighborhood_count", len(change.Neighborhoods),
 		"mesh_count", len(change.Meshes), "removed_fog_nodes", change.RemovedFogNodes,
 		"token_count", len(change.Tokens), "revoked_token_names", change.RevokedTokenNames)
@@ -102,7 +116,7 @@ func (s *adminServer) applyChange(ctx context.Context, change *rpc.ApplyRequest)
 		return err
 	}
 	logger.Info("applied an operator's change", "new_roster_count", rosterCount)
-	return nil
+	return s.awaitArchive(ctx)
 }
 
 func (s *adminServer) ListFogNodes(ctx context.Context, _ *rpc.ListFogNodesRequest) (*rpc.ListFogNodesResponse, error) {
@@ -203,6 +217,9 @@ func (s *adminServer) GetStatus(ctx context.Context, request *rpc.GetStatusReque
 	}
 	response.UptimeMs = new(time.Since(s.startTime).Milliseconds())
 	response.Version, response.LatestClusterVersion = telemetry.GetVersion(), uint32(clusterversion.Latest)
+	var archiveLag time.Duration
+	response.ArchivedIndex, archiveLag, response.SupersedingHistory = s.archive.getStatus()
+	response.ArchiveLagMs = archiveLag.Milliseconds()
 	if raftStatus.HasLeader {
 		response.Leader = &raftStatus.Leader
 	}

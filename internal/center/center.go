@@ -18,14 +18,12 @@ import (
 	"fogsum.example/fogsum/internal/center/api"
 	"fogsum.example/fogsum/internal/center/consensus"
 	"fogsum.example/fogsum/internal/center/consensus/core"
-	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/center/secretcache"
 	"fogsum.example/fogsum/internal/center/service"
 	"fogsum.example/fogsum/internal/platform/config"
 	"fogsum.example/fogsum/internal/platform/host"
 	"fogsum.example/fogsum/internal/platform/telemetry"
 	"fogsum.example/fogsum/internal/platform/transport"
-	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
 )
 
@@ -50,31 +48,6 @@ func newServiceConfig(c *config.Center) service.Config {
 // a node that has lost its disk cannot start a second, empty center.
 func Bootstrap(c *config.Center, h host.Host) error {
 	return consensus.Bootstrap(newConsensusConfig(c, h, nil))
-}
-
-// Restore initializes the data directory of one node of a new center from a backup.
-// The other nodes start empty. buildChange, unless nil, returns what the backup lacks of the signed
-// files. stopped and the result are those of ledger.Restore.
-func Restore(
-	c *config.Center, h host.Host, backup io.Reader, buildChange func(*ledger.State) (*rpc.ApplyRequest, error),
-	stopped time.Time,
-) (result *ledger.Result, err error) {
-	s := service.New(newServiceConfig(c))
-	mark := func(tx consensus.Transaction, _ uint64) (err error) {
-		if err := s.Ledger().Reload(tx); err != nil {
-			return err
-		}
-		change := &rpc.ApplyRequest{}
-		if buildChange != nil {
-			if change, err = buildChange(s.Ledger().GetState()); err != nil {
-				return err
-			}
-		}
-		result, err = s.Restore(tx, change, stopped, h.Now())
-		return err
-	}
-	err = consensus.Restore(newConsensusConfig(c, h, nil), backup, mark)
-	return result, err
 }
 
 // BackUpOffline writes a backup from the data directory of a stopped node, and returns its position in the log.
@@ -126,17 +99,18 @@ func runService(
 	serviceConfig.Clock, serviceConfig.Node = newClock(h), c.Node
 	n := &node{
 		config: c, clock: serviceConfig.Clock, now: serviceConfig.Clock.Now, logger: logger,
-		service: service.New(serviceConfig), queryGate: newQueryGate(),
+		service: service.New(serviceConfig), queryGate: newQueryGate(), archive: newArchiveTracker(),
 	}
 	if n.raft, err = consensus.Open(newConsensusConfig(c, h, logger), n.service.Ledger()); err != nil {
 		return err
 	}
 	n.metrics = registerMetrics(registry, n)
 	n.raft.Register(rpcServer)
-	isFirstRun := n.getState().Metadata.IsRestorePending
-	rpcgrpc.RegisterCenterServer(rpcServer, &exchangeServer{node: n, isFirstRun: isFirstRun})
+	rpcgrpc.RegisterCenterServer(rpcServer, &exchangeServer{node: n})
 	rpcgrpc.RegisterClockServer(rpcServer, &clockServer{node: n})
-	rpcgrpc.RegisterAdminServer(rpcServer, &adminServer{node: n, host: h, startTime: time.Now()})
+	admin := &adminServer{node: n, host: h, startTime: time.Now()}
+	rpcgrpc.RegisterAdminServer(rpcServer, admin)
+	rpcgrpc.RegisterArchiveServer(rpcServer, &archiveServer{node: n, admin: admin})
 	logger.Info("center node started", "node", c.Node, "rpc_address", rpcListener.Addr().String(), "api_address",
 		apiListener.Addr().String())
 

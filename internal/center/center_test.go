@@ -3,8 +3,8 @@ package center
 import (
 	"bytes"
 	"context"
-	"errors"
 	"io"
+	"math"
 	"net/http"
 	"os"
 	"slices"
@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"fogsum.example/fogsum/client"
 	"fogsum.example/fogsum/internal/center/centertest"
@@ -290,21 +291,17 @@ func TestRunningNodesExpireIntervals(t *testing.T) {
 
 func TestRestoreYieldsNoDifferentTotal(t *testing.T) {
 	c := newPublishingCluster(t)
-	var backup, exported bytes.Buffer
-	for stream := schemetest.Must(c.admins[1].Backup(t.Context(), &rpc.BackupRequest{})); ; {
-		response, err := stream.Recv()
-		if errors.Is(err, io.EOF) {
-			break
-		}
-		backup.Write(schemetest.Must(response, err).Chunk)
-	}
+	var backup bytes.Buffer
+	schemetest.Must(0, rpcgrpc.DownloadBackup(t.Context(), c.admins[1], &backup))
 	c.publishAtCutoff(101)
 	expected := c.listTotals(0, 102)
-	schemetest.Must(0, c.newAPIClient(0).ExportTotals(t.Context(), c.newQuery(103), "jsonl", &exported))
+	copies := schemetest.Must(c.Exchange(0, &rpc.ExchangeRequest{
+		Incarnation: c.Incarnations[0], AssignmentVersion: math.MaxUint64, CopyCursor: &rpc.CopyCursor{Sequence: 1},
+	})).CopyPage.Copies
 
 	c.stopNodes()
 	c.eraseDisks(0, 1, 2)
-	schemetest.Must(Restore(c.configs[2], c.newHost(), &backup, nil, c.newHost().Now()))
+	schemetest.Must(c.restoreBackup(2, backup.Bytes()))
 	c.startNodes(0, 1, 2)
 	c.applyToken()
 	c.RegisterNodes(0, 1, 2)
@@ -318,17 +315,17 @@ func TestRestoreYieldsNoDifferentTotal(t *testing.T) {
 		t.Fatalf("totals are %+v, expected interval 101 held and 102 published", totals)
 	}
 
-	importLines := func(text []byte) (*rpc.ImportOutcomesResponse, error) {
-		return c.admins[0].ImportOutcomes(t.Context(),
-			&rpc.ImportOutcomesRequest{Outcomes: slices.Collect(bytes.Lines(text))})
+	returnCopy := func(sealed *rpc.OutcomeCopy) {
+		schemetest.Must(c.Exchange(0, &rpc.ExchangeRequest{
+			ReturnedCopies: &rpc.OutcomeCopies{Copies: []*rpc.OutcomeCopy{sealed}},
+		}))
 	}
-	_, err := importLines(bytes.ReplaceAll(exported.Bytes(), []byte(`"total_wh":54`), []byte(`"total_wh":55`)))
-	if status.Code(err) != codes.InvalidArgument {
-		t.Errorf("importing an altered total returned %v, expected InvalidArgument", err)
+	altered := proto.CloneOf(copies[0])
+	altered.Ciphertext[len(altered.Ciphertext)/2]++
+	if returnCopy(altered); c.listTotals(0, 102)[1].Reason != "restore_hold" {
+		t.Error("an altered copy has ended the hold")
 	}
-	if count := schemetest.Must(importLines(exported.Bytes())).NewOutcomeCount; count != 1 {
-		t.Errorf("imported %d outcomes, expected 1", count)
-	}
+	returnCopy(copies[0])
 	if diff := cmp.Diff(expected, c.listTotals(1, 102)); diff != "" {
 		t.Errorf("totals after the import (-expected +actual):\n%s", diff)
 	}

@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"math"
 	"net/netip"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -16,6 +18,7 @@ import (
 	"fogsum.example/fogsum/client"
 	"fogsum.example/fogsum/internal/center/api"
 	"fogsum.example/fogsum/internal/center/centertest"
+	"fogsum.example/fogsum/internal/center/restore"
 	"fogsum.example/fogsum/internal/center/service"
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
@@ -206,4 +209,11 @@ func retryUnavailable[T any](tb testing.TB, call func() (T, error)) (T, error) {
 			return result, err
 		}
 	}
+}
+
+// restoreBackup restores node from a backup file with the given content.
+func (c *cluster) restoreBackup(node int, content []byte) (*restore.Result, error) {
+	path := filepath.Join(c.tb.TempDir(), "center.backup")
+	schemetest.Must(0, os.WriteFile(path, content, 0o600))
+	return restore.Run(c.configs[node], c.newHost(), path, restore.Options{Stopped: c.newHost().Now()})
 }

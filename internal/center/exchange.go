@@ -29,11 +29,6 @@ type exchangeServer struct {
 	*node
 	// requestCounts maps a fog node to its requests in progress, as an *atomic.Int32.
 	requestCounts sync.Map
-	// isFirstRun means that this process started the center after its restore. The nodes of a center that a
-	// later restore has superseded were stopped for that.
-	isFirstRun bool
-	// earlierHistories maps a fog node to the history that it had before it registered in this first run.
-	earlierHistories sync.Map
 }
 
 func (s *exchangeServer) Exchange(ctx context.Context, request *rpc.ExchangeRequest) (*rpc.ExchangeResponse, error) {
@@ -51,6 +46,7 @@ func (s *exchangeServer) Exchange(ctx context.Context, request *rpc.ExchangeRequ
 		return nil, err
 	}
 	response.NowUnixMs, response.History = s.now().UnixMilli(), s.getState().Metadata.History
+	response.StandbyAddresses = s.getState().Metadata.Recovery.GetStandbyAddresses()
 	for _, member := range s.raft.Status().Members {
 		response.CenterAddresses = append(response.CenterAddresses, member.Address)
 	}
@@ -110,24 +106,12 @@ func (s *exchangeServer) checkHistory(ctx context.Context, fogNode uint32, histo
 	if err := s.raft.ReadBarrier(ctx); err != nil {
 		return err
 	}
-	if s.isEarlierHistory(fogNode, history) || !s.getState().IsSupersededBy(history, s.now()) {
+	if history <= s.getState().Metadata.History {
 		return nil
 	}
 	return status.Errorf(codes.FailedPrecondition, "fog node %d has used a center that was restored later than this "+
-		"one; stop this center or, if it is the current one, restart that fog node without its centers.yaml", fogNode)
-}
-
-// isEarlierHistory reports whether history precedes this center's restore, whatever the clocks of both restores
-// were. The result holds after the registration of fogNode, whose response may be lost.
-func (s *exchangeServer) isEarlierHistory(fogNode uint32, history uint64) bool {
-	// A restore clears the nonce of every fog node. One that is still pending may have been abandoned.
-	if state := s.getState(); s.isFirstRun && !state.Metadata.IsRestorePending &&
-		state.GetFogNode(fogNode).GetRegistrationNonce() == 0 {
-		s.earlierHistories.Store(fogNode, history)
-		return true
-	}
-	earlier, _ := s.earlierHistories.Load(fogNode)
-	return earlier == history
+		"one; stop this center or, if it is the current one, repeat its restore with --after-history %d",
+		fogNode, history)
 }
 
 func (s *exchangeServer) importCopies(

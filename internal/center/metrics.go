@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"fogsum.example/fogsum/internal/protocol/clusterversion"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
@@ -24,6 +25,7 @@ type metrics struct {
 	exchangeErrors   *prometheus.CounterVec
 	exchangeDuration prometheus.Histogram
 	lastBackupTime   prometheus.Gauge
+	lastSnapshotTime prometheus.Gauge
 }
 
 func registerMetrics(registry *prometheus.Registry, n *node) *metrics {
@@ -44,6 +46,10 @@ func registerMetrics(registry *prometheus.Registry, n *node) *metrics {
 		lastBackupTime: factory.NewGauge(prometheus.GaugeOpts{
 			Name: metricPrefix + "last_backup_timestamp_seconds",
 			Help: "When fogsum backup create last told this node that its file was on disk, or 0.",
+		}),
+		lastSnapshotTime: factory.NewGauge(prometheus.GaugeOpts{
+			Name: metricPrefix + "archive_snapshot_timestamp_seconds",
+			Help: "When the archive wrote its latest snapshot, or 0 if it has not reported to this node.",
 		}),
 	}
 }
@@ -81,6 +87,13 @@ func (n *node) collectMetrics(output chan<- prometheus.Metric) {
 	emitGauge("raft_applied_index", "The index of the last applied log entry.", raftStatus.Applied)
 	emitGauge("members", "Center nodes in the cluster.", uint64(len(raftStatus.Members)))
 	emitGauge("connected_members", "Center nodes connected to this one, itself included.", connectedCount)
+	archivedIndex, archiveLag, _ := n.archive.getStatus()
+	emitGauge("archive_expected", "1 if an archive is registered, or has reported to this node.",
+		convertBool(archivedIndex > 0 && !n.getState().HasVersion(clusterversion.V5) ||
+			n.getState().Metadata.Recovery.GetHasArchive()))
+	emitGauge("archive_index", "The last log entry that the archive can restore, by its latest report.", archivedIndex)
+	emitGauge("archive_lag_seconds", "The time since the archive last had every entry that this node had applied.",
+		uint64(archiveLag.Seconds()))
 
 	for name, offsetMs := range n.service.MeasureClockSkews() {
 		description := prometheus.NewDesc(metricPrefix+"clock_skew_seconds",

@@ -1,6 +1,7 @@
 package center
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -34,6 +35,7 @@ type node struct {
 	raft      *consensus.Node
 	metrics   *metrics
 	queryGate *queryGate
+	archive   *archiveTracker
 	// preparedRevision is the directory revision whose keys prepareKeys has cached.
 	preparedRevision uint64
 	// preparedInterval is the interval that was open when prepareForCutoff last ran.
@@ -43,12 +45,13 @@ type node struct {
 func (n *node) getState() *ledger.State { return n.service.Ledger().GetState() }
 
 func (n *node) isReady(s consensus.Status) bool {
-	return s.HasLeader && !s.Gated && s.CaughtUp && s.Committed <= s.Applied+maxApplyLag && n.clock.IsSynchronized()
+	return s.HasLeader && !s.Gated && s.CaughtUp && s.Committed <= s.Applied+maxApplyLag &&
+		n.clock.IsSynchronized() && n.checkNotSuperseded() == nil
 }
 
 func (n *node) checkReady() error {
 	if !n.isReady(n.raft.Status()) {
-		return errNotReady
+		return cmp.Or(n.checkNotSuperseded(), errNotReady)
 	}
 	return nil
 }
@@ -73,7 +76,7 @@ func (n *node) convertError(err error) error {
 		return status.Error(codes.InvalidArgument, err.Error())
 	case errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
 		return status.FromContextError(err).Err()
-	case rejection != nil, errors.Is(err, errNotReady), consensus.IsUnavailable(err):
+	case rejection != nil, errors.Is(err, errNotReady), errors.Is(err, errSuperseded), consensus.IsUnavailable(err):
 		return status.Error(codes.Unavailable, err.Error())
 	case errors.Is(err, consensus.ErrInvalidChange), errors.Is(err, consensus.ErrTooLarge):
 		return status.Error(codes.InvalidArgument, err.Error())

@@ -1,7 +1,6 @@
 package center
 
 import (
-	"bytes"
 	"slices"
 	"strings"
 	"testing"
@@ -62,12 +61,6 @@ func TestProvisionalTotalIsWithheldOnRequestAndLaterPublished(t *testing.T) {
 		if !strings.Contains(page, metricPrefix+line) {
 			t.Errorf("metrics lack %s", line)
 		}
-	}
-	var exported bytes.Buffer
-	schemetest.Must(0, c.newAPIClient(0).ExportTotals(t.Context(), query, "jsonl", &exported))
-	request := &rpc.ImportOutcomesRequest{Outcomes: slices.Collect(bytes.Lines(exported.Bytes()))}
-	if count := schemetest.Must(c.admins[0].ImportOutcomes(t.Context(), request)).NewOutcomeCount; count != 0 {
-		t.Errorf("the import stored %d outcomes, expected it to skip the provisional row", count)
 	}
 
 	c.setClock(103, time.Minute)

@@ -25,7 +25,12 @@ type directory struct {
 	neighborhoods []api.Neighborhood
 }
 
-func (s *apiStore) Barrier(ctx context.Context) error { return s.raft.ReadBarrier(ctx) }
+func (s *apiStore) Barrier(ctx context.Context) error {
+	if err := s.checkNotSuperseded(); err != nil {
+		return err
+	}
+	return s.raft.ReadBarrier(ctx)
+}
 
 func (s *apiStore) IsClockSynchronized() bool { return s.clock.IsSynchronized() }
 

@@ -2,9 +2,7 @@ package center
 
 import (
 	"bytes"
-	"fmt"
 	"io"
-	"math"
 	"testing"
 
 	"google.golang.org/grpc/codes"
@@ -15,7 +13,6 @@ import (
 	"fogsum.example/fogsum/internal/platform/pki"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
-	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 // restoreElsewhere restores into new data directories, and returns the old ones and their history.
@@ -31,7 +28,7 @@ func (c *cluster) restoreElsewhere(t *testing.T) (directories []string, history 
 		directories, nodeConfig.DataDirectory = append(directories, nodeConfig.DataDirectory), t.TempDir()
 	}
 	t.Cleanup(c.stopNodes)
-	schemetest.Must(Restore(c.configs[0], c.newHost(), &backup, nil, c.newHost().Now()))
+	schemetest.Must(c.restoreBackup(0, backup.Bytes()))
 	return directories, history
 }
 
@@ -62,9 +59,6 @@ func TestSupersededCenterRefusesAFogNodeOfTheRestoredOne(t *testing.T) {
 	if _, err := register(history); status.Code(err) != codes.FailedPrecondition {
 		t.Errorf("history %d returned %v, expected FailedPrecondition", history, err)
 	}
-	if _, err := register(math.MaxUint64); err != nil {
-		t.Errorf("a history from the future returned %v, expected a registration", err)
-	}
 }
 
 // registerAtFirstNode registers fogNode, which knows history, at the center node that restoreElsewhere restores.
@@ -74,38 +68,5 @@ func (c *cluster) registerAtFirstNode(fogNode uint32, history uint64) (*rpc.Exch
 		return client.Exchange(c.tb.Context(), &rpc.ExchangeRequest{
 			History: history, RegistrationNonce: 1, Version: centertest.FogVersion,
 		})
-	})
-}
-
-func TestSecondRestoreAcceptsAFogNodeOfTheFirstUnderAFastClock(t *testing.T) {
-	c := newPublishingCluster(t)
-	directories, _ := c.restoreElsewhere(t)
-	c.setClock(105, 0)
-	c.startNodes(0, 1, 2)
-	firstHistory := schemetest.Must(c.registerAtFirstNode(0, 0)).History
-	c.stopNodes()
-	c.configs[0].DataDirectory = directories[0]
-	c.setClock(102, 0)
-	c.restoreElsewhere(t)
-	c.startNodes(0, 1, 2)
-	c.applyToken()
-	c.setClock(106, 0)
-	for attempt := range 2 { // The first response is lost.
-		if response, err := c.registerAtFirstNode(0, firstHistory); err != nil || response.History >= firstHistory {
-			t.Fatalf("attempt %d returned %v and %v, expected a history below %d", attempt, response, err, firstHistory)
-		}
-	}
-	if _, err := c.registerAtFirstNode(0, firstHistory+1); status.Code(err) != codes.FailedPrecondition {
-		t.Errorf("a history from after the registration returned %v, expected FailedPrecondition", err)
-	}
-
-	// This input is also that of a superseded center which fog node 1 has never reached.
-	c.stopNodes()
-	c.startNodes(0, 1, 2)
-	knownbug.Expect(t, "second-restore-refuses-fog", "restored later", func() error {
-		if _, err := c.registerAtFirstNode(1, firstHistory); err != nil {
-			return fmt.Errorf("after a restart of the center: %w", err)
-		}
-		return nil
 	})
 }

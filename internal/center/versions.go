@@ -28,13 +28,13 @@ func (s *adminServer) FinalizeUpgrade(
 				"same release on both", request.ClusterVersion, s.config.Node, clusterversion.Latest)
 		}
 		if s.getState().HasVersion(clusterversion.Latest) {
-			return nil
+			return s.awaitArchive(ctx)
 		}
 		if err := s.service.RaiseVersion(ctx, s.proposeCommand, s.fetchMemberSupport(ctx)); err != nil {
 			return err
 		}
 		s.logger.Info("finalized the upgrade", "cluster_version", clusterversion.Latest)
-		return nil
+		return s.awaitArchive(ctx)
 	})
 }
 

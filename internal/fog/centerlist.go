@@ -2,6 +2,7 @@ package fog
 
 // Center nodes are replaced while a fog node runs, so it follows the members that the responses list.
 // If all were replaced while it was down or cut off, it finds the new ones through its peers.
+// After a restore on other machines, it finds them at the standby addresses that the previous center listed.
 
 import (
 	"errors"
@@ -41,6 +42,8 @@ type centersFile struct {
 	Members    []string `yaml:"members"`
 	// History is ExchangeResponse.History.
 	History uint64 `yaml:"history,omitempty"`
+	// Standby is ExchangeResponse.StandbyAddresses, which is empty before cluster version 5.
+	Standby []string `yaml:"standby,omitempty"`
 }
 
 type centerConn struct {
@@ -63,6 +66,7 @@ type centerList struct {
 	// conns has the members and the addresses of listFallbacks.
 	conns                  map[string]centerConn
 	members, storedMembers []string
+	standby, storedStandby []string
 	history, storedHistory uint64
 	// preferredIndex locates in members the node that is asked first.
 	preferredIndex int
@@ -96,11 +100,11 @@ func (l *centerList) loadMembers() error {
 		return err
 	}
 	l.history, l.storedHistory = file.History, file.History
-	if !slices.Equal(file.Configured, l.config.Centers) || len(file.Members) == 0 {
-		return nil
+	l.standby, l.storedStandby = file.Standby, file.Standby
+	if slices.Equal(file.Configured, l.config.Centers) && len(file.Members) > 0 {
+		l.storedMembers = file.Members
 	}
-	l.storedMembers = file.Members
-	return l.setMembers(file.Members)
+	return l.setMembers(l.storedMembers)
 }
 
 // setMembers keeps the preferred node if that remains a member. The caller holds the mutex.
@@ -131,21 +135,31 @@ func (l *centerList) setMembers(members []string) error {
 	return nil
 }
 
-// updateMembers follows the members that the node at source has listed. If they do not include source,
-// this fog node reaches the center under other addresses than the center's own, and keeps its list.
-func (l *centerList) updateMembers(source string, members []string) {
+// updateAddresses follows the members and standby addresses that the node at source has listed. If members does not
+// include source, this fog node reaches the center under other addresses than the center's own. It then keeps its
+// list, or adopts the standby addresses if source is one of them.
+func (l *centerList) updateAddresses(source string, members, standby []string) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if !slices.Contains(members, source) {
-		return
+	switch {
+	case slices.Contains(members, source):
+		l.listedMembers.Store(members)
+	case slices.Contains(l.standby, source) && !slices.Contains(l.members, source):
+		members = l.standby
+	default:
+		members = l.members
 	}
-	if l.listedMembers.Store(members); slices.Equal(members, l.members) && slices.Equal(members, l.storedMembers) {
+	if slices.Equal(members, l.members) && slices.Equal(members, l.storedMembers) &&
+		slices.Equal(standby, l.standby) && slices.Equal(standby, l.storedStandby) {
 		return
 	}
 	if !slices.Equal(members, l.members) {
 		l.logger.Info("the center's nodes have changed", "addresses", members)
 	}
+	previousStandby := l.standby
+	l.standby = standby
 	if err := l.setMembers(members); err != nil {
+		l.standby = previousStandby
 		l.failureLog.Do(func() { l.logger.Error("cannot use the center's nodes", "error", err) })
 		return
 	}
@@ -154,12 +168,12 @@ func (l *centerList) updateMembers(source string, members []string) {
 
 // storeFile logs a failure, and the next response repeats it. The caller holds the mutex.
 func (l *centerList) storeFile() {
-	file := centersFile{centersFormatVersion, l.config.Centers, l.members, l.history}
+	file := centersFile{centersFormatVersion, l.config.Centers, l.members, l.history, l.standby}
 	if err := atomicfile.Write(l.getPath(), yamlfile.Encode(file), 0o600); err != nil {
 		l.failureLog.Do(func() { l.logger.Error("cannot store the center's nodes", "error", err) })
 		return
 	}
-	l.storedMembers, l.storedHistory = l.members, l.history
+	l.storedMembers, l.storedHistory, l.storedStandby = l.members, l.history, l.standby
 }
 
 func (l *centerList) getHistory() uint64 {
@@ -198,13 +212,13 @@ func (l *centerList) setPeerMembers(peer uint32, members []string) {
 	}
 }
 
-// listFallbacks returns the configured addresses, and then those of the peers. The caller holds the mutex.
+// listFallbacks returns the configured addresses, those of the peers, and the standby ones. The caller holds the mutex.
 func (l *centerList) listFallbacks() []string {
 	addresses := slices.Clone(l.config.Centers)
 	for _, members := range l.peerMembers {
 		addresses = append(addresses, members...)
 	}
-	return addresses
+	return append(addresses, l.standby...)
 }
 
 // listInOrder returns the members from the preferred one on, and then the fallbacks.

@@ -106,7 +106,7 @@ func (p *centerPool) exchange(ctx context.Context, request *rpc.ExchangeRequest)
 				return
 			}
 			p.roundTrip.Store(min(p.roundTrip.Load(), int64(time.Since(start))))
-			p.updateMembers(conn.address, response.CenterAddresses)
+			p.updateAddresses(conn.address, response.CenterAddresses, response.StandbyAddresses)
 			responses <- response
 		}()
 		defer time.AfterFunc(p.hedgeDelay/3+time.Duration(p.roundTrip.Load()), func() {

@@ -30,7 +30,7 @@ type scriptedCenter struct {
 	rpcgrpc.UnimplementedCenterServer
 	requestDelay, pollDelay time.Duration
 	err                     error
-	members                 []string
+	members, standby        []string
 	results                 []*rpc.Result
 	history                 uint64
 
@@ -54,6 +54,7 @@ func (c *scriptedCenter) Exchange(ctx context.Context, request *rpc.ExchangeRequ
 	case <-time.After(delay):
 		return &rpc.ExchangeResponse{
 			Incarnation: c.incarnation, CenterAddresses: c.members, Results: c.results, History: c.history,
+			StandbyAddresses: c.standby,
 		}, c.err
 	}
 }
@@ -289,4 +290,25 @@ func TestPoolNeverReturnsToASupersededCenter(t *testing.T) {
 			t.Error("accepted the superseded center's response to a request from before the restore")
 		}
 	})
+}
+
+func TestPoolFindsARestoredCenterAtAStandbyAddress(t *testing.T) {
+	for name, members := range map[string][]string{"listed": {"center-1:1"}, "under another name": {"private:1"}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				lost := &scriptedCenter{members: []string{"center-0:1"}, standby: []string{"center-1:1"}}
+				restored := &scriptedCenter{members: members, history: 1}
+				pool := startCenterPool(t, lost, restored)
+				pool.startPool(t, *pool.config, "center-0:1")
+				pool.measureExchange(t, lost)
+				lost.requestDelay, lost.pollDelay = time.Hour, time.Hour
+				pool.startPool(t, *pool.config, "center-0:1")
+				pool.measureExchange(t, restored)
+				pool.startPool(t, *pool.config, "center-0:1")
+				if latency := pool.measureExchange(t, restored); latency >= pool.hedgeDelay {
+					t.Errorf("an exchange took %s, expected no wait for the lost center", latency)
+				}
+			})
+		})
+	}
 }

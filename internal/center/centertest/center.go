@@ -114,3 +114,14 @@ func (c *Center) serveExchange(node uint32, request *rpc.ExchangeRequest) (*rpc.
 	}
 	return c.Respond(c.Store, node, request, applied)
 }
+
+// Restore restores the state in store as from a backup file. change is one that the previous center accepted later.
+func (c *Center) Restore(
+	store *keyvaluetest.MemoryStore, change *rpc.ApplyRequest, stopped, now time.Time,
+) (*ledger.Result, error) {
+	schemetest.Must(c, c.Ledger().Reload(store))
+	return c.Service.Restore(store, ledger.Restoration{
+		History: c.Ledger().GetState().FindNextHistory(0, now), Stopped: stopped, Now: now,
+		LaterChanges: []*rpc.ApplyRequest{change},
+	})
+}

@@ -94,7 +94,9 @@ func replayLog(machine StateMachine, tx Transaction, state core.State) error {
 // BackupSummary describes a valid backup.
 type BackupSummary struct {
 	// Index is the log index of the last command included.
-	Index       uint64
+	Index uint64
+	// Cluster identifies the Raft cluster of that log.
+	Cluster     uint64
 	RecordCount int64
 }
 
@@ -105,7 +107,7 @@ func VerifyBackup(source io.Reader) (BackupSummary, error) {
 		summary.RecordCount++
 		return nil
 	})
-	summary.Index = checkpoint.GetIndex()
+	summary.Index, summary.Cluster = checkpoint.GetIndex(), checkpoint.GetMembership().GetCluster()
 	return summary, err
 }
 
@@ -114,7 +116,8 @@ func VerifyBackup(source io.Reader) (BackupSummary, error) {
 // ignores nodes of the old one, and of any other restore.
 //
 // mark, unless nil, updates the restored state as if it were the command at
-// index. It need not be deterministic. After any error, the node cannot be
+// index. It need not be deterministic, and may write more than fits in memory.
+// After any error, the node cannot be
 // opened with part of the backup, and Restore can be repeated.
 func Restore(config Config, source io.Reader, mark func(tx Transaction, index uint64) error) error {
 	return initializeDatabase(config, func(d *database) error {
@@ -123,17 +126,20 @@ func Restore(config Config, source io.Reader, mark func(tx Transaction, index ui
 			return err
 		}
 		checkpoint := core.NewInitialCheckpoint(rand.Uint64()|1, original.Index+restoreIndexGap, config.Peers)
-		// The restore is incomplete until the membership is committed with the mark.
+		// The restore is incomplete until the membership is committed, after the writes of mark.
 		if err := tables.install(&rpc.RaftCheckpoint{
 			Index: checkpoint.Index, Term: checkpoint.Term,
 		}, &raftpb.HardState{}); err != nil {
 			return err
 		}
-		return d.updateState(checkpoint, pebble.Sync, func(tx Transaction) error {
-			if mark == nil {
-				return nil
+		if mark != nil {
+			tx := newBulkTransaction(d)
+			if err := mark(tx, checkpoint.Index); err != nil {
+				return errors.Join(err, tx.batch.Close())
+			} else if err := tx.commitBatch(); err != nil {
+				return err
 			}
-			return mark(tx, checkpoint.Index)
-		})
+		}
+		return d.updateState(checkpoint, pebble.Sync, func(Transaction) error { return nil })
 	})
 }

@@ -14,18 +14,18 @@ import (
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
-// importDelayIntervals is the time that an operator has to begin the import. A total that is published
-// again would lack the site and the settlement time of its export.
+// importDelayIntervals is the time that fog nodes have to begin the return of their copies. A total that is
+// published again would lack the settlement time of its copy.
 const importDelayIntervals = 4
 
 // awaitsImport reports whether an import may yet supply the outcome of interval.
 func (u *update) awaitsImport(interval uint32) bool {
-	return interval < u.Metadata.StoppedBefore && u.now.UnixMilli() < u.Metadata.ImportDeadlineUnixMs
+	return interval < u.Metadata.StoppedBefore && u.GetRestorePhase(u.now) == PhaseImporting
 }
 
 // extendImportDeadline lets an import that has begun in time finish.
 func (u *update) extendImportDeadline() {
-	if deadline := &u.Metadata.ImportDeadlineUnixMs; u.now.UnixMilli() < *deadline {
+	if deadline := &u.Metadata.ImportDeadlineUnixMs; u.GetRestorePhase(u.now) == PhaseImporting {
 		*deadline = max(*deadline, u.now.Add(u.timing.Interval).UnixMilli())
 	}
 }
@@ -36,7 +36,7 @@ func (g *Group) IsHeld(interval uint32) bool { return interval < g.HeldBefore }
 // CountHeld returns the number of held intervals.
 func (g *Group) CountHeld() uint32 { return g.HeldCount + g.CountUnsettled(g.HeldBefore) }
 
-// HasOpenHold reports whether g has held intervals that an operator has yet to import or dismiss.
+// HasOpenHold reports whether g has held intervals that an operator has not dismissed.
 func (g *Group) HasOpenHold() bool { return g.CountHeld() > 0 && !g.IsHoldDismissed }
 
 // FindHeldRange returns a range that has the intervals of every open hold. An import can move a

@@ -48,6 +48,8 @@ type Result struct {
 	// Count is the number of rosters stored, or of intervals expired, held or
 	// imported.
 	Count int
+	// Additions is the part of an operator's change that Restoration.LaterChanges takes.
+	Additions *rpc.ApplyRequest
 	// RevokedTokens lists the tokens that a restore found in its backup.
 	RevokedTokens []*rpc.Token
 }

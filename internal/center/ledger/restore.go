@@ -6,7 +6,7 @@ package ledger
 //   - Every interval that the previous center could have settled is held. See holds.go.
 //   - Every counter and fence exceeds any value that the previous center issued.
 //   - No mesh has a leader.
-//   - No token of the backup is valid, because any may have been revoked since.
+//   - No token of the backup is valid, because any may have been revoked since, unless the operator knows better.
 
 import (
 	"errors"
@@ -15,41 +15,87 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fogsum.example/fogsum/internal/center/keyvalue"
+	"fogsum.example/fogsum/internal/protocol/clusterversion"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
 
-// historyShift converts the time of a restore, in Unix seconds, to the base of the
-// 64-bit counters. A counter that advances less than 2^20 times a second stays
-// below the base of any later restore, also of the same backup.
-const historyShift = 20
+const (
+	// historyShift converts a history to its 32-bit route version, and a Unix time in seconds to a history.
+	historyShift = 20
+	// historyStep is the least distance from the highest known counter to the next history. It leaves room for
+	// 64 route versions, and 2^26 values of each other counter, that the source of a restore lacks.
+	historyStep = 1 << 26
+)
+
+// RestorePhase is the state of a center with respect to its latest restore.
+type RestorePhase string
+
+// The phases, in their order. A center that was never restored is in PhaseServing.
+const (
+	// PhaseRestored lasts until the first command, which extends the holds to its own time.
+	PhaseRestored RestorePhase = "restored"
+	// PhaseImporting lasts until Metadata.ImportDeadlineUnixMs. Fog nodes return their copies, and no
+	// interval below Metadata.StoppedBefore is frozen. Later intervals are published as usual.
+	PhaseImporting RestorePhase = "importing"
+	// PhaseServing publishes held intervals too, and still imports a copy that arrives.
+	PhaseServing RestorePhase = "serving"
+)
+
+// GetRestorePhase returns the phase at the time now.
+func (s *State) GetRestorePhase(now time.Time) RestorePhase {
+	switch {
+	case s.Metadata.IsRestorePending:
+		return PhaseRestored
+	case now.UnixMilli() < s.Metadata.ImportDeadlineUnixMs:
+		return PhaseImporting
+	}
+	return PhaseServing
+}
 
 // resyncTotalCount is the number of totals by which the meters have seen the route version of a restore.
 const resyncTotalCount = 2
 
-// GetRestoreUnixMs returns the time of the latest restore, or 0.
+// GetRestoreUnixMs returns the history as a time, which is at least that of the latest restore, or 0.
 func (s *State) GetRestoreUnixMs() int64 { return 1000 * int64(s.Metadata.History>>historyShift) }
 
-// IsSupersededBy reports whether history is that of a later restore. One after now was made under wrong clocks.
-func (s *State) IsSupersededBy(history uint64, now time.Time) bool {
-	return history > s.Metadata.History && int64(history>>historyShift) <= now.Unix()
-}
-
-// GetLatestRoster returns the latest roster of neighborhood, or nil.
-func (s *State) GetLatestRoster(neighborhood uint32) *roster.Roster {
-	if group := s.GetGroup(neighborhood); group != nil {
-		return group.GetLatestRoster()
+// FindNextHistory returns the history of a restore of s. It exceeds previous and every counter of s, whatever
+// now is. now only orders restores that cannot know of each other, such as two of one backup file.
+func (s *State) FindNextHistory(previous uint64, now time.Time) uint64 {
+	highest := max(previous, s.Metadata.History, s.Metadata.NodeCounter)
+	for _, mesh := range s.Meshes() {
+		highest = max(highest, mesh.Fence)
 	}
-	return nil
+	for _, group := range s.Groups() {
+		highest = max(highest, group.State.Revision, group.ConfigVersion, uint64(group.RouteVersion)<<historyShift)
+	}
+	return addClock(highest+historyStep, now)
 }
 
-// Restore turns the backup in tx into the initial state of a new center. The
-// previous center committed nothing after stopped. change has the verified rosters
-// that were applied after the backup, with their neighborhoods and fog nodes.
+// addClock raises history to the time now. The milliseconds also separate two restores of a history from the future.
+func addClock(history uint64, now time.Time) uint64 {
+	return max(history, uint64(now.Unix())<<historyShift) + uint64(now.UnixMilli())%(1<<(historyShift-1))
+}
+
+// Restoration holds the parameters of Restore.
+type Restoration struct {
+	// History is from FindNextHistory.
+	History uint64
+	// The previous center committed nothing after Stopped, as far as is known.
+	Stopped, Now time.Time
+	// LaterChanges are those that the previous center accepted after the restored state, in order. Restore
+	// takes their rosters and their new definitions, because meters never return to an earlier roster.
+	LaterChanges []*rpc.ApplyRequest
+	// HasArchive is false if the archive may be lost, so that changes must not wait for it until it reports.
+	HasArchive  bool
+	KeepsTokens bool
+}
+
+// Restore turns the state in tx into the initial state of a new center, in PhaseRestored.
 // Result.Count is the number of intervals held.
-func (l *Ledger) Restore(tx keyvalue.Transaction, change *rpc.ApplyRequest, stopped, now time.Time) (*Result, error) {
+func (l *Ledger) Restore(tx keyvalue.Transaction, restoration Restoration) (*Result, error) {
 	if err := l.Reload(tx); err != nil {
 		return nil, err
 	}
@@ -57,24 +103,35 @@ func (l *Ledger) Restore(tx keyvalue.Transaction, change *rpc.ApplyRequest, stop
 		if err := u.convertRecords(uint32(u.GetVersion())); err != nil {
 			return err
 		}
-		u.now = now
-		return u.finishRestore(change, stopped)
+		u.now = restoration.Now
+		return u.finishRestore(restoration)
 	})
 }
 
-func (u *update) finishRestore(change *rpc.ApplyRequest, stopped time.Time) error {
-	heldBefore := u.findHeldBefore(stopped)
-	switch text := stopped.UTC().Format(time.RFC3339); {
-	case stopped.After(u.now):
+// ImportRestored is the command ImportOutcomes for a ledger that stays in PhaseRestored.
+func (l *Ledger) ImportRestored(tx keyvalue.Transaction, request *ledgerpb.ImportOutcomes) (*Result, error) {
+	return l.runUpdate(tx, func(u *update) error { return u.importOutcomes(request) })
+}
+
+func (u *update) finishRestore(restoration Restoration) error {
+	heldBefore := u.findHeldBefore(restoration.Stopped)
+	switch text := restoration.Stopped.UTC().Format(time.RFC3339); {
+	case restoration.Stopped.After(u.now):
 		return Rejectf("the stop time %s is in the future", text)
 	case heldBefore <= u.Metadata.LatestInterval:
 		return Rejectf("the stop time %s is before the backup's latest outcome", text)
 	}
-	u.raiseHistory(uint64(max(stopped.Unix(), int64(u.Metadata.History>>historyShift)+1)) << historyShift)
-	u.Metadata.StoppedBefore = heldBefore
-	u.holdIntervals(heldBefore) // A reset in change would withhold the frozen totals.
-	if err := u.restoreChange(change); err != nil {
-		return err
+	u.raiseHistory(restoration.History)
+	u.Metadata.IsRestorePending, u.Metadata.StoppedBefore = true, heldBefore
+	u.holdIntervals(heldBefore) // A reset in a later change would withhold the frozen totals.
+	var fogNodes []*rpc.FogNode // A new mesh can have the replicas of any earlier change.
+	for _, change := range restoration.LaterChanges {
+		fogNodes = append(fogNodes, change.FogNodes...)
+		if err := u.restoreChange(&rpc.ApplyRequest{
+			FogNodes: fogNodes, Meshes: change.Meshes, Neighborhoods: change.Neighborhoods, Rosters: change.Rosters,
+		}); err != nil {
+			return err
+		}
 	}
 	u.holdIntervals(heldBefore)
 	u.result.Count = 0
@@ -84,10 +141,11 @@ func (u *update) finishRestore(change *rpc.ApplyRequest, stopped time.Time) erro
 		u.abandonBefore(group, heldBefore-min(heldBefore, deployment.RetainedIntervals))
 		u.storeGroup(group)
 	}
-	u.result.RevokedTokens, u.Tokens = u.Tokens, nil
-	u.deleteKey(tokensKey)
-	u.Metadata.IsRestorePending = true
-	return nil
+	if !restoration.KeepsTokens {
+		u.result.RevokedTokens, u.Tokens = u.Tokens, nil
+		u.deleteKey(tokensKey)
+	}
+	return u.changeRecovery(&rpc.ApplyRequest{HasArchive: &restoration.HasArchive})
 }
 
 // findHeldBefore returns the first interval that a center which stopped at stopped cannot have settled.
@@ -96,17 +154,17 @@ func (u *update) findHeldBefore(stopped time.Time) uint32 {
 	return u.timing.IntervalAt(stopped.Add(2 * u.timing.SkewTolerance()))
 }
 
-// activateRestore precedes the first command after a restore. The time of that command, unlike the
-// arguments of the restore, is from a majority of the clocks, and differs between restores of one backup.
+// activateRestore enters PhaseImporting, before the first command after a restore. The time of that command,
+// unlike the arguments of the restore, is from a majority of the clocks.
 func (u *update) activateRestore() {
-	if !u.Metadata.IsRestorePending {
+	if u.GetRestorePhase(u.now) != PhaseRestored {
 		return
 	}
 	u.Metadata.IsRestorePending = false
 	u.Metadata.ImportDeadlineUnixMs = u.now.Add(importDelayIntervals * u.timing.Interval).UnixMilli()
-	// The milliseconds also separate two feeds whose backup has a history from the future.
-	u.raiseHistory(max(u.Metadata.History, uint64(u.now.Unix())<<historyShift) +
-		uint64(u.now.UnixMilli())%(1<<(historyShift-1)))
+	if !u.HasVersion(clusterversion.V5) {
+		u.raiseHistory(addClock(u.Metadata.History, u.now))
+	}
 	u.holdIntervals(u.findHeldBefore(u.now))
 }
 
@@ -142,6 +200,15 @@ func (g *Group) advanceResync(interval uint32) {
 		g.RouteVersion++
 		g.ConfigVersion++
 	}
+}
+
+// selectAdditions copies the definitions of change, because their application modifies them.
+func selectAdditions(change *rpc.ApplyRequest) *rpc.ApplyRequest {
+	additions := proto.CloneOf(&rpc.ApplyRequest{
+		FogNodes: change.FogNodes, Meshes: change.Meshes, Neighborhoods: change.Neighborhoods,
+	})
+	additions.Rosters = change.Rosters
+	return additions
 }
 
 // restoreChange stores what the previous center accepted at some time after the backup.

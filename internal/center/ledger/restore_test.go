@@ -26,8 +26,8 @@ func TestEachRestoreOfABackupHasItsOwnHistory(t *testing.T) {
 	var previous uint64
 	for delay := range 3 {
 		c := centertest.NewCenter(backup.Store.Clone())
-		schemetest.Must(c.Restore(c.Store, &rpc.ApplyRequest{}, backup.Now, backup.Now))
 		c.Now = c.Now.Add(time.Duration(delay) * time.Second)
+		schemetest.Must(c.Restore(c.Store, &rpc.ApplyRequest{}, backup.Now, c.Now))
 		c.RegisterNodes(0)
 		if history := c.Ledger().GetState().Metadata.History; history <= previous {
 			t.Errorf("restore %d has the history %d, expected more than %d", delay, history, previous)

@@ -99,6 +99,10 @@ func (u *update) applyCommand(command *ledgerpb.Command) error {
 		if err != nil {
 			return err
 		}
+		u.result.Additions = selectAdditions(change)
+		if err := u.changeRecovery(change); err != nil {
+			return err
+		}
 		return u.applyChange(change, func(group *Group) uint32 { return group.FindEarliestChange(u.timing, u.now) })
 	case *ledgerpb.Command_Expire:
 		return u.expireOverdue()

@@ -3,7 +3,7 @@ package service
 // Fog nodes store a copy of each outcome of their neighborhoods, and return it after a restore.
 // Invariants:
 //   - Only the center can read or create a copy, because a fog node may not learn a total.
-//   - A returned copy gets the checks of an exported row, and fills only a held interval.
+//   - A returned copy is verified against its signature, and fills only a held interval.
 
 import (
 	"cmp"
@@ -118,18 +118,28 @@ func (s *Service) readMissingCopies(
 	return missing, nil
 }
 
-func (s *Service) sealCopy(
+func readImportedOutcome(
 	reader keyvalue.Reader, state *ledger.State, group *ledger.Group, interval uint32,
-) (*rpc.OutcomeCopy, error) {
+) (*ledgerpb.ImportedOutcome, error) {
 	record, err := ledger.ReadRecord(reader, group.Number, interval)
 	if record == nil {
 		return nil, fmt.Errorf("neighborhood %q, interval %d: %w", group.Id, interval, cmp.Or(err, errNoOutcome))
 	}
 	current := site.BuildHistory(state.ListSiteChanges(group)).FindSite(interval)
-	plaintext, encodeErr := proto.Marshal(&ledgerpb.ImportedOutcome{
+	return &ledgerpb.ImportedOutcome{
 		Neighborhood: group.Number, Interval: interval, Record: record.Encode(),
 		Name: current.Name, Feeder: current.Feeder, Substation: current.Substation,
-	})
+	}, nil
+}
+
+func (s *Service) sealCopy(
+	reader keyvalue.Reader, state *ledger.State, group *ledger.Group, interval uint32,
+) (*rpc.OutcomeCopy, error) {
+	item, err := readImportedOutcome(reader, state, group, interval)
+	if err != nil {
+		return nil, err
+	}
+	plaintext, encodeErr := proto.Marshal(item)
 	serial := uint32(group.GetCenterKeySerial())
 	aead, err := s.newCopyCipher(serial)
 	if err := errors.Join(encodeErr, err); err != nil {

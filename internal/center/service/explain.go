@@ -41,8 +41,8 @@ var remedies = map[outcome.Reason]string{
 	outcome.ReasonNoMajority: "Start or reconnect the absent replicas, or replace them (fogsum node replace).",
 	outcome.ReasonNoRoster: "Propose a roster (fogsum roster renew), have the enrollment authority sign " +
 		"it, and apply it.",
-	outcome.ReasonRestoreHold: "Import the signed outcomes from an export of the previous center (fogsum backup " +
-		"import). Without one the intervals stay pending, and fogsum backup dismiss ends the finding.",
+	outcome.ReasonRestoreHold: "Start every fog node, which may have the outcome or its reports. Without either the " +
+		"interval stays pending, and fogsum backup dismiss ends the finding.",
 }
 
 // DescribePending returns why an interval without an outcome is pending, and its

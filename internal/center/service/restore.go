@@ -2,29 +2,62 @@ package service
 
 import (
 	"context"
-	"time"
+	"fmt"
 
 	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/roster"
-	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
-// Restore verifies the rosters of change, and calls ledger.Restore.
-func (s *Service) Restore(
-	tx keyvalue.Transaction, change *rpc.ApplyRequest, stopped, now time.Time,
-) (*ledger.Result, error) {
-	if err := s.verifyRosters(change.Rosters); err != nil {
-		return nil, err
-	}
-	result, err := s.ledger.Restore(tx, change, stopped, now)
+// salvageBatchCount bounds the outcomes that SalvageOutcomes holds in memory.
+const salvageBatchCount = 4096
+
+// Restore calls ledger.Restore, and makes its result the committed state.
+func (s *Service) Restore(tx keyvalue.Transaction, restoration ledger.Restoration) (*ledger.Result, error) {
+	result, err := s.ledger.Restore(tx, restoration)
 	if err != nil {
 		return nil, err
 	}
 	s.ledger.Committed(0)
+	return result, nil
+}
+
+// SalvageOutcomes follows Restore. It imports the outcomes after the first outcomeCount of later, whose records
+// are in laterReader, with the checks of a fog node's copy.
+func (s *Service) SalvageOutcomes(
+	tx keyvalue.Transaction, later *Service, laterReader keyvalue.Reader, outcomeCount uint64,
+) (result CopyImportResult, err error) {
+	importRestored := func(_ context.Context, command *ledgerpb.Command) (*ledger.Result, error) {
+		defer s.ledger.Committed(0)
+		return s.ledger.ImportRestored(tx, command.GetImportOutcomes())
+	}
+	for state := later.ledger.GetState(); outcomeCount < state.CountOutcomes(); outcomeCount += salvageBatchCount {
+		entries, err := ledger.ReadFeedEntries(laterReader, outcomeCount, salvageBatchCount)
+		if err != nil {
+			return result, err
+		}
+		var exported []ExportedOutcome
+		for _, entry := range entries {
+			group := state.GetGroup(entry.Neighborhood)
+			item, err := readImportedOutcome(laterReader, state, group, entry.Interval)
+			if err != nil {
+				return result, err
+			}
+			if verified, err := later.verifyCopy(laterReader, group, item); err != nil {
+				result.Failures = append(result.Failures,
+					fmt.Errorf("neighborhood %q, interval %d: %w", group.Id, entry.Interval, err))
+			} else {
+				exported = append(exported, verified)
+			}
+		}
+		count, err := s.ImportOutcomes(context.Background(), importRestored, tx, exported)
+		if result.NewCount += count; err != nil {
+			return result, err
+		}
+	}
 	return result, nil
 }
 
@@ -69,8 +102,7 @@ func convertExported(
 ) (*ledgerpb.ImportedOutcome, error) {
 	record := ledger.Record{Outcome: exported.Outcome, IncludedIDs: exported.IncludedIDs}
 	if len(record.IncludedIDs) != int(record.IncludedCount()) {
-		return nil, ledger.Rejectf("neighborhood %q, interval %d: included has %d meters, expected %d: export the "+
-			"outcomes with their included lists",
+		return nil, ledger.Rejectf("neighborhood %q, interval %d: included has %d meters, expected %d",
 			group.Id, record.Interval, len(record.IncludedIDs), record.IncludedCount())
 	}
 	r, err := group.ReadRosterInForce(reader, record.Interval)

@@ -68,6 +68,8 @@ func (s *Service) GetStatus(
 		PublishedCount:       state.Metadata.PublishedCount,
 		WithheldCount:        state.Metadata.WithheldCount,
 		RestoredUnixMs:       state.GetRestoreUnixMs(),
+		Recovery:             state.Metadata.Recovery,
+		RestorePhase:         string(state.GetRestorePhase(now)),
 		FindingCounts:        make(map[string]uint32),
 	}}
 	for kind := range findingRemedies {

@@ -14,15 +14,8 @@ import (
 // leaves an earlier file at path intact, and a success silences the alert on backups.
 func (c *Client) WriteBackup(ctx context.Context, path string) error {
 	err := c.callCenter(ctx, func(node rpcgrpc.AdminClient) error {
-		stream, err := node.Backup(ctx, &rpc.BackupRequest{})
-		if err != nil {
-			return err
-		}
 		return atomicfile.Stream(path, 0o600, func(file io.Writer) error {
-			return receiveAll(stream, func(response *rpc.BackupResponse) error {
-				_, err := file.Write(response.Chunk)
-				return err
-			})
+			return rpcgrpc.DownloadBackup(ctx, node, file)
 		})
 	})
 	if err != nil {

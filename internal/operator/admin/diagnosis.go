@@ -51,6 +51,7 @@ func (c *Client) WriteStatus(ctx context.Context, output io.Writer, status *rpc.
 	fmt.Fprintf(output, "Center nodes:   %d of %d ready; %s\n%s",
 		len(status.CenterNodes)-len(problems), len(status.CenterNodes), leader, strings.Join(problems, ""))
 	writeField(output, "  Remedy:", describeStaleMembers(status))
+	writeRecovery(output, status)
 	fmt.Fprintf(output, "Fog nodes:      %d, %d down\n", status.FogNodeCount, status.FindingCounts["fog_node_down"])
 	fmt.Fprintf(output, "Neighborhoods:  %d with all replicas, %d degraded, %d without service\n",
 		status.CompleteGroupCount, status.ActiveGroupCount-status.CompleteGroupCount,

@@ -38,7 +38,7 @@ func describeStaleMembers(status *rpc.GetStatusResponse) string {
 	switch list := strings.Join(names, ", "); {
 	case isRestoredLater:
 		return fmt.Sprintf("the nodes that kept their data have a quorum, and ignore the restore on %s; to keep "+
-			"them, %s; to restore, stop all nodes and repeat it with a later --stopped-at",
+			"them, %s; to restore, stop all nodes and repeat it",
 			list, remedy)
 	case list != "":
 		return fmt.Sprintf("the data on %s is not from the same restore or bootstrap as that on %s; %s",
@@ -49,6 +49,10 @@ func describeStaleMembers(status *rpc.GetStatusResponse) string {
 
 // DescribeMissingQuorum returns the cause and the remedy for a status that is not ready.
 func DescribeMissingQuorum(status *rpc.GetStatusResponse) string {
+	if status.SupersedingHistory != 0 {
+		return fmt.Sprintf("the archive has followed a center that was restored later than this one; stop this center "+
+			"or, if it is the current one, repeat its restore with --after-history %d", status.SupersedingHistory)
+	}
 	if description := describeStaleMembers(status); description != "" {
 		return "the center has no quorum: " + description
 	}

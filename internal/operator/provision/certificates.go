@@ -14,6 +14,7 @@ import (
 	"slices"
 	"time"
 
+	"fogsum.example/fogsum/internal/platform/config"
 	"fogsum.example/fogsum/internal/platform/pki"
 )
 
@@ -28,13 +29,25 @@ func (d *Directory) rotateCertificates(validity time.Duration) error {
 		if err != nil {
 			return err
 		}
-		pair, err := d.ca.Issue(identity, pki.ListHosts(previous), validity)
+		pair, err := d.ca.Issue(identity, d.addAPIHost(identity, pki.ListHosts(previous)), validity)
 		if err != nil {
 			return err
 		}
 		return writeFiles(d.GetIdentityPath(identity), newSecretFile(keyName, pair.Key),
 			newPublicFile(certificateName, pair.Certificate))
 	})
+}
+
+// addAPIHost adds to hosts that of the API address of a center node, which the operator may have edited.
+func (d *Directory) addAPIHost(identity pki.Identity, hosts []string) []string {
+	for _, node := range d.Centers {
+		host, _, err := config.SplitAddress(node.APIAddress)
+		if err == nil && identity == (pki.Identity{Role: pki.RoleCenter, Node: node.Node}) &&
+			!slices.Contains(hosts, host) {
+			hosts = append(hosts, host)
+		}
+	}
+	return hosts
 }
 
 // AddCA creates the certificate authority that issues all later certificates,

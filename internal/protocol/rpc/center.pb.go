@@ -245,6 +245,8 @@ type ExchangeResponse struct {
 	MissingCopies *OutcomeCopies `protobuf:"bytes,23,opt,name=missing_copies,json=missingCopies,proto3" json:"missing_copies,omitempty"`
 	// Rises with each restore of the center, and is 0 before the first.
 	History uint64 `protobuf:"varint,24,opt,name=history,proto3" json:"history,omitempty"`
+	// Where the center will be restored if its machines are lost.
+	StandbyAddresses []string `protobuf:"bytes,70,rep,name=standby_addresses,json=standbyAddresses,proto3" json:"standby_addresses,omitempty"`
 	// See package clusterversion. It may lag behind a finalization, and falls only in a restore.
 	ClusterVersion uint32 `protobuf:"varint,40,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -349,6 +351,13 @@ func (x *ExchangeResponse) GetHistory() uint64 {
 		return x.History
 	}
 	return 0
+}
+
+func (x *ExchangeResponse) GetStandbyAddresses() []string {
+	if x != nil {
+		return x.StandbyAddresses
+	}
+	return nil
 }
 
 func (x *ExchangeResponse) GetClusterVersion() uint32 {
@@ -2354,7 +2363,7 @@ const file_center_proto_rawDesc = "" +
 	"copyCursor\x12A\n" +
 	"\x0freturned_copies\x18\x15 \x01(\v2\x18.fogsum.v1.OutcomeCopiesR\x0ereturnedCopies\x12?\n" +
 	"\x0ecopy_inventory\x18\x16 \x01(\v2\x18.fogsum.v1.CopyInventoryR\rcopyInventory\x12\x18\n" +
-	"\ahistory\x18\x17 \x01(\x04R\ahistoryJ\x04\b\x05\x10\x06\"\xfb\x03\n" +
+	"\ahistory\x18\x17 \x01(\x04R\ahistoryJ\x04\b\x05\x10\x06\"\xa8\x04\n" +
 	"\x10ExchangeResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12+\n" +
 	"\x11stale_incarnation\x18\x02 \x01(\bR\x10staleIncarnation\x125\n" +
@@ -2368,7 +2377,8 @@ const file_center_proto_rawDesc = "" +
 	"\n" +
 	"held_range\x18\x16 \x01(\v2\x14.fogsum.v1.HeldRangeR\theldRange\x12?\n" +
 	"\x0emissing_copies\x18\x17 \x01(\v2\x18.fogsum.v1.OutcomeCopiesR\rmissingCopies\x12\x18\n" +
-	"\ahistory\x18\x18 \x01(\x04R\ahistory\x12'\n" +
+	"\ahistory\x18\x18 \x01(\x04R\ahistory\x12+\n" +
+	"\x11standby_addresses\x18F \x03(\tR\x10standbyAddresses\x12'\n" +
 	"\x0fcluster_version\x18( \x01(\rR\x0eclusterVersion\"\xc2\x02\n" +
 	"\n" +
 	"Assignment\x12\x18\n" +

@@ -17,6 +17,7 @@ import (
 	"fogsum.example/fogsum/client"
 	"fogsum.example/fogsum/internal/center"
 	"fogsum.example/fogsum/internal/center/api"
+	"fogsum.example/fogsum/internal/center/restore"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/operator/admin"
 	"fogsum.example/fogsum/internal/platform/config"
@@ -122,8 +123,7 @@ func TestCenterRaftLog(t *testing.T) {
 func TestCenterBackup(t *testing.T) {
 	f := openCenterFixture(t)
 	f.config.DataDirectory = t.TempDir()
-	backup := bytes.NewReader(schemetest.Must(os.ReadFile("center.backup")))
-	result := schemetest.Must(center.Restore(f.config, f.host, backup, nil, f.host.Now()))
+	result := schemetest.Must(restore.Run(f.config, f.host, "center.backup", restore.Options{Stopped: f.host.Now()}))
 	checkEqual(t, "token hash", result.RevokedTokens[0].Hash, api.HashToken(f.token))
 	f.startCenter(t)
 	f.token = schemetest.Must(f.admin.CreateToken(t.Context(), "reader", api.ListScopes(), 100*365*24*time.Hour))

@@ -4,7 +4,7 @@ package operationstest
 
 import "testing"
 
-func TestCenterGrowthColdStartAndRestoreFromTheContinuousExport(test *testing.T) {
+func TestCenterGrowthColdStartAndRestoreUnderTheContinuousExport(test *testing.T) {
 	t := newTrial(test)
 	t.Log(t.runScript(string(t.readFile("testdata/center.sh"))))
 }

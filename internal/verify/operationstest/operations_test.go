@@ -38,7 +38,7 @@ func TestManual(test *testing.T) {
 		`Wrote renewal.proposal`,
 		`Needs a decision: move 1, size 2`,
 		`Missing: .*elm-9`,
-		`Outcomes imported: [1-9]`,
+		`Intervals held until imported or published: [1-9]`,
 		`Rosters applied: 0, already present: 2`,
 		`center-0 +ready.*\ncenter-2 +ready.*\n.*\n.*\n.*\ncenter-6 +ready.*\n` +
 			`fog-1 +up.*\nfog-3 +up.*north.*\nfog-4 +up.*west`,

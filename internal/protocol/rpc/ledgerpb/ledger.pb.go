@@ -932,6 +932,8 @@ type Metadata struct {
 	// The intervals below the stated stop of the latest restore are not frozen before import_deadline_unix_ms.
 	StoppedBefore        uint32 `protobuf:"varint,31,opt,name=stopped_before,json=stoppedBefore,proto3" json:"stopped_before,omitempty"`
 	ImportDeadlineUnixMs int64  `protobuf:"varint,32,opt,name=import_deadline_unix_ms,json=importDeadlineUnixMs,proto3" json:"import_deadline_unix_ms,omitempty"`
+	// Absent before cluster version 5.
+	Recovery *rpc.Recovery `protobuf:"bytes,70,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	// Absent until a command of format 4 is applied.
 	Timing *Timing `protobuf:"bytes,20,opt,name=timing,proto3" json:"timing,omitempty"`
 	// By serial, from the first roster with that serial since format 4. Empty for another serial.
@@ -1066,6 +1068,13 @@ func (x *Metadata) GetImportDeadlineUnixMs() int64 {
 		return x.ImportDeadlineUnixMs
 	}
 	return 0
+}
+
+func (x *Metadata) GetRecovery() *rpc.Recovery {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
 }
 
 func (x *Metadata) GetTiming() *Timing {
@@ -1897,7 +1906,7 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x06feeder\x18\x05 \x01(\tR\x06feeder\x12\x1e\n" +
 	"\n" +
 	"substation\x18\x06 \x01(\tR\n" +
-	"substation\"\xbe\x05\n" +
+	"substation\"\xef\x05\n" +
 	"\bMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\x04R\ahistory\x12'\n" +
@@ -1913,7 +1922,8 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x10last_change_hash\x18\v \x01(\fR\x0elastChangeHash\x12,\n" +
 	"\x12is_restore_pending\x18\x1e \x01(\bR\x10isRestorePending\x12%\n" +
 	"\x0estopped_before\x18\x1f \x01(\rR\rstoppedBefore\x125\n" +
-	"\x17import_deadline_unix_ms\x18  \x01(\x03R\x14importDeadlineUnixMs\x120\n" +
+	"\x17import_deadline_unix_ms\x18  \x01(\x03R\x14importDeadlineUnixMs\x12/\n" +
+	"\brecovery\x18F \x01(\v2\x13.fogsum.v1.RecoveryR\brecovery\x120\n" +
 	"\x06timing\x18\x14 \x01(\v2\x18.fogsum.ledger.v1.TimingR\x06timing\x12.\n" +
 	"\x13center_signing_keys\x18\x15 \x03(\fR\x11centerSigningKeys\"\xe5\x02\n" +
 	"\aFogNode\x122\n" +
@@ -2031,13 +2041,14 @@ var file_ledgerpb_ledger_proto_goTypes = []any{
 	(*rpc.AddressBackup)(nil),     // 24: fogsum.v1.AddressBackup
 	(*rpc.StoreCapabilities)(nil), // 25: fogsum.v1.StoreCapabilities
 	(*Format1_Clock)(nil),         // 26: fogsum.ledger.v1.Format1.Clock
-	(*rpc.FogNode)(nil),           // 27: fogsum.v1.FogNode
-	(*rpc.Mesh)(nil),              // 28: fogsum.v1.Mesh
-	(*rpc.Member)(nil),            // 29: fogsum.v1.Member
-	(*rpc.GroupState)(nil),        // 30: fogsum.v1.GroupState
-	(*Format1_GroupState)(nil),    // 31: fogsum.ledger.v1.Format1.GroupState
-	(*rpc.SiteChange)(nil),        // 32: fogsum.v1.SiteChange
-	(*rpc.SuppliedReports)(nil),   // 33: fogsum.v1.SuppliedReports
+	(*rpc.Recovery)(nil),          // 27: fogsum.v1.Recovery
+	(*rpc.FogNode)(nil),           // 28: fogsum.v1.FogNode
+	(*rpc.Mesh)(nil),              // 29: fogsum.v1.Mesh
+	(*rpc.Member)(nil),            // 30: fogsum.v1.Member
+	(*rpc.GroupState)(nil),        // 31: fogsum.v1.GroupState
+	(*Format1_GroupState)(nil),    // 32: fogsum.ledger.v1.Format1.GroupState
+	(*rpc.SiteChange)(nil),        // 33: fogsum.v1.SiteChange
+	(*rpc.SuppliedReports)(nil),   // 34: fogsum.v1.SuppliedReports
 }
 var file_ledgerpb_ledger_proto_depIdxs = []int32{
 	2,  // 0: fogsum.ledger.v1.Command.exchange:type_name -> fogsum.ledger.v1.Exchange
@@ -2059,21 +2070,22 @@ var file_ledgerpb_ledger_proto_depIdxs = []int32{
 	25, // 16: fogsum.ledger.v1.Write.store_capabilities:type_name -> fogsum.v1.StoreCapabilities
 	9,  // 17: fogsum.ledger.v1.ImportOutcomes.outcomes:type_name -> fogsum.ledger.v1.ImportedOutcome
 	26, // 18: fogsum.ledger.v1.Metadata.format1_clocks:type_name -> fogsum.ledger.v1.Format1.Clock
-	1,  // 19: fogsum.ledger.v1.Metadata.timing:type_name -> fogsum.ledger.v1.Timing
-	27, // 20: fogsum.ledger.v1.FogNode.definition:type_name -> fogsum.v1.FogNode
-	28, // 21: fogsum.ledger.v1.Mesh.definition:type_name -> fogsum.v1.Mesh
-	29, // 22: fogsum.ledger.v1.Mesh.members:type_name -> fogsum.v1.Member
-	30, // 23: fogsum.ledger.v1.Group.state:type_name -> fogsum.v1.GroupState
-	16, // 24: fogsum.ledger.v1.Group.roster_versions:type_name -> fogsum.ledger.v1.RosterVersion
-	31, // 25: fogsum.ledger.v1.Group.format1:type_name -> fogsum.ledger.v1.Format1.GroupState
-	32, // 26: fogsum.ledger.v1.Group.site_changes:type_name -> fogsum.v1.SiteChange
-	15, // 27: fogsum.ledger.v1.Group.last_withheld:type_name -> fogsum.ledger.v1.Withheld
-	33, // 28: fogsum.ledger.v1.OutcomeDetail.unconfirmed_reports:type_name -> fogsum.v1.SuppliedReports
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	27, // 19: fogsum.ledger.v1.Metadata.recovery:type_name -> fogsum.v1.Recovery
+	1,  // 20: fogsum.ledger.v1.Metadata.timing:type_name -> fogsum.ledger.v1.Timing
+	28, // 21: fogsum.ledger.v1.FogNode.definition:type_name -> fogsum.v1.FogNode
+	29, // 22: fogsum.ledger.v1.Mesh.definition:type_name -> fogsum.v1.Mesh
+	30, // 23: fogsum.ledger.v1.Mesh.members:type_name -> fogsum.v1.Member
+	31, // 24: fogsum.ledger.v1.Group.state:type_name -> fogsum.v1.GroupState
+	16, // 25: fogsum.ledger.v1.Group.roster_versions:type_name -> fogsum.ledger.v1.RosterVersion
+	32, // 26: fogsum.ledger.v1.Group.format1:type_name -> fogsum.ledger.v1.Format1.GroupState
+	33, // 27: fogsum.ledger.v1.Group.site_changes:type_name -> fogsum.v1.SiteChange
+	15, // 28: fogsum.ledger.v1.Group.last_withheld:type_name -> fogsum.ledger.v1.Withheld
+	34, // 29: fogsum.ledger.v1.OutcomeDetail.unconfirmed_reports:type_name -> fogsum.v1.SuppliedReports
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_ledgerpb_ledger_proto_init() }

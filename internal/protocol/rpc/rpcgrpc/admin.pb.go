@@ -25,7 +25,8 @@ var File_rpcgrpc_admin_proto protoreflect.FileDescriptor
 
 const file_rpcgrpc_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x13rpcgrpc/admin.proto\x12\tfogsum.v1\x1a\vadmin.proto\x1a\x0eversions.proto2\xac\v\n" +
+	"\x13rpcgrpc/admin.proto\x12\tfogsum.v1\x1a\vadmin.proto\x1a\x0eversions.proto2\xd5\n" +
+	"\n" +
 	"\x05Admin\x12L\n" +
 	"\vGetRevision\x12\x1d.fogsum.v1.GetRevisionRequest\x1a\x1e.fogsum.v1.GetRevisionResponse\x12B\n" +
 	"\vApplyStream\x12\x17.fogsum.v1.ApplyRequest\x1a\x18.fogsum.v1.ApplyResponse(\x01\x12O\n" +
@@ -42,8 +43,7 @@ const file_rpcgrpc_admin_proto_rawDesc = "" +
 	"\x0fFinalizeUpgrade\x12!.fogsum.v1.FinalizeUpgradeRequest\x1a\".fogsum.v1.FinalizeUpgradeResponse\x12[\n" +
 	"\x10ListCapabilities\x12\".fogsum.v1.ListCapabilitiesRequest\x1a#.fogsum.v1.ListCapabilitiesResponse\x12?\n" +
 	"\x06Backup\x12\x18.fogsum.v1.BackupRequest\x1a\x19.fogsum.v1.BackupResponse0\x01\x12R\n" +
-	"\rConfirmBackup\x12\x1f.fogsum.v1.ConfirmBackupRequest\x1a .fogsum.v1.ConfirmBackupResponse\x12U\n" +
-	"\x0eImportOutcomes\x12 .fogsum.v1.ImportOutcomesRequest\x1a!.fogsum.v1.ImportOutcomesResponse\x12F\n" +
+	"\rConfirmBackup\x12\x1f.fogsum.v1.ConfirmBackupRequest\x1a .fogsum.v1.ConfirmBackupResponse\x12F\n" +
 	"\tGetStatus\x12\x1b.fogsum.v1.GetStatusRequest\x1a\x1c.fogsum.v1.GetStatusResponse\x12@\n" +
 	"\aExplain\x12\x19.fogsum.v1.ExplainRequest\x1a\x1a.fogsum.v1.ExplainResponse\x12F\n" +
 	"\tFindMeter\x12\x1b.fogsum.v1.FindMeterRequest\x1a\x1c.fogsum.v1.FindMeterResponseB5Z3fogsum.example/fogsum/internal/protocol/rpc/rpcgrpcb\x06proto3"
@@ -63,28 +63,26 @@ var file_rpcgrpc_admin_proto_goTypes = []any{
 	(*rpc.ListCapabilitiesRequest)(nil),   // 11: fogsum.v1.ListCapabilitiesRequest
 	(*rpc.BackupRequest)(nil),             // 12: fogsum.v1.BackupRequest
 	(*rpc.ConfirmBackupRequest)(nil),      // 13: fogsum.v1.ConfirmBackupRequest
-	(*rpc.ImportOutcomesRequest)(nil),     // 14: fogsum.v1.ImportOutcomesRequest
-	(*rpc.GetStatusRequest)(nil),          // 15: fogsum.v1.GetStatusRequest
-	(*rpc.ExplainRequest)(nil),            // 16: fogsum.v1.ExplainRequest
-	(*rpc.FindMeterRequest)(nil),          // 17: fogsum.v1.FindMeterRequest
-	(*rpc.GetRevisionResponse)(nil),       // 18: fogsum.v1.GetRevisionResponse
-	(*rpc.ApplyResponse)(nil),             // 19: fogsum.v1.ApplyResponse
-	(*rpc.ListFogNodesResponse)(nil),      // 20: fogsum.v1.ListFogNodesResponse
-	(*rpc.ListMeshesResponse)(nil),        // 21: fogsum.v1.ListMeshesResponse
-	(*rpc.ListNeighborhoodsResponse)(nil), // 22: fogsum.v1.ListNeighborhoodsResponse
-	(*rpc.ListRostersResponse)(nil),       // 23: fogsum.v1.ListRostersResponse
-	(*rpc.ListEpochKeysResponse)(nil),     // 24: fogsum.v1.ListEpochKeysResponse
-	(*rpc.ListTokensResponse)(nil),        // 25: fogsum.v1.ListTokensResponse
-	(*rpc.AddCenterNodeResponse)(nil),     // 26: fogsum.v1.AddCenterNodeResponse
-	(*rpc.RemoveCenterNodeResponse)(nil),  // 27: fogsum.v1.RemoveCenterNodeResponse
-	(*rpc.FinalizeUpgradeResponse)(nil),   // 28: fogsum.v1.FinalizeUpgradeResponse
-	(*rpc.ListCapabilitiesResponse)(nil),  // 29: fogsum.v1.ListCapabilitiesResponse
-	(*rpc.BackupResponse)(nil),            // 30: fogsum.v1.BackupResponse
-	(*rpc.ConfirmBackupResponse)(nil),     // 31: fogsum.v1.ConfirmBackupResponse
-	(*rpc.ImportOutcomesResponse)(nil),    // 32: fogsum.v1.ImportOutcomesResponse
-	(*rpc.GetStatusResponse)(nil),         // 33: fogsum.v1.GetStatusResponse
-	(*rpc.ExplainResponse)(nil),           // 34: fogsum.v1.ExplainResponse
-	(*rpc.FindMeterResponse)(nil),         // 35: fogsum.v1.FindMeterResponse
+	(*rpc.GetStatusRequest)(nil),          // 14: fogsum.v1.GetStatusRequest
+	(*rpc.ExplainRequest)(nil),            // 15: fogsum.v1.ExplainRequest
+	(*rpc.FindMeterRequest)(nil),          // 16: fogsum.v1.FindMeterRequest
+	(*rpc.GetRevisionResponse)(nil),       // 17: fogsum.v1.GetRevisionResponse
+	(*rpc.ApplyResponse)(nil),             // 18: fogsum.v1.ApplyResponse
+	(*rpc.ListFogNodesResponse)(nil),      // 19: fogsum.v1.ListFogNodesResponse
+	(*rpc.ListMeshesResponse)(nil),        // 20: fogsum.v1.ListMeshesResponse
+	(*rpc.ListNeighborhoodsResponse)(nil), // 21: fogsum.v1.ListNeighborhoodsResponse
+	(*rpc.ListRostersResponse)(nil),       // 22: fogsum.v1.ListRostersResponse
+	(*rpc.ListEpochKeysResponse)(nil),     // 23: fogsum.v1.ListEpochKeysResponse
+	(*rpc.ListTokensResponse)(nil),        // 24: fogsum.v1.ListTokensResponse
+	(*rpc.AddCenterNodeResponse)(nil),     // 25: fogsum.v1.AddCenterNodeResponse
+	(*rpc.RemoveCenterNodeResponse)(nil),  // 26: fogsum.v1.RemoveCenterNodeResponse
+	(*rpc.FinalizeUpgradeResponse)(nil),   // 27: fogsum.v1.FinalizeUpgradeResponse
+	(*rpc.ListCapabilitiesResponse)(nil),  // 28: fogsum.v1.ListCapabilitiesResponse
+	(*rpc.BackupResponse)(nil),            // 29: fogsum.v1.BackupResponse
+	(*rpc.ConfirmBackupResponse)(nil),     // 30: fogsum.v1.ConfirmBackupResponse
+	(*rpc.GetStatusResponse)(nil),         // 31: fogsum.v1.GetStatusResponse
+	(*rpc.ExplainResponse)(nil),           // 32: fogsum.v1.ExplainResponse
+	(*rpc.FindMeterResponse)(nil),         // 33: fogsum.v1.FindMeterResponse
 }
 var file_rpcgrpc_admin_proto_depIdxs = []int32{
 	0,  // 0: fogsum.v1.Admin.GetRevision:input_type -> fogsum.v1.GetRevisionRequest
@@ -101,30 +99,28 @@ var file_rpcgrpc_admin_proto_depIdxs = []int32{
 	11, // 11: fogsum.v1.Admin.ListCapabilities:input_type -> fogsum.v1.ListCapabilitiesRequest
 	12, // 12: fogsum.v1.Admin.Backup:input_type -> fogsum.v1.BackupRequest
 	13, // 13: fogsum.v1.Admin.ConfirmBackup:input_type -> fogsum.v1.ConfirmBackupRequest
-	14, // 14: fogsum.v1.Admin.ImportOutcomes:input_type -> fogsum.v1.ImportOutcomesRequest
-	15, // 15: fogsum.v1.Admin.GetStatus:input_type -> fogsum.v1.GetStatusRequest
-	16, // 16: fogsum.v1.Admin.Explain:input_type -> fogsum.v1.ExplainRequest
-	17, // 17: fogsum.v1.Admin.FindMeter:input_type -> fogsum.v1.FindMeterRequest
-	18, // 18: fogsum.v1.Admin.GetRevision:output_type -> fogsum.v1.GetRevisionResponse
-	19, // 19: fogsum.v1.Admin.ApplyStream:output_type -> fogsum.v1.ApplyResponse
-	20, // 20: fogsum.v1.Admin.ListFogNodes:output_type -> fogsum.v1.ListFogNodesResponse
-	21, // 21: fogsum.v1.Admin.ListMeshes:output_type -> fogsum.v1.ListMeshesResponse
-	22, // 22: fogsum.v1.Admin.ListNeighborhoods:output_type -> fogsum.v1.ListNeighborhoodsResponse
-	23, // 23: fogsum.v1.Admin.ListRosters:output_type -> fogsum.v1.ListRostersResponse
-	24, // 24: fogsum.v1.Admin.ListEpochKeys:output_type -> fogsum.v1.ListEpochKeysResponse
-	25, // 25: fogsum.v1.Admin.ListTokens:output_type -> fogsum.v1.ListTokensResponse
-	26, // 26: fogsum.v1.Admin.AddCenterNode:output_type -> fogsum.v1.AddCenterNodeResponse
-	27, // 27: fogsum.v1.Admin.RemoveCenterNode:output_type -> fogsum.v1.RemoveCenterNodeResponse
-	28, // 28: fogsum.v1.Admin.FinalizeUpgrade:output_type -> fogsum.v1.FinalizeUpgradeResponse
-	29, // 29: fogsum.v1.Admin.ListCapabilities:output_type -> fogsum.v1.ListCapabilitiesResponse
-	30, // 30: fogsum.v1.Admin.Backup:output_type -> fogsum.v1.BackupResponse
-	31, // 31: fogsum.v1.Admin.ConfirmBackup:output_type -> fogsum.v1.ConfirmBackupResponse
-	32, // 32: fogsum.v1.Admin.ImportOutcomes:output_type -> fogsum.v1.ImportOutcomesResponse
-	33, // 33: fogsum.v1.Admin.GetStatus:output_type -> fogsum.v1.GetStatusResponse
-	34, // 34: fogsum.v1.Admin.Explain:output_type -> fogsum.v1.ExplainResponse
-	35, // 35: fogsum.v1.Admin.FindMeter:output_type -> fogsum.v1.FindMeterResponse
-	18, // [18:36] is the sub-list for method output_type
-	0,  // [0:18] is the sub-list for method input_type
+	14, // 14: fogsum.v1.Admin.GetStatus:input_type -> fogsum.v1.GetStatusRequest
+	15, // 15: fogsum.v1.Admin.Explain:input_type -> fogsum.v1.ExplainRequest
+	16, // 16: fogsum.v1.Admin.FindMeter:input_type -> fogsum.v1.FindMeterRequest
+	17, // 17: fogsum.v1.Admin.GetRevision:output_type -> fogsum.v1.GetRevisionResponse
+	18, // 18: fogsum.v1.Admin.ApplyStream:output_type -> fogsum.v1.ApplyResponse
+	19, // 19: fogsum.v1.Admin.ListFogNodes:output_type -> fogsum.v1.ListFogNodesResponse
+	20, // 20: fogsum.v1.Admin.ListMeshes:output_type -> fogsum.v1.ListMeshesResponse
+	21, // 21: fogsum.v1.Admin.ListNeighborhoods:output_type -> fogsum.v1.ListNeighborhoodsResponse
+	22, // 22: fogsum.v1.Admin.ListRosters:output_type -> fogsum.v1.ListRostersResponse
+	23, // 23: fogsum.v1.Admin.ListEpochKeys:output_type -> fogsum.v1.ListEpochKeysResponse
+	24, // 24: fogsum.v1.Admin.ListTokens:output_type -> fogsum.v1.ListTokensResponse
+	25, // 25: fogsum.v1.Admin.AddCenterNode:output_type -> fogsum.v1.AddCenterNodeResponse
+	26, // 26: fogsum.v1.Admin.RemoveCenterNode:output_type -> fogsum.v1.RemoveCenterNodeResponse
+	27, // 27: fogsum.v1.Admin.FinalizeUpgrade:output_type -> fogsum.v1.FinalizeUpgradeResponse
+	28, // 28: fogsum.v1.Admin.ListCapabilities:output_type -> fogsum.v1.ListCapabilitiesResponse
+	29, // 29: fogsum.v1.Admin.Backup:output_type -> fogsum.v1.BackupResponse
+	30, // 30: fogsum.v1.Admin.ConfirmBackup:output_type -> fogsum.v1.ConfirmBackupResponse
+	31, // 31: fogsum.v1.Admin.GetStatus:output_type -> fogsum.v1.GetStatusResponse
+	32, // 32: fogsum.v1.Admin.Explain:output_type -> fogsum.v1.ExplainResponse
+	33, // 33: fogsum.v1.Admin.FindMeter:output_type -> fogsum.v1.FindMeterResponse
+	17, // [17:34] is the sub-list for method output_type
+	0,  // [0:17] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

@@ -34,7 +34,6 @@ const (
 	Admin_ListCapabilities_FullMethodName  = "/fogsum.v1.Admin/ListCapabilities"
 	Admin_Backup_FullMethodName            = "/fogsum.v1.Admin/Backup"
 	Admin_ConfirmBackup_FullMethodName     = "/fogsum.v1.Admin/ConfirmBackup"
-	Admin_ImportOutcomes_FullMethodName    = "/fogsum.v1.Admin/ImportOutcomes"
 	Admin_GetStatus_FullMethodName         = "/fogsum.v1.Admin/GetStatus"
 	Admin_Explain_FullMethodName           = "/fogsum.v1.Admin/Explain"
 	Admin_FindMeter_FullMethodName         = "/fogsum.v1.Admin/FindMeter"
@@ -66,8 +65,6 @@ type AdminClient interface {
 	Backup(ctx context.Context, in *rpc.BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[rpc.BackupResponse], error)
 	// ConfirmBackup says that a backup is on the caller's disk. It only sets a metric.
 	ConfirmBackup(ctx context.Context, in *rpc.ConfirmBackupRequest, opts ...grpc.CallOption) (*rpc.ConfirmBackupResponse, error)
-	// ImportOutcomes stores signed outcomes that a restored ledger lacks.
-	ImportOutcomes(ctx context.Context, in *rpc.ImportOutcomesRequest, opts ...grpc.CallOption) (*rpc.ImportOutcomesResponse, error)
 	// GetStatus answers from the node's own copy, also without a quorum.
 	GetStatus(ctx context.Context, in *rpc.GetStatusRequest, opts ...grpc.CallOption) (*rpc.GetStatusResponse, error)
 	Explain(ctx context.Context, in *rpc.ExplainRequest, opts ...grpc.CallOption) (*rpc.ExplainResponse, error)
@@ -252,16 +249,6 @@ func (c *adminClient) ConfirmBackup(ctx context.Context, in *rpc.ConfirmBackupRe
 	return out, nil
 }
 
-func (c *adminClient) ImportOutcomes(ctx context.Context, in *rpc.ImportOutcomesRequest, opts ...grpc.CallOption) (*rpc.ImportOutcomesResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(rpc.ImportOutcomesResponse)
-	err := c.cc.Invoke(ctx, Admin_ImportOutcomes_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
 func (c *adminClient) GetStatus(ctx context.Context, in *rpc.GetStatusRequest, opts ...grpc.CallOption) (*rpc.GetStatusResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(rpc.GetStatusResponse)
@@ -318,8 +305,6 @@ type AdminServer interface {
 	Backup(*rpc.BackupRequest, grpc.ServerStreamingServer[rpc.BackupResponse]) error
 	// ConfirmBackup says that a backup is on the caller's disk. It only sets a metric.
 	ConfirmBackup(context.Context, *rpc.ConfirmBackupRequest) (*rpc.ConfirmBackupResponse, error)
-	// ImportOutcomes stores signed outcomes that a restored ledger lacks.
-	ImportOutcomes(context.Context, *rpc.ImportOutcomesRequest) (*rpc.ImportOutcomesResponse, error)
 	// GetStatus answers from the node's own copy, also without a quorum.
 	GetStatus(context.Context, *rpc.GetStatusRequest) (*rpc.GetStatusResponse, error)
 	Explain(context.Context, *rpc.ExplainRequest) (*rpc.ExplainResponse, error)
@@ -375,9 +360,6 @@ func (UnimplementedAdminServer) Backup(*rpc.BackupRequest, grpc.ServerStreamingS
 }
 func (UnimplementedAdminServer) ConfirmBackup(context.Context, *rpc.ConfirmBackupRequest) (*rpc.ConfirmBackupResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ConfirmBackup not implemented")
-}
-func (UnimplementedAdminServer) ImportOutcomes(context.Context, *rpc.ImportOutcomesRequest) (*rpc.ImportOutcomesResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method ImportOutcomes not implemented")
 }
 func (UnimplementedAdminServer) GetStatus(context.Context, *rpc.GetStatusRequest) (*rpc.GetStatusResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetStatus not implemented")
@@ -629,24 +611,6 @@ func _Admin_ConfirmBackup_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Admin_ImportOutcomes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(rpc.ImportOutcomesRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(AdminServer).ImportOutcomes(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Admin_ImportOutcomes_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(AdminServer).ImportOutcomes(ctx, req.(*rpc.ImportOutcomesRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 func _Admin_GetStatus_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(rpc.GetStatusRequest)
 	if err := dec(in); err != nil {
@@ -747,10 +711,6 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ConfirmBackup",
 			Handler:    _Admin_ConfirmBackup_Handler,
-		},
-		{
-			MethodName: "ImportOutcomes",
-			Handler:    _Admin_ImportOutcomes_Handler,
 		},
 		{
 			MethodName: "GetStatus",

@@ -26,3 +26,17 @@ func ApplyParts(ctx context.Context, node AdminClient, parts ...*rpc.ApplyReques
 	}
 	return stream.CloseAndRecv()
 }
+
+// DownloadBackup writes a backup of node's ledger to output.
+func DownloadBackup(ctx context.Context, node AdminClient, output io.Writer) error {
+	stream, err := node.Backup(ctx, &rpc.BackupRequest{})
+	for err == nil {
+		var response *rpc.BackupResponse
+		if response, err = stream.Recv(); errors.Is(err, io.EOF) {
+			return nil
+		} else if err == nil {
+			_, err = output.Write(response.Chunk)
+		}
+	}
+	return err
+}

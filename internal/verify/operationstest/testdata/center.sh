@@ -80,10 +80,10 @@ time fogsum token list
 start_export
 wait_for_new_total
 
-echo '# Every disk is lost, and so are the copies of the outcomes on the fog nodes.'
-fogsum-trial stop center-{1..5}
+echo '# Every disk is lost, and the fog nodes, which have copies of the outcomes, are down.'
+fogsum-trial stop center-{1..5} fog-{0..2}
 stop_time=$(date -u +%FT%T.%NZ)
-rm -r deployment/center-{0,1,2,3,5}/data deployment/fog-*/data/outcomes/*
+rm -r deployment/center-{0,1,2,3,5}/data
 fogsum center restore center.backup --config deployment/center-0/config.yaml --stopped-at "$stop_time"
 
 echo '# One node was not erased, and status names it.'
@@ -96,11 +96,12 @@ fogsum-trial stop center-4
 mv deployment/center-4/data stale-data
 fogsum-trial start center-4
 
-echo '# A dismissed hold is no finding, and an import still fills it.'
+echo '# A dismissed hold is no finding, and the copies still fill it.'
 until fogsum status | grep restore_hold; do sleep 0.5; done
 fogsum backup dismiss 0042
 while fogsum status | grep restore_hold; do sleep 0.5; done
-fogsum backup import outcomes/*.jsonl | grep 'Outcomes imported: [1-9]'
+fogsum-trial start fog-{0..2}
+until grep -s 'imported outcome copies' run/center-*.log; do sleep 0.2; done
 if wait "$export_pid"; then exit 1; fi # The restore has revoked its token.
 FOGSUM_TOKEN=$(fogsum token create export-2 --scopes totals,meters)
 start_export

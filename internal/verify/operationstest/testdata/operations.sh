@@ -91,13 +91,10 @@ while sleep 0.2; do
   fogsum-trial start "${centers[@]}"
   fogsum status --wait
 done
-# Without the copies on the fog nodes, only the import can fill the hold.
-rm -r deployment/center-*/data deployment/fog-*/data/outcomes/*
-mkdir export
-cp outcomes.jsonl export/
+rm -r deployment/center-*/data
 # manual: fogsum center restore
 fogsum-trial start "${centers[@]}"
-# manual: fogsum backup import
+# manual: FOGSUM_TOKEN=$(fogsum token create billing-3
 
 wait_until_output 'Missing: .*elm-9' explain elm $((open_interval - 1))
 # manual: fogsum status

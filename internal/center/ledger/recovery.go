@@ -1,0 +1,29 @@
+package ledger
+
+import (
+	"fogsum.example/fogsum/internal/protocol/clusterversion"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+// MaxStandbyCount bounds the addresses that every response to a fog node carries.
+const MaxStandbyCount = 9
+
+// changeRecovery applies the fields has_archive and standby of change.
+func (u *update) changeRecovery(change *rpc.ApplyRequest) error {
+	if !u.HasVersion(clusterversion.V5) || change.HasArchive == nil && change.Standby == nil {
+		return nil
+	}
+	previous := u.Metadata.Recovery
+	next := &rpc.Recovery{HasArchive: previous.GetHasArchive(), StandbyAddresses: previous.GetStandbyAddresses()}
+	if change.HasArchive != nil {
+		next.HasArchive = *change.HasArchive
+	}
+	if change.Standby != nil {
+		next.StandbyAddresses = change.Standby.Addresses
+	}
+	if count := len(next.StandbyAddresses); count > MaxStandbyCount {
+		return Rejectf("standby has %d addresses, expected at most %d", count, MaxStandbyCount)
+	}
+	u.Metadata.Recovery = next
+	return nil
+}

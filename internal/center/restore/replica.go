@@ -1,0 +1,173 @@
+// Package restore turns a backup or an archive into the first node of a new center. It is the only caller of
+// ledger.Restore. A restore passes through these steps, and a failure in any of them leaves no usable node:
+//
+//	load     The snapshot becomes the state machine.
+//	replay   The archived entries that follow it are applied, up to Options.UntilIndex.
+//	restore  The ledger gets a new history, and holds every interval that the previous center may have settled.
+//	salvage  With Options.UntilIndex, the later rosters and outcomes are added, which cannot be undone.
+//
+// The ledger is then in ledger.PhaseRestored, and the running center takes it through the other phases.
+package restore
+
+import (
+	"cmp"
+	"fmt"
+	"iter"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"fogsum.example/fogsum/internal/center/archive"
+	"fogsum.example/fogsum/internal/center/keyvalue"
+	"fogsum.example/fogsum/internal/center/ledger"
+	"fogsum.example/fogsum/internal/center/service"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
+)
+
+// Options holds the operator's choices. The zero value suits an archive.
+type Options struct {
+	// Stopped is a time after which the previous center had no quorum. The default is that of the last entry.
+	Stopped time.Time
+	// UntilIndex is the last entry to replay, or 0 for all.
+	UntilIndex uint64
+	// AfterHistory is a history that the new one must exceed, for a source that does not know of that restore.
+	AfterHistory uint64
+	KeepsTokens  bool
+}
+
+// Result describes a restored center.
+type Result struct {
+	// Result.Count is the number of intervals held.
+	*ledger.Result
+	// LastIndex is that of the last entry applied. LastTime is zero if none was replayed.
+	LastIndex uint64
+	LastTime  time.Time
+	// SalvagedCount is the number of outcomes from after Options.UntilIndex.
+	SalvagedCount int
+	// Warnings describes the damage that the restore has worked around.
+	Warnings []string
+}
+
+// Replica is a ledger that follows an archived log. It does no I/O other than through its transaction.
+type Replica struct {
+	service *service.Service
+	tx      keyvalue.Transaction
+	// lastIndex is that of the last entry applied, and lastTime the highest time of a replayed command.
+	lastIndex uint64
+	lastTime  time.Time
+	// changes has the operator's accepted changes after the index changesAfter, unless that is 0.
+	changes      []*rpc.ApplyRequest
+	changesAfter uint64
+}
+
+// LoadReplica returns the ledger of the snapshot in tx, which includes the entries up to index.
+func LoadReplica(config service.Config, tx keyvalue.Transaction, index uint64) (*Replica, error) {
+	r := &Replica{service: service.New(config), tx: tx, lastIndex: index}
+	return r, r.service.Ledger().Reload(tx)
+}
+
+// RecordChangesAfter makes r suitable as the argument later of Finish, for a replica that ends at index.
+func (r *Replica) RecordChangesAfter(index uint64) { r.changesAfter = index }
+
+// Replay applies entries, which follow the last one applied, up to untilIndex unless that is 0.
+func (r *Replica) Replay(entries iter.Seq2[archive.Entry, error], untilIndex uint64) error {
+	defer func() { r.service.Ledger().Committed(r.lastIndex) }()
+	if untilIndex != 0 && r.lastIndex == untilIndex {
+		return nil
+	}
+	for entry, err := range entries {
+		if err == nil && len(entry.Command) > 0 {
+			err = r.applyCommand(entry)
+		}
+		if err != nil {
+			return fmt.Errorf("%w; --until %d restores the state before that", err, r.lastIndex)
+		}
+		if r.lastIndex = entry.Index; r.lastIndex == untilIndex {
+			return nil
+		}
+	}
+	if untilIndex > r.lastIndex {
+		return fmt.Errorf("--until is %d, and the archive ends at entry %d", untilIndex, r.lastIndex)
+	}
+	return nil
+}
+
+func (r *Replica) applyCommand(entry archive.Entry) error {
+	applied, err := r.service.Ledger().Apply(r.tx, entry.Index, entry.Command)
+	if err != nil {
+		return err
+	}
+	result := applied.(*ledger.Result)
+	if result.Rejection != nil {
+		return nil
+	}
+	if now := time.UnixMilli(parseCommand(entry).GetNowUnixMs()); now.After(r.lastTime) {
+		r.lastTime = now
+	}
+	if result.Additions != nil && r.changesAfter != 0 && entry.Index > r.changesAfter {
+		r.changes = append(r.changes, result.Additions)
+	}
+	return nil
+}
+
+// parseCommand returns nil if entry has no valid command.
+func parseCommand(entry archive.Entry) *ledgerpb.Command {
+	command := &ledgerpb.Command{}
+	if len(entry.Command) == 0 || proto.Unmarshal(entry.Command[1:], command) != nil {
+		return nil
+	}
+	return command
+}
+
+// findStopTime returns the latest time at which the previous center is known to have run.
+func (r *Replica) findStopTime() time.Time {
+	timing := r.service.Signer().Deployment.Timing
+	latestInterval := r.service.Ledger().GetState().Metadata.LatestInterval
+	if closeTime := timing.CloseTime(latestInterval); closeTime.After(r.lastTime) {
+		return closeTime
+	}
+	return r.lastTime
+}
+
+// HistoryIssuer is the restore counter of an archive. See archive.Catalog.IssueHistory.
+type HistoryIssuer func(findNext func(previous uint64) uint64) (uint64, error)
+
+// Finish executes the steps restore and salvage. later is a replica that has replayed further, or nil.
+// issueHistory is nil if the source is a backup file.
+func (r *Replica) Finish(options Options, later *Replica, issueHistory HistoryIssuer, now time.Time) (*Result, error) {
+	latest := cmp.Or(later, r)
+	restoration := ledger.Restoration{
+		Stopped: options.Stopped, Now: now, LaterChanges: latest.changes, KeepsTokens: options.KeepsTokens,
+		HasArchive: issueHistory != nil && latest.service.Ledger().GetState().Metadata.Recovery.GetHasArchive(),
+	}
+	if options.Stopped.IsZero() {
+		if restoration.Stopped = latest.findStopTime(); restoration.Stopped.After(now) {
+			restoration.Now = restoration.Stopped // Only the clock of this machine can be wrong.
+		}
+	}
+	findNext := func(previous uint64) uint64 {
+		return latest.service.Ledger().GetState().FindNextHistory(max(previous, options.AfterHistory), now)
+	}
+	result := &Result{LastIndex: r.lastIndex, LastTime: r.lastTime}
+	outcomeCount := r.service.Ledger().GetState().CountOutcomes()
+	var err error
+	if restoration.History = findNext(0); issueHistory != nil {
+		if restoration.History, err = issueHistory(findNext); err != nil {
+			return nil, err
+		}
+	}
+	if result.Result, err = r.service.Restore(r.tx, restoration); err != nil || later == nil {
+		return result, err
+	}
+	salvaged, err := r.service.SalvageOutcomes(r.tx, later.service, later.tx, outcomeCount)
+	result.State, result.SalvagedCount, result.Count = r.service.Ledger().GetState(), salvaged.NewCount, 0
+	for _, group := range result.State.Groups() {
+		result.Count += int(group.CountHeld())
+	}
+	if count := len(salvaged.Failures); count > 0 {
+		result.Warnings = append(result.Warnings,
+			fmt.Sprintf("%d later outcomes are invalid, and stay held; the first: %v", count, salvaged.Failures[0]))
+	}
+	return result, err
+}

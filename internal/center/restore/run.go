@@ -1,0 +1,157 @@
+package restore
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"fogsum.example/fogsum/internal/center/archive"
+	"fogsum.example/fogsum/internal/center/consensus"
+	"fogsum.example/fogsum/internal/center/service"
+	"fogsum.example/fogsum/internal/platform/config"
+	"fogsum.example/fogsum/internal/platform/host"
+)
+
+// scratchName is the subdirectory of the data directory in which a restore with UntilIndex replays the whole log.
+const scratchName = "restore-scratch"
+
+// errScratchUsed discards the scratch database.
+var errScratchUsed = errors.New("the scratch database is no longer needed")
+
+// source is a snapshot, and the entries that follow it.
+type source struct {
+	snapshotPath  string
+	snapshotIndex uint64
+	entries       iter.Seq2[archive.Entry, error]
+	issueHistory  HistoryIssuer
+}
+
+type job struct {
+	config  *config.Center
+	host    host.Host
+	options Options
+}
+
+// Run initializes the data directory of one node of a new center from sourcePath, which is an archive
+// directory or a backup file. The other nodes start empty. After an error, Run can be repeated.
+func Run(c *config.Center, h host.Host, sourcePath string, options Options) (*Result, error) {
+	info, err := os.Stat(sourcePath)
+	if err != nil {
+		return nil, err
+	}
+	j := job{c, h, options}
+	switch {
+	case options.KeepsTokens && (options.UntilIndex != 0 || !info.IsDir()):
+		return nil, errors.New("--keep-tokens needs a whole archive, because no other source has every revocation")
+	case info.IsDir():
+		return j.restoreArchive(sourcePath)
+	case options.UntilIndex != 0:
+		return nil, errors.New("--until needs an archive directory, and the source is a file")
+	case options.Stopped.IsZero():
+		// The clock of a rebuilt machine may be wrong, so it cannot be the default.
+		return nil, errors.New("a restore from a backup file needs --stopped-at")
+	}
+	return j.restoreSource(source{snapshotPath: sourcePath, entries: func(func(archive.Entry, error) bool) {}})
+}
+
+// restoreArchive starts from the latest snapshot that is valid and not after UntilIndex.
+func (j job) restoreArchive(path string) (*Result, error) {
+	catalog, err := archive.ReadCatalog(path)
+	if err != nil {
+		return nil, err
+	} else if err := catalog.CheckDeployment(j.config.Deployment.ID); err != nil {
+		return nil, err
+	}
+	isUsable := func(index uint64) bool { return j.options.UntilIndex == 0 || index <= j.options.UntilIndex }
+	var warnings []string
+	for _, g := range slices.Backward(catalog.Generations) {
+		if !slices.ContainsFunc(g.SnapshotIndexes, isUsable) {
+			warnings = append(warnings, fmt.Sprintf("generation %d has no snapshot that this restore can use",
+				g.Number))
+			continue
+		}
+		var failures error
+		for _, index := range slices.Backward(g.SnapshotIndexes) {
+			if !isUsable(index) {
+				continue
+			}
+			result, err := j.restoreSource(source{
+				snapshotPath: g.GetSnapshotPath(index), snapshotIndex: index, entries: g.ReadLog(index),
+				issueHistory: catalog.IssueHistory,
+			})
+			if err == nil {
+				result.Warnings = append(warnings, result.Warnings...)
+				return result, nil
+			}
+			if failures = errors.Join(failures, err); !errors.Is(err, consensus.ErrInvalidBackup) {
+				break
+			}
+			warnings = append(warnings, fmt.Sprintf("used an earlier snapshot, because of %v", err))
+		}
+		return nil, failures
+	}
+	if j.options.UntilIndex != 0 {
+		return nil, fmt.Errorf("the archive has no snapshot up to entry %d: see fogsum backup list",
+			j.options.UntilIndex)
+	}
+	return nil, errors.New("the archive has no snapshot yet")
+}
+
+func (j job) restoreSource(s source) (result *Result, err error) {
+	err = j.loadSnapshot(s, j.config.DataDirectory, func(replica *Replica) error {
+		if err := replica.Replay(s.entries, j.options.UntilIndex); err != nil {
+			return err
+		}
+		if j.options.UntilIndex == 0 {
+			result, err = replica.Finish(j.options, nil, s.issueHistory, j.host.Now())
+			return err
+		}
+		result, err = j.finishWithSalvage(s, replica)
+		return err
+	})
+	return result, err
+}
+
+func (j job) finishWithSalvage(s source, replica *Replica) (result *Result, err error) {
+	scratchPath := filepath.Join(j.config.DataDirectory, scratchName)
+	scratchErr := j.loadSnapshot(s, scratchPath, func(later *Replica) error {
+		later.RecordChangesAfter(j.options.UntilIndex)
+		replayErr := later.Replay(s.entries, 0)
+		result, err = replica.Finish(j.options, later, s.issueHistory, j.host.Now())
+		if err == nil && replayErr != nil {
+			result.Warnings = append(result.Warnings, fmt.Sprintf("the rosters and outcomes after entry %d are "+
+				"unreadable, so only fog nodes can return those outcomes: %v",
+				later.lastIndex, errors.Unwrap(replayErr)))
+		}
+		return errScratchUsed
+	})
+	if errors.Is(scratchErr, errScratchUsed) {
+		scratchErr = nil
+	}
+	return result, errors.Join(err, scratchErr, j.host.FS.RemoveAll(scratchPath))
+}
+
+// loadSnapshot creates a node in directory from the snapshot of s, as update leaves it.
+func (j job) loadSnapshot(s source, directory string, update func(*Replica) error) error {
+	file, err := os.Open(s.snapshotPath)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	c := j.config
+	nodeConfig := consensus.Config{Node: c.Node, Directory: directory, Peers: c.Peers, Host: j.host}
+	err = consensus.Restore(nodeConfig, file, func(tx consensus.Transaction, _ uint64) error {
+		replica, err := LoadReplica(service.Config{Deployment: c.Deployment, Secrets: c.Secrets}, tx, s.snapshotIndex)
+		if err != nil {
+			return err
+		}
+		return update(replica)
+	})
+	if errors.Is(err, consensus.ErrInvalidBackup) && s.issueHistory != nil {
+		return fmt.Errorf("%s: %w", s.snapshotPath, err)
+	}
+	return err
+}
