@@ -163,7 +163,7 @@ func (l *leader) requestOutcome(g *group, interval uint32) {
 		}
 		l.acks.outcomes[totalID{g.neighborhood, interval}] = outcome{
 			included: result.Frozen.GetIncluded(), isHeld: result.Frozen == nil,
-			expiresAt: l.node.now + outcomeCacheIntervals*l.timing.Interval,
+			expiresAt: l.node.timer.Now + outcomeCacheIntervals*l.timing.Interval,
 		}
 	})
 }
@@ -227,7 +227,7 @@ func (l *leader) queueDurableReply(reply waitingReply) {
 	if len(l.acks.receipts) < maxWaitingReplies {
 		reply.batch = l.node.log.GetBatch() + 1
 		l.acks.receipts = append(l.acks.receipts, reply)
-		l.node.scheduleFlush(l.node.tuning.heartbeat)
+		l.node.scheduleFlush(l.node.delays.Heartbeat)
 	}
 }
 
@@ -248,7 +248,7 @@ func (l *leader) estimateStorageTime() time.Duration {
 	for _, p := range l.mesh.peers {
 		roundTrip = max(roundTrip, p.GetRoundTrip())
 	}
-	return 2 * (l.node.tuning.heartbeat + roundTrip)
+	return 2 * (l.node.delays.Heartbeat + roundTrip)
 }
 
 // reply sends an ack to the source of the meter's datagram.
@@ -291,7 +291,7 @@ func (l *leader) sendAck(m meter, to path, ack wire.Ack) {
 // have closed ack.Interval early.
 func (l *leader) getPollDelay(m meter, ack wire.Ack) (delay time.Duration) {
 	isEarly := ack.Interval == l.openInterval
-	if !isEarly && l.node.isCenterUnreachable() && l.collection.IsOverdue(l.openInterval-1) {
+	if !isEarly && l.node.center.IsUnreachable() && l.collection.IsOverdue(l.openInterval-1) {
 		return 0
 	}
 	for alias := range m.iterateActiveAliases {

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"fogsum.example/fogsum/internal/fog/centerclient"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
@@ -23,16 +24,16 @@ type backupSchedule struct {
 // scheduleAddressBackup follows a move. The delay doubles, so that a restart of a whole mesh causes few backups.
 func (l *leader) scheduleAddressBackup() {
 	if b := &l.backups; b.dueAt == 0 {
-		b.dueAt = l.node.now + l.timing.RadioTimeout()<<b.earlyCount
+		b.dueAt = l.node.timer.Now + l.timing.RadioTimeout()<<b.earlyCount
 		b.earlyCount++
-		l.node.wakeBy(b.dueAt)
+		l.node.timer.WakeBy(b.dueAt)
 	}
 }
 
 // backUpAddresses sends the center the addresses that have changed, soon after a move and twice per interval. The
 // latter times do not count from the start of the leadership, or frequent failovers would postpone them for ever.
 func (l *leader) backUpAddresses() {
-	b, now, period := &l.backups, l.node.now, l.timing.Interval/2
+	b, now, period := &l.backups, l.node.timer.Now, l.timing.Interval/2
 	switch {
 	case l.collection.HasNAT:
 		return
@@ -41,7 +42,7 @@ func (l *leader) backUpAddresses() {
 	case b.dueAt == 0:
 		return
 	case now < b.dueAt:
-		l.node.wakeBy(b.dueAt)
+		l.node.timer.WakeBy(b.dueAt)
 		return
 	}
 	b.comparedAt, b.dueAt = now, 0
@@ -65,7 +66,8 @@ func (s *servedEpoch) backUpAddresses(firstSlot int) {
 	if proto.Equal(backup, stored[backup.FirstSlot]) {
 		return
 	}
-	s.group.request(operationKey{kind: operationStoreAddresses, subject: backup.FirstSlot}, func() *rpc.Operation {
+	operationKey := centerclient.Key{Kind: centerclient.StoreAddresses, Subject: backup.FirstSlot}
+	s.group.request(operationKey, func() *rpc.Operation {
 		return &rpc.Operation{Kind: &rpc.Operation_StoreAddresses{StoreAddresses: backup}}
 	}, func(result *rpc.Result) {
 		if result.Code == rpc.Code_CODE_OK {

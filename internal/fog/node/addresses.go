@@ -86,7 +86,7 @@ func (l *leader) recordSource(u uplink) {
 	if l.collection.HasNAT {
 		for alias := range u.iterateActiveAliases {
 			known := alias.epoch.served.sources
-			known[alias.slot] = known[alias.slot].add(contact{u.from, l.node.now}, l.timing.BindingTime())
+			known[alias.slot] = known[alias.slot].add(contact{u.from, l.node.timer.Now}, l.timing.BindingTime())
 		}
 	}
 }
@@ -101,7 +101,7 @@ func (l *leader) confirmAddress(u uplink, version uint32) {
 	if l.collection.HasNAT {
 		for alias := range u.iterateActiveAliases {
 			known := alias.epoch.served.sources
-			known[alias.slot] = known[alias.slot].confirm(contact{u.from, l.node.now})
+			known[alias.slot] = known[alias.slot].confirm(contact{u.from, l.node.timer.Now})
 		}
 	}
 	hasMoved := !l.isStoredAddress(u.meter, u.from.address)
@@ -120,9 +120,9 @@ func (l *leader) confirmAddress(u uplink, version uint32) {
 // refuse a replay. A time far in the future would block the announcements that follow the correction of that clock.
 // The center's time counts too, because an outdated sample of the meters' time is replaced only at their new addresses.
 func (l *leader) handleAnnouncement(u uplink, sentAt time.Time) (isFresh bool) {
-	origin := sentAt.Add(-l.node.now)
+	origin := sentAt.Add(-l.node.timer.Now)
 	isFresh = sentAt.Unix() > int64(u.getStoredAddress().Version) &&
-		min(origin.Sub(l.origin), origin.Sub(l.node.clock.origin).Abs()) < l.timing.Deadline
+		min(origin.Sub(l.origin), origin.Sub(l.node.center.GetOrigin()).Abs()) < l.timing.Deadline
 	if isFresh {
 		l.confirmAddress(u, uint32(sentAt.Unix()))
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 func (n *Node) applyAssignment(assignment *rpc.Assignment) {
-	n.assignmentVersion, n.certificateKeys = assignment.Version, assignment.CertificateKeys
+	n.certificateKeys = assignment.CertificateKeys
 	n.storeCertificateKeys()
 	n.assignPeers(assignment.Peers)
 
@@ -62,7 +62,7 @@ func (n *Node) assignPeers(assigned []*rpc.FogPeer) {
 	for _, entry := range assigned {
 		p := n.findPeer(entry.Node)
 		if p == nil {
-			p = peer.New(entry.Node, n.now, n.tuning.heartbeatTolerance)
+			p = peer.New(entry.Node, n.timer.Now, n.delays.HeartbeatTolerance)
 		}
 		if p.Address = entry.RpcAddress; n.unassignedSenders[p.Node] {
 			p.ResetSession()

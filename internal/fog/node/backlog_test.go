@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
-	"fogsum.example/fogsum/internal/fog/node"
+	"fogsum.example/fogsum/internal/fog/centerclient"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 )
@@ -46,8 +46,8 @@ func TestBacklogFillsNoBackhaulForLongerThanTheCenterTimeout(t *testing.T) {
 	const roundTrip, centerTimeout = 100 * time.Millisecond, 1500 * time.Millisecond
 	for _, operationTime := range []time.Duration{230 * time.Millisecond, 30 * time.Millisecond, time.Millisecond} {
 		h := newBacklogHarness(t)
-		var queue []node.Exchange
-		h.queueExchange = func(exchange node.Exchange) { queue = append(queue, exchange) }
+		var queue []centerclient.Exchange
+		h.queueExchange = func(exchange centerclient.Exchange) { queue = append(queue, exchange) }
 		limit := h.now + time.Minute
 		for fetched := map[uint32]bool{}; len(fetched) < recoveryCount; {
 			batch, latency := queue, roundTrip
@@ -77,8 +77,8 @@ func TestBacklogFillsNoBackhaulForLongerThanTheCenterTimeout(t *testing.T) {
 func TestBacklogWindowGrowsAfterTheRoundTripHasGrown(t *testing.T) {
 	const roundTrip, minBatchSize = 800 * time.Millisecond, 8
 	h := newHarness(t, meterCount, nil)
-	var queue []node.Exchange
-	h.queueExchange = func(exchange node.Exchange) { queue = append(queue, exchange) }
+	var queue []centerclient.Exchange
+	h.queueExchange = func(exchange centerclient.Exchange) { queue = append(queue, exchange) }
 	maxBatchSize := 0
 	for round := range 120 {
 		if round == 100 {

@@ -6,6 +6,8 @@ package node
 import (
 	"slices"
 	"time"
+
+	"fogsum.example/fogsum/internal/fog/wakeup"
 )
 
 const (
@@ -14,13 +16,6 @@ const (
 	minReadDelay    = 2 * time.Millisecond
 )
 
-// alignDelay returns the time until the next multiple of period on the center's clock. The envelopes of
-// all peers then arrive together, and share a wake-up and an fsync.
-func (n *Node) alignDelay(period time.Duration) time.Duration {
-	now := n.clock.origin.Add(n.now)
-	return period - now.Sub(now.Truncate(period))
-}
-
 // scheduleRead reports whether datagrams can wait for the next Step, and makes that early enough. While they
 // are rare, each is read as it arrives.
 func (n *Node) scheduleRead() (canWait bool) {
@@ -28,22 +23,22 @@ func (n *Node) scheduleRead() (canWait bool) {
 	if n.hasNewDatagrams = false; n.canDatagramsWait() {
 		return true
 	}
-	readAt := n.now + n.getReadDelay()
+	readAt := n.timer.Now + n.getReadDelay()
 	if hasNewDatagrams {
-		n.wakeBy(readAt)
+		n.timer.WakeBy(readAt)
 	}
-	return n.output.WakeAt <= readAt
+	return n.timer.WakeAt <= readAt
 }
 
 // getReadDelay follows the most urgent mesh that this node leads.
 func (n *Node) getReadDelay() time.Duration {
-	delay := never
+	delay := wakeup.Never
 	for _, m := range n.meshes {
 		if l := m.leader; l != nil {
 			delay = min(delay, max(l.collection.GetTimeout()/readsPerTimeout, l.getTolerance(), minReadDelay))
 		}
 	}
-	if delay == never {
+	if delay == wakeup.Never {
 		return minReadDelay
 	}
 	return delay
@@ -61,7 +56,7 @@ func (l *leader) getTolerance() time.Duration {
 // canDatagramsWait reports whether no total would be delayed by leaving datagrams
 // unread until the next heartbeat.
 func (n *Node) canDatagramsWait() bool {
-	return n.isCollecting() && !n.hasLeader((*leader).awaitsDatagram) && n.now >= n.relaysUntil
+	return n.isCollecting() && !n.hasLeader((*leader).awaitsDatagram) && n.timer.Now >= n.relaysUntil
 }
 
 func (m *mesh) isCollecting() bool { return m.leader != nil && m.leader.isCollecting() }

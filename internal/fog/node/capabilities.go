@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fogsum.example/fogsum/internal/fog/centerclient"
 	"fogsum.example/fogsum/internal/protocol/clusterversion"
 	"fogsum.example/fogsum/internal/protocol/rostersync"
 	"fogsum.example/fogsum/internal/protocol/rpc"
@@ -25,8 +26,9 @@ func (g *group) storeCapabilities(u uplink, send func(wire.Header, []byte)) func
 	awaitsUpload := func() bool {
 		return rostersync.GetUploadedKey(u.body) == nil && g.config.syncServer.FindNextKeyEpoch(key) != 0
 	}
-	if stated != u.getCapabilities() && g.node.center.clusterVersion >= clusterversion.V5 && !awaitsUpload() {
-		g.request(operationKey{kind: operationStoreCapabilities, subject: uint32(u.slot)}, func() *rpc.Operation {
+	if stated != u.getCapabilities() && g.node.center.GetClusterVersion() >= clusterversion.V5 && !awaitsUpload() {
+		operationKey := centerclient.Key{Kind: centerclient.StoreCapabilities, Subject: uint32(u.slot)}
+		g.request(operationKey, func() *rpc.Operation {
 			request := &rpc.StoreCapabilities{MeterKey: key[:], Capabilities: uint32(stated)}
 			return &rpc.Operation{Kind: &rpc.Operation_StoreCapabilities{StoreCapabilities: request}}
 		}, func(result *rpc.Result) {

@@ -41,7 +41,7 @@ func (n *Node) addCertifiedPeer(sender uint32, certificates []*rpc.ReplicaCertif
 	if index < 0 || !n.isCertificateValid(certificates[index], sender) {
 		return nil
 	}
-	p := peer.New(sender, n.now, n.tuning.heartbeatTolerance)
+	p := peer.New(sender, n.timer.Now, n.delays.HeartbeatTolerance)
 	p.Address = certificates[index].RpcAddress
 	n.setPeers(append(n.peers, p))
 	return p

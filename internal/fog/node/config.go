@@ -137,7 +137,7 @@ func (g *group) applyConfig(encoded *rpc.NeighborhoodConfig) {
 	if g.config != nil {
 		config.checkedAt, config.resetAt = g.config.checkedAt, g.config.resetAt
 		if config.syncServer.Generation()-g.config.syncServer.Generation() >= wire.ResetGenerationStep {
-			config.resetAt = g.node.now
+			config.resetAt = g.node.timer.Now
 		}
 		for _, e := range config.epochs {
 			if previous := g.config.findEpoch(e.roster.Epoch); previous != nil &&

@@ -10,6 +10,7 @@ import (
 
 	"fogsum.example/fogsum/internal/crypto/centerlink"
 	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/fog/centerclient"
 	"fogsum.example/fogsum/internal/fog/diagnosis"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/slotset"
@@ -155,7 +156,7 @@ func (l *leader) ensureEpochDiagnosis(g *group, e *epoch) *activeDiagnosis {
 // drawSeed returns a number that no other leader gets, and no call with another scope or time.
 func (l *leader) drawSeed(scope ...uint64) uint64 {
 	n, seed := l.node, fnv.New64a()
-	for _, value := range append(scope, uint64(n.Node), n.incarnation, l.fence, uint64(n.now)) {
+	for _, value := range append(scope, uint64(n.Node), n.center.GetIncarnation(), l.fence, uint64(n.timer.Now)) {
 		seed.Write(binary.BigEndian.AppendUint64(nil, value))
 	}
 	return seed.Sum64()
@@ -205,9 +206,10 @@ func (l *leader) advanceDiagnosis(d *activeDiagnosis) {
 		d.DiscardEndedProbation(d.state.SettledBefore)
 	}
 	l.submitRetainedReports(d)
-	d.Advance(l.node.now)
+	d.Advance(l.node.timer.Now)
 	for _, check := range d.ListChecks() {
-		d.group.request(operationKey{kind: operationCheckDiagnostic, subject: uint32(check.ID)}, func() *rpc.Operation {
+		operationKey := centerclient.Key{Kind: centerclient.CheckDiagnostic, Subject: uint32(check.ID)}
+		d.group.request(operationKey, func() *rpc.Operation {
 			return &rpc.Operation{Kind: &rpc.Operation_CheckDiagnostic{CheckDiagnostic: check.CheckDiagnostic}}
 		}, func(result *rpc.Result) {
 			if result.Code == rpc.Code_CODE_OK {
@@ -222,7 +224,8 @@ func (l *leader) advanceDiagnosis(d *activeDiagnosis) {
 
 func (l *leader) recordDiagnosis(d *activeDiagnosis) {
 	if !d.isRecorded() {
-		d.group.request(operationKey{kind: operationSetDiagnosis, subject: d.GetRecord().Epoch}, func() *rpc.Operation {
+		operationKey := centerclient.Key{Kind: centerclient.SetDiagnosis, Subject: d.GetRecord().Epoch}
+		d.group.request(operationKey, func() *rpc.Operation {
 			request := &rpc.SetDiagnosis{Fence: l.fence, Diagnosis: proto.CloneOf(d.GetRecord())}
 			return &rpc.Operation{Kind: &rpc.Operation_SetDiagnosis{SetDiagnosis: request}}
 		}, func(*rpc.Result) {})
@@ -257,7 +260,7 @@ func (l *leader) sendDiagnosisRequests(
 		m := meter{d.group, d.epoch, request.Slot}
 		state := m.getState()
 		if state == nil {
-			return l.node.now
+			return l.node.timer.Now
 		} else if !state.IsCutOff() {
 			request.SetSequence(state.StartExchange(wire.Overhead+len(request.Body), request.ResponseSize))
 			l.send(m, request.Type, request.Body)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/fog/peer"
+	"fogsum.example/fogsum/internal/fog/wakeup"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
@@ -13,17 +14,17 @@ import (
 func (n *Node) HandleEnvelope(sender uint32, envelope *rpc.Envelope) {
 	p := n.findPeer(sender)
 	if p == nil {
-		n.unassignedAt = n.now
-		n.center.requestPoll()
+		n.unassignedAt = n.timer.Now
+		n.center.RequestPoll()
 		if p = n.addCertifiedPeer(sender, envelope.Certificates); p == nil {
 			return
 		}
 	}
-	messages, ok := p.Receive(n.now, n.getPeerIncarnation(), envelope)
+	messages, ok := p.Receive(n.timer.Now, n.getPeerIncarnation(), envelope)
 	if !ok {
 		return
 	}
-	if n.incarnation == 0 {
+	if !n.center.IsRegistered() {
 		for _, message := range messages {
 			n.serveUnregistered(p, message)
 		}
@@ -50,8 +51,8 @@ func (n *Node) handleMessage(p *peer.Peer, message *rpc.GroupMessage) {
 		return
 	}
 	if g != nil && message.GetSync() != nil && !g.mesh.hasReplica(p.Node) {
-		n.unassignedAt = n.now
-		n.center.requestPoll()
+		n.unassignedAt = n.timer.Now
+		n.center.RequestPoll()
 	}
 	if g == nil || !g.acceptsMessage(p, message) {
 		n.refuseMessage(p, message)
@@ -67,7 +68,7 @@ func (n *Node) handleMessage(p *peer.Peer, message *rpc.GroupMessage) {
 	case *rpc.GroupMessage_MemberKeys:
 		g.handleMemberKeys(p, kind.MemberKeys)
 	default:
-		if err := g.HandleMessage(n.now, p, message); err != nil {
+		if err := g.HandleMessage(n.timer.Now, p, message); err != nil {
 			g.logger.Error("invalid replication message", "peer", p.Node, "error", err)
 		}
 		if message.GetSyncReply() != nil {
@@ -81,7 +82,7 @@ func (n *Node) handleMessage(p *peer.Peer, message *rpc.GroupMessage) {
 // envelope can take longer than the time between two heartbeats.
 func (n *Node) HandleTraffic(sender uint32, age time.Duration) {
 	if p := n.findPeer(sender); p != nil {
-		p.HandleTraffic(n.now - age)
+		p.HandleTraffic(n.timer.Now - age)
 	}
 }
 
@@ -95,10 +96,10 @@ func (n *Node) HandleDisconnect(sender uint32) {
 
 func (n *Node) expirePeers() {
 	for _, p := range n.peers {
-		if p.IsConnected() && n.now >= p.GetExpiry() {
+		if p.IsConnected() && n.timer.Now >= p.GetExpiry() {
 			p.Disconnect()
 		} else if p.IsConnected() {
-			n.wakeBy(p.GetExpiry())
+			n.timer.WakeBy(p.GetExpiry())
 		}
 	}
 }
@@ -116,7 +117,7 @@ func (n *Node) announceHealth() {
 			reachable = append(reachable, p.Node)
 		}
 	}
-	isCenterUnreachable := n.isCenterUnreachable()
+	isCenterUnreachable := n.center.IsUnreachable()
 	if isCenterUnreachable == n.announced.isCenterUnreachable && slices.Equal(reachable, n.announced.reachable) {
 		return
 	}
@@ -131,16 +132,17 @@ func (n *Node) announceHealth() {
 func (n *Node) emitEnvelopes(isFlushed bool) {
 	n.announceHealth()
 	// A heartbeat that is due before the next flush shares the wake-up of this one.
-	dueBefore := n.now
-	if isFlushed && n.flushAt != never {
+	dueBefore := n.timer.Now
+	if isFlushed && n.flushAt != wakeup.Never {
 		dueBefore = n.flushAt - 1
 	}
 	for _, p := range n.peers {
 		period, durableBatch := n.getHeartbeatPeriod(p), n.log.GetDurableBatch(p.Node)
-		isDue := p.SendAt <= dueBefore || p.SendAt > n.now+period+n.tuning.heartbeat || isFlushed && p.HasMessages() ||
+		isDue := p.SendAt <= dueBefore || p.SendAt > n.timer.Now+period+n.delays.Heartbeat ||
+			isFlushed && p.HasMessages() ||
 			p.Heartbeat.GetAwaitsDisk() && durableBatch != p.ConfirmedBatch
 		for ; isDue; isDue = p.HasMessages() {
-			envelope := p.TakeEnvelope(n.now, n.getPeerIncarnation(), period)
+			envelope := p.TakeEnvelope(n.timer.Now, n.getPeerIncarnation(), period)
 			envelope.CenterUnreachable, envelope.Reachable = n.announced.isCenterUnreachable, n.announced.reachable
 			envelope.DurableBatch, p.ConfirmedBatch = durableBatch, durableBatch
 			n.addLeaderStatus(p, envelope)
@@ -151,7 +153,7 @@ func (n *Node) emitEnvelopes(isFlushed bool) {
 				Node: p.Node, Address: p.Address, Message: envelope,
 			})
 		}
-		n.wakeBy(p.SendAt)
+		n.timer.WakeBy(p.SendAt)
 	}
 }
 
@@ -170,7 +172,7 @@ func (n *Node) addLeaderStatus(p *peer.Peer, envelope *rpc.Envelope) {
 // getHeartbeatPeriod returns the time within which p is promised the next envelope. It is
 // short only while a shared mesh is collecting, and an idle period ends at the next close.
 func (n *Node) getHeartbeatPeriod(p *peer.Peer) time.Duration {
-	period := n.tuning.idlePeriod
+	period := n.delays.IdlePeriod
 	for _, m := range n.meshes {
 		if m.hasReplica(p.Node) || m.seeksFormerReplica(p) {
 			period = min(period, m.heartbeatPeriod)

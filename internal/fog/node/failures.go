@@ -25,7 +25,7 @@ func (l *leader) diagnoseFailure(t *total, attempt *recovery.Attempt) *recovery.
 	if r.IsExhausted() && !d.IsConfirming() {
 		if r.confirmAt > 0 && (d.HasFailedReport(t.interval) || r.isAggregateWrong) {
 			attempt = &recovery.Attempt{Conclusive: true}
-		} else if n.now >= r.confirmAt && !d.AwaitsHolders() {
+		} else if n.timer.Now >= r.confirmAt && !d.AwaitsHolders() {
 			r.isAggregateWrong = l.differsFromStoredReports(t)
 			for report := range l.iterateStoredReports(t) {
 				if r.included.Contains(report.Slot) {
@@ -33,11 +33,11 @@ func (l *leader) diagnoseFailure(t *total, attempt *recovery.Attempt) *recovery.
 				}
 			}
 			d.ConfirmResponses(t.interval, r.included, r.ListAllResponses(), r.ReplaceResponse)
-			r.confirmAt = n.now +
-				min(max((n.now-closeAt)/2, l.timing.RadioTimeout()), maxConfirmationIntervals*l.timing.Interval)
+			r.confirmAt = n.timer.Now +
+				min(max((n.timer.Now-closeAt)/2, l.timing.RadioTimeout()), maxConfirmationIntervals*l.timing.Interval)
 		}
-		if attempt == nil && r.confirmAt > n.now {
-			n.wakeBy(r.confirmAt)
+		if attempt == nil && r.confirmAt > n.timer.Now {
+			n.timer.WakeBy(r.confirmAt)
 		}
 	}
 	if attempt != nil && attempt.Conclusive && (!l.verifyReports(t) || !d.isRecorded()) {

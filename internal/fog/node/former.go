@@ -18,7 +18,7 @@ func (g *group) assignFormerReplicas(nodes []uint32) {
 	peers := slices.DeleteFunc(slices.Clone(n.peers), func(p *peer.Peer) bool {
 		return !slices.Contains(nodes, p.Node)
 	})
-	g.SetFormerReplicas(peers, n.now+n.tuning.stallTimeout+connectRoundTripCount*n.center.roundTrip)
+	g.SetFormerReplicas(peers, n.timer.Now+n.delays.StallTimeout+connectRoundTripCount*n.center.GetRoundTrip())
 }
 
 // seeksFormerReplica reports whether this node leads, and has no connection to the former replica p. If p is
@@ -45,4 +45,4 @@ func (n *Node) serveFormerGroup(p *peer.Peer, message *rpc.GroupMessage) bool {
 
 // mayBeFormerReplica reports whether a node that may have replaced this one has called since the center last
 // answered. That node may not hear this one, and then seals without its records.
-func (n *Node) mayBeFormerReplica() bool { return n.unassignedAt > n.center.respondedAt }
+func (n *Node) mayBeFormerReplica() bool { return n.unassignedAt > n.center.GetResponseTime() }

@@ -73,7 +73,7 @@ func (n *Node) routeDatagram(source netip.AddrPort, datagram []byte) Disposition
 		case header.Type != wire.TypeSyncRequest:
 		case g == nil:
 			n.redirectMeter(source, body, datagram)
-		case g.config != nil && g.mesh.leader != nil, g.hasCurrentConfig() && !n.isCenterUnreachable():
+		case g.config != nil && g.mesh.leader != nil, g.hasCurrentConfig() && !n.center.IsUnreachable():
 			g.serveUnlisted(source, datagram)
 		}
 		return UnknownMeter
@@ -178,7 +178,7 @@ func (g *group) handleRelayedDownlink(relay *rpc.Relay) {
 		return
 	}
 	if header.Type != wire.TypeAck && header.Type != wire.TypeSyncReply { // The others are timed requests.
-		n.relaysUntil = n.now + 3*g.mesh.timing.RadioTimeout()
+		n.relaysUntil = n.timer.Now + 3*g.mesh.timing.RadioTimeout()
 	}
 	if receiver, found := g.findSlotIn(g.getGatewayConfig(), uint16(relay.Epoch), int(uint16(relay.Slot))); found {
 		receiver.send(path{address, n.Node}, header, body)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"fogsum.example/fogsum/internal/fog/centerclient"
 	"fogsum.example/fogsum/internal/fog/replication"
 	"fogsum.example/fogsum/internal/fog/store"
 	"fogsum.example/fogsum/internal/protocol/rpc"
@@ -17,7 +18,7 @@ type group struct {
 	mesh         *mesh
 	neighborhood uint32
 	logger       *slog.Logger
-	operations   operations
+	operations   centerclient.Operations
 	// replicaSince is indexed like the mesh's replicas. It is empty if they have never changed.
 	replicaSince []uint32
 
@@ -41,15 +42,15 @@ type group struct {
 func newGroup(n *Node, neighborhood uint32) *group {
 	return &group{
 		Group: n.log.NewGroup(neighborhood), node: n, neighborhood: neighborhood,
-		logger: n.Logger.With("neighborhood", neighborhood), operations: newOperations(n),
+		logger: n.Logger.With("neighborhood", neighborhood), operations: n.center.NewOperations(),
 	}
 }
 
 func (g *group) advance() {
-	g.operations.expireRetries()
+	g.operations.ExpireRetries()
 	g.pollSettledReports()
 	if !g.hasCurrentConfig() && g.unusableConfigVersion < g.latestConfigVersion {
-		g.request(operationKey{kind: operationGetConfig}, func() *rpc.Operation {
+		g.request(centerclient.Key{Kind: centerclient.GetConfig}, func() *rpc.Operation {
 			return &rpc.Operation{Kind: &rpc.Operation_GetConfig{GetConfig: &rpc.GetConfig{}}}
 		}, func(result *rpc.Result) {
 			if result.Config != nil {
@@ -72,16 +73,16 @@ func (g *group) pollSettledReports() {
 }
 
 // request is operations.request for this neighborhood. It applies the result's state first.
-func (g *group) request(key operationKey, build func() *rpc.Operation, handle func(*rpc.Result)) {
+func (g *group) request(key centerclient.Key, build func() *rpc.Operation, handle func(*rpc.Result)) {
 	fence := g.mesh.state.Fence
-	g.operations.request(key, g.selectWindow(key), func() *rpc.Operation {
+	g.operations.Request(key, func() *rpc.Operation {
 		operation := build()
 		operation.Neighborhood = g.neighborhood
 		return operation
 	}, func(result *rpc.Result) {
 		if g.node.groups[g.neighborhood] == g && result.State != nil {
 			if result.HasInformedMajority && g.mesh.state.Fence == fence {
-				g.mesh.informedAt = min(g.mesh.informedAt, g.node.now)
+				g.mesh.informedAt = min(g.mesh.informedAt, g.node.timer.Now)
 			}
 			g.applyState(result.State)
 			handle(result)
@@ -91,17 +92,17 @@ func (g *group) request(key operationKey, build func() *rpc.Operation, handle fu
 
 // refreshState reads the group's state from the center once it is older than maxAge.
 func (g *group) refreshState(maxAge time.Duration) {
-	if dueAt := g.stateReadAt + maxAge; dueAt > g.node.now {
-		g.node.wakeBy(dueAt)
+	if dueAt := g.stateReadAt + maxAge; dueAt > g.node.timer.Now {
+		g.node.timer.WakeBy(dueAt)
 		return
 	}
-	g.request(operationKey{kind: operationGetState}, func() *rpc.Operation {
+	g.request(centerclient.Key{Kind: centerclient.GetState}, func() *rpc.Operation {
 		return &rpc.Operation{Kind: &rpc.Operation_GetState{GetState: &rpc.GetState{}}}
 	}, func(*rpc.Result) {})
 }
 
 func (g *group) applyState(state *rpc.GroupState) {
-	g.stateReadAt = g.node.now
+	g.stateReadAt = g.node.timer.Now
 	if g.state != nil && state.Revision <= g.state.Revision {
 		return
 	}
@@ -110,7 +111,7 @@ func (g *group) applyState(state *rpc.GroupState) {
 	g.deleteObsoleteRecords()
 	if l := g.mesh.leader; l != nil && !slices.Contains(l.changedGroups, g) {
 		l.changedGroups = append(l.changedGroups, g)
-		g.node.scheduleFlush(g.node.tuning.heartbeat)
+		g.node.scheduleFlush(g.node.delays.Heartbeat)
 	}
 }
 
@@ -138,7 +139,7 @@ func (g *group) handleChange() {
 	g.deleteObsoleteRecords()
 	if l := g.mesh.leader; l != nil {
 		l.areTotalsStale = true
-		g.node.scheduleFlush(g.node.tuning.heartbeat)
+		g.node.scheduleFlush(g.node.delays.Heartbeat)
 	}
 }
 
@@ -152,6 +153,12 @@ func (g *group) storeRecord(record store.Record) bool {
 	if err != nil {
 		g.logger.Error("cannot store a record", "slot", record.Slot, "error", err)
 	}
-	g.node.scheduleFlush(g.node.tuning.heartbeat)
+	g.node.scheduleFlush(g.node.delays.Heartbeat)
 	return isNew
+}
+
+// makeTotalKey returns the key of an operation about the total of interval.
+func (g *group) makeTotalKey(kind centerclient.Kind, interval uint32) centerclient.Key {
+	l := g.mesh.leader
+	return centerclient.Key{Kind: kind, Subject: interval, IsBacklog: l != nil && l.collection.IsBacklog(interval)}
 }

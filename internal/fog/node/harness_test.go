@@ -16,6 +16,7 @@ import (
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemes"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/fog/centerclient"
 	"fogsum.example/fogsum/internal/fog/node"
 	"fogsum.example/fogsum/internal/fog/store"
 	"fogsum.example/fogsum/internal/protocol/deployment"
@@ -86,7 +87,7 @@ type harness struct {
 	// alterEnvelope gets each envelope before its delivery. It may be nil.
 	alterEnvelope func(sender uint32, envelope node.Envelope)
 	// queueExchange, if set, gets each exchange in place of answerExchange.
-	queueExchange func(node.Exchange)
+	queueExchange func(centerclient.Exchange)
 	// isCutOff reports whether the datagrams of a replica to a slot are lost. It may be nil.
 	isCutOff func(replica uint32, slot int) bool
 	// respond gets each datagram that the radio delivers. It may be nil.
@@ -250,7 +251,7 @@ func (h *harness) applyOutput(n *node.Node, output node.Output) {
 }
 
 // answerExchange plays a center that keeps its leader, and leaves freezes unanswered.
-func (h *harness) answerExchange(n *node.Node, exchange node.Exchange) {
+func (h *harness) answerExchange(n *node.Node, exchange centerclient.Exchange) {
 	if h.isIncarnationStale && n == h.Node {
 		h.isIncarnationStale = false
 		n.HandleExchange(exchange.ID, &rpc.ExchangeResponse{StaleIncarnation: true})

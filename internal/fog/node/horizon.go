@@ -6,9 +6,10 @@ package node
 // Invariant: no datagram confirms the roster for an interval from getHorizon on.
 
 import (
+	"time"
+
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/wire"
-	"time"
 )
 
 // horizonMarginDivisor gives the part of an interval that allows for a lagging center node, and the part that
@@ -17,7 +18,6 @@ const horizonMarginDivisor = 4
 
 // recordConfigCheck follows the center's response to an exchange that was sent at sentAt.
 func (n *Node) recordConfigCheck(sentAt time.Duration) {
-	n.center.wallOrigin = n.clock.wallOrigin
 	for _, m := range n.meshes {
 		for _, g := range m.groups {
 			if g.hasCurrentConfig() {
@@ -33,12 +33,12 @@ func (n *Node) recordConfigCheck(sentAt time.Duration) {
 // hasRecentConfigCheck reports whether the center has confirmed g.config within about one period of the polls.
 func (g *group) hasRecentConfigCheck() bool {
 	n := g.node
-	return !n.isCenterUnreachable() && n.now < g.config.checkedAt+n.tuning.idlePeriod+n.getCenterTimeout()
+	return !n.center.IsUnreachable() && n.timer.Now < g.config.checkedAt+n.delays.IdlePeriod+n.center.GetTimeout()
 }
 
 // getHorizon returns the first interval for which the center may have a roster that g.config lacks.
 func (g *group) getHorizon() uint32 {
-	timing, checkedAt := g.node.Deployment.Timing, g.node.clock.origin.Add(g.config.checkedAt)
+	timing, checkedAt := g.node.Deployment.Timing, g.node.center.GetOrigin().Add(g.config.checkedAt)
 	return timing.IntervalAt(checkedAt.Add(-timing.Interval/horizonMarginDivisor)) + roster.MinLead
 }
 
@@ -49,8 +49,8 @@ func (l *leader) getCollectionEnd(g *group) uint32 { return min(l.openInterval, 
 func (g *group) canConfirmRoster() bool {
 	n, timing := g.node, g.mesh.timing
 	// The monotonic clock stops while the host is suspended, which looks like a step of the wall clock.
-	now := n.now + min(max(n.clock.wallOrigin.Sub(n.center.wallOrigin), 0), roster.MinLead*timing.Interval)
-	return timing.IntervalAt(n.clock.origin.Add(now+timing.Interval/horizonMarginDivisor))+1 < g.getHorizon()
+	now := n.timer.Now + min(n.center.GetSuspendedTime(), roster.MinLead*timing.Interval)
+	return timing.IntervalAt(n.center.GetOrigin().Add(now+timing.Interval/horizonMarginDivisor))+1 < g.getHorizon()
 }
 
 // getGeneration returns the generation for an ack or a request about interval.

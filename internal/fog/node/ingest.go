@@ -12,7 +12,7 @@ func (l *leader) handleUplink(u uplink) Disposition {
 	if l.isReplaced() {
 		return Unavailable
 	}
-	if l.node.now != l.collection.GetTime() {
+	if l.node.timer.Now != l.collection.GetTime() {
 		l.updateTime()
 	}
 	l.refreshTotals()
@@ -206,7 +206,7 @@ func selectDisposition(isNew bool) Disposition {
 func (l *leader) replyToReport(u uplink, interval uint32, disposition Disposition, needsReply bool) {
 	g := u.group
 	switch t := l.findTotal(u.meter, interval); {
-	case l.collection.HasNAT && interval >= g.getHorizon() && l.node.isCenterUnreachable():
+	case l.collection.HasNAT && interval >= g.getHorizon() && l.node.center.IsUnreachable():
 		// A replica with the center has confirmed the roster for it, and only the meter's retries can reach that one.
 	case disposition == OutOfRange:
 		if l.isTooEarly(interval) {
@@ -215,7 +215,7 @@ func (l *leader) replyToReport(u uplink, interval uint32, disposition Dispositio
 			l.replyWithStatus(u.meter, u.from, interval)
 		}
 	case disposition == Unavailable && len(l.getOffsets(u.meter)) != u.epoch.sizes.Offsets:
-		if g.GetMergeTime() <= l.node.now {
+		if g.GetMergeTime() <= l.node.timer.Now {
 			l.requestOffsets(u, interval)
 		}
 	case !needsReply && !g.state.IsSettled(interval):

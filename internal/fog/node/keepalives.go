@@ -21,7 +21,7 @@ func (n *Node) recordKeepalive(u uplink) (isKeepalive bool) {
 		u.epoch.keepalives = map[int]sources{}
 	}
 	mesh := u.group.mesh
-	u.epoch.keepalives[u.slot] = u.epoch.keepalives[u.slot].add(contact{u.from, n.now}, mesh.timing.BindingTime())
+	u.epoch.keepalives[u.slot] = u.epoch.keepalives[u.slot].add(contact{u.from, n.timer.Now}, mesh.timing.BindingTime())
 	if l := mesh.leader; l != nil && !l.areTotalsStale { // Otherwise updateTotals applies it.
 		l.applyKeepalive(u.meter)
 	} else if p := u.group.findUplinkPeer(); l == nil && p.IsReachable() {
@@ -44,7 +44,7 @@ func (l *leader) applyKeepalive(m meter) {
 		return
 	}
 	for _, keepalive := range []contact{keepalives.primary, keepalives.alternate} {
-		if keepalive.isOpen(l.node.now, l.timing.BindingTime()) {
+		if keepalive.isOpen(l.node.timer.Now, l.timing.BindingTime()) {
 			l.recordSource(uplink{meter: m, from: keepalive.path})
 			m.getState().Wake()
 			l.expediteHolder(m)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"fogsum.example/fogsum/internal/fog/centerclient"
 	"fogsum.example/fogsum/internal/protocol/rostersync"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/wire"
@@ -14,7 +15,7 @@ import (
 // The meter repeats the request until then, so the fog stores nothing.
 func (g *group) uploadEpochKey(u uplink, send func(wire.Header, []byte)) {
 	key, body := u.epoch.roster.Members[u.slot].Key, slices.Clone(u.body)
-	g.request(operationKey{kind: operationStoreEpochKey, subject: uint32(u.slot)}, func() *rpc.Operation {
+	g.request(centerclient.Key{Kind: centerclient.StoreEpochKey, Subject: uint32(u.slot)}, func() *rpc.Operation {
 		upload := &rpc.StoreEpochKey{MeterKey: key[:], SignedKey: rostersync.GetUploadedKey(body)}
 		return &rpc.Operation{Kind: &rpc.Operation_StoreEpochKey{StoreEpochKey: upload}}
 	}, func(result *rpc.Result) {
@@ -47,8 +48,8 @@ func (l *leader) advanceNotices() {
 	}
 	if len(l.notices.epochs) == 0 {
 		return
-	} else if l.node.now < l.notices.dueAt {
-		l.node.wakeBy(l.notices.dueAt)
+	} else if l.node.timer.Now < l.notices.dueAt {
+		l.node.timer.WakeBy(l.notices.dueAt)
 		return
 	}
 	for _, s := range l.epochs {
@@ -56,7 +57,7 @@ func (l *leader) advanceNotices() {
 			l.queueNotices(s)
 		}
 	}
-	l.notices = lateKeyNotices{dueAt: l.node.now + l.timing.MaxBackoff()}
+	l.notices = lateKeyNotices{dueAt: l.node.timer.Now + l.timing.MaxBackoff()}
 }
 
 func (l *leader) queueNotices(s *servedEpoch) {

@@ -58,17 +58,17 @@ type leader struct {
 func newLeader(m *mesh) *leader {
 	n := m.node
 	l := &leader{
-		node: n, mesh: m, timing: m.timing, fence: m.state.Fence, since: n.now, gateway: n.Node,
+		node: n, mesh: m, timing: m.timing, fence: m.state.Fence, since: n.timer.Now, gateway: n.Node,
 		predecessor: m.leaderStatus, predecessorAt: m.leaderStatusAt,
 		areTotalsStale: true,
-		backups:        backupSchedule{comparedAt: n.now},
+		backups:        backupSchedule{comparedAt: n.timer.Now},
 		acks:           acks{outcomes: map[totalID]outcome{}, isHandoverPending: !m.leaderStatus.GetIdle()},
 		setup:          setup{servedAt: map[link.Meter]time.Duration{}},
 	}
 	l.collection = collection.NewMesh(collection.Config{
 		Timing: m.timing, HasNAT: m.state.Mesh.GetRadio().GetNat(), Seed: uint32(l.drawSeed()),
 		ReplicaCount: len(m.state.Mesh.Replicas),
-	}, n.now)
+	}, n.timer.Now)
 	for _, g := range m.groups {
 		g.Lead(l.fence, m.peers)
 	}
@@ -82,7 +82,7 @@ func (l *leader) advance() {
 	n := l.node
 	l.updateTime()
 	for _, g := range l.mesh.groups {
-		if g.SyncFollowers(n.now); l.hasOldState(g) {
+		if g.SyncFollowers(n.timer.Now); l.hasOldState(g) {
 			g.refreshState(0)
 		}
 	}
@@ -106,22 +106,22 @@ func (l *leader) advance() {
 	l.checkLink()
 	// What has cut this node off from its peers or its meters may have cut it off from the center too.
 	if l.isCollecting() && (!l.mesh.reachesMajority() || l.collection.IsPaused()) {
-		n.center.pollAt = min(n.center.pollAt, n.center.respondedAt+n.tuning.stallTimeout/3)
+		n.center.LimitPollDelay(n.delays.StallTimeout / 3)
 	}
 	l.reportMeasurement()
 	l.backUpAddresses()
 	for _, d := range l.diagnoses {
 		l.recordDiagnosis(d)
-		n.wakeBy(d.GetWakeTime())
+		n.timer.WakeBy(d.GetWakeTime())
 	}
-	n.wakeBy(max(l.collection.GetWakeTime(), n.now+l.getTolerance()))
+	n.timer.WakeBy(max(l.collection.GetWakeTime(), n.timer.Now+l.getTolerance()))
 }
 
 // isReplaced reports whether another replica leads, or probably does because this one has neither the center nor
 // a majority that follows it. Its datagrams would then waste airtime, and keep meters from their leader.
 func (l *leader) isReplaced() bool {
 	return l.mesh.hasNewerLeader() ||
-		l.node.isCenterUnreachable() && !slices.ContainsFunc(l.mesh.groups, (*group).IsFollowedByMajority)
+		l.node.center.IsUnreachable() && !slices.ContainsFunc(l.mesh.groups, (*group).IsFollowedByMajority)
 }
 
 // sendDue offers the open windows to each kind of traffic, in order of priority.
@@ -149,16 +149,16 @@ func (l *leader) sendDue() {
 // checkLink sends the echoes that show whether the link works, and what time the meters have.
 func (l *leader) checkLink() {
 	n, c := l.node, l.collection
-	isSkewed := c.Clock.IsAheadOf(l.origin, l.timing.Interval) || !l.origin.Equal(n.clock.origin)
+	isSkewed := c.Clock.IsAheadOf(l.origin, l.timing.Interval) || !l.origin.Equal(n.center.GetOrigin())
 	switch _, hasSample := c.Clock.GetSampleTime(); {
 	case isSkewed:
-		n.wakeBy(c.ReadClocks(l.timing.RadioTimeout()))
+		n.timer.WakeBy(c.ReadClocks(l.timing.RadioTimeout()))
 	case slices.ContainsFunc(l.totals, (*total).IsAsking) || hasSample && len(l.totals) > 0:
-		n.wakeBy(c.ReadClocks(clockSampleIntervals * l.timing.Interval))
+		n.timer.WakeBy(c.ReadClocks(clockSampleIntervals * l.timing.Interval))
 	}
 	// No total opens while the meters' time is behind, and only CheckLink asks a silent collector for it again.
 	if isSkewed || len(l.totals) > 0 || c.NeedsLink() || len(l.diagnoses) > 0 {
-		n.wakeBy(c.CheckLink())
+		n.timer.WakeBy(c.CheckLink())
 	}
 }
 
@@ -168,11 +168,11 @@ func (l *leader) hasOldState(g *group) bool { return g.stateReadAt < l.since }
 // updateTime follows the center's clock, unless that is ahead of the meters'.
 func (l *leader) updateTime() {
 	n := l.node
-	origin := l.collection.Clock.LimitOrigin(n.clock.origin, l.timing.RadioTimeout())
+	origin := l.collection.Clock.LimitOrigin(n.center.GetOrigin(), l.timing.RadioTimeout())
 	l.areTotalsStale = l.areTotalsStale || l.origin.Sub(origin) > l.timing.RadioTimeout()
 	l.origin = origin
-	l.collection.SetTime(n.now, l.origin, n.getCenterTimeout())
-	if interval := l.timing.IntervalAt(l.origin.Add(n.now)); interval != l.openInterval {
+	l.collection.SetTime(n.timer.Now, l.origin, n.center.GetTimeout())
+	if interval := l.timing.IntervalAt(l.origin.Add(n.timer.Now)); interval != l.openInterval {
 		l.openInterval, l.areTotalsStale = interval, true
 		l.gateway = l.selectDefaultGateway()
 		clear(l.setup.servedAt)
@@ -180,8 +180,8 @@ func (l *leader) updateTime() {
 	if l.gateway != n.Node && !n.findPeer(l.gateway).IsReachable() {
 		l.gateway = l.selectDefaultGateway()
 	}
-	if closeAt := l.collection.GetCloseTime(l.openInterval); closeAt > n.now {
-		n.wakeBy(closeAt)
+	if closeAt := l.collection.GetCloseTime(l.openInterval); closeAt > n.timer.Now {
+		n.timer.WakeBy(closeAt)
 	}
 }
 

@@ -38,10 +38,11 @@ func (g *group) getGatewayConfig() *neighborhoodConfig {
 // requestMemberKeys follows a datagram from or to an unknown meter.
 func (g *group) requestMemberKeys() {
 	n, p := g.node, g.findUplinkPeer()
-	if !n.isCenterUnreachable() || !p.IsReachable() || p.Heartbeat.CenterUnreachable || n.now < g.keyRequestDueAt {
+	if !n.center.IsUnreachable() || !p.IsReachable() || p.Heartbeat.CenterUnreachable ||
+		n.timer.Now < g.keyRequestDueAt {
 		return
 	}
-	g.keyRequestDueAt = n.now + g.mesh.timing.MaxBackoff()
+	g.keyRequestDueAt = n.timer.Now + g.mesh.timing.MaxBackoff()
 	request := &rpc.MemberKeysRequest{ConfigVersion: g.getGatewayConfig().getVersion()}
 	g.relay(p, &rpc.GroupMessage{Kind: &rpc.GroupMessage_MemberKeysRequest{MemberKeysRequest: request}})
 }

@@ -30,15 +30,14 @@ func (l *leader) reportMeasurement() {
 			return isOpen(t) && (t.IsBehind() || c.IsCongested()) && t.epoch.served.IsIn(c)
 		})
 		if entry.IsIncomplete {
-			entry.CompletionMs = uint32((l.node.now - l.collection.GetCloseTime(interval)).Milliseconds())
+			entry.CompletionMs = uint32((l.node.timer.Now - l.collection.GetCloseTime(interval)).Milliseconds())
 		}
 		if entry.MeterCount > 0 && entry.CompletionMs > 0 {
 			measurement.Collectors = append(measurement.Collectors, entry)
 		}
 	}
 	if len(measurement.Collectors) > 0 {
-		l.node.center.measurements = append(l.node.center.measurements, measurement)
-		l.node.center.requestPoll()
+		l.node.center.AddMeasurement(measurement)
 	}
 }
 

@@ -7,8 +7,10 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"fogsum.example/fogsum/internal/fog/centerclient"
 	"fogsum.example/fogsum/internal/fog/leadership"
 	"fogsum.example/fogsum/internal/fog/peer"
+	"fogsum.example/fogsum/internal/fog/wakeup"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
@@ -17,7 +19,7 @@ import (
 type mesh struct {
 	node       *Node
 	logger     *slog.Logger
-	operations operations
+	operations centerclient.Operations
 	state      *rpc.MeshState
 	timing     deployment.Timing
 	// groups is in ascending order, and peers in the order of the replicas.
@@ -45,8 +47,9 @@ type mesh struct {
 
 func newMesh(n *Node, number uint32) *mesh {
 	return &mesh{
-		node: n, logger: n.Logger.With("mesh", number), operations: newOperations(n), leaderStatusAt: n.now,
-		minorityLeaderSince: never,
+		node: n, logger: n.Logger.With("mesh", number), operations: n.center.NewOperations(),
+		leaderStatusAt:      n.timer.Now,
+		minorityLeaderSince: wakeup.Never,
 	}
 }
 
@@ -70,7 +73,7 @@ func (m *mesh) getRecordedLeader() *rpc.Member {
 }
 
 func (n *Node) isSelf(member *rpc.Member) bool {
-	return member != nil && member.Node == n.Node && member.Incarnation == n.incarnation
+	return member != nil && member.Node == n.Node && member.Incarnation == n.center.GetIncarnation()
 }
 
 func (m *mesh) applyState(state *rpc.MeshState, groups []*group) {
@@ -81,7 +84,7 @@ func (m *mesh) applyState(state *rpc.MeshState, groups []*group) {
 		return
 	}
 	if m.leader != nil && !isSameFence {
-		m.elector.HandleReplacement(n.now-m.leader.since > 4*m.timing.Interval)
+		m.elector.HandleReplacement(n.timer.Now-m.leader.since > 4*m.timing.Interval)
 	}
 	m.elector.HandleNewLeader()
 	if isSameFence {
@@ -90,9 +93,9 @@ func (m *mesh) applyState(state *rpc.MeshState, groups []*group) {
 		m.resign()
 	}
 	if previous == nil {
-		m.informedAt = never
+		m.informedAt = wakeup.Never
 	} else if state.Fence != previous.Fence {
-		m.informedAt, m.fenceChangedAt = never, n.now
+		m.informedAt, m.fenceChangedAt = wakeup.Never, n.timer.Now
 	}
 	m.timing = state.Mesh.ApplyTiming(n.Deployment.Timing)
 	m.groups, m.peers = groups, nil
@@ -116,7 +119,7 @@ func (m *mesh) applyState(state *rpc.MeshState, groups []*group) {
 // resign ends this node's collection, and its replication of all groups but retained.
 func (m *mesh) resign(retained ...*group) {
 	if m.leader != nil {
-		m.leaderStatus, m.leaderStatusAt, m.leader = m.leader.getStatus(), m.node.now, nil
+		m.leaderStatus, m.leaderStatusAt, m.leader = m.leader.getStatus(), m.node.timer.Now, nil
 		for _, g := range m.groups {
 			if !slices.Contains(retained, g) {
 				g.Resign()
@@ -147,23 +150,23 @@ func (m *mesh) findLeader() *peer.Peer {
 
 func (m *mesh) handleStatus(sender uint32, status *rpc.LeaderStatus) {
 	if status.Fence > m.state.Fence {
-		m.node.center.requestPoll()
+		m.node.center.RequestPoll()
 	}
 	if status.Fence >= m.state.Fence {
-		m.leaderStatus, m.leaderStatusAt, m.statusSender = status, m.node.now, sender
+		m.leaderStatus, m.leaderStatusAt, m.statusSender = status, m.node.timer.Now, sender
 	}
 }
 
 // advance does whatever the mesh's state calls for.
 func (m *mesh) advance() {
 	n := m.node
-	m.operations.expireRetries()
-	openInterval := m.timing.IntervalAt(n.clock.origin.Add(n.now))
+	m.operations.ExpireRetries()
+	openInterval := m.timing.IntervalAt(n.center.GetTime())
 	for _, g := range m.groups {
 		g.updateFilter(openInterval)
 		g.advance()
 	}
-	closeAt := m.timing.CloseTime(openInterval).Sub(n.clock.origin)
+	closeAt := m.timing.CloseTime(openInterval).Sub(n.center.GetOrigin())
 	if m.leader != nil {
 		m.leader.advance()
 	} else {
@@ -172,21 +175,22 @@ func (m *mesh) advance() {
 	// A total waits for the detection of a failed leader, and hardly ever for a follower's.
 	switch {
 	case m.isCollecting():
-		m.heartbeatPeriod = n.tuning.heartbeat
-		n.scheduleFlush(n.tuning.heartbeat)
+		m.heartbeatPeriod = n.delays.Heartbeat
+		n.scheduleFlush(n.delays.Heartbeat)
 	case m.leader == nil && !m.leaderStatus.GetIdle():
-		m.heartbeatPeriod = 2 * n.tuning.stallTimeout
+		m.heartbeatPeriod = 2 * n.delays.StallTimeout
 	default:
-		m.heartbeatPeriod = min(max(closeAt-n.now, 0), n.alignDelay(n.tuning.idlePeriod)) + n.tuning.heartbeat
+		m.heartbeatPeriod = min(max(closeAt-n.timer.Now, 0), n.center.AlignDelay(n.delays.IdlePeriod)) +
+			n.delays.Heartbeat
 	}
 }
 
 // monitorLeader asks for the leadership if package leadership says so.
 func (m *mesh) monitorLeader() {
 	n := m.node
-	if n.isCenterUnreachable() {
+	if n.center.IsUnreachable() {
 		m.elector.HandleNewLeader()
-		m.minorityLeaderSince = never
+		m.minorityLeaderSince = wakeup.Never
 		return
 	}
 	observation := leadership.Observation{
@@ -205,10 +209,10 @@ func (m *mesh) monitorLeader() {
 		observation.HasOverdueTotal = m.pollOverdueTotals()
 	}
 	config := leadership.Config{
-		RankDelay: n.tuning.stallTimeout/2 + 2*n.center.roundTrip, HoldTime: m.timing.Cutoff / 4,
+		RankDelay: n.delays.StallTimeout/2 + 2*n.center.GetRoundTrip(), HoldTime: m.timing.Cutoff / 4,
 	}
-	if claimAt := m.elector.Observe(n.now, config, observation); claimAt > n.now {
-		n.wakeBy(claimAt)
+	if claimAt := m.elector.Observe(n.timer.Now, config, observation); claimAt > n.timer.Now {
+		n.timer.WakeBy(claimAt)
 	} else {
 		m.requestLead(nil)
 	}
@@ -229,7 +233,7 @@ func (m *mesh) classifyLeader() leadership.Leader {
 		}
 	case p.Heartbeat.CenterUnreachable:
 		// After an outage of the center, the leader may just not have retried yet.
-		if n.now >= n.center.recoveredAt+n.getCenterTimeout() {
+		if !n.center.HasJustRecovered() {
 			return leadership.LeaderFailed
 		}
 	case m.leaderStatus.GetIdle() && m.leaderStatus.Fence == m.state.Fence:
@@ -276,8 +280,8 @@ func (m *mesh) isJoined() bool {
 
 // requestLead asks the center to name this node as the leader, and synced as its members.
 func (m *mesh) requestLead(synced []*rpc.Member) {
-	m.operations.request(operationKey{kind: operationLead}, nil, func() *rpc.Operation {
-		members := append([]*rpc.Member{{Node: m.node.Node, Incarnation: m.node.incarnation}}, synced...)
+	m.operations.Request(centerclient.Key{Kind: centerclient.Lead}, func() *rpc.Operation {
+		members := append([]*rpc.Member{{Node: m.node.Node, Incarnation: m.node.center.GetIncarnation()}}, synced...)
 		lead := &rpc.Lead{Mesh: m.getNumber(), Fence: m.state.Fence, Members: members}
 		return &rpc.Operation{Kind: &rpc.Operation_Lead{Lead: lead}}
 	}, func(*rpc.Result) {})

@@ -3,7 +3,10 @@ package node
 // Behind a NAT, a leader that has merged no majority waits for the meters that may have an earlier leader's receipt.
 // No such receipt is given once a majority knows the fence, which replicas also learn from the center.
 
-import "fogsum.example/fogsum/internal/fog/peer"
+import (
+	"fogsum.example/fogsum/internal/fog/peer"
+	"fogsum.example/fogsum/internal/fog/wakeup"
+)
 
 // HasFencedMajority implements collection.Source.
 func (s *servedEpoch) HasFencedMajority() bool { return s.group.HasFencedMajority() }
@@ -17,7 +20,7 @@ func (s *servedEpoch) MayLackReceiptedReports(interval uint32) bool {
 
 // pollInformedMajority reads the center's records until they show that a majority knows the fence.
 func (l *leader) pollInformedMajority() {
-	if !l.collection.HasNAT || l.mesh.informedAt != never {
+	if !l.collection.HasNAT || l.mesh.informedAt != wakeup.Never {
 		return
 	}
 	for _, g := range l.mesh.groups {
@@ -32,7 +35,8 @@ func (l *leader) pollInformedMajority() {
 // and can publish the next total on time. A further takeover would only restart its wait.
 func (m *mesh) isLoneLeaderWaiting(interval uint32) bool {
 	return m.state.Mesh.GetRadio().GetNat() && 2*len(m.state.Members) <= len(m.state.Mesh.Replicas) &&
-		m.informedAt != never && m.fenceChangedAt > max(m.timing.CloseTime(interval).Sub(m.node.clock.origin), 0)
+		m.informedAt != wakeup.Never &&
+		m.fenceChangedAt > max(m.timing.CloseTime(interval).Sub(m.node.center.GetOrigin()), 0)
 }
 
 // hasMinorityLeader reports whether this follower behind a NAT reaches a majority, and a leader that does not.
@@ -47,12 +51,12 @@ func (m *mesh) hasMinorityLeader() bool {
 func (m *mesh) confirmMinorityLeader() bool {
 	n := m.node
 	if !m.hasMinorityLeader() {
-		m.minorityLeaderSince = never
+		m.minorityLeaderSince = wakeup.Never
 		return false
 	}
-	m.minorityLeaderSince = max(min(m.minorityLeaderSince, n.now), m.fenceChangedAt)
+	m.minorityLeaderSince = max(min(m.minorityLeaderSince, n.timer.Now), m.fenceChangedAt)
 	return m.isMajority(func(p *peer.Peer) bool {
-		return p.IsReachable() && p.GetReceiveTime() > m.minorityLeaderSince+n.tuning.heartbeat+p.GetRoundTrip()
+		return p.IsReachable() && p.GetReceiveTime() > m.minorityLeaderSince+n.delays.Heartbeat+p.GetRoundTrip()
 	})
 }
 

@@ -13,9 +13,12 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/fog/centerclient"
 	"fogsum.example/fogsum/internal/fog/peer"
 	"fogsum.example/fogsum/internal/fog/replication"
 	"fogsum.example/fogsum/internal/fog/store"
+	"fogsum.example/fogsum/internal/fog/tuning"
+	"fogsum.example/fogsum/internal/fog/wakeup"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
@@ -45,17 +48,11 @@ type Envelope struct {
 	Message *rpc.Envelope
 }
 
-// Exchange is a request to the center. Exactly one HandleExchange must follow.
-type Exchange struct {
-	ID      uint64
-	Request *rpc.ExchangeRequest
-}
-
 // Output is the work that one Step produced. The caller owns all of it.
 type Output struct {
 	Datagrams []Datagram
 	Envelopes []Envelope
-	Exchanges []Exchange
+	Exchanges []centerclient.Exchange
 	// Write, if not nil, must be followed by HandleSynced once it is durable. No
 	// other Write is issued until then.
 	Write *store.Write
@@ -69,17 +66,15 @@ type Output struct {
 // Node is the state of one fog node. It is not safe for concurrent use.
 type Node struct {
 	Config
-	tuning tuning
+	delays tuning.Delays
 	log    *replication.Log
-	center centerClient
-	clock  centerClock
+	center *centerclient.Client
 	output Output
 	stats  Stats
-	now    time.Duration
+	timer  wakeup.Timer
 
-	// incarnation is 0 until the center has registered the node.
-	incarnation       uint64
-	assignmentVersion uint64
+	// redirectDueAt limits the rate of redirectMeter.
+	redirectDueAt time.Duration
 	// provisionalIncarnation is 0 until getPeerIncarnation has needed it.
 	provisionalIncarnation uint64
 	// meshes and peers are in ascending order.
@@ -119,10 +114,13 @@ func New(config Config, state *store.State) *Node {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	n := &Node{
-		Config: config, tuning: newTuning(config.Deployment.Timing),
-		log: replication.NewLog(config.Node, state), center: newCenterClient(), flushAt: never,
+		Config: config, delays: tuning.NewDelays(config.Deployment.Timing),
+		log: replication.NewLog(config.Node, state), flushAt: wakeup.Never,
 		unassignedSenders: map[uint32]bool{}, relayGroups: map[uint32]*group{},
 	}
+	n.center = centerclient.New(centerclient.Config{
+		Node: config.Node, Version: config.Version, Delays: n.delays, Timer: &n.timer, Logger: config.Logger,
+	})
 	n.loadCertificateKeys()
 	return n
 }
@@ -130,60 +128,56 @@ func New(config Config, state *store.State) *Node {
 // SetTime sets the time for the calls that follow. wall may step in either
 // direction. monotonic is not negative and never decreases.
 func (n *Node) SetTime(wall time.Time, monotonic time.Duration) {
-	if monotonic-n.output.WakeAt > n.tuning.heartbeatTolerance {
-		// The process did not run, so the silence of others means nothing.
+	previous := n.timer
+	n.timer = wakeup.Timer{Now: monotonic, WakeAt: monotonic}
+	if monotonic-previous.WakeAt > n.delays.HeartbeatTolerance {
+		// The process did not run, so the silence of its peers and of the center shows no failure.
 		for _, p := range n.peers {
-			p.ExtendExpiry(monotonic - n.now)
+			p.ExtendExpiry(monotonic - previous.Now)
 		}
-		n.center.restartWait(monotonic)
+		n.center.HandleResume()
 	}
-	n.now, n.output.WakeAt = monotonic, monotonic
-	if step := n.clock.setWall(wall, monotonic); step.Abs() > n.Deployment.Timing.RadioTimeout()/4 {
-		n.center.requestPoll()
-	}
+	n.center.SetWallTime(wall, n.Deployment.Timing.RadioTimeout()/4)
 }
 
 // Step runs everything that is due, and returns the resulting work.
 func (n *Node) Step() Output {
-	n.output.WakeAt = never
+	n.timer.WakeAt = wakeup.Never
 	n.expirePeers()
 	for _, m := range n.meshes {
 		m.advance()
 	}
-	isFlushDue := n.now >= n.flushAt
+	isFlushDue := n.timer.Now >= n.flushAt
 	if isFlushDue {
 		n.flush()
 	}
-	if write := n.log.TakeWrite(n.now, n.isCollecting()); write != nil {
+	if write := n.log.TakeWrite(n.timer.Now, n.isCollecting()); write != nil {
 		n.output.Write = write
 	}
-	n.emitExchanges()
+	n.output.Exchanges = n.center.TakeExchanges()
 	n.emitEnvelopes(isFlushDue)
-	if n.wakeBy(n.flushAt); n.flushAt == never { // Otherwise the write shares the wake-up of a flush.
-		n.wakeBy(n.log.GetWriteTime())
+	if n.timer.WakeBy(n.flushAt); n.flushAt == wakeup.Never { // Otherwise the write shares the wake-up of a flush.
+		n.timer.WakeBy(n.log.GetWriteTime())
 	}
 	if n.deriveLinkKeys() {
-		n.wakeBy(n.now)
+		n.timer.WakeBy(n.timer.Now)
 	}
 	n.output.DatagramsCanWait = n.scheduleRead()
 	output := n.output
-	n.output = Output{WakeAt: output.WakeAt}
+	n.output, output.WakeAt = Output{}, n.timer.WakeAt
 	return output
 }
 
-// wakeBy makes the next Step happen no later than at.
-func (n *Node) wakeBy(at time.Duration) { n.output.WakeAt = min(n.output.WakeAt, at) }
-
 // scheduleFlush ends the open batch within delay.
 func (n *Node) scheduleFlush(delay time.Duration) {
-	n.flushAt = min(n.flushAt, n.now+min(delay, n.alignDelay(n.tuning.heartbeat)))
+	n.flushAt = min(n.flushAt, n.timer.Now+min(delay, n.center.AlignDelay(n.delays.Heartbeat)))
 }
 
 func (n *Node) flush() {
 	n.log.Flush()
-	n.flushAt = never
+	n.flushAt = wakeup.Never
 	if n.isCollecting() {
-		n.scheduleFlush(n.tuning.heartbeat)
+		n.scheduleFlush(n.delays.Heartbeat)
 	}
 	n.scheduleWrite(n.hasLeader((*leader).awaitsDisks))
 	for _, m := range n.meshes {
@@ -196,9 +190,9 @@ func (n *Node) flush() {
 // scheduleWrite lets changes accumulate unless something waits for them. No total does.
 func (n *Node) scheduleWrite(isAwaited bool) {
 	if isAwaited {
-		n.log.ScheduleWrite(n.now)
+		n.log.ScheduleWrite(n.timer.Now)
 	}
-	n.log.ScheduleWrite(n.now + n.tuning.writeDelay)
+	n.log.ScheduleWrite(n.timer.Now + n.delays.WriteDelay)
 }
 
 // HandleSynced records that the last Write is durable.

@@ -13,7 +13,7 @@ import (
 func (m *mesh) pollOverdueTotals() (found bool) {
 	for _, g := range m.groups {
 		g.refreshState(m.timing.Cutoff / 4)
-		overdue := m.timing.IntervalAt(m.node.clock.origin.Add(g.stateReadAt-m.timing.Deadline)) - 1
+		overdue := m.timing.IntervalAt(m.node.center.GetOrigin().Add(g.stateReadAt-m.timing.Deadline)) - 1
 		found = found || g.config != nil && !g.state.IsSettled(overdue) && !m.isLoneLeaderWaiting(overdue)
 	}
 	return found

@@ -23,7 +23,7 @@ func (u uplink) recordPause() {
 		return
 	}
 	// A meter whose clock is ahead may already have the reading of the open interval.
-	interval := timing.IntervalAt(n.clock.origin.Add(n.now + timing.SkewTolerance()))
+	interval := timing.IntervalAt(n.center.GetOrigin().Add(n.timer.Now + timing.SkewTolerance()))
 	for alias := range u.iterateAliases {
 		if alias.epoch.roster.FirstInterval <= interval {
 			g.storeRecord(store.Record{TableKey: alias.epoch.getPauseKey(interval), Slot: alias.slot, Value: []byte{1}})

@@ -15,7 +15,7 @@ const minPrematureLead = 10 * time.Second
 
 // isPremature reports whether interval has over half of its length to come, at the time that origin gives.
 func (l *leader) isPremature(interval uint32, origin time.Time) bool {
-	return l.timing.CloseTime(interval).Sub(origin.Add(l.node.now)) > l.getClockTolerance()
+	return l.timing.CloseTime(interval).Sub(origin.Add(l.node.timer.Now)) > l.getClockTolerance()
 }
 
 // getClockTolerance returns the error from which most of a reading belongs to another interval.
@@ -25,14 +25,15 @@ func (l *leader) getClockTolerance() time.Duration {
 
 // isTooEarly reports whether a report of interval cannot be stored yet.
 func (l *leader) isTooEarly(interval uint32) bool {
-	return interval > l.openInterval+1 || interval >= l.openInterval && l.isPremature(interval, l.node.clock.origin)
+	return interval > l.openInterval+1 ||
+		interval >= l.openInterval && l.isPremature(interval, l.node.center.GetOrigin())
 }
 
 // queuePrematureReply follows a report that is too early.
 func (l *leader) queuePrematureReply(reply waitingReply) {
-	if l.isPremature(reply.interval, l.node.clock.origin) && len(l.acks.premature) < maxWaitingReplies {
+	if l.isPremature(reply.interval, l.node.center.GetOrigin()) && len(l.acks.premature) < maxWaitingReplies {
 		l.acks.premature = append(l.acks.premature, reply)
-		l.node.wakeBy(l.node.now)
+		l.node.timer.WakeBy(l.node.timer.Now)
 	}
 }
 
@@ -42,13 +43,14 @@ func (l *leader) sendPrematureReplies() {
 		return
 	}
 	clock, maxAge := &l.collection.Clock, l.timing.Interval
-	if sampledAt, found := clock.GetSampleTime(); !found || l.node.now-sampledAt >= maxAge || !clock.HasAllSamples() {
-		l.node.wakeBy(l.collection.ReadClocks(maxAge))
+	sampledAt, found := clock.GetSampleTime()
+	if !found || l.node.timer.Now-sampledAt >= maxAge || !clock.HasAllSamples() {
+		l.node.timer.WakeBy(l.collection.ReadClocks(maxAge))
 		return
 	}
 	origin, _ := clock.GetTime(0)
 	for _, reply := range l.acks.premature {
-		if l.isPremature(reply.interval, origin) && l.isPremature(reply.interval, l.node.clock.origin) {
+		if l.isPremature(reply.interval, origin) && l.isPremature(reply.interval, l.node.center.GetOrigin()) {
 			l.reply(reply.meter, reply.to, reply.interval, wire.StatusPremature)
 		}
 	}

@@ -68,7 +68,7 @@ func (l *leader) applyQuarantine(d *activeDiagnosis) {
 		l.removeReports(t, d.ListExcludedReports(t.interval))
 		t.examinedCount, l.areTotalsStale = 0, true
 	}
-	l.node.wakeBy(l.node.now)
+	l.node.timer.WakeBy(l.node.timer.Now)
 }
 
 // shareProbation applies the new probations of d to the other epochs that have begun, and may seal another total.
@@ -132,7 +132,7 @@ func (l *leader) combineStoredReports(t *total, slots slotset.Set) (_ scheme.Agg
 // as long as the deadline permits. Before the cutoff no meter may be left out, not even one that
 // has failed its test since t was complete.
 func (l *leader) awaitsTests(t *total) bool {
-	d, now := l.findDiagnosis(t.group, t.epoch), l.node.now
+	d, now := l.findDiagnosis(t.group, t.epoch), l.node.timer.Now
 	if d == nil {
 		return false
 	}
@@ -155,7 +155,7 @@ func (l *leader) awaitsTests(t *total) bool {
 		}
 	}
 	if now < endAt {
-		l.node.wakeBy(endAt)
+		l.node.timer.WakeBy(endAt)
 	}
 	return now < endAt
 }

@@ -13,7 +13,7 @@ import (
 
 // findRelayGroup returns nil while the center is reachable, because the assignment is then complete.
 func (n *Node) findRelayGroup(neighborhood uint32) *group {
-	if !n.isCenterUnreachable() {
+	if !n.center.IsUnreachable() {
 		return nil
 	}
 	return n.relayGroups[neighborhood]

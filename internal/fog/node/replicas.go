@@ -26,7 +26,7 @@ func (g *group) acceptsMessage(p *peer.Peer, message *rpc.GroupMessage) bool {
 func (n *Node) refuseMessage(p *peer.Peer, message *rpc.GroupMessage) {
 	n.stats.RefusedMessages++
 	n.unassignedSenders[p.Node] = true
-	n.center.requestPoll()
+	n.center.RequestPoll()
 	if message.GetAppend() != nil {
 		p.ResetSession()
 	} else if message.GetSync() != nil {

@@ -26,23 +26,23 @@ func (s *servedEpoch) notifySilentMeter(state *collection.Meter) {
 // Until the next close it repeats the notice to those that have not synced, each time after half of the time left.
 func (s *servedEpoch) announceReset() {
 	l, resetAt := s.leader, s.group.config.resetAt
-	if resetAt == 0 || l.node.now >= resetAt+l.timing.Interval || !s.IsInForce(l.openInterval) {
+	if resetAt == 0 || l.node.timer.Now >= resetAt+l.timing.Interval || !s.IsInForce(l.openInterval) {
 		return
 	}
 	closeAt := l.collection.GetCloseTime(l.timing.IntervalAt(l.origin.Add(resetAt)))
 	getDueTime := func() time.Duration {
 		return s.announcedResetAt + max((closeAt-s.announcedResetAt)/2, l.timing.RadioTimeout())
 	}
-	if resetAt > s.announcedResetAt || getDueTime() <= l.node.now && l.node.now < closeAt {
-		s.announcedResetAt = l.node.now
+	if resetAt > s.announcedResetAt || getDueTime() <= l.node.timer.Now && l.node.timer.Now < closeAt {
+		s.announcedResetAt = l.node.timer.Now
 		for slot := range s.epoch.roster.Members {
 			if !l.hasSyncedSince(s.getMeter(slot), resetAt) {
 				s.queueRouteNotice(s.GetMeter(slot))
 			}
 		}
 	}
-	if dueAt := getDueTime(); l.node.now < dueAt && dueAt < closeAt {
-		l.node.wakeBy(dueAt)
+	if dueAt := getDueTime(); l.node.timer.Now < dueAt && dueAt < closeAt {
+		l.node.timer.WakeBy(dueAt)
 	}
 }
 
@@ -78,7 +78,7 @@ func (m meter) answerWithRouteNotice(source netip.AddrPort, header wire.Header, 
 	if header.Type != wire.TypeSyncRequest || !rostersync.IsManifestRequest(body) {
 		return
 	}
-	if notice := m.group.config.syncServer.MakeRouteNotice(); notice != nil && n.admitRequest(&n.center.redirectDueAt) {
+	if notice := m.group.config.syncServer.MakeRouteNotice(); notice != nil && n.admitRequest(&n.redirectDueAt) {
 		header.Type = wire.TypeSyncReply
 		m.send(path{address: source, gateway: n.Node}, header, notice)
 	}

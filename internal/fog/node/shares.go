@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/fog/centerclient"
 	"fogsum.example/fogsum/internal/fog/collection"
 	"fogsum.example/fogsum/internal/fog/recovery"
 	"fogsum.example/fogsum/internal/protocol/rpc"
@@ -73,7 +74,7 @@ func (l *leader) advanceRecovery(t *total) {
 		t.group.requestFrozen(t.interval, func(result *rpc.Result) { l.applyFrozen(t, result.Frozen) })
 		return
 	}
-	r.ExpireRequests(l.node.now)
+	r.ExpireRequests(l.node.timer.Now)
 	l.submitAttempt(t)
 }
 
@@ -91,7 +92,7 @@ func (l *leader) submitAttempt(t *total) {
 	if attempt == nil {
 		return
 	}
-	t.group.request(operationKey{kind: operationPublish, subject: t.interval}, func() *rpc.Operation {
+	t.group.request(t.group.makeTotalKey(centerclient.Publish, t.interval), func() *rpc.Operation {
 		publish := &rpc.Publish{
 			Fence: l.fence, Interval: t.interval, Unmasked: attempt.Unmasked, Conclusive: attempt.Conclusive,
 		}
@@ -141,7 +142,7 @@ func (l *leader) requestStalledShares(stalled []*total) {
 }
 
 func (l *leader) requestTotalShares(t *total, isForRespondersOnly bool) {
-	now, r, responders := l.node.now, t.recovery, &t.epoch.served.responders
+	now, r, responders := l.node.timer.Now, t.recovery, &t.epoch.served.responders
 	l.requestVerifications(t)
 	for holder := range r.IterateDue(now) {
 		m := t.getMeter(t.epoch.roster.Committee[holder])
@@ -167,7 +168,7 @@ func (l *leader) requestTotalShares(t *total, isForRespondersOnly bool) {
 			l.node.stats.ShareRequests++
 		}
 	}
-	l.node.wakeBy(r.GetWakeTime(now))
+	l.node.timer.WakeBy(r.GetWakeTime(now))
 }
 
 func (s *servedEpoch) hasOpenCollector() bool {
@@ -181,7 +182,7 @@ func (s *servedEpoch) hasOpenCollector() bool {
 func (l *leader) isSyncing(holder meter) bool {
 	state := holder.getState()
 	servedAt, wasServed := l.setup.servedAt[holder.getID()]
-	return wasServed && l.node.now < servedAt+l.collection.GetTimeout() ||
+	return wasServed && l.node.timer.Now < servedAt+l.collection.GetTimeout() ||
 		state.IsAnswering() && !state.GetCollector().UrgentSetup.IsEmpty()
 }
 

@@ -60,7 +60,7 @@ func (l *leader) selectNATPath(m meter) (_ path, found bool) {
 	if !found {
 		return path{}, false
 	}
-	state, now, bindingTime := m.getState(), l.node.now, l.timing.BindingTime()
+	state, now, bindingTime := m.getState(), l.node.timer.Now, l.timing.BindingTime()
 	selected := known.selectContact(state.GetTimeoutCount(), now, bindingTime)
 	if selected.gateway == l.gateway && l.findGateway(state.GetNextGatewayIndex()) != l.gateway {
 		keepalive := m.epoch.keepalives[m.slot].selectContact(state.GetTimeoutCount(), now, bindingTime)

@@ -84,8 +84,8 @@ func (n *Node) GetStats() Stats {
 	stats := n.stats
 	stats.Syncs, stats.StoreSize, stats.GroupCount = n.log.GetWriteCount(), n.log.State.Size(), len(n.groups)
 	stats.ReportSize = n.log.State.ReportSize()
-	stats.Registered, stats.CenterUnreachable = n.incarnation != 0, n.isCenterUnreachable()
-	stats.DiskStalled = n.log.HasWriteBefore(n.now - n.tuning.stallTimeout)
+	stats.Registered, stats.CenterUnreachable = n.center.IsRegistered(), n.center.IsUnreachable()
+	stats.DiskStalled = n.log.HasWriteBefore(n.timer.Now - n.delays.StallTimeout)
 	for _, m := range n.meshes {
 		if m.isJoined() {
 			stats.JoinedGroupCount += len(m.groups)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/fog/centerclient"
 	"fogsum.example/fogsum/internal/fog/link"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/rostersync"
@@ -29,7 +30,7 @@ func (l *leader) queueSyncReply(u uplink) Disposition {
 	state := u.getState()
 	state.CancelExchange()
 	queue := &state.GetCollector().Setup
-	if servedAt, found := l.setup.servedAt[u.getID()]; found && l.node.now < servedAt+l.timing.MaxBackoff() ||
+	if servedAt, found := l.setup.servedAt[u.getID()]; found && l.node.timer.Now < servedAt+l.timing.MaxBackoff() ||
 		l.isAwaited(u.meter) {
 		queue = &state.GetCollector().UrgentSetup
 	}
@@ -50,7 +51,7 @@ func (l *leader) queueSyncReply(u uplink) Disposition {
 			u.send(u.from, header, body)
 			state.AddOneWay(wire.Overhead + len(body))
 			state.AwaitSetup(u.isInFirstSetup)
-			l.setup.servedAt[u.getID()] = l.node.now
+			l.setup.servedAt[u.getID()] = l.node.timer.Now
 		})
 	}
 	// A meter without a slot cannot announce its address, and echoes to the old one may be keeping the window closed.
@@ -98,10 +99,10 @@ func (g *group) serveRoster(u uplink, send func(wire.Header, []byte)) Dispositio
 	}
 	if g.needsLookup(key, u.body) {
 		u.body = slices.Clone(u.body)
-		g.request(operationKey{kind: operationLocateMeter, subject: uint32(slot)}, func() *rpc.Operation {
+		g.request(centerclient.Key{Kind: centerclient.LocateMeter, Subject: uint32(slot)}, func() *rpc.Operation {
 			return &rpc.Operation{Kind: &rpc.Operation_LocateMeter{LocateMeter: &rpc.LocateMeter{MeterKey: key[:]}}}
 		}, func(result *rpc.Result) {
-			config.locatedUntil[key] = g.node.now + g.mesh.timing.Interval/2
+			config.locatedUntil[key] = g.node.timer.Now + g.mesh.timing.Interval/2
 			config.syncServer.SetForward(key, result.Route)
 			g.serveRoster(u, send)
 		})
@@ -120,11 +121,11 @@ func (g *group) serveRoster(u uplink, send func(wire.Header, []byte)) Dispositio
 func (g *group) needsLookup(key keys.Public, body []byte) bool {
 	expiry, isLocated := g.config.locatedUntil[key]
 	isManifest := rostersync.IsManifestRequest(body)
-	if g.node.isCenterUnreachable() {
+	if g.node.center.IsUnreachable() {
 		// A manifest that lacks a forward route would make the meter drop readings. No other reply can.
 		return !isLocated && isManifest && g.canConfirmRoster() && g.mayBeEnrolledElsewhere(key)
 	}
-	return (!isLocated || isManifest && g.node.now >= expiry) && g.mayBeEnrolledElsewhere(key)
+	return (!isLocated || isManifest && g.node.timer.Now >= expiry) && g.mayBeEnrolledElsewhere(key)
 }
 
 // respondToSync withholds a manifest that may be outdated, so that the meter asks the next replica.
@@ -141,8 +142,8 @@ func (g *group) respondToSync(key keys.Public, body []byte) ([]byte, error) {
 // makeTimeReply adds the meters' time if its sample is complete and recent. While the first samples of a new leader
 // contradict the center's time, the reply is empty, so that the meter asks again.
 func (g *group) makeTimeReply(body []byte) []byte {
-	now := g.node.now
-	times := rostersync.Times{Center: g.node.clock.origin.Add(now)}
+	now := g.node.timer.Now
+	times := rostersync.Times{Center: g.node.center.GetOrigin().Add(now)}
 	if l := g.mesh.leader; l != nil {
 		clock := &l.collection.Clock
 		switch median, found := clock.GetTime(now); {
@@ -159,7 +160,7 @@ func (g *group) makeTimeReply(body []byte) []byte {
 // mayBeEnrolledElsewhere reports whether the meter with key lacks an enrollment for any interval of the epochs of g,
 // or may keep readings from the time of an epoch that the center has dropped.
 func (g *group) mayBeEnrolledElsewhere(key keys.Public) bool {
-	first, openInterval := g.config.epochs[0].roster, g.mesh.timing.IntervalAt(g.node.clock.origin.Add(g.node.now))
+	first, openInterval := g.config.epochs[0].roster, g.mesh.timing.IntervalAt(g.node.center.GetTime())
 	if first.Epoch > 1 && openInterval < first.FirstInterval+deployment.RetainedIntervals {
 		return true
 	}

@@ -87,7 +87,7 @@ func (l *leader) updateTotals() {
 		l.collection.InheritTotals(l.predecessor, l.predecessorAt)
 		l.predecessor = nil
 	}
-	maps.DeleteFunc(l.acks.outcomes, func(_ totalID, o outcome) bool { return l.node.now >= o.expiresAt })
+	maps.DeleteFunc(l.acks.outcomes, func(_ totalID, o outcome) bool { return l.node.timer.Now >= o.expiresAt })
 }
 
 // updateEpochTotals returns the totals of s that are not suspended.

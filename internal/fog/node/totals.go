@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/fog/centerclient"
 	"fogsum.example/fogsum/internal/fog/collection"
 	"fogsum.example/fogsum/internal/fog/diagnosis"
 	"fogsum.example/fogsum/internal/fog/store"
@@ -109,11 +110,11 @@ func (l *leader) advanceTotals() {
 // startScan reports whether to advance totalCount totals in this step, and then sets scannedAt. If each step
 // visited a long list, a backlog would slow the steps that drain it.
 func (l *leader) startScan(scannedAt *time.Duration, totalCount int) bool {
-	if dueAt := *scannedAt + time.Duration(totalCount-maxStepTotals)*scanDelayPerTotal; l.node.now < dueAt {
-		l.node.wakeBy(dueAt)
+	if dueAt := *scannedAt + time.Duration(totalCount-maxStepTotals)*scanDelayPerTotal; l.node.timer.Now < dueAt {
+		l.node.timer.WakeBy(dueAt)
 		return false
 	}
-	*scannedAt = l.node.now
+	*scannedAt = l.node.timer.Now
 	return true
 }
 
@@ -121,7 +122,7 @@ func (l *leader) advanceTotal(t *total) {
 	n, g := l.node, t.group
 	l.addStoredReports(t)
 	if !l.collection.IsOverdue(t.interval) {
-		n.wakeBy(t.GetCloseTime() + l.timing.Deadline)
+		n.timer.WakeBy(t.GetCloseTime() + l.timing.Deadline)
 	} else {
 		// The center may settle it without this node, as expired or from another replica's result.
 		g.refreshState(l.timing.MaxBackoff())
@@ -134,14 +135,14 @@ func (l *leader) advanceTotal(t *total) {
 		l.advanceRecovery(t)
 		return
 	}
-	if mergeAt := g.GetMergeTime(); mergeAt > n.now {
-		n.wakeBy(mergeAt)
+	if mergeAt := g.GetMergeTime(); mergeAt > n.timer.Now {
+		n.timer.WakeBy(mergeAt)
 		return
 	}
 	if t.aggregator == nil && t.MeetsFloor() {
 		l.aggregateAgain(t)
 	}
-	n.wakeBy(t.Advance())
+	n.timer.WakeBy(t.Advance())
 	switch {
 	case t.GetState() == collection.Suspended:
 		t.aggregator = nil
@@ -196,11 +197,11 @@ func (l *leader) iterateStoredReports(t *total) iter.Seq[diagnosis.Report] {
 
 // proposeCount tells the center that t is below its floor without the slots of omitted, which decides nothing.
 func (l *leader) proposeCount(t *total, omitted slotset.Set) {
-	if len(t.group.operations.retryAt) >= maxBacklogTotals && l.collection.IsBacklog(t.interval) {
+	if t.group.operations.Count() >= maxBacklogTotals && l.collection.IsBacklog(t.interval) {
 		return
 	}
 	reported := t.GetReported().Subtract(omitted)
-	t.group.request(operationKey{kind: operationCount, subject: t.interval}, func() *rpc.Operation {
+	t.group.request(t.group.makeTotalKey(centerclient.Count, t.interval), func() *rpc.Operation {
 		return &rpc.Operation{Kind: &rpc.Operation_Count{Count: &rpc.Count{
 			Fence: l.fence, Interval: t.interval, Epoch: uint32(t.epoch.roster.Epoch), Reported: reported,
 		}}}
@@ -213,7 +214,7 @@ func (l *leader) proposeCount(t *total, omitted slotset.Set) {
 
 // proposeFreeze asks the center to freeze t. A repeated proposal may include more reports, and either may win.
 func (l *leader) proposeFreeze(t *total) {
-	t.group.request(operationKey{kind: operationFreeze, subject: t.interval}, func() *rpc.Operation {
+	t.group.request(t.group.makeTotalKey(centerclient.Freeze, t.interval), func() *rpc.Operation {
 		return &rpc.Operation{Kind: &rpc.Operation_Freeze{Freeze: &rpc.Freeze{
 			Fence: l.fence, Interval: t.interval, Epoch: uint32(t.epoch.roster.Epoch),
 			Included: slices.Clone(t.GetReported()), Aggregate: t.aggregator.Bytes(),
@@ -222,10 +223,10 @@ func (l *leader) proposeFreeze(t *total) {
 }
 
 func (g *group) requestFrozen(interval uint32, handle func(*rpc.Result)) {
-	if len(g.operations.retryAt) >= 2*maxBacklogTotals {
+	if g.operations.Count() >= 2*maxBacklogTotals {
 		return
 	}
-	g.request(operationKey{kind: operationGetFrozen, subject: interval}, func() *rpc.Operation {
+	g.request(g.makeTotalKey(centerclient.GetFrozen, interval), func() *rpc.Operation {
 		return &rpc.Operation{Kind: &rpc.Operation_GetFrozen{GetFrozen: &rpc.GetFrozen{Interval: interval}}}
 	}, handle)
 }

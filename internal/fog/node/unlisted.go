@@ -34,10 +34,10 @@ type unlistedRequest struct {
 
 // admitRequest reports whether one more request is within the rate that dueAt limits, and then counts it.
 func (n *Node) admitRequest(dueAt *time.Duration) bool {
-	if *dueAt > n.now+unlistedBurstSize*unlistedRequestPeriod {
+	if *dueAt > n.timer.Now+unlistedBurstSize*unlistedRequestPeriod {
 		return false
 	}
-	*dueAt = max(*dueAt, n.now) + unlistedRequestPeriod
+	*dueAt = max(*dueAt, n.timer.Now) + unlistedRequestPeriod
 	return true
 }
 
@@ -64,10 +64,10 @@ func (n *Node) replyToUnlisted(r *unlistedRequest, reply []byte) {
 
 // locateUnlisted passes the center's result for r to handle, or nil if the exchange fails.
 func (n *Node) locateUnlisted(r *unlistedRequest, handle func(*rpc.Result)) {
-	n.center.queue = append(n.center.queue, queuedOperation{finish: handle, operation: &rpc.Operation{
+	n.center.Enqueue(&rpc.Operation{
 		Neighborhood: r.header.Neighborhood,
 		Kind:         &rpc.Operation_LocateMeter{LocateMeter: &rpc.LocateMeter{MeterKey: r.key[:]}},
-	}})
+	}, handle)
 }
 
 func (g *group) serveUnlisted(source netip.AddrPort, datagram []byte) {
@@ -82,11 +82,11 @@ func (g *group) serveUnlisted(source netip.AddrPort, datagram []byte) {
 		}
 	}
 	// The center searches stored rosters for such a key. A meter without an enrollment syncs again.
-	if !rostersync.IsManifestRequest(r.body) || n.now < m.lookupDueAt || n.isCenterUnreachable() {
+	if !rostersync.IsManifestRequest(r.body) || n.timer.Now < m.lookupDueAt || n.center.IsUnreachable() {
 		respond()
 		return
 	}
-	m.lookupDueAt = n.now + m.timing.RadioTimeout()
+	m.lookupDueAt = n.timer.Now + m.timing.RadioTimeout()
 	n.locateUnlisted(r, func(result *rpc.Result) {
 		if result.GetCode() == rpc.Code_CODE_OK && len(result.GetRoute()) > 0 {
 			g.config.syncServer.SetForward(r.key, result.Route)
@@ -97,10 +97,10 @@ func (g *group) serveUnlisted(source netip.AddrPort, datagram []byte) {
 
 // redirectMeter answers a manifest request for a neighborhood that this node does not serve.
 func (n *Node) redirectMeter(source netip.AddrPort, body, datagram []byte) {
-	if !rostersync.IsManifestRequest(body) || n.incarnation == 0 || n.isCenterUnreachable() {
+	if !rostersync.IsManifestRequest(body) || !n.center.IsRegistered() || n.center.IsUnreachable() {
 		return
 	}
-	if r := n.admitUnlisted(&n.center.redirectDueAt, source, datagram); r != nil {
+	if r := n.admitUnlisted(&n.redirectDueAt, source, datagram); r != nil {
 		n.locateUnlisted(r, func(result *rpc.Result) {
 			if result.GetCode() == rpc.Code_CODE_NOT_ASSIGNED {
 				for _, route := range roster.SplitRoutes(result.Route) {

@@ -19,17 +19,19 @@ const localGroupNumber = math.MaxUint32 - 1
 
 // getPeerIncarnation returns the incarnation for this node's envelopes.
 func (n *Node) getPeerIncarnation() uint64 {
-	if n.incarnation != 0 {
-		return n.incarnation
+	if n.center.IsRegistered() {
+		return n.center.GetIncarnation()
 	}
 	if n.provisionalIncarnation == 0 {
-		n.provisionalIncarnation = peer.MakeProvisionalIncarnation(n.clock.wallOrigin)
+		n.provisionalIncarnation = peer.MakeProvisionalIncarnation(n.center.GetWallOrigin())
 	}
 	return n.provisionalIncarnation
 }
 
 // isRegistrationOverdue reports whether the node has no assignment, and expects none soon.
-func (n *Node) isRegistrationOverdue() bool { return n.incarnation == 0 && n.isCenterUnreachable() }
+func (n *Node) isRegistrationOverdue() bool {
+	return !n.center.IsRegistered() && n.center.IsUnreachable()
+}
 
 // serveUnregistered is handleMessage for a node without an incarnation.
 func (n *Node) serveUnregistered(p *peer.Peer, message *rpc.GroupMessage) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"fogsum.example/fogsum/internal/fog/centerclient"
 	"fogsum.example/fogsum/internal/fog/node"
 	"fogsum.example/fogsum/internal/fog/peer"
 	"fogsum.example/fogsum/internal/fog/store"
@@ -17,7 +18,7 @@ func TestUnregisteredNodeAnswersOnlyACertifiedLeader(t *testing.T) {
 	config, outdated, state := h.Config, *h.deployment, store.NewState()
 	outdated.CenterSigningKey = make([]byte, ed25519.PublicKeySize)
 	config.Deployment = &outdated
-	startNode := func() (*node.Node, node.Exchange) {
+	startNode := func() (*node.Node, centerclient.Exchange) {
 		n := node.New(config, state)
 		n.SetTime(h.getWallTime(), 0)
 		return n, n.Step().Exchanges[0]

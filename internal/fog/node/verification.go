@@ -31,7 +31,7 @@ type verification struct {
 
 // verifyReports reports whether t may be given up. It restarts the recovery if a meter has corrected a report.
 func (l *leader) verifyReports(t *total) (isConclusive bool) {
-	r, now := t.recovery, l.node.now
+	r, now := t.recovery, l.node.timer.Now
 	if r.verification == nil {
 		r.verification = &verification{
 			unverified: r.included.Subtract(t.directSlots), roundCount: 1, corrections: map[int][]byte{},
@@ -46,7 +46,7 @@ func (l *leader) verifyReports(t *total) (isConclusive bool) {
 		v.asked, v.roundCount, v.expiresAt = nil, v.roundCount+1, now+l.collection.GetTimeout()
 	}
 	if v.unverified.Count() > 0 && v.roundCount <= maxVerificationRoundCount && now < v.endAt {
-		l.node.wakeBy(v.endAt)
+		l.node.timer.WakeBy(v.endAt)
 		return false
 	}
 	v.suppliers = t.group.ListSuppliers(t.epoch.served.getReportKey(t.interval), v.unverified)
@@ -77,8 +77,8 @@ func (l *leader) requestVerifications(t *total) {
 		v.asked.Add(slot)
 		v.expiresAt = max(v.expiresAt, state.GetExpiry())
 	}
-	if v.expiresAt > l.node.now {
-		l.node.wakeBy(v.expiresAt)
+	if v.expiresAt > l.node.timer.Now {
+		l.node.timer.WakeBy(v.expiresAt)
 	}
 }
 
@@ -120,6 +120,6 @@ func (l *leader) correctAggregate(t *total) bool {
 		}
 	}
 	r.ReplaceAggregate(aggregator.Bytes())
-	l.node.wakeBy(l.node.now)
+	l.node.timer.WakeBy(l.node.timer.Now)
 	return true
 }

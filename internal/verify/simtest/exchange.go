@@ -5,7 +5,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"fogsum.example/fogsum/internal/fog/node"
+	"fogsum.example/fogsum/internal/fog/centerclient"
+	"fogsum.example/fogsum/internal/fog/tuning"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
@@ -13,7 +14,7 @@ import (
 // goes to the next center node after a refusal or a hedge delay, so it can be
 // applied several times, also after the caller has given up.
 type exchangeCall struct {
-	node.Exchange
+	centerclient.Exchange
 	caller                  *fogNode
 	startCount              int
 	hedgeDelay              time.Duration
@@ -22,7 +23,7 @@ type exchangeCall struct {
 	isFinished              bool
 }
 
-func (f *fogNode) startExchange(exchange node.Exchange) {
+func (f *fogNode) startExchange(exchange centerclient.Exchange) {
 	s := f.sim
 	if intercept := s.network.interceptExchange; intercept != nil {
 		exchange.Request = proto.CloneOf(exchange.Request)
@@ -30,7 +31,7 @@ func (f *fogNode) startExchange(exchange node.Exchange) {
 	}
 	call := &exchangeCall{
 		Exchange: exchange, caller: f, startCount: f.startCount,
-		hedgeDelay: node.GetFailureTimeout(s.Timing) + 10*s.Backhaul.BaseDelay, firstCenter: f.preferredCenter,
+		hedgeDelay: tuning.GetFailureTimeout(s.Timing) + 10*s.Backhaul.BaseDelay, firstCenter: f.preferredCenter,
 	}
 	if exchange.Request.Incarnation == 0 {
 		exchange.Request.RegistrationNonce = s.random.Uint64()

@@ -81,9 +81,9 @@ var mutations = []mutation{
 		Freshness,
 	},
 	{
-		"ignore_the_backhaul_round_trip", "fog/node/exchange.go",
-		"n.tuning.stallTimeout + 3*n.center.roundTrip",
-		"n.tuning.stallTimeout / 2",
+		"ignore_the_backhaul_round_trip", "fog/centerclient/client.go",
+		"c.Delays.StallTimeout + 3*c.roundTrip",
+		"c.Delays.StallTimeout / 2",
 		StableLeader,
 	},
 	{

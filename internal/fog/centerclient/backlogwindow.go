@@ -1,7 +1,8 @@
-package node
+package centerclient
 
-// The operations of a backlog can fill a slow backhaul for longer than the center's timeout. The node would then lose
-// its leadership, and each successor would repeat them. See journal/bug-freezes-fill-slow-backhaul.md.
+// Without a limit, the operations for a backlog of totals can fill a slow backhaul for longer than Client.GetTimeout.
+// The node would then lose its leadership, and each successor would repeat them.
+// See journal/bug-freezes-fill-slow-backhaul.md.
 
 import "time"
 
@@ -31,16 +32,4 @@ func (w *backlogWindow) finishOperation(isAnswered bool, latency, timeout time.D
 	case w.isLimiting && latency < timeout/3:
 		w.size++
 	}
-}
-
-// selectWindow returns the window for the operation with key, or nil if it has none.
-func (g *group) selectWindow(key operationKey) *backlogWindow {
-	switch key.kind {
-	case operationGetFrozen, operationCount, operationFreeze, operationPublish:
-		if l := g.mesh.leader; l != nil && l.collection.IsBacklog(key.subject) {
-			return &g.node.center.backlog
-		}
-	default:
-	}
-	return nil
 }
