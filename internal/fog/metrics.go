@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"fogsum.example/fogsum/internal/fog/gateway"
 	"fogsum.example/fogsum/internal/fog/node"
 )
 
@@ -52,7 +53,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		description := prometheus.NewDesc(name, help, []string{"disposition"}, nil)
 		for disposition, count := range counts {
 			metrics <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, float64(count),
-				node.Disposition(disposition).String())
+				gateway.Disposition(disposition).String())
 		}
 	}
 	emitDispositions("fogsum_fog_datagrams_total", "Datagrams from the meter link, by what became of them.",

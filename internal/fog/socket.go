@@ -4,7 +4,7 @@ import (
 	"net/netip"
 	"time"
 
-	"fogsum.example/fogsum/internal/fog/node"
+	"fogsum.example/fogsum/internal/fog/gateway"
 	"fogsum.example/fogsum/internal/platform/host"
 	"fogsum.example/fogsum/internal/platform/udp"
 )
@@ -59,7 +59,7 @@ func (s *meterSocket) deliverDatagrams(machine datagramHandler, clock *nodeClock
 	return s.pollDelay
 }
 
-func (s *meterSocket) sendDatagrams(datagrams []node.Datagram) {
+func (s *meterSocket) sendDatagrams(datagrams []gateway.Datagram) {
 	for _, datagram := range datagrams {
 		if !s.isDropped(true) {
 			s.Send(s.mapAddress(datagram.Address, true), datagram.Data)

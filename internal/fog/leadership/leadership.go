@@ -4,12 +4,12 @@
 package leadership
 
 import (
-	"math"
 	"time"
+
+	"fogsum.example/fogsum/internal/fog/wakeup"
 )
 
 const (
-	never = time.Duration(math.MaxInt64)
 	// maxBackoffShift bounds the doubling of a delay.
 	maxBackoffShift = 6
 )
@@ -90,7 +90,7 @@ func (e *Elector) Observe(now time.Duration, config Config, observation Observat
 	}
 	switch e.reason {
 	case reasonNone:
-		return never
+		return wakeup.Never
 	case reasonFailure:
 		return e.since + time.Duration(observation.Rank)*config.RankDelay
 	default:

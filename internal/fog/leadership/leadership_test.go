@@ -3,6 +3,8 @@ package leadership
 import (
 	"testing"
 	"time"
+
+	"fogsum.example/fogsum/internal/fog/wakeup"
 )
 
 var testConfig = Config{RankDelay: time.Second, HoldTime: 10 * time.Second}
@@ -13,10 +15,10 @@ func TestClaimTimes(t *testing.T) {
 		observation Observation
 		expected    time.Duration
 	}{
-		{"working leader", Observation{HasMajority: true, HasOverdueTotal: true, IsReadyPrimary: true}, never},
+		{"working leader", Observation{HasMajority: true, HasOverdueTotal: true, IsReadyPrimary: true}, wakeup.Never},
 		{"failed leader", Observation{Leader: LeaderFailed, HasMajority: true}, 0},
 		{"preferred replicas go first", Observation{Leader: LeaderNone, HasMajority: true, Rank: 2}, 2 * time.Second},
-		{"isolated replica", Observation{Leader: LeaderFailed}, never},
+		{"isolated replica", Observation{Leader: LeaderFailed}, wakeup.Never},
 		{"single survivor", Observation{Leader: LeaderFailed, HasOverdueTotal: true}, testConfig.HoldTime},
 		{
 			"primary is back", Observation{Leader: LeaderIdle, HasMajority: true, IsReadyPrimary: true},

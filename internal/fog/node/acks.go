@@ -9,6 +9,9 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/fog/collection"
+	"fogsum.example/fogsum/internal/fog/gateway"
+	"fogsum.example/fogsum/internal/fog/replica"
+	"fogsum.example/fogsum/internal/fog/rostercache"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/slotset"
@@ -40,8 +43,8 @@ type outcome struct {
 }
 
 type waitingReply struct {
-	meter    meter
-	to       path
+	meter    replica.Meter
+	to       gateway.Path
 	interval uint32
 	// status is that of a reply that waits until a majority has fsynced batch.
 	status wire.Status
@@ -65,10 +68,10 @@ func (s *servedEpoch) announce(interval uint32, reported slotset.Set) {
 // advanceAcks queues the announcements whose outcome is known, and sends the receipts that have become true.
 func (l *leader) advanceAcks() {
 	a := &l.acks
-	if a.isHandoverPending && !slices.ContainsFunc(l.mesh.groups, l.hasOldState) {
+	if a.isHandoverPending && !slices.ContainsFunc(l.mesh.Neighborhoods, l.term.HasOldState) {
 		a.isHandoverPending = false
 		for _, s := range l.epochs {
-			if closed := l.openInterval - 1; s.group.state.IsSettled(closed) && s.IsInForce(closed) &&
+			if closed := l.openInterval - 1; s.group.State.IsSettled(closed) && s.IsInForce(closed) &&
 				!l.collection.IsOverdue(closed) {
 				s.announce(closed, nil)
 			}
@@ -78,8 +81,8 @@ func (l *leader) advanceAcks() {
 	a.lookups = slices.DeleteFunc(a.lookups, l.tryReplyWithStatus)
 	for ; len(a.receipts) > 0; a.receipts = a.receipts[1:] {
 		reply := a.receipts[0]
-		if !reply.meter.group.IsDurable(reply.batch) {
-			if reply.meter.group.HasMergedMajority() {
+		if !reply.meter.Neighborhood.IsDurable(reply.batch) {
+			if reply.meter.Neighborhood.HasMergedMajority() {
 				break
 			}
 			continue // the meter retries
@@ -136,7 +139,7 @@ func (s *servedEpoch) SendAck(state *collection.Meter) {
 	l, m := s.leader, s.getMeter(int(state.Slot))
 	var ack wire.Ack
 	for _, a := range s.announcements {
-		if !a.slots.Contains(m.slot) || l.deferFinalAck(m, a.interval) {
+		if !a.slots.Contains(m.Slot) || l.deferFinalAck(m, a.interval) {
 			continue
 		}
 		if status, _ := l.findMeterStatus(m, a.interval); ack.Status == 0 {
@@ -147,7 +150,7 @@ func (s *servedEpoch) SendAck(state *collection.Meter) {
 			state.QueueAck()
 			break
 		}
-		a.slots.Remove(m.slot)
+		a.slots.Remove(m.Slot)
 	}
 	if ack.Status != 0 && state.IsReachable() {
 		l.sendAck(m, l.selectPath(m), ack)
@@ -155,25 +158,27 @@ func (s *servedEpoch) SendAck(state *collection.Meter) {
 	}
 }
 
-func (l *leader) requestOutcome(g *group, interval uint32) {
-	g.requestFrozen(interval, func(result *rpc.Result) {
+func (l *leader) requestOutcome(g *replica.Neighborhood, interval uint32) {
+	l.requestFrozen(g, interval, func(result *rpc.Result) {
 		// Acks cannot come from the frozen set of an unsettled total, which may still be withheld.
 		if !result.State.IsSettled(interval) || result.Frozen == nil && result.Code != rpc.Code_CODE_NOT_FOUND {
 			return
 		}
-		l.acks.outcomes[totalID{g.neighborhood, interval}] = outcome{
+		l.acks.outcomes[totalID{g.Number, interval}] = outcome{
 			included: result.Frozen.GetIncluded(), isHeld: result.Frozen == nil,
-			expiresAt: l.node.timer.Now + outcomeCacheIntervals*l.timing.Interval,
+			expiresAt: l.mesh.Timer.Now + outcomeCacheIntervals*l.timing.Interval,
 		}
 	})
 }
 
 // findStatus returns the status of the meters of e in included. isKnown is false, and the status
 // pending, until the outcome has been read from the center.
-func (l *leader) findStatus(g *group, e *epoch, interval uint32) (_ wire.Status, included slotset.Set, isKnown bool) {
-	result, found := l.acks.outcomes[totalID{g.neighborhood, interval}]
+func (l *leader) findStatus(
+	g *replica.Neighborhood, e *rostercache.Epoch, interval uint32,
+) (_ wire.Status, included slotset.Set, isKnown bool) {
+	result, found := l.acks.outcomes[totalID{g.Number, interval}]
 	switch {
-	case !g.state.IsSettled(interval) || result.isHeld || !g.isKnownInForce(e, interval):
+	case !g.State.IsSettled(interval) || result.isHeld || !g.IsKnownInForce(e, interval):
 		return wire.StatusPending, nil, true
 	case !found:
 		return wire.StatusPending, nil, false
@@ -183,20 +188,13 @@ func (l *leader) findStatus(g *group, e *epoch, interval uint32) (_ wire.Status,
 	return wire.StatusIncluded, result.included, true
 }
 
-func (l *leader) findMeterStatus(m meter, interval uint32) (_ wire.Status, isKnown bool) {
-	status, included, isKnown := l.findStatus(m.group, m.epoch, interval)
-	return status.ForSlot(included, m.slot), isKnown
-}
-
-// isKnownInForce reports whether the slots of the outcome of interval are those of e. A node that
-// returns from a partition may read an outcome before the roster of its epoch.
-func (g *group) isKnownInForce(e *epoch, interval uint32) bool {
-	inForce := g.config.findEpochInForce(interval)
-	return g.hasCurrentConfig() && inForce != nil && inForce.roster.Epoch == e.roster.Epoch
+func (l *leader) findMeterStatus(m replica.Meter, interval uint32) (_ wire.Status, isKnown bool) {
+	status, included, isKnown := l.findStatus(m.Neighborhood, m.Epoch, interval)
+	return status.ForSlot(included, m.Slot), isKnown
 }
 
 // replyWithStatus answers a meter's own retry or poll with the state of its total.
-func (l *leader) replyWithStatus(m meter, to path, interval uint32) {
+func (l *leader) replyWithStatus(m replica.Meter, to gateway.Path, interval uint32) {
 	reply := waitingReply{meter: m, to: to, interval: interval}
 	if !l.tryReplyWithStatus(reply) && len(l.acks.lookups) < maxWaitingReplies {
 		l.acks.lookups = append(l.acks.lookups, reply)
@@ -208,16 +206,16 @@ func (l *leader) tryReplyWithStatus(reply waitingReply) (isSent bool) {
 	if l.deferFinalAck(reply.meter, reply.interval) {
 		status = wire.StatusPending
 	}
-	if g := reply.meter.group; !reply.meter.isInForce(reply.interval) && g.hasCurrentConfig() {
+	if g := reply.meter.Neighborhood; !reply.meter.IsInForce(reply.interval) && g.HasCurrentConfig() {
 		// The meter drops its reading for wrong_epoch, and may have a later roster than this node.
-		if status, isKnown = wire.StatusPending, true; g.hasRecentConfigCheck() {
+		if status, isKnown = wire.StatusPending, true; g.HasRecentConfigCheck() {
 			status = wire.StatusWrongEpoch
 		}
 	}
 	if isKnown {
 		l.reply(reply.meter, reply.to, reply.interval, status)
 	} else {
-		l.requestOutcome(reply.meter.group, reply.interval)
+		l.requestOutcome(reply.meter.Neighborhood, reply.interval)
 	}
 	return isKnown
 }
@@ -225,9 +223,9 @@ func (l *leader) tryReplyWithStatus(reply waitingReply) (isSent bool) {
 // queueDurableReply lets replies share an fsync, for a small part of the time after which a meter retries.
 func (l *leader) queueDurableReply(reply waitingReply) {
 	if len(l.acks.receipts) < maxWaitingReplies {
-		reply.batch = l.node.log.GetBatch() + 1
+		reply.batch = l.mesh.Log.GetBatch() + 1
 		l.acks.receipts = append(l.acks.receipts, reply)
-		l.node.scheduleFlush(l.node.delays.Heartbeat)
+		l.mesh.ScheduleFlush(l.mesh.Delays.Heartbeat)
 	}
 }
 
@@ -235,7 +233,7 @@ func (l *leader) queueDurableReply(reply waitingReply) {
 // repeated report, and the next heartbeat of an idle leader may be far off.
 func (l *leader) expediteReceipts() {
 	if len(l.acks.receipts) > 0 && !l.isCollecting() {
-		for _, p := range l.mesh.peers {
+		for _, p := range l.mesh.Replicas {
 			p.Expedite()
 		}
 	}
@@ -245,69 +243,69 @@ func (l *leader) expediteReceipts() {
 // for a read and a flush, and crosses the backhaul for the relay and for the replication.
 func (l *leader) estimateStorageTime() time.Duration {
 	var roundTrip time.Duration
-	for _, p := range l.mesh.peers {
+	for _, p := range l.mesh.Replicas {
 		roundTrip = max(roundTrip, p.GetRoundTrip())
 	}
-	return 2 * (l.node.delays.Heartbeat + roundTrip)
+	return 2 * (l.mesh.Delays.Heartbeat + roundTrip)
 }
 
 // reply sends an ack to the source of the meter's datagram.
-func (l *leader) reply(m meter, to path, interval uint32, status wire.Status) {
-	m.getState().Reply(wire.Overhead+wire.AckSize, func() {
+func (l *leader) reply(m replica.Meter, to gateway.Path, interval uint32, status wire.Status) {
+	getState(m).Reply(wire.Overhead+wire.AckSize, func() {
 		l.sendAck(m, to, wire.Ack{Interval: interval, Status: status})
 	})
 }
 
 // sendAck adds to ack when and where the meter should send next.
-func (l *leader) sendAck(m meter, to path, ack wire.Ack) {
-	config, tick := m.group.config, l.timing.Tick()
+func (l *leader) sendAck(m replica.Meter, to gateway.Path, ack wire.Ack) {
+	config, tick := m.Neighborhood.Config, l.timing.Tick()
 	if ack.Status == wire.StatusPending || ack.Status == wire.StatusReceipt {
-		ack.EarlierCount = uint16(min(m.group.state.CountUnsettledBefore(ack.Interval), math.MaxUint16))
+		ack.EarlierCount = uint16(min(m.Neighborhood.State.CountUnsettledBefore(ack.Interval), math.MaxUint16))
 	}
-	ack.Generation = m.group.getGeneration(ack.Interval)
-	gatewayIndex := m.getState().GetGatewayIndex()
+	ack.Generation = m.Neighborhood.GetGeneration(ack.Interval)
+	gatewayIndex := getState(m).GetGatewayIndex()
 	gateway := l.findGateway(gatewayIndex)
 	if l.collection.HasNAT && gatewayIndex > 0 { // Only the meter's own datagram shows which replica it reaches.
-		gateway = to.gateway
+		gateway = to.Gateway
 	}
-	ack.Leader = uint8(max(slices.IndexFunc(config.route.Replicas, func(e roster.Endpoint) bool {
+	ack.Leader = uint8(max(slices.IndexFunc(config.Route.Replicas, func(e roster.Endpoint) bool {
 		return e.Node == gateway
 	}), 0))
-	roundTime, sendDelay := m.getState().GetSchedule()
+	roundTime, sendDelay := getState(m).GetSchedule()
 	if l.collection.HasNAT {
-		roundTime = max(roundTime, m.getState().GetMinRoundTime(l.estimateStorageTime()))
+		roundTime = max(roundTime, getState(m).GetMinRoundTime(l.estimateStorageTime()))
 		ack.PollDelay = uint8(min((l.getPollDelay(m, ack)+tick-1)/tick, math.MaxUint8))
-	} else if !l.isStoredAddress(m, to.address) {
+	} else if !l.isStoredAddress(m, to.Address) {
 		ack.PollDelay = uint8(max(l.timing.KeepalivePeriod()/tick, 1))
 	}
 	ack.RoundTime = uint16(min(roundTime/tick, math.MaxUint16))
 	ack.SendDelay = uint16(min(sendDelay/tick, math.MaxUint16))
 	var buffer [wire.AckSize]byte
-	m.send(to, m.makeHeader(wire.TypeAck), ack.Append(buffer[:0]))
-	l.node.stats.Acks++
+	l.node.gateway.Send(m, to, m.MakeHeader(wire.TypeAck), ack.Append(buffer[:0]))
+	l.mesh.Counters.Acks++
 }
 
 // getPollDelay returns the time after ack at which a meter behind a NAT should poll, or 0. The meter's clock may
 // have closed ack.Interval early.
-func (l *leader) getPollDelay(m meter, ack wire.Ack) (delay time.Duration) {
+func (l *leader) getPollDelay(m replica.Meter, ack wire.Ack) (delay time.Duration) {
 	isEarly := ack.Interval == l.openInterval
-	if !isEarly && l.node.center.IsUnreachable() && l.collection.IsOverdue(l.openInterval-1) {
+	if !isEarly && l.mesh.Center.IsUnreachable() && l.collection.IsOverdue(l.openInterval-1) {
 		return 0
 	}
-	for alias := range m.iterateActiveAliases {
-		if l.needsPolls(alias) || alias.getState().IsNeededForDrain() {
+	for alias := range iterateActiveAliases(m) {
+		if l.needsPolls(alias) || getState(alias).IsNeededForDrain() {
 			return l.timing.KeepalivePeriod()
-		} else if !slices.Contains(alias.epoch.roster.Committee, alias.slot) {
+		} else if !slices.Contains(alias.Epoch.Roster.Committee, alias.Slot) {
 			continue
 		} else if isEarly {
 			return l.timing.KeepalivePeriod()
 		}
-		if holderDelay := alias.getState().GetHolderDelay(); holderDelay > 0 && (delay == 0 || holderDelay < delay) {
+		if holderDelay := getState(alias).GetHolderDelay(); holderDelay > 0 && (delay == 0 || holderDelay < delay) {
 			delay = holderDelay
 		}
 	}
 	if delay == 0 && ack.Status == wire.StatusReceipt && ack.EarlierCount == 0 {
-		return m.getState().GetOutcomeDelay(ack.Interval)
+		return getState(m).GetOutcomeDelay(ack.Interval)
 	}
 	return delay
 }

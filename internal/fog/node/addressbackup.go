@@ -4,7 +4,6 @@ package node
 // no meter, and would wait for retries that are up to an interval apart. See journal/loss-of-every-disk.md.
 
 import (
-	"net/netip"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -24,16 +23,16 @@ type backupSchedule struct {
 // scheduleAddressBackup follows a move. The delay doubles, so that a restart of a whole mesh causes few backups.
 func (l *leader) scheduleAddressBackup() {
 	if b := &l.backups; b.dueAt == 0 {
-		b.dueAt = l.node.timer.Now + l.timing.RadioTimeout()<<b.earlyCount
+		b.dueAt = l.mesh.Timer.Now + l.timing.RadioTimeout()<<b.earlyCount
 		b.earlyCount++
-		l.node.timer.WakeBy(b.dueAt)
+		l.mesh.Timer.WakeBy(b.dueAt)
 	}
 }
 
 // backUpAddresses sends the center the addresses that have changed, soon after a move and twice per interval. The
 // latter times do not count from the start of the leadership, or frequent failovers would postpone them for ever.
 func (l *leader) backUpAddresses() {
-	b, now, period := &l.backups, l.node.timer.Now, l.timing.Interval/2
+	b, now, period := &l.backups, l.mesh.Timer.Now, l.timing.Interval/2
 	switch {
 	case l.collection.HasNAT:
 		return
@@ -42,7 +41,7 @@ func (l *leader) backUpAddresses() {
 	case b.dueAt == 0:
 		return
 	case now < b.dueAt:
-		l.node.timer.WakeBy(b.dueAt)
+		l.mesh.Timer.WakeBy(b.dueAt)
 		return
 	}
 	b.comparedAt, b.dueAt = now, 0
@@ -50,7 +49,7 @@ func (l *leader) backUpAddresses() {
 		if !s.IsInForce(l.openInterval) {
 			continue
 		}
-		for firstSlot := 0; firstSlot < len(s.epoch.roster.Members); firstSlot += rpc.AddressBackupLength {
+		for firstSlot := 0; firstSlot < len(s.epoch.Roster.Members); firstSlot += rpc.AddressBackupLength {
 			s.backUpAddresses(firstSlot)
 		}
 	}
@@ -58,35 +57,20 @@ func (l *leader) backUpAddresses() {
 
 func (s *servedEpoch) backUpAddresses(firstSlot int) {
 	backup := &rpc.AddressBackup{Epoch: uint32(s.Number), FirstSlot: uint32(firstSlot)}
-	for slot := firstSlot; slot < min(firstSlot+rpc.AddressBackupLength, len(s.epoch.roster.Members)); slot++ {
+	for slot := firstSlot; slot < min(firstSlot+rpc.AddressBackupLength, len(s.epoch.Roster.Members)); slot++ {
 		address, _ := s.GetAddress(slot).MarshalBinary() // it never fails
 		backup.Addresses = append(backup.Addresses, address)
 	}
-	stored := s.group.config.addressBackups
+	stored := s.group.Config.AddressBackups
 	if proto.Equal(backup, stored[backup.FirstSlot]) {
 		return
 	}
 	operationKey := centerclient.Key{Kind: centerclient.StoreAddresses, Subject: backup.FirstSlot}
-	s.group.request(operationKey, func() *rpc.Operation {
+	s.group.Request(operationKey, func() *rpc.Operation {
 		return &rpc.Operation{Kind: &rpc.Operation_StoreAddresses{StoreAddresses: backup}}
 	}, func(result *rpc.Result) {
 		if result.Code == rpc.Code_CODE_OK {
 			stored[backup.FirstSlot] = backup
 		}
 	})
-}
-
-// restoreAddresses follows a new config, and gives each meter without an address the one in backups.
-func (g *group) restoreAddresses(backups []*rpc.AddressBackup) {
-	g.config.addressBackups = map[uint32]*rpc.AddressBackup{}
-	for _, backup := range backups {
-		g.config.addressBackups[backup.FirstSlot] = backup
-		for index, encoded := range backup.Addresses {
-			var address netip.AddrPort
-			m, found := g.findSlot(uint16(backup.Epoch), int(backup.FirstSlot)+index)
-			if found && address.UnmarshalBinary(encoded) == nil && address.IsValid() {
-				m.storeFirstAddress(address)
-			}
-		}
-	}
 }

@@ -1,6 +1,9 @@
 package node
 
-import "fogsum.example/fogsum/internal/fog/collection"
+import (
+	"fogsum.example/fogsum/internal/fog/collection"
+	"fogsum.example/fogsum/internal/fog/replica"
+)
 
 // advanceBacklog is advanceTotals for the totals that are backlog.
 func (l *leader) advanceBacklog(backlog []*total) {
@@ -23,7 +26,7 @@ type backlogLimit struct {
 }
 
 type backlogClass struct {
-	group     *group
+	group     *replica.Neighborhood
 	isStalled bool
 }
 

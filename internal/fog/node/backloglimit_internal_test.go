@@ -1,11 +1,15 @@
 package node
 
-import "testing"
+import (
+	"testing"
+
+	"fogsum.example/fogsum/internal/fog/replica"
+)
 
 func TestBacklogLimitBoundsAMeshAndStarvesNoNeighborhood(t *testing.T) {
 	for groupCount, expectedCount := range map[int]int{1: 32, 4: 128, 50: 128, 167: 167} {
 		var limit backlogLimit
-		groups, admittedGroups, admittedCount := make([]group, groupCount), map[int]bool{}, 0
+		groups, admittedGroups, admittedCount := make([]replica.Neighborhood, groupCount), map[int]bool{}, 0
 		for range 2 * maxBacklogTotals {
 			for index := range groups {
 				if limit.admitTotal(&total{group: &groups[index]}, 0) {

@@ -23,11 +23,11 @@ func (n *Node) scheduleRead() (canWait bool) {
 	if n.hasNewDatagrams = false; n.canDatagramsWait() {
 		return true
 	}
-	readAt := n.timer.Now + n.getReadDelay()
+	readAt := n.host.Timer.Now + n.getReadDelay()
 	if hasNewDatagrams {
-		n.timer.WakeBy(readAt)
+		n.host.Timer.WakeBy(readAt)
 	}
-	return n.timer.WakeAt <= readAt
+	return n.host.Timer.WakeAt <= readAt
 }
 
 // getReadDelay follows the most urgent mesh that this node leads.
@@ -56,7 +56,28 @@ func (l *leader) getTolerance() time.Duration {
 // canDatagramsWait reports whether no total would be delayed by leaving datagrams
 // unread until the next heartbeat.
 func (n *Node) canDatagramsWait() bool {
-	return n.isCollecting() && !n.hasLeader((*leader).awaitsDatagram) && n.timer.Now >= n.relaysUntil
+	return n.isCollecting() && !n.hasLeader((*leader).awaitsDatagram) && !n.gateway.AwaitsAnswers()
 }
 
 func (m *mesh) isCollecting() bool { return m.leader != nil && m.leader.isCollecting() }
+
+// deriveLinkKeys derives one batch of link keys ahead of their first use, and
+// reports whether it found any. It starts with the neighborhoods that this node
+// leads, and pauses while reports arrive.
+func (n *Node) deriveLinkKeys() bool {
+	if !n.host.HasUnderivedLinkKeys || n.canDatagramsWait() {
+		return false
+	}
+	for _, isLed := range []bool{true, false} {
+		for _, m := range n.meshes {
+			for _, g := range m.Neighborhoods {
+				if g.Config != nil && (m.leader != nil) == isLed &&
+					slices.ContainsFunc(g.Config.Epochs, n.host.Keys.DeriveBatch) {
+					return true
+				}
+			}
+		}
+	}
+	n.host.HasUnderivedLinkKeys = false
+	return false
+}

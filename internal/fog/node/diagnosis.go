@@ -12,6 +12,9 @@ import (
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/fog/centerclient"
 	"fogsum.example/fogsum/internal/fog/diagnosis"
+	"fogsum.example/fogsum/internal/fog/gateway"
+	"fogsum.example/fogsum/internal/fog/replica"
+	"fogsum.example/fogsum/internal/fog/rostercache"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 	"fogsum.example/fogsum/internal/protocol/wire"
@@ -22,8 +25,8 @@ const nonceKeyLabel = "fogsum/v3/diagnosis-nonce-key"
 // activeDiagnosis connects the diagnosis of one epoch to the meter link and the center.
 type activeDiagnosis struct {
 	*diagnosis.Session
-	group *group
-	epoch *epoch
+	group *replica.Neighborhood
+	epoch *rostercache.Epoch
 	// excluded and revision are those that the open totals reflect.
 	excluded slotset.Set
 	revision int
@@ -52,25 +55,25 @@ func (d *activeDiagnosis) selectOffsets(slot int, interval uint32, stored []byte
 }
 
 func (d *activeDiagnosis) isReachable(slot int) bool {
-	state := meter{d.group, d.epoch, slot}.getState()
+	state := getState(d.group.GetMeter(d.epoch, slot))
 	return state != nil && !state.IsCutOff()
 }
 
 // needsPolls reports whether m must keep its binding in a NAT open for a test.
-func (l *leader) needsPolls(m meter) bool {
-	d := l.findDiagnosis(m.group, m.epoch)
-	return d != nil && d.NeedsPolls(m.slot)
+func (l *leader) needsPolls(m replica.Meter) bool {
+	d := l.findDiagnosis(m.Neighborhood, m.Epoch)
+	return d != nil && d.NeedsPolls(m.Slot)
 }
 
 // deferFinalAck reports whether m must keep its report of a late total for a test, because a meter proves no
 // acked report but its newest. queueDeferredAcks then follows up.
-func (l *leader) deferFinalAck(m meter, interval uint32) bool {
-	d := l.findDiagnosis(m.group, m.epoch)
-	if d == nil || !l.collection.IsOverdue(interval) || !m.group.state.IsSettled(interval) ||
-		!d.NeedsProof(m.slot, interval) {
+func (l *leader) deferFinalAck(m replica.Meter, interval uint32) bool {
+	d := l.findDiagnosis(m.Neighborhood, m.Epoch)
+	if d == nil || !l.collection.IsOverdue(interval) || !m.Neighborhood.State.IsSettled(interval) ||
+		!d.NeedsProof(m.Slot, interval) {
 		return false
 	}
-	d.deferredAcks[m.slot] = interval
+	d.deferredAcks[m.Slot] = interval
 	return true
 }
 
@@ -83,18 +86,18 @@ func (d *activeDiagnosis) queueDeferredAcks() {
 	}
 	for slot := range released.All() {
 		delete(d.deferredAcks, slot)
-		meter{d.group, d.epoch, slot}.getState().QueueAck()
+		getState(d.group.GetMeter(d.epoch, slot)).QueueAck()
 	}
 }
 
 func (d *activeDiagnosis) isRecorded() bool {
-	return proto.Equal(d.GetRecord(), d.group.state.FindDiagnosis(d.epoch.roster.Epoch))
+	return proto.Equal(d.GetRecord(), d.group.State.FindDiagnosis(d.epoch.Roster.Epoch))
 }
 
 // findDiagnosis returns nil for an epoch without any fault, as nearly all are.
-func (l *leader) findDiagnosis(g *group, e *epoch) *activeDiagnosis {
+func (l *leader) findDiagnosis(g *replica.Neighborhood, e *rostercache.Epoch) *activeDiagnosis {
 	for _, d := range l.diagnoses {
-		if d.group == g && d.epoch.roster.Epoch == e.roster.Epoch {
+		if d.group == g && d.epoch.Roster.Epoch == e.Roster.Epoch {
 			return d
 		}
 	}
@@ -102,27 +105,29 @@ func (l *leader) findDiagnosis(g *group, e *epoch) *activeDiagnosis {
 }
 
 // hasCurrentDiagnoses reports whether the state of g has what the previous leader recorded.
-func (l *leader) hasCurrentDiagnoses(g *group) bool { return g.config != nil && !l.hasOldState(g) }
+func (l *leader) hasCurrentDiagnoses(g *replica.Neighborhood) bool {
+	return g.Config != nil && !l.term.HasOldState(g)
+}
 
 // updateDiagnoses follows the state and the rosters of the groups.
 func (l *leader) updateDiagnoses() {
 	l.diagnoses = slices.DeleteFunc(l.diagnoses, func(d *activeDiagnosis) bool {
-		e := d.group.config.findEpoch(d.epoch.roster.Epoch)
-		return !slices.Contains(l.mesh.groups, d.group) || e == nil || e.roster.Seed != d.epoch.roster.Seed
+		e := d.group.Config.FindEpoch(d.epoch.Roster.Epoch)
+		return !slices.Contains(l.mesh.Neighborhoods, d.group) || e == nil || e.Roster.Seed != d.epoch.Roster.Seed
 	})
-	for _, g := range l.mesh.groups {
+	for _, g := range l.mesh.Neighborhoods {
 		if !l.hasCurrentDiagnoses(g) {
 			continue
 		}
 		var previous *activeDiagnosis
-		for _, e := range g.config.epochs {
+		for _, e := range g.Config.Epochs {
 			d := l.findDiagnosis(g, e)
-			if record := g.state.FindDiagnosis(e.roster.Epoch); d != nil {
+			if record := g.State.FindDiagnosis(e.Roster.Epoch); d != nil {
 				d.epoch = e
 			} else if record != nil {
 				d = l.startDiagnosis(g, e, record)
 			} else if record = previous.buildNextEpochRecord(e); record != nil &&
-				e.roster.FirstInterval < l.openInterval {
+				e.Roster.FirstInterval < l.openInterval {
 				d = l.startDiagnosis(g, e, record)
 			}
 			previous = d
@@ -131,12 +136,12 @@ func (l *leader) updateDiagnoses() {
 }
 
 // buildNextEpochRecord returns the first record of the next epoch, or nil if d has no finding. d may be nil.
-func (d *activeDiagnosis) buildNextEpochRecord(next *epoch) *rpc.Diagnosis {
-	return diagnosis.BuildNextRecord(d.getRecord(), uint32(next.roster.Epoch), func(slot int) int {
-		if slot >= len(d.epoch.roster.Members) {
+func (d *activeDiagnosis) buildNextEpochRecord(next *rostercache.Epoch) *rpc.Diagnosis {
+	return diagnosis.BuildNextRecord(d.getRecord(), uint32(next.Roster.Epoch), func(slot int) int {
+		if slot >= len(d.epoch.Roster.Members) {
 			return -1 // The record is newer than this node's roster.
 		}
-		return next.findSlot(d.epoch.roster.Members[slot].Key)
+		return next.FindSlot(d.epoch.Roster.Members[slot].Key)
 	})
 }
 
@@ -146,31 +151,32 @@ func (l *leader) ensureDiagnosis(t *total) *activeDiagnosis {
 	return l.ensureEpochDiagnosis(t.group, t.epoch)
 }
 
-func (l *leader) ensureEpochDiagnosis(g *group, e *epoch) *activeDiagnosis {
+func (l *leader) ensureEpochDiagnosis(g *replica.Neighborhood, e *rostercache.Epoch) *activeDiagnosis {
 	if d := l.findDiagnosis(g, e); d != nil {
 		return d
 	}
-	return l.startDiagnosis(g, e, &rpc.Diagnosis{Epoch: uint32(e.roster.Epoch)})
+	return l.startDiagnosis(g, e, &rpc.Diagnosis{Epoch: uint32(e.Roster.Epoch)})
 }
 
 // drawSeed returns a number that no other leader gets, and no call with another scope or time.
 func (l *leader) drawSeed(scope ...uint64) uint64 {
 	n, seed := l.node, fnv.New64a()
-	for _, value := range append(scope, uint64(n.Node), n.center.GetIncarnation(), l.fence, uint64(n.timer.Now)) {
+	for _, value := range append(scope, uint64(n.Node), n.host.Center.GetIncarnation(), l.term.Fence,
+		uint64(n.host.Timer.Now)) {
 		seed.Write(binary.BigEndian.AppendUint64(nil, value))
 	}
 	return seed.Sum64()
 }
 
-func (l *leader) startDiagnosis(g *group, e *epoch, record *rpc.Diagnosis) *activeDiagnosis {
+func (l *leader) startDiagnosis(g *replica.Neighborhood, e *rostercache.Epoch, record *rpc.Diagnosis) *activeDiagnosis {
 	d := &activeDiagnosis{group: g, epoch: e, deferredAcks: map[int]uint32{}}
 	d.Session = diagnosis.NewSession(diagnosis.Config{
-		Scheme: e.scheme, Threshold: e.roster.Threshold, Committee: e.roster.Committee,
-		SlotCount: len(e.roster.Members), NonceKey: keys.Secret(l.node.Key.Bytes()).DeriveKey(nonceKeyLabel, nil),
-		RetryDelay: l.timing.MaxBackoff(), FirstID: l.drawSeed(uint64(g.neighborhood), uint64(e.roster.Epoch)),
-		IsReachable: d.isReachable, IsSettled: func(interval uint32) bool { return g.state.IsSettled(interval) },
+		Scheme: e.Scheme, Threshold: e.Roster.Threshold, Committee: e.Roster.Committee,
+		SlotCount: len(e.Roster.Members), NonceKey: keys.Secret(l.mesh.Keys.Key.Bytes()).DeriveKey(nonceKeyLabel, nil),
+		RetryDelay: l.timing.MaxBackoff(), FirstID: l.drawSeed(uint64(g.Number), uint64(e.Roster.Epoch)),
+		IsReachable: d.isReachable, IsSettled: func(interval uint32) bool { return g.State.IsSettled(interval) },
 		PollTimeout: 2 * l.timing.Deadline, HasNAT: l.collection.HasNAT,
-		GetGrant: func(slot int) []byte { return d.epoch.grants[slot*centerlink.GrantSize:][:centerlink.GrantSize] },
+		GetGrant: func(slot int) []byte { return d.epoch.Grants[slot*centerlink.GrantSize:][:centerlink.GrantSize] },
 	}, record)
 	l.diagnoses = append(l.diagnoses, d)
 	l.submitStoredReports(d, l.totals...)
@@ -191,8 +197,8 @@ func (l *leader) submitStoredReports(d *activeDiagnosis, totals ...*total) {
 // submitRetainedReports continues tests that a previous leader began. Other replicas may
 // supply their reports at any time.
 func (l *leader) submitRetainedReports(d *activeDiagnosis) {
-	t := &total{group: d.group, epoch: d.epoch, interval: d.group.getFirstRetained()}
-	if count := t.getReports().Count(); count != d.retainedCount && d.group.state.IsSettled(t.interval) {
+	t := &total{group: d.group, epoch: d.epoch, interval: d.group.GetFirstRetained()}
+	if count := t.getReports().Count(); count != d.retainedCount && d.group.State.IsSettled(t.interval) {
 		d.retainedCount = count
 		l.submitStoredReports(d, t)
 	}
@@ -200,16 +206,16 @@ func (l *leader) submitRetainedReports(d *activeDiagnosis) {
 
 // advanceDiagnosis does whatever is due in d, without using airtime.
 func (l *leader) advanceDiagnosis(d *activeDiagnosis) {
-	if d.state != d.group.state {
-		d.state = d.group.state
+	if d.state != d.group.State {
+		d.state = d.group.State
 		d.DiscardSettled()
 		d.DiscardEndedProbation(d.state.SettledBefore)
 	}
 	l.submitRetainedReports(d)
-	d.Advance(l.node.timer.Now)
+	d.Advance(l.mesh.Timer.Now)
 	for _, check := range d.ListChecks() {
 		operationKey := centerclient.Key{Kind: centerclient.CheckDiagnostic, Subject: uint32(check.ID)}
-		d.group.request(operationKey, func() *rpc.Operation {
+		d.group.Request(operationKey, func() *rpc.Operation {
 			return &rpc.Operation{Kind: &rpc.Operation_CheckDiagnostic{CheckDiagnostic: check.CheckDiagnostic}}
 		}, func(result *rpc.Result) {
 			if result.Code == rpc.Code_CODE_OK {
@@ -225,8 +231,8 @@ func (l *leader) advanceDiagnosis(d *activeDiagnosis) {
 func (l *leader) recordDiagnosis(d *activeDiagnosis) {
 	if !d.isRecorded() {
 		operationKey := centerclient.Key{Kind: centerclient.SetDiagnosis, Subject: d.GetRecord().Epoch}
-		d.group.request(operationKey, func() *rpc.Operation {
-			request := &rpc.SetDiagnosis{Fence: l.fence, Diagnosis: proto.CloneOf(d.GetRecord())}
+		d.group.Request(operationKey, func() *rpc.Operation {
+			request := &rpc.SetDiagnosis{Fence: l.term.Fence, Diagnosis: proto.CloneOf(d.GetRecord())}
 			return &rpc.Operation{Kind: &rpc.Operation_SetDiagnosis{SetDiagnosis: request}}
 		}, func(*rpc.Result) {})
 	}
@@ -237,7 +243,7 @@ func (l *leader) recordDiagnosis(d *activeDiagnosis) {
 func (l *leader) sendDiagnoses(isUrgent bool) {
 	var selected []*activeDiagnosis
 	for _, d := range l.diagnoses {
-		mayWait := func(t *total) bool { return t.epoch.served == d.epoch.served && t.MeetsFloor() }
+		mayWait := func(t *total) bool { return getServed(t.epoch) == getServed(d.epoch) && t.MeetsFloor() }
 		if slices.ContainsFunc(l.totals[:l.currentCount], mayWait) == isUrgent {
 			selected = append(selected, d)
 			l.sendDiagnosisRequests(d, d.SendConfirmation) // No other neighborhood's pass may delay it.
@@ -253,14 +259,14 @@ func (l *leader) sendDiagnosisRequests(
 	d *activeDiagnosis, sendNext func(func(int) bool, func(diagnosis.Request) time.Duration) bool,
 ) {
 	canSend := func(slot int) bool {
-		state := meter{d.group, d.epoch, slot}.getState()
+		state := getState(d.group.GetMeter(d.epoch, slot))
 		return state == nil || state.IsCutOff() || state.GetCollector().IsOpen()
 	}
 	send := func(request diagnosis.Request) (expiresAt time.Duration) {
-		m := meter{d.group, d.epoch, request.Slot}
-		state := m.getState()
+		m := d.group.GetMeter(d.epoch, request.Slot)
+		state := getState(m)
 		if state == nil {
-			return l.node.timer.Now
+			return l.mesh.Timer.Now
 		} else if !state.IsCutOff() {
 			request.SetSequence(state.StartExchange(wire.Overhead+len(request.Body), request.ResponseSize))
 			l.send(m, request.Type, request.Body)
@@ -272,10 +278,12 @@ func (l *leader) sendDiagnosisRequests(
 	}
 }
 
-func (l *leader) handleDiagnosisResponse(u uplink, response wire.DiagnosisResponse) (_ Disposition, isFresh bool) {
-	isFresh = u.getState().FinishExchange(response.Sequence)
-	if d := l.findDiagnosis(u.group, u.epoch); d != nil && d.HandleResponse(u.slot, response) {
-		return Accepted, isFresh
+func (l *leader) handleDiagnosisResponse(
+	u gateway.Uplink, response wire.DiagnosisResponse,
+) (_ gateway.Disposition, isFresh bool) {
+	isFresh = getState(u.Meter).FinishExchange(response.Sequence)
+	if d := l.findDiagnosis(u.Neighborhood, u.Epoch); d != nil && d.HandleResponse(u.Slot, response) {
+		return gateway.Accepted, isFresh
 	}
-	return Late, isFresh
+	return gateway.Late, isFresh
 }

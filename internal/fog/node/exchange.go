@@ -1,31 +1,85 @@
 package node
 
-import "fogsum.example/fogsum/internal/protocol/rpc"
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"fogsum.example/fogsum/internal/fog/leadership"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
 
 // HandleExchange processes the center's response to the exchange with the given id. A nil response means that the
 // exchange failed, and may or may not have been applied.
 func (n *Node) HandleExchange(id uint64, encoded *rpc.ExchangeResponse) {
-	response := n.center.HandleResponse(id, encoded)
+	response := n.host.Center.HandleResponse(id, encoded)
 	if response.IsIncarnationStale {
 		n.discardAssignment()
 	}
 	if response.IsRegistration {
-		n.peers = nil
+		n.host.Peers.All = nil
 	}
 	if response.Assignment != nil {
 		n.applyAssignment(response.Assignment)
 	}
-	if n.center.Finish(response); response.IsSuccess {
+	if n.host.Center.Finish(response); response.IsSuccess {
 		n.recordConfigCheck(response.SentAt)
 	}
 }
 
+func (n *Node) applyAssignment(encoded *rpc.Assignment) {
+	var meshes []*mesh
+	for _, update := range n.assignment.Apply(encoded) {
+		m := n.findMesh(update.Mesh.Number)
+		if m == nil {
+			m = &mesh{Mesh: update.Mesh, node: n, follower: leadership.NewFollower(update.Mesh)}
+		}
+		m.applyState(update.State, update.Neighborhoods)
+		meshes = append(meshes, m)
+	}
+	slices.SortFunc(meshes, func(a, b *mesh) int { return cmp.Compare(a.Number, b.Number) })
+	n.replaceMeshes(meshes)
+	n.assignment.DeleteUnassignedRecords()
+}
+
 // discardAssignment forgets everything but the store.
 func (n *Node) discardAssignment() {
+	n.assignment.Discard()
+	n.replaceMeshes(nil)
+}
+
+func (n *Node) replaceMeshes(meshes []*mesh) {
 	for _, m := range n.meshes {
-		m.resign()
+		if !slices.Contains(meshes, m) {
+			m.resign(nil)
+			n.unlisted.RemoveMesh(m.Mesh)
+		}
 	}
-	n.meshes, n.groups, n.peers = nil, nil, nil
-	clear(n.relayGroups)
-	n.redirectDueAt = 0
+	n.meshes = meshes
+	n.gateway.HandleAssignment()
+}
+
+// findMesh returns the mesh with the given number, or nil.
+func (n *Node) findMesh(number uint32) *mesh {
+	index, found := slices.BinarySearchFunc(n.meshes, number, func(m *mesh, number uint32) int {
+		return cmp.Compare(m.Number, number)
+	})
+	if !found {
+		return nil
+	}
+	return n.meshes[index]
+}
+
+// recordConfigCheck follows the center's response to an exchange that was sent at sentAt.
+func (n *Node) recordConfigCheck(sentAt time.Duration) {
+	for _, m := range n.meshes {
+		for _, g := range m.Neighborhoods {
+			g.RecordConfigCheck(sentAt)
+		}
+		if l := m.leader; l != nil {
+			for _, s := range l.epochs {
+				l.term.IsStale = l.term.IsStale || s.collectionEnd < l.getCollectionEnd(s.group)
+			}
+		}
+	}
 }

@@ -18,14 +18,14 @@ func (l *leader) diagnoseFailure(t *total, attempt *recovery.Attempt) *recovery.
 	n, r, d := l.node, t.recovery, l.ensureDiagnosis(t)
 	if !r.isFailureReported {
 		r.isFailureReported = true
-		d.HandleFailure(t.interval, r.included, t.epoch.roster.Enrolled(t.interval))
+		d.HandleFailure(t.interval, r.included, t.epoch.Roster.Enrolled(t.interval))
 		l.submitStoredReports(d, l.totals...)
 	}
 	closeAt := t.GetCloseTime()
 	if r.IsExhausted() && !d.IsConfirming() {
 		if r.confirmAt > 0 && (d.HasFailedReport(t.interval) || r.isAggregateWrong) {
 			attempt = &recovery.Attempt{Conclusive: true}
-		} else if n.timer.Now >= r.confirmAt && !d.AwaitsHolders() {
+		} else if n.host.Timer.Now >= r.confirmAt && !d.AwaitsHolders() {
 			r.isAggregateWrong = l.differsFromStoredReports(t)
 			for report := range l.iterateStoredReports(t) {
 				if r.included.Contains(report.Slot) {
@@ -33,11 +33,12 @@ func (l *leader) diagnoseFailure(t *total, attempt *recovery.Attempt) *recovery.
 				}
 			}
 			d.ConfirmResponses(t.interval, r.included, r.ListAllResponses(), r.ReplaceResponse)
-			r.confirmAt = n.timer.Now +
-				min(max((n.timer.Now-closeAt)/2, l.timing.RadioTimeout()), maxConfirmationIntervals*l.timing.Interval)
+			r.confirmAt = n.host.Timer.Now +
+				min(max((n.host.Timer.Now-closeAt)/2, l.timing.RadioTimeout()),
+					maxConfirmationIntervals*l.timing.Interval)
 		}
-		if attempt == nil && r.confirmAt > n.timer.Now {
-			n.timer.WakeBy(r.confirmAt)
+		if attempt == nil && r.confirmAt > n.host.Timer.Now {
+			n.host.Timer.WakeBy(r.confirmAt)
 		}
 	}
 	if attempt != nil && attempt.Conclusive && (!l.verifyReports(t) || !d.isRecorded()) {
@@ -71,6 +72,6 @@ func (l *leader) updateWrongHolders(t *total, attempt *recovery.Attempt) {
 		}
 	}
 	for _, holder := range wrongHolders {
-		d.ExcludeHolders(slotset.New(t.epoch.roster.Committee[holder]))
+		d.ExcludeHolders(slotset.New(t.epoch.Roster.Committee[holder]))
 	}
 }

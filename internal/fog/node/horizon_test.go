@@ -4,14 +4,14 @@ import (
 	"bytes"
 	"testing"
 
-	"fogsum.example/fogsum/internal/fog/node"
+	"fogsum.example/fogsum/internal/fog/gateway"
 	"fogsum.example/fogsum/internal/protocol/rostersync"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
 func TestResumedHostWithholdsTheManifestUntilTheCenterResponds(t *testing.T) {
 	h := newHarness(t, 10, nil)
-	isWithheld := func(datagrams []node.Datagram, request []byte) bool {
+	isWithheld := func(datagrams []gateway.Datagram, request []byte) bool {
 		for _, datagram := range datagrams {
 			if header, body, _ := wire.Split(datagram.Data); header.Type == wire.TypeSyncReply {
 				return bytes.Equal(body, rostersync.MakeEmptyReply(request))

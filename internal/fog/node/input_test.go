@@ -12,7 +12,7 @@ import (
 
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
-	"fogsum.example/fogsum/internal/fog/node"
+	"fogsum.example/fogsum/internal/fog/gateway"
 	"fogsum.example/fogsum/internal/fog/store"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rostersync"
@@ -32,22 +32,24 @@ func TestBadDatagramsAreDroppedAndCounted(t *testing.T) {
 	for _, c := range []struct {
 		name     string
 		datagram []byte
-		expected node.Disposition
+		expected gateway.Disposition
 	}{
-		{"empty", nil, node.Malformed},
-		{"short payload", build(wire.TypeReport, wire.Report{Interval: interval, Payload: []byte{1}}), node.Malformed},
-		{"short offsets", build(wire.TypeOffsets, wire.Offsets{Payload: []byte{1}}), node.Malformed},
-		{"reflected ack", build(wire.TypeAck, wire.Ack{Status: wire.StatusIncluded}), node.Malformed},
-		{"reflected request", build(wire.TypeReportRequest, wire.ReportRequest{Interval: interval}), node.Malformed},
-		{"oversized", h.buildDatagram(wire.TypeReport, 1, make([]byte, wire.MaxBodySize+1)), node.Oversized},
-		{"altered", forged, node.Forged},
-		{"unknown slot", h.buildReport(meterCount, interval), node.UnknownMeter},
-		{"replayed", accepted, node.Replayed},
-		{"unrequested answer", build(wire.TypeAnswer, &wire.Answer{Sequence: 1, Interval: interval}), node.Replayed},
-		{"unrequested clock", build(wire.TypeAnswer, &wire.Answer{Sequence: 1, Time: h.getWallTime()}), node.Replayed},
-		{"truncated answer", build(wire.TypeAnswer, &wire.Answer{Reports: []wire.Report{{}}}), node.Malformed},
-		{"handoff", build(wire.TypeHandoff, wire.Handoff{Interval: interval}), node.Malformed},
-		{"future", h.buildReport(1, interval+3), node.OutOfRange},
+		{"empty", nil, gateway.Malformed},
+		{"short payload", build(wire.TypeReport, wire.Report{Interval: interval, Payload: []byte{1}}),
+			gateway.Malformed},
+		{"short offsets", build(wire.TypeOffsets, wire.Offsets{Payload: []byte{1}}), gateway.Malformed},
+		{"reflected ack", build(wire.TypeAck, wire.Ack{Status: wire.StatusIncluded}), gateway.Malformed},
+		{"reflected request", build(wire.TypeReportRequest, wire.ReportRequest{Interval: interval}), gateway.Malformed},
+		{"oversized", h.buildDatagram(wire.TypeReport, 1, make([]byte, wire.MaxBodySize+1)), gateway.Oversized},
+		{"altered", forged, gateway.Forged},
+		{"unknown slot", h.buildReport(meterCount, interval), gateway.UnknownMeter},
+		{"replayed", accepted, gateway.Replayed},
+		{"unrequested answer", build(wire.TypeAnswer, &wire.Answer{Sequence: 1, Interval: interval}), gateway.Replayed},
+		{"unrequested clock", build(wire.TypeAnswer, &wire.Answer{Sequence: 1, Time: h.getWallTime()}),
+			gateway.Replayed},
+		{"truncated answer", build(wire.TypeAnswer, &wire.Answer{Reports: []wire.Report{{}}}), gateway.Malformed},
+		{"handoff", build(wire.TypeHandoff, wire.Handoff{Interval: interval}), gateway.Malformed},
+		{"future", h.buildReport(1, interval+3), gateway.OutOfRange},
 	} {
 		expected := h.GetStats()
 		expected.Datagrams[c.expected]++

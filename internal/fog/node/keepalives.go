@@ -5,28 +5,27 @@ package node
 // The leader gets them too, for the case that only its own link fails. See journal/nat-failover.md.
 
 import (
-	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/fog/gateway"
+	"fogsum.example/fogsum/internal/fog/replica"
+	"fogsum.example/fogsum/internal/fog/rostercache"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
 // recordKeepalive reports whether u is a keepalive, which needs no further handling.
-func (n *Node) recordKeepalive(u uplink) (isKeepalive bool) {
-	if u.header.Type != wire.TypePoll {
+func (n *Node) recordKeepalive(u gateway.Uplink) (isKeepalive bool) {
+	if u.Header.Type != wire.TypePoll {
 		return false
 	}
-	if poll, err := wire.ParsePoll(u.body); err != nil || !poll.IsKeepalive() {
+	if poll, err := wire.ParsePoll(u.Body); err != nil || !poll.IsKeepalive() {
 		return false
 	}
-	if u.epoch.keepalives == nil {
-		u.epoch.keepalives = map[int]sources{}
-	}
-	mesh := u.group.mesh
-	u.epoch.keepalives[u.slot] = u.epoch.keepalives[u.slot].add(contact{u.from, n.timer.Now}, mesh.timing.BindingTime())
-	if l := mesh.leader; l != nil && !l.areTotalsStale { // Otherwise updateTotals applies it.
-		l.applyKeepalive(u.meter)
-	} else if p := u.group.findUplinkPeer(); l == nil && p.IsReachable() {
-		relay := newRelay(u.from.address, u.header, u.body)
-		p.Send(&rpc.GroupMessage{Neighborhood: u.group.neighborhood, Kind: &rpc.GroupMessage_Uplink{Uplink: relay}})
+	mesh := n.findMesh(u.Neighborhood.Mesh.Number)
+	getKeepalives(u.Epoch)[u.Slot] = getKeepalives(u.Epoch)[u.Slot].add(contact{u.From, n.host.Timer.Now},
+		mesh.Timing.BindingTime())
+	if l := mesh.leader; l != nil && !l.term.IsStale { // Otherwise updateTotals applies it.
+		l.applyKeepalive(u.Meter)
+	} else if l == nil {
+		gateway.RelayWithHeartbeat(u)
 	}
 	return true
 }
@@ -38,16 +37,25 @@ func (l *leader) applyKeepalives(s *servedEpoch) {
 }
 
 // applyKeepalive makes a holder reachable that this leader has heard only through a recent keepalive.
-func (l *leader) applyKeepalive(m meter) {
-	keepalives := m.epoch.keepalives[m.slot]
-	if !l.collection.HasNAT || m.getState().IsReachable() {
+func (l *leader) applyKeepalive(m replica.Meter) {
+	keepalives := getKeepalives(m.Epoch)[m.Slot]
+	if !l.collection.HasNAT || getState(m).IsReachable() {
 		return
 	}
 	for _, keepalive := range []contact{keepalives.primary, keepalives.alternate} {
-		if keepalive.isOpen(l.node.timer.Now, l.timing.BindingTime()) {
-			l.recordSource(uplink{meter: m, from: keepalive.path})
-			m.getState().Wake()
+		if keepalive.isOpen(l.mesh.Timer.Now, l.timing.BindingTime()) {
+			l.recordSource(gateway.Uplink{Meter: m, Message: gateway.Message{From: keepalive.Path}})
+			getState(m).Wake()
 			l.expediteHolder(m)
 		}
 	}
+}
+
+// getKeepalives returns the sources of each slot's keepalives.
+func getKeepalives(e *rostercache.Epoch) map[int]sources {
+	if e.Keepalives == nil {
+		e.Keepalives = map[int]sources{}
+	}
+	keepalives, _ := e.Keepalives.(map[int]sources)
+	return keepalives
 }

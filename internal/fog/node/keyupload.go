@@ -5,34 +5,20 @@ import (
 	"slices"
 	"time"
 
-	"fogsum.example/fogsum/internal/fog/centerclient"
+	"fogsum.example/fogsum/internal/fog/replica"
 	"fogsum.example/fogsum/internal/protocol/rostersync"
-	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
-// uploadEpochKey passes the key in a sync request to the center, and its result to send.
-// The meter repeats the request until then, so the fog stores nothing.
-func (g *group) uploadEpochKey(u uplink, send func(wire.Header, []byte)) {
-	key, body := u.epoch.roster.Members[u.slot].Key, slices.Clone(u.body)
-	g.request(centerclient.Key{Kind: centerclient.StoreEpochKey, Subject: uint32(u.slot)}, func() *rpc.Operation {
-		upload := &rpc.StoreEpochKey{MeterKey: key[:], SignedKey: rostersync.GetUploadedKey(body)}
-		return &rpc.Operation{Kind: &rpc.Operation_StoreEpochKey{StoreEpochKey: upload}}
-	}, func(result *rpc.Result) {
-		u.header.Type = wire.TypeSyncReply
-		send(u.header, g.config.syncServer.RespondToUpload(key, body, result.Code == rpc.Code_CODE_OK))
-	})
-}
-
 // announceLateKeys lets the holders of m's epoch fetch new late keys while the radio is idle. A
 // holder that misses the notice fetches them during the next recovery, which delays that total.
-func (l *leader) announceLateKeys(m meter) {
-	r, announced := m.epoch.roster, l.setup.announcedSlots
-	if r.Members[m.slot].HasEpochKey() || !r.CanReport(m.slot) || slices.Contains(announced, m.getID()) {
+func (l *leader) announceLateKeys(m replica.Meter) {
+	r, announced := m.Epoch.Roster, l.setup.announcedSlots
+	if r.Members[m.Slot].HasEpochKey() || !r.CanReport(m.Slot) || slices.Contains(announced, m.GetID()) {
 		return
 	}
-	l.setup.announcedSlots = append(announced, m.getID())
-	l.notices.epochs = append(l.notices.epochs, m.epoch.served)
+	l.setup.announcedSlots = append(announced, m.GetID())
+	l.notices.epochs = append(l.notices.epochs, getServed(m.Epoch))
 }
 
 // lateKeyNotices lets the keys of meters that return together share a notice, because each causes a sync
@@ -48,8 +34,8 @@ func (l *leader) advanceNotices() {
 	}
 	if len(l.notices.epochs) == 0 {
 		return
-	} else if l.node.timer.Now < l.notices.dueAt {
-		l.node.timer.WakeBy(l.notices.dueAt)
+	} else if l.mesh.Timer.Now < l.notices.dueAt {
+		l.mesh.Timer.WakeBy(l.notices.dueAt)
 		return
 	}
 	for _, s := range l.epochs {
@@ -57,19 +43,19 @@ func (l *leader) advanceNotices() {
 			l.queueNotices(s)
 		}
 	}
-	l.notices = lateKeyNotices{dueAt: l.node.timer.Now + l.timing.MaxBackoff()}
+	l.notices = lateKeyNotices{dueAt: l.mesh.Timer.Now + l.timing.MaxBackoff()}
 }
 
 func (l *leader) queueNotices(s *servedEpoch) {
 	for _, slot := range s.Committee {
 		holder := s.getMeter(slot)
-		state := holder.getState()
+		state := getState(holder)
 		if !state.IsReachable() {
 			continue
 		}
-		state.GetCollector().Setup.Add(fmt.Sprint(holder.getID()), func() {
-			if current := s.group.config.findEpoch(s.Number); current != nil {
-				notice := rostersync.MakeLateKeyNotice(current.roster)
+		state.GetCollector().Setup.Add(fmt.Sprint(holder.GetID()), func() {
+			if current := s.group.Config.FindEpoch(s.Number); current != nil {
+				notice := rostersync.MakeLateKeyNotice(current.Roster)
 				l.send(holder, wire.TypeSyncReply, notice)
 				state.AddNotice(wire.Overhead + len(notice))
 			}

@@ -23,21 +23,21 @@ func (l *leader) reportMeasurement() {
 		return
 	}
 	l.measuredInterval = interval
-	measurement := &rpc.LinkMeasurement{Mesh: l.mesh.getNumber(), Interval: interval}
+	measurement := &rpc.LinkMeasurement{Mesh: l.mesh.Number, Interval: interval}
 	for _, c := range l.collection.ListCollectors() {
 		entry := describeCollector(c)
 		entry.IsIncomplete = slices.ContainsFunc(l.totals, func(t *total) bool {
-			return isOpen(t) && (t.IsBehind() || c.IsCongested()) && t.epoch.served.IsIn(c)
+			return isOpen(t) && (t.IsBehind() || c.IsCongested()) && getServed(t.epoch).IsIn(c)
 		})
 		if entry.IsIncomplete {
-			entry.CompletionMs = uint32((l.node.timer.Now - l.collection.GetCloseTime(interval)).Milliseconds())
+			entry.CompletionMs = uint32((l.mesh.Timer.Now - l.collection.GetCloseTime(interval)).Milliseconds())
 		}
 		if entry.MeterCount > 0 && entry.CompletionMs > 0 {
 			measurement.Collectors = append(measurement.Collectors, entry)
 		}
 	}
 	if len(measurement.Collectors) > 0 {
-		l.node.center.AddMeasurement(measurement)
+		l.mesh.Center.AddMeasurement(measurement)
 	}
 }
 

@@ -8,14 +8,17 @@
 package node
 
 import (
+	"cmp"
 	"log/slog"
-	"net/netip"
 	"time"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/fog/centerclient"
-	"fogsum.example/fogsum/internal/fog/peer"
+	"fogsum.example/fogsum/internal/fog/gateway"
+	"fogsum.example/fogsum/internal/fog/metersync"
+	"fogsum.example/fogsum/internal/fog/replica"
 	"fogsum.example/fogsum/internal/fog/replication"
+	"fogsum.example/fogsum/internal/fog/rostercache"
 	"fogsum.example/fogsum/internal/fog/store"
 	"fogsum.example/fogsum/internal/fog/tuning"
 	"fogsum.example/fogsum/internal/fog/wakeup"
@@ -35,12 +38,6 @@ type Config struct {
 	MaxReportSize int
 }
 
-// Datagram is a message to a meter.
-type Datagram struct {
-	Address netip.AddrPort
-	Data    []byte
-}
-
 // Envelope is a message to another fog node. It may be lost.
 type Envelope struct {
 	Node    uint32
@@ -50,7 +47,7 @@ type Envelope struct {
 
 // Output is the work that one Step produced. The caller owns all of it.
 type Output struct {
-	Datagrams []Datagram
+	Datagrams []gateway.Datagram
 	Envelopes []Envelope
 	Exchanges []centerclient.Exchange
 	// Write, if not nil, must be followed by HandleSynced once it is durable. No
@@ -66,120 +63,88 @@ type Output struct {
 // Node is the state of one fog node. It is not safe for concurrent use.
 type Node struct {
 	Config
-	delays tuning.Delays
-	log    *replication.Log
-	center *centerclient.Client
+	host       *replica.Host
+	assignment *replica.Assignment
+	gateway    *gateway.Gateway
+	unlisted   *metersync.UnlistedServer
+	// meshes is in ascending order.
+	meshes []*mesh
 	output Output
 	stats  Stats
-	timer  wakeup.Timer
-
-	// redirectDueAt limits the rate of redirectMeter.
-	redirectDueAt time.Duration
-	// provisionalIncarnation is 0 until getPeerIncarnation has needed it.
-	provisionalIncarnation uint64
-	// meshes and peers are in ascending order.
-	meshes []*mesh
-	peers  []*peer.Peer
-	groups map[uint32]*group
-	// relayGroups holds the neighborhoods that only a leader has announced. They have no records and no config, and
-	// the mesh of each only names that leader.
-	relayGroups map[uint32]*group
-	// formerNeighborhoods holds those of which this node is a former replica.
-	formerNeighborhoods map[uint32]*rpc.FormerNeighborhood
-	certificateKeys     [][]byte
-	// unassignedSenders holds the peers whose messages this node has dropped for lack of
-	// an assignment.
-	unassignedSenders map[uint32]bool
-	// unassignedAt is the time of the last envelope or Sync from a node that is no replica here, or 0.
-	unassignedAt time.Duration
-	// announced is the part of a heartbeat whose change is sent at once.
-	announced health
-
-	// flushAt is the end of the open batch of records. At a fog node's usual load a wake-up
-	// costs far more than a report, so it reads, replicates and sends heartbeats in one.
-	flushAt time.Duration
-	// relaysUntil is the time until which a leader awaits answers to datagrams relayed here.
-	relaysUntil time.Duration
 	// hasNewDatagrams means that one has arrived since the last Step.
 	hasNewDatagrams bool
-	// hasUnderivedLinkKeys means that some link key may not have been derived yet.
-	hasUnderivedLinkKeys bool
-	// datagramBuffer is the unused end of the array behind output.Datagrams.
-	datagramBuffer []byte
 }
 
 // New returns an unregistered node. All of state must be durable.
 func New(config Config, state *store.State) *Node {
-	if config.Logger == nil {
-		config.Logger = slog.New(slog.DiscardHandler)
+	host := &replica.Host{
+		Node: config.Node, Deployment: config.Deployment,
+		Keys:   rostercache.Keyring{Key: config.Key, DeploymentID: config.Deployment.ID},
+		Delays: tuning.NewDelays(config.Deployment.Timing),
+		Logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		Timer:  &wakeup.Timer{}, Log: replication.NewLog(config.Node, state), FlushAt: wakeup.Never,
 	}
-	n := &Node{
-		Config: config, delays: tuning.NewDelays(config.Deployment.Timing),
-		log: replication.NewLog(config.Node, state), flushAt: wakeup.Never,
-		unassignedSenders: map[uint32]bool{}, relayGroups: map[uint32]*group{},
-	}
-	n.center = centerclient.New(centerclient.Config{
-		Node: config.Node, Version: config.Version, Delays: n.delays, Timer: &n.timer, Logger: config.Logger,
+	host.Center = centerclient.New(centerclient.Config{
+		Node: config.Node, Version: config.Version, Delays: host.Delays, Timer: host.Timer, Logger: host.Logger,
 	})
-	n.loadCertificateKeys()
+	n := &Node{Config: config, host: host, assignment: replica.NewAssignment(host)}
+	n.gateway = gateway.New(host, n.assignment)
+	n.unlisted = metersync.NewUnlistedServer(host, n.gateway)
 	return n
 }
 
 // SetTime sets the time for the calls that follow. wall may step in either
 // direction. monotonic is not negative and never decreases.
 func (n *Node) SetTime(wall time.Time, monotonic time.Duration) {
-	previous := n.timer
-	n.timer = wakeup.Timer{Now: monotonic, WakeAt: monotonic}
-	if monotonic-previous.WakeAt > n.delays.HeartbeatTolerance {
+	previous := *n.host.Timer
+	*n.host.Timer = wakeup.Timer{Now: monotonic, WakeAt: monotonic}
+	if monotonic-previous.WakeAt > n.host.Delays.HeartbeatTolerance {
 		// The process did not run, so the silence of its peers and of the center shows no failure.
-		for _, p := range n.peers {
+		for _, p := range n.host.Peers.All {
 			p.ExtendExpiry(monotonic - previous.Now)
 		}
-		n.center.HandleResume()
+		n.host.Center.HandleResume()
 	}
-	n.center.SetWallTime(wall, n.Deployment.Timing.RadioTimeout()/4)
+	n.host.Center.SetWallTime(wall, n.Deployment.Timing.RadioTimeout()/4)
 }
 
 // Step runs everything that is due, and returns the resulting work.
 func (n *Node) Step() Output {
-	n.timer.WakeAt = wakeup.Never
-	n.expirePeers()
+	n.host.Timer.WakeAt = wakeup.Never
+	n.host.Peers.Expire(n.host.Timer)
 	for _, m := range n.meshes {
 		m.advance()
 	}
-	isFlushDue := n.timer.Now >= n.flushAt
+	isFlushDue := n.host.Timer.Now >= n.host.FlushAt
 	if isFlushDue {
 		n.flush()
 	}
-	if write := n.log.TakeWrite(n.timer.Now, n.isCollecting()); write != nil {
+	if write := n.host.Log.TakeWrite(n.host.Timer.Now, n.isCollecting()); write != nil {
 		n.output.Write = write
 	}
-	n.output.Exchanges = n.center.TakeExchanges()
+	n.output.Exchanges = n.host.Center.TakeExchanges()
 	n.emitEnvelopes(isFlushDue)
-	if n.timer.WakeBy(n.flushAt); n.flushAt == wakeup.Never { // Otherwise the write shares the wake-up of a flush.
-		n.timer.WakeBy(n.log.GetWriteTime())
+	n.host.Timer.WakeBy(n.host.FlushAt)
+	if n.host.FlushAt == wakeup.Never { // Otherwise the write shares the wake-up of a flush.
+		n.host.Timer.WakeBy(n.host.Log.GetWriteTime())
 	}
 	if n.deriveLinkKeys() {
-		n.timer.WakeBy(n.timer.Now)
+		n.host.Timer.WakeBy(n.host.Timer.Now)
 	}
 	n.output.DatagramsCanWait = n.scheduleRead()
+	n.output.Datagrams = n.gateway.TakeDatagrams()
 	output := n.output
-	n.output, output.WakeAt = Output{}, n.timer.WakeAt
+	n.output, output.WakeAt = Output{}, n.host.Timer.WakeAt
 	return output
 }
 
-// scheduleFlush ends the open batch within delay.
-func (n *Node) scheduleFlush(delay time.Duration) {
-	n.flushAt = min(n.flushAt, n.timer.Now+min(delay, n.center.AlignDelay(n.delays.Heartbeat)))
-}
-
 func (n *Node) flush() {
-	n.log.Flush()
-	n.flushAt = wakeup.Never
+	n.host.Log.Flush()
+	n.host.FlushAt = wakeup.Never
 	if n.isCollecting() {
-		n.scheduleFlush(n.delays.Heartbeat)
+		n.host.ScheduleFlush(n.host.Delays.Heartbeat)
 	}
-	n.scheduleWrite(n.hasLeader((*leader).awaitsDisks))
+	n.host.ScheduleWrite(n.hasLeader((*leader).awaitsDisks))
 	for _, m := range n.meshes {
 		if m.leader != nil {
 			m.leader.expediteReceipts()
@@ -187,16 +152,8 @@ func (n *Node) flush() {
 	}
 }
 
-// scheduleWrite lets changes accumulate unless something waits for them. No total does.
-func (n *Node) scheduleWrite(isAwaited bool) {
-	if isAwaited {
-		n.log.ScheduleWrite(n.timer.Now)
-	}
-	n.log.ScheduleWrite(n.timer.Now + n.delays.WriteDelay)
-}
-
 // HandleSynced records that the last Write is durable.
-func (n *Node) HandleSynced() { n.log.HandleSynced() }
+func (n *Node) HandleSynced() { n.host.Log.HandleSynced() }
 
 // hasLeader reports whether isCounted holds for some mesh that this node leads.
 func (n *Node) hasLeader(isCounted func(*leader) bool) bool {

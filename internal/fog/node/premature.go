@@ -10,30 +10,22 @@ import (
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
-// minPrematureLead covers clock skew in deployments with short intervals.
-const minPrematureLead = 10 * time.Second
-
 // isPremature reports whether interval has over half of its length to come, at the time that origin gives.
 func (l *leader) isPremature(interval uint32, origin time.Time) bool {
-	return l.timing.CloseTime(interval).Sub(origin.Add(l.node.timer.Now)) > l.getClockTolerance()
-}
-
-// getClockTolerance returns the error from which most of a reading belongs to another interval.
-func (l *leader) getClockTolerance() time.Duration {
-	return max(l.timing.Interval/2, minPrematureLead)
+	return l.timing.CloseTime(interval).Sub(origin.Add(l.mesh.Timer.Now)) > l.mesh.GetClockTolerance()
 }
 
 // isTooEarly reports whether a report of interval cannot be stored yet.
 func (l *leader) isTooEarly(interval uint32) bool {
 	return interval > l.openInterval+1 ||
-		interval >= l.openInterval && l.isPremature(interval, l.node.center.GetOrigin())
+		interval >= l.openInterval && l.isPremature(interval, l.mesh.Center.GetOrigin())
 }
 
 // queuePrematureReply follows a report that is too early.
 func (l *leader) queuePrematureReply(reply waitingReply) {
-	if l.isPremature(reply.interval, l.node.center.GetOrigin()) && len(l.acks.premature) < maxWaitingReplies {
+	if l.isPremature(reply.interval, l.mesh.Center.GetOrigin()) && len(l.acks.premature) < maxWaitingReplies {
 		l.acks.premature = append(l.acks.premature, reply)
-		l.node.timer.WakeBy(l.node.timer.Now)
+		l.mesh.Timer.WakeBy(l.mesh.Timer.Now)
 	}
 }
 
@@ -44,13 +36,13 @@ func (l *leader) sendPrematureReplies() {
 	}
 	clock, maxAge := &l.collection.Clock, l.timing.Interval
 	sampledAt, found := clock.GetSampleTime()
-	if !found || l.node.timer.Now-sampledAt >= maxAge || !clock.HasAllSamples() {
-		l.node.timer.WakeBy(l.collection.ReadClocks(maxAge))
+	if !found || l.mesh.Timer.Now-sampledAt >= maxAge || !clock.HasAllSamples() {
+		l.mesh.Timer.WakeBy(l.collection.ReadClocks(maxAge))
 		return
 	}
 	origin, _ := clock.GetTime(0)
 	for _, reply := range l.acks.premature {
-		if l.isPremature(reply.interval, origin) && l.isPremature(reply.interval, l.node.center.GetOrigin()) {
+		if l.isPremature(reply.interval, origin) && l.isPremature(reply.interval, l.mesh.Center.GetOrigin()) {
 			l.reply(reply.meter, reply.to, reply.interval, wire.StatusPremature)
 		}
 	}

@@ -6,15 +6,13 @@ import (
 
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/fog/diagnosis"
+	"fogsum.example/fogsum/internal/fog/replica"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
 // An excluded meter's report is stored and tested, but joins a total only if that report
 // passes, or the meter is released, before the seal.
 // A suspect's report joins at once, and may be removed before the seal.
-
-// getOffsets returns the stored share offsets of m, or nil.
-func (l *leader) getOffsets(m meter) []byte { return m.group.getOffsets(m.epoch).Get(m.slot) }
 
 // aggregateReport adds a report to the aggregate of t unless its meter is excluded, and
 // submits it for a test if the meter needs one. An error means that it is malformed.
@@ -30,10 +28,10 @@ func (l *leader) aggregateReport(t *total, slot int, payload, offsets []byte) (i
 		err = t.aggregator.Add(payload, selected)
 	default:
 		// The stored offsets may be what is malformed, and the test asks for them again.
-		err = t.epoch.scheme.NewAggregator().Add(payload, make([]byte, len(offsets)))
+		err = t.epoch.Scheme.NewAggregator().Add(payload, make([]byte, len(offsets)))
 	}
 	if err != nil {
-		t.group.logger.Warn("malformed report", "interval", t.interval, "meter", t.epoch.roster.Members[slot].ID,
+		t.group.Logger.Warn("malformed report", "interval", t.interval, "meter", t.epoch.Roster.Members[slot].ID,
 			"error", err)
 		if l.hasCurrentDiagnoses(t.group) {
 			l.ensureDiagnosis(t).AddMalformedReport(slot, t.interval)
@@ -47,39 +45,39 @@ func (l *leader) aggregateReport(t *total, slot int, payload, offsets []byte) (i
 }
 
 // isInDoubt reports whether the report of m for interval may be left out, and so gets no receipt.
-func (l *leader) isInDoubt(m meter, interval uint32) bool {
-	d := l.findDiagnosis(m.group, m.epoch)
-	return d != nil && (d.IsReportExcluded(m.slot, interval) || d.ListSuspects(interval).Contains(m.slot))
+func (l *leader) isInDoubt(m replica.Meter, interval uint32) bool {
+	d := l.findDiagnosis(m.Neighborhood, m.Epoch)
+	return d != nil && (d.IsReportExcluded(m.Slot, interval) || d.ListSuspects(interval).Contains(m.Slot))
 }
 
 // applyQuarantine updates the open totals after a change of the excluded meters.
 func (l *leader) applyQuarantine(d *activeDiagnosis) {
 	excluded := d.ListExcluded()
 	if !bytes.Equal(excluded, d.excluded) {
-		d.group.logger.Warn("quarantine changed", "epoch", d.epoch.roster.Epoch,
+		d.group.Logger.Warn("quarantine changed", "epoch", d.epoch.Roster.Epoch,
 			"slots", slices.Collect(excluded.All()))
 	} else if d.revision == d.GetRevision() {
 		return
 	}
 	l.repeatEarlierTests(d, d.excluded.Subtract(excluded))
 	d.excluded, d.revision = excluded, d.GetRevision()
-	for _, state := range d.epoch.served.Totals {
-		t := d.epoch.served.totals[state.Interval]
+	for _, state := range getServed(d.epoch).Totals {
+		t := getServed(d.epoch).totals[state.Interval]
 		l.removeReports(t, d.ListExcludedReports(t.interval))
-		t.examinedCount, l.areTotalsStale = 0, true
+		t.examinedCount, l.term.IsStale = 0, true
 	}
-	l.node.timer.WakeBy(l.node.timer.Now)
+	l.mesh.Timer.WakeBy(l.mesh.Timer.Now)
 }
 
 // shareProbation applies the new probations of d to the other epochs that have begun, and may seal another total.
 // An epoch that begins later copies the record of its predecessor.
 func (l *leader) shareProbation(d *activeDiagnosis) {
 	for slot := range d.TakeNewProbation().All() {
-		for alias := range (meter{d.group, d.epoch, slot}).iterateAliases {
-			e := alias.epoch
-			if e.served != d.epoch.served && e.roster.FirstInterval < l.openInterval &&
-				(e.roster.Epoch > d.epoch.roster.Epoch || len(e.served.Totals) > 0) {
-				l.ensureEpochDiagnosis(d.group, e).AdoptProbation(alias.slot)
+		for alias := range (d.group.GetMeter(d.epoch, slot)).IterateAliases {
+			e := alias.Epoch
+			if getServed(e) != getServed(d.epoch) && e.Roster.FirstInterval < l.openInterval &&
+				(e.Roster.Epoch > d.epoch.Roster.Epoch || len(getServed(e).Totals) > 0) {
+				l.ensureEpochDiagnosis(d.group, e).AdoptProbation(alias.Slot)
 			}
 		}
 	}
@@ -88,12 +86,12 @@ func (l *leader) shareProbation(d *activeDiagnosis) {
 // repeatEarlierTests follows the release of slots in d. In an earlier epoch, no new report would cause their test.
 func (l *leader) repeatEarlierTests(d *activeDiagnosis, slots slotset.Set) {
 	for _, earlier := range l.diagnoses {
-		if earlier.group != d.group || earlier.epoch.roster.Epoch >= d.epoch.roster.Epoch {
+		if earlier.group != d.group || earlier.epoch.Roster.Epoch >= d.epoch.Roster.Epoch {
 			continue
 		}
-		for slot, member := range d.epoch.roster.Members {
+		for slot, member := range d.epoch.Roster.Members {
 			if slots.Contains(slot) {
-				earlier.RepeatEndedTests(earlier.epoch.findSlot(member.Key))
+				earlier.RepeatEndedTests(earlier.epoch.FindSlot(member.Key))
 			}
 		}
 	}
@@ -118,7 +116,7 @@ func (l *leader) aggregateAgain(t *total) {
 // combineStoredReports returns the aggregate of those of slots that are not excluded, and have
 // a valid stored report for t.
 func (l *leader) combineStoredReports(t *total, slots slotset.Set) (_ scheme.Aggregator, aggregated slotset.Set) {
-	aggregator, d := t.epoch.scheme.NewAggregator(), l.findDiagnosis(t.group, t.epoch)
+	aggregator, d := t.epoch.Scheme.NewAggregator(), l.findDiagnosis(t.group, t.epoch)
 	for report := range l.iterateStoredReports(t) {
 		offsets, isIncluded := d.selectOffsets(report.Slot, t.interval, report.Offsets)
 		if isIncluded && slots.Contains(report.Slot) && aggregator.Add(report.Payload, offsets) == nil {
@@ -132,7 +130,7 @@ func (l *leader) combineStoredReports(t *total, slots slotset.Set) (_ scheme.Agg
 // as long as the deadline permits. Before the cutoff no meter may be left out, not even one that
 // has failed its test since t was complete.
 func (l *leader) awaitsTests(t *total) bool {
-	d, now := l.findDiagnosis(t.group, t.epoch), l.node.timer.Now
+	d, now := l.findDiagnosis(t.group, t.epoch), l.mesh.Timer.Now
 	if d == nil {
 		return false
 	}
@@ -143,7 +141,7 @@ func (l *leader) awaitsTests(t *total) bool {
 	for slot := range suspects.All() {
 		d.RequireTest(diagnosis.Report{
 			Slot: slot, Interval: t.interval, Payload: t.getReports().Get(slot),
-			Offsets: l.getOffsets(t.getMeter(slot)),
+			Offsets: t.getMeter(slot).GetOffsets(),
 		})
 	}
 	endAt := t.GetCloseTime() + l.timing.Cutoff
@@ -155,7 +153,7 @@ func (l *leader) awaitsTests(t *total) bool {
 		}
 	}
 	if now < endAt {
-		l.node.timer.WakeBy(endAt)
+		l.mesh.Timer.WakeBy(endAt)
 	}
 	return now < endAt
 }

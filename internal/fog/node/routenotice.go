@@ -5,11 +5,10 @@ package node
 
 import (
 	"fmt"
-	"net/netip"
 	"time"
 
 	"fogsum.example/fogsum/internal/fog/collection"
-	"fogsum.example/fogsum/internal/protocol/rostersync"
+	"fogsum.example/fogsum/internal/fog/replica"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
@@ -25,31 +24,31 @@ func (s *servedEpoch) notifySilentMeter(state *collection.Meter) {
 // announceReset keeps the meters from encrypting their next reading under an epoch that has just been revoked.
 // Until the next close it repeats the notice to those that have not synced, each time after half of the time left.
 func (s *servedEpoch) announceReset() {
-	l, resetAt := s.leader, s.group.config.resetAt
-	if resetAt == 0 || l.node.timer.Now >= resetAt+l.timing.Interval || !s.IsInForce(l.openInterval) {
+	l, resetAt := s.leader, s.group.Config.ResetAt
+	if resetAt == 0 || l.mesh.Timer.Now >= resetAt+l.timing.Interval || !s.IsInForce(l.openInterval) {
 		return
 	}
 	closeAt := l.collection.GetCloseTime(l.timing.IntervalAt(l.origin.Add(resetAt)))
 	getDueTime := func() time.Duration {
 		return s.announcedResetAt + max((closeAt-s.announcedResetAt)/2, l.timing.RadioTimeout())
 	}
-	if resetAt > s.announcedResetAt || getDueTime() <= l.node.timer.Now && l.node.timer.Now < closeAt {
-		s.announcedResetAt = l.node.timer.Now
-		for slot := range s.epoch.roster.Members {
+	if resetAt > s.announcedResetAt || getDueTime() <= l.mesh.Timer.Now && l.mesh.Timer.Now < closeAt {
+		s.announcedResetAt = l.mesh.Timer.Now
+		for slot := range s.epoch.Roster.Members {
 			if !l.hasSyncedSince(s.getMeter(slot), resetAt) {
 				s.queueRouteNotice(s.GetMeter(slot))
 			}
 		}
 	}
-	if dueAt := getDueTime(); l.node.timer.Now < dueAt && dueAt < closeAt {
-		l.node.timer.WakeBy(dueAt)
+	if dueAt := getDueTime(); l.mesh.Timer.Now < dueAt && dueAt < closeAt {
+		l.mesh.Timer.WakeBy(dueAt)
 	}
 }
 
 // hasSyncedSince reports whether m has had a sync reply after since, in this interval.
-func (l *leader) hasSyncedSince(m meter, since time.Duration) bool {
-	for alias := range m.iterateAliases {
-		if l.setup.servedAt[alias.getID()] > since {
+func (l *leader) hasSyncedSince(m replica.Meter, since time.Duration) bool {
+	for alias := range m.IterateAliases {
+		if l.setup.servedAt[alias.GetID()] > since {
 			return true
 		}
 	}
@@ -57,7 +56,7 @@ func (l *leader) hasSyncedSince(m meter, since time.Duration) bool {
 }
 
 func (s *servedEpoch) queueRouteNotice(state *collection.Meter) {
-	notice := s.group.config.syncServer.MakeRouteNotice()
+	notice := s.group.Config.SyncServer.MakeRouteNotice()
 	if notice == nil || s.leader.collection.HasNAT || !state.IsReachable() {
 		return
 	}
@@ -69,17 +68,4 @@ func (s *servedEpoch) queueRouteNotice(state *collection.Meter) {
 		s.leader.send(s.getMeter(int(state.Slot)), wire.TypeSyncReply, notice)
 		state.AddOneWay(wire.Overhead + len(notice))
 	})
-}
-
-// answerWithRouteNotice follows a datagram of m with an invalid tag. If this node has taken over the address of a
-// former replica, m may have been dark since then, and lack the link key.
-func (m meter) answerWithRouteNotice(source netip.AddrPort, header wire.Header, body []byte) {
-	n := m.group.node
-	if header.Type != wire.TypeSyncRequest || !rostersync.IsManifestRequest(body) {
-		return
-	}
-	if notice := m.group.config.syncServer.MakeRouteNotice(); notice != nil && n.admitRequest(&n.redirectDueAt) {
-		header.Type = wire.TypeSyncReply
-		m.send(path{address: source, gateway: n.Node}, header, notice)
-	}
 }

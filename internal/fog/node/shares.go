@@ -8,7 +8,9 @@ import (
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/fog/centerclient"
 	"fogsum.example/fogsum/internal/fog/collection"
+	"fogsum.example/fogsum/internal/fog/gateway"
 	"fogsum.example/fogsum/internal/fog/recovery"
+	"fogsum.example/fogsum/internal/fog/replica"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 	"fogsum.example/fogsum/internal/protocol/wire"
@@ -43,13 +45,13 @@ func (r *activeRecovery) buildRequest(holder int) []byte {
 
 // newRecovery returns nil if frozen needs a roster that this node has yet to fetch.
 func (l *leader) newRecovery(t *total, frozen *rpc.Frozen) *activeRecovery {
-	r, included := t.epoch.roster, slotset.Set(frozen.Included)
+	r, included := t.epoch.Roster, slotset.Set(frozen.Included)
 	if uint32(r.Epoch) != frozen.Epoch || uint32(r.Version) < frozen.RosterVersion ||
 		len(frozen.Authorizations) != len(r.Committee)*keys.TagSize {
 		return nil
 	}
 	config := recovery.Config{
-		Epoch: t.epoch.scheme, Timing: l.timing, Threshold: r.Threshold, Interval: t.interval,
+		Epoch: t.epoch.Scheme, Timing: l.timing, Threshold: r.Threshold, Interval: t.interval,
 		Aggregate: frozen.Aggregate,
 	}
 	for index, slot := range r.Committee {
@@ -71,10 +73,10 @@ func (l *leader) newRecovery(t *total, frozen *rpc.Frozen) *activeRecovery {
 func (l *leader) advanceRecovery(t *total) {
 	r := t.recovery
 	if r == nil {
-		t.group.requestFrozen(t.interval, func(result *rpc.Result) { l.applyFrozen(t, result.Frozen) })
+		l.requestFrozen(t.group, t.interval, func(result *rpc.Result) { l.applyFrozen(t, result.Frozen) })
 		return
 	}
-	r.ExpireRequests(l.node.timer.Now)
+	r.ExpireRequests(l.mesh.Timer.Now)
 	l.submitAttempt(t)
 }
 
@@ -83,7 +85,7 @@ func (l *leader) submitAttempt(t *total) {
 	r := t.recovery
 	if d := l.findDiagnosis(t.group, t.epoch); d != nil {
 		wrongHolders := slotset.Set(d.GetRecord().WrongHolders)
-		r.SetWrongHolders(func(holder int) bool { return wrongHolders.Contains(t.epoch.roster.Committee[holder]) })
+		r.SetWrongHolders(func(holder int) bool { return wrongHolders.Contains(t.epoch.Roster.Committee[holder]) })
 	}
 	attempt := r.SelectAttempt()
 	if r.HasFailed() {
@@ -92,9 +94,9 @@ func (l *leader) submitAttempt(t *total) {
 	if attempt == nil {
 		return
 	}
-	t.group.request(t.group.makeTotalKey(centerclient.Publish, t.interval), func() *rpc.Operation {
+	t.group.Request(l.makeTotalKey(centerclient.Publish, t.interval), func() *rpc.Operation {
 		publish := &rpc.Publish{
-			Fence: l.fence, Interval: t.interval, Unmasked: attempt.Unmasked, Conclusive: attempt.Conclusive,
+			Fence: l.term.Fence, Interval: t.interval, Unmasked: attempt.Unmasked, Conclusive: attempt.Conclusive,
 		}
 		if r.verification != nil {
 			publish.UnconfirmedReports = r.verification.suppliers
@@ -105,7 +107,7 @@ func (l *leader) submitAttempt(t *total) {
 		return &rpc.Operation{Kind: &rpc.Operation_Publish{Publish: publish}}
 	}, func(result *rpc.Result) {
 		if result.Code == rpc.Code_CODE_UNDECODABLE {
-			l.node.stats.FailedDecryptions++
+			l.mesh.Counters.FailedDecryptions++
 			r.Reject()
 		} else if result.Code == rpc.Code_CODE_OK && !attempt.Conclusive {
 			l.updateWrongHolders(t, attempt)
@@ -118,7 +120,7 @@ func (l *leader) submitAttempt(t *total) {
 func (l *leader) requestShares(totals []*total) (stalled []*total) {
 	for _, t := range totals {
 		switch {
-		case t.recovery == nil || len(totals) > maxStepTotals && !t.epoch.served.hasOpenCollector():
+		case t.recovery == nil || len(totals) > maxStepTotals && !getServed(t.epoch).hasOpenCollector():
 		case l.collection.IsBacklog(t.interval) && t.recovery.IsStalled():
 			stalled = append(stalled, t)
 		default:
@@ -142,18 +144,18 @@ func (l *leader) requestStalledShares(stalled []*total) {
 }
 
 func (l *leader) requestTotalShares(t *total, isForRespondersOnly bool) {
-	now, r, responders := l.node.timer.Now, t.recovery, &t.epoch.served.responders
+	now, r, responders := l.mesh.Timer.Now, t.recovery, &getServed(t.epoch).responders
 	l.requestVerifications(t)
 	for holder := range r.IterateDue(now) {
-		m := t.getMeter(t.epoch.roster.Committee[holder])
-		if isForRespondersOnly && !responders.Contains(m.slot) {
+		m := t.getMeter(t.epoch.Roster.Committee[holder])
+		if isForRespondersOnly && !responders.Contains(m.Slot) {
 			continue
 		}
-		if state := m.getState(); state.IsCutOff() || r.IsEarlyRetry(holder) && l.isSyncing(m) {
+		if state := getState(m); state.IsCutOff() || r.IsEarlyRetry(holder) && l.isSyncing(m) {
 			r.AddRequest(holder, state.GetExpiry())
 		} else if state.GetCollector().IsOpen() {
 			body := r.buildRequest(holder)
-			responseSize := wire.GetShareResponseSize(t.epoch.sizes.Response)
+			responseSize := wire.GetShareResponseSize(t.epoch.Sizes.Response)
 			wire.SetSequence(body, state.StartExchange(wire.Overhead+len(body), responseSize))
 			l.send(m, wire.TypeShareRequest, body)
 			// The last seal leaves three timeouts, and a copy makes each count twice.
@@ -162,13 +164,13 @@ func (l *leader) requestTotalShares(t *total, isForRespondersOnly bool) {
 			}
 			r.AddRequest(holder, state.GetExpiry())
 			r.askedAt = now
-			if responders.Contains(m.slot) {
-				responders.Remove(m.slot)
+			if responders.Contains(m.Slot) {
+				responders.Remove(m.Slot)
 			}
-			l.node.stats.ShareRequests++
+			l.mesh.Counters.ShareRequests++
 		}
 	}
-	l.node.timer.WakeBy(r.GetWakeTime(now))
+	l.mesh.Timer.WakeBy(r.GetWakeTime(now))
 }
 
 func (s *servedEpoch) hasOpenCollector() bool {
@@ -179,40 +181,40 @@ func (s *servedEpoch) hasOpenCollector() bool {
 
 // isSyncing reports whether a holder has probably met its last request with a sync request. It then answers after
 // the sync, whose replies another request would only delay.
-func (l *leader) isSyncing(holder meter) bool {
-	state := holder.getState()
-	servedAt, wasServed := l.setup.servedAt[holder.getID()]
-	return wasServed && l.node.timer.Now < servedAt+l.collection.GetTimeout() ||
+func (l *leader) isSyncing(holder replica.Meter) bool {
+	state := getState(holder)
+	servedAt, wasServed := l.setup.servedAt[holder.GetID()]
+	return wasServed && l.mesh.Timer.Now < servedAt+l.collection.GetTimeout() ||
 		state.IsAnswering() && !state.GetCollector().UrgentSetup.IsEmpty()
 }
 
 // findRecovery returns the recovery of interval and the committee index of m in it.
-func (l *leader) findRecovery(m meter, interval uint32) (r *activeRecovery, holder int) {
+func (l *leader) findRecovery(m replica.Meter, interval uint32) (r *activeRecovery, holder int) {
 	if t := l.findTotal(m, interval); t != nil && t.recovery != nil {
-		return t.recovery, slices.Index(t.epoch.roster.Committee, m.slot)
+		return t.recovery, slices.Index(t.epoch.Roster.Committee, m.Slot)
 	}
 	return nil, 0
 }
 
-func (l *leader) handleShareResponse(u uplink, response wire.ShareResponse) Disposition {
-	if r, holder := l.findRecovery(u.meter, response.Interval); r != nil {
+func (l *leader) handleShareResponse(u gateway.Uplink, response wire.ShareResponse) gateway.Disposition {
+	if r, holder := l.findRecovery(u.Meter, response.Interval); r != nil {
 		isNew := r.AddResponse(holder, response.Value)
 		if isNew {
-			u.epoch.served.responders.Add(u.slot)
+			getServed(u.Epoch).responders.Add(u.Slot)
 		}
-		return selectDisposition(isNew)
+		return gateway.SelectDisposition(isNew)
 	}
-	if d := l.findDiagnosis(u.group, u.epoch); d != nil && d.HandleShareResponse(u.slot, response) {
-		return Accepted
+	if d := l.findDiagnosis(u.Neighborhood, u.Epoch); d != nil && d.HandleShareResponse(u.Slot, response) {
+		return gateway.Accepted
 	}
-	return Late
+	return gateway.Late
 }
 
 // expediteHolder lets the waiting recoveries ask a meter that has just been heard again.
-func (l *leader) expediteHolder(m meter) {
-	if holder := slices.Index(m.epoch.roster.Committee, m.slot); holder >= 0 {
+func (l *leader) expediteHolder(m replica.Meter) {
+	if holder := slices.Index(m.Epoch.Roster.Committee, m.Slot); holder >= 0 {
 		for _, t := range l.totals {
-			if t.recovery != nil && t.epoch == m.epoch {
+			if t.recovery != nil && t.epoch == m.Epoch {
 				t.recovery.Expedite(holder)
 			}
 		}

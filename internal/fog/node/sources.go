@@ -3,11 +3,16 @@ package node
 // Behind a NAT a meter is reached at the source of its datagrams. A poll may be a replay, so its source replaces
 // none that is still in use, and is only tried after a timeout.
 
-import "time"
+import (
+	"time"
+
+	"fogsum.example/fogsum/internal/fog/gateway"
+	"fogsum.example/fogsum/internal/fog/replica"
+)
 
 // contact is the source of a datagram, and the time of its arrival.
 type contact struct {
-	path
+	gateway.Path
 	heardAt time.Duration
 }
 
@@ -20,24 +25,24 @@ type sources struct {
 
 // add records a datagram that may be a replay. A binding stays open for bindingTime.
 func (s sources) add(added contact, bindingTime time.Duration) sources {
-	if added.address == s.primary.address || !s.primary.isOpen(added.heardAt, bindingTime) {
+	if added.Address == s.primary.Address || !s.primary.isOpen(added.heardAt, bindingTime) {
 		s.primary = added
 	} else {
-		s.alternate, s.isSuperseded = added, s.isSuperseded && added.address == s.alternate.address
+		s.alternate, s.isSuperseded = added, s.isSuperseded && added.Address == s.alternate.Address
 	}
 	return s
 }
 
 // confirm records a datagram that cannot be a replay.
 func (s sources) confirm(confirmed contact) sources {
-	if s.primary.address != confirmed.address {
+	if s.primary.Address != confirmed.Address {
 		s.alternate = s.primary
 	}
 	return sources{primary: confirmed, alternate: s.alternate, isSuperseded: true}
 }
 
 func (c contact) isOpen(now, bindingTime time.Duration) bool {
-	return c.address.IsValid() && now-c.heardAt < bindingTime
+	return c.Address.IsValid() && now-c.heardAt < bindingTime
 }
 
 // selectContact returns the contact for a request that follows timeoutCount unanswered ones.
@@ -55,25 +60,26 @@ func (s sources) selectContact(timeoutCount int, now, bindingTime time.Duration)
 
 // selectNATPath returns false if the leader has not heard m behind a NAT. If the meter does not answer the default
 // gateway, or its own gateway has failed, the path is that of its keepalive.
-func (l *leader) selectNATPath(m meter) (_ path, found bool) {
-	known, found := m.epoch.served.sources[m.slot]
+func (l *leader) selectNATPath(m replica.Meter) (_ gateway.Path, found bool) {
+	known, found := getServed(m.Epoch).sources[m.Slot]
 	if !found {
-		return path{}, false
+		return gateway.Path{}, false
 	}
-	state, now, bindingTime := m.getState(), l.node.timer.Now, l.timing.BindingTime()
+	state, now, bindingTime := getState(m), l.mesh.Timer.Now, l.timing.BindingTime()
 	selected := known.selectContact(state.GetTimeoutCount(), now, bindingTime)
-	if selected.gateway == l.gateway && l.findGateway(state.GetNextGatewayIndex()) != l.gateway {
-		keepalive := m.epoch.keepalives[m.slot].selectContact(state.GetTimeoutCount(), now, bindingTime)
+	if selected.Gateway == l.gateway && l.findGateway(state.GetNextGatewayIndex()) != l.gateway {
+		keepalive := getKeepalives(m.Epoch)[m.Slot].selectContact(state.GetTimeoutCount(), now, bindingTime)
 		if keepalive.isOpen(now, bindingTime) {
-			return keepalive.path, true
+			return keepalive.Path, true
 		}
 	}
-	if selected.gateway != l.node.Node && !l.mesh.findDownlinkPeer(selected.gateway).IsReachable() {
-		for _, keepalive := range []contact{m.epoch.keepalives[m.slot].primary, m.epoch.keepalives[m.slot].alternate} {
-			if keepalive.gateway == l.node.Node && keepalive.isOpen(now, bindingTime) {
-				return keepalive.path, true
+	if selected.Gateway != l.node.Node && !l.mesh.FindDownlinkPeer(selected.Gateway).IsReachable() {
+		for _, keepalive := range []contact{getKeepalives(m.Epoch)[m.Slot].primary,
+			getKeepalives(m.Epoch)[m.Slot].alternate} {
+			if keepalive.Gateway == l.node.Node && keepalive.isOpen(now, bindingTime) {
+				return keepalive.Path, true
 			}
 		}
 	}
-	return selected.path, true
+	return selected.Path, true
 }

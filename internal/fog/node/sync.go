@@ -4,12 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"fogsum.example/fogsum/internal/crypto/keys"
-	"fogsum.example/fogsum/internal/fog/centerclient"
+	"fogsum.example/fogsum/internal/fog/gateway"
 	"fogsum.example/fogsum/internal/fog/link"
-	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/fog/metersync"
+	"fogsum.example/fogsum/internal/fog/replica"
 	"fogsum.example/fogsum/internal/protocol/rostersync"
-	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
@@ -24,148 +23,63 @@ type setup struct {
 }
 
 // queueSyncReply answers a sync request when the link is idle, or sooner if a total waits for the meter.
-func (l *leader) queueSyncReply(u uplink) Disposition {
-	u.body = slices.Clone(u.body)
-	l.announceLateKeys(u.meter)
-	state := u.getState()
+func (l *leader) queueSyncReply(u gateway.Uplink) gateway.Disposition {
+	u.Body = slices.Clone(u.Body)
+	l.announceLateKeys(u.Meter)
+	state := getState(u.Meter)
 	state.CancelExchange()
 	queue := &state.GetCollector().Setup
-	if servedAt, found := l.setup.servedAt[u.getID()]; found && l.node.timer.Now < servedAt+l.timing.MaxBackoff() ||
-		l.isAwaited(u.meter) {
+	if servedAt, found := l.setup.servedAt[u.GetID()]; found && l.mesh.Timer.Now < servedAt+l.timing.MaxBackoff() ||
+		l.isAwaited(u.Meter) {
 		queue = &state.GetCollector().UrgentSetup
 	}
 	setQueued := func(isQueued bool) {
-		for alias := range u.iterateAliases {
-			alias.getState().SetSyncReplyQueued(isQueued)
+		for alias := range u.IterateAliases {
+			getState(alias).SetSyncReplyQueued(isQueued)
 		}
 	}
 	setQueued(true)
 	serve := func() {
 		setQueued(false)
-		if rostersync.IsManifestRequest(u.body) {
-			for alias := range u.iterateAliases {
-				alias.getState().HandleManifestRequest(!u.group.canConfirmRoster())
+		if rostersync.IsManifestRequest(u.Body) {
+			for alias := range u.IterateAliases {
+				getState(alias).HandleManifestRequest(!u.Neighborhood.CanConfirmRoster())
 			}
 		}
-		u.group.serveRoster(u, func(header wire.Header, body []byte) {
-			u.send(u.from, header, body)
+		metersync.Serve(u, func(header wire.Header, body []byte) {
+			l.node.gateway.Send(u.Meter, u.From, header, body)
 			state.AddOneWay(wire.Overhead + len(body))
-			state.AwaitSetup(u.isInFirstSetup)
-			l.setup.servedAt[u.getID()] = l.node.timer.Now
+			state.AwaitSetup(func() bool { return isInFirstSetup(u.Meter) })
+			l.setup.servedAt[u.GetID()] = l.mesh.Timer.Now
 		})
 	}
 	// A meter without a slot cannot announce its address, and echoes to the old one may be keeping the window closed.
-	if state.GetCollector().IsSilent() && !l.isStoredAddress(u.meter, u.from.address) {
+	if state.GetCollector().IsSilent() && !l.isStoredAddress(u.Meter, u.From.Address) {
 		state.Reply(0, serve)
 	} else {
-		queue.Add(string(u.body), serve)
+		queue.Add(string(u.Body), serve)
 	}
-	return Accepted
+	return gateway.Accepted
 }
 
 // isInFirstSetup reports whether m has yet to upload its key for the second epoch, which ends its first sync.
-func (m meter) isInFirstSetup() bool {
-	return m.group.config.syncServer.FindNextKeyEpoch(m.epoch.roster.Members[m.slot].Key) == 2
+func isInFirstSetup(m replica.Meter) bool {
+	return m.Neighborhood.Config.SyncServer.FindNextKeyEpoch(m.Epoch.Roster.Members[m.Slot].Key) == 2
 }
 
 // isAwaited reports whether a total may wait for m. In the first epoch, whose key setup must not delay
 // other neighborhoods, most of its reports must have arrived.
-func (l *leader) isAwaited(m meter) bool {
-	key := m.epoch.roster.Members[m.slot].Key
-	if e := m.group.config.findEpochInForce(l.openInterval - 1); e != nil && e.roster.Epoch > 1 &&
-		len(e.served.Totals) > 0 && !e.served.Totals[0].GetReported().Contains(e.findSlot(key)) {
+func (l *leader) isAwaited(m replica.Meter) bool {
+	key := m.Epoch.Roster.Members[m.Slot].Key
+	if e := m.Neighborhood.Config.FindEpochInForce(l.openInterval - 1); e != nil && e.Roster.Epoch > 1 &&
+		len(getServed(e).Totals) > 0 && !getServed(e).Totals[0].GetReported().Contains(e.FindSlot(key)) {
 		return true
 	}
 	return slices.ContainsFunc(l.totals[:l.currentCount], func(t *total) bool {
-		if t.group != m.group || t.recovery == nil && 2*t.CountMissing() > len(t.epoch.roster.Members) {
+		if t.group != m.Neighborhood || t.recovery == nil && 2*t.CountMissing() > len(t.epoch.Roster.Members) {
 			return false
 		}
-		slot := t.epoch.findSlot(key)
-		return !t.GetReported().Contains(slot) || t.recovery != nil && slices.Contains(t.epoch.roster.Committee, slot)
-	})
-}
-
-// serveRoster passes the reply to a sync request to send, now or after a call to the center.
-func (g *group) serveRoster(u uplink, send func(wire.Header, []byte)) Disposition {
-	key, config := u.epoch.roster.Members[u.slot].Key, g.config
-	e, slot := config.findMeter(key)
-	if e == nil {
-		return UnknownMeter
-	}
-	send = g.storeCapabilities(u, send)
-	if rostersync.GetUploadedKey(u.body) != nil {
-		g.uploadEpochKey(u, send)
-		return Accepted
-	}
-	if g.needsLookup(key, u.body) {
-		u.body = slices.Clone(u.body)
-		g.request(centerclient.Key{Kind: centerclient.LocateMeter, Subject: uint32(slot)}, func() *rpc.Operation {
-			return &rpc.Operation{Kind: &rpc.Operation_LocateMeter{LocateMeter: &rpc.LocateMeter{MeterKey: key[:]}}}
-		}, func(result *rpc.Result) {
-			config.locatedUntil[key] = g.node.timer.Now + g.mesh.timing.Interval/2
-			config.syncServer.SetForward(key, result.Route)
-			g.serveRoster(u, send)
-		})
-		return Unavailable
-	}
-	reply, err := g.respondToSync(key, u.body)
-	if err != nil {
-		return Malformed
-	}
-	u.header.Type = wire.TypeSyncReply
-	send(u.header, reply)
-	return Accepted
-}
-
-// needsLookup reports whether the reply to body must wait until the center has said where else the meter is enrolled.
-func (g *group) needsLookup(key keys.Public, body []byte) bool {
-	expiry, isLocated := g.config.locatedUntil[key]
-	isManifest := rostersync.IsManifestRequest(body)
-	if g.node.center.IsUnreachable() {
-		// A manifest that lacks a forward route would make the meter drop readings. No other reply can.
-		return !isLocated && isManifest && g.canConfirmRoster() && g.mayBeEnrolledElsewhere(key)
-	}
-	return (!isLocated || isManifest && g.node.timer.Now >= expiry) && g.mayBeEnrolledElsewhere(key)
-}
-
-// respondToSync withholds a manifest that may be outdated, so that the meter asks the next replica.
-func (g *group) respondToSync(key keys.Public, body []byte) ([]byte, error) {
-	if rostersync.IsManifestRequest(body) && !g.canConfirmRoster() {
-		return rostersync.MakeEmptyReply(body), nil
-	}
-	if rostersync.IsTimeRequest(body) {
-		return g.makeTimeReply(body), nil
-	}
-	return g.config.syncServer.Respond(key, body)
-}
-
-// makeTimeReply adds the meters' time if its sample is complete and recent. While the first samples of a new leader
-// contradict the center's time, the reply is empty, so that the meter asks again.
-func (g *group) makeTimeReply(body []byte) []byte {
-	now := g.node.timer.Now
-	times := rostersync.Times{Center: g.node.center.GetOrigin().Add(now)}
-	if l := g.mesh.leader; l != nil {
-		clock := &l.collection.Clock
-		switch median, found := clock.GetTime(now); {
-		case clock.HasAllSamplesSince(now - l.timing.Interval):
-			times.Meters = median
-		case found && !clock.HasAllSamples() && now < l.since+l.timing.Deadline &&
-			median.Sub(times.Center).Abs() > l.getClockTolerance():
-			return rostersync.MakeEmptyReply(body)
-		}
-	}
-	return rostersync.MakeTimeReply(body, times)
-}
-
-// mayBeEnrolledElsewhere reports whether the meter with key lacks an enrollment for any interval of the epochs of g,
-// or may keep readings from the time of an epoch that the center has dropped.
-func (g *group) mayBeEnrolledElsewhere(key keys.Public) bool {
-	first, openInterval := g.config.epochs[0].roster, g.mesh.timing.IntervalAt(g.node.center.GetTime())
-	if first.Epoch > 1 && openInterval < first.FirstInterval+deployment.RetainedIntervals {
-		return true
-	}
-	return slices.ContainsFunc(g.config.epochs, func(e *epoch) bool {
-		slot := e.findSlot(key)
-		return slot < 0 || e.roster.Members[slot].Until != 0 || e.roster.Members[slot].From > e.roster.FirstInterval
+		slot := t.epoch.FindSlot(key)
+		return !t.GetReported().Contains(slot) || t.recovery != nil && slices.Contains(t.epoch.Roster.Committee, slot)
 	})
 }

@@ -14,24 +14,24 @@ import (
 
 // compareTotals orders totals by priority: the newest interval first.
 func compareTotals(a, b *total) int {
-	return cmp.Or(cmp.Compare(b.interval, a.interval), cmp.Compare(a.group.neighborhood, b.group.neighborhood))
+	return cmp.Or(cmp.Compare(b.interval, a.interval), cmp.Compare(a.group.Number, b.group.Number))
 }
 
 // refreshTotals applies the changes since its last call.
 func (l *leader) refreshTotals() {
 	switch {
-	case l.areTotalsStale:
+	case l.term.IsStale:
 		l.updateTotals()
-	case len(l.changedGroups) > 0:
+	case len(l.term.Changed) > 0:
 		l.updateChangedTotals()
 	}
-	l.changedGroups = nil
+	l.term.Changed = nil
 }
 
-// updateChangedTotals is updateTotals for l.changedGroups alone.
+// updateChangedTotals is updateTotals for l.term.Changed alone.
 func (l *leader) updateChangedTotals() {
 	for _, s := range l.epochs {
-		if slices.Contains(l.changedGroups, s.group) {
+		if slices.Contains(l.term.Changed, s.group) {
 			previous := s.totals
 			active := l.updateEpochTotals(s)
 			for interval, t := range previous {
@@ -63,11 +63,11 @@ func (l *leader) deleteTotal(t *total) {
 
 // updateTotals lists the totals to work on.
 func (l *leader) updateTotals() {
-	l.totals, l.epochs, l.areTotalsStale = nil, nil, false
+	l.totals, l.epochs, l.term.IsStale = nil, nil, false
 	var epochs []*collection.Epoch
-	for _, g := range l.mesh.groups {
-		if g.config != nil {
-			for _, e := range g.config.epochs {
+	for _, g := range l.mesh.Neighborhoods {
+		if g.Config != nil {
+			for _, e := range g.Config.Epochs {
 				l.epochs = append(l.epochs, l.serveEpoch(g, e))
 			}
 		}
@@ -87,14 +87,14 @@ func (l *leader) updateTotals() {
 		l.collection.InheritTotals(l.predecessor, l.predecessorAt)
 		l.predecessor = nil
 	}
-	maps.DeleteFunc(l.acks.outcomes, func(_ totalID, o outcome) bool { return l.node.timer.Now >= o.expiresAt })
+	maps.DeleteFunc(l.acks.outcomes, func(_ totalID, o outcome) bool { return l.mesh.Timer.Now >= o.expiresAt })
 }
 
 // updateEpochTotals returns the totals of s that are not suspended.
 func (l *leader) updateEpochTotals(s *servedEpoch) (active []*total) {
 	g, previous := s.group, s.totals
 	for _, old := range s.Totals {
-		if g.state.IsSettled(old.Interval) {
+		if g.State.IsSettled(old.Interval) {
 			s.RecordCompletion(old.Interval)
 			s.announce(old.Interval, old.GetReported())
 		}
@@ -102,12 +102,12 @@ func (l *leader) updateEpochTotals(s *servedEpoch) (active []*total) {
 	s.Totals, s.totals = nil, make(map[uint32]*total, len(previous))
 	for interval := range l.iterateUnsettled(s) {
 		t := previous[interval]
-		if t == nil || !t.epoch.hasSameMeters(s.epoch, interval) || t.HasClockSteppedBack() ||
+		if t == nil || !t.epoch.HasSameMeters(s.epoch, interval) || t.HasClockSteppedBack() ||
 			t.volatile != nil && t.GetState() <= collection.Suspended && l.collection.IsBacklog(interval) {
 			t = l.newTotal(s, interval)
 		}
 		t.epoch, s.totals[interval], s.Totals = s.epoch, t, append(s.Totals, t.Total)
-		if g.state.IsFrozen(interval) {
+		if g.State.IsFrozen(interval) {
 			t.Freeze()
 		}
 		if l.addStoredReports(t); t.GetState() != collection.Suspended {
@@ -135,12 +135,12 @@ func (l *leader) countCurrentTotals() {
 // iterateUnsettled yields the closed intervals of s without an outcome, newest first.
 func (l *leader) iterateUnsettled(s *servedEpoch) iter.Seq[uint32] {
 	return func(yield func(uint32) bool) {
-		g, r := s.group, s.epoch.roster
+		g, r := s.group, s.epoch.Roster
 		// As a follower, this node has learned of outcomes only from its leader.
 		oldest := max(g.GetSettledBefore(), r.FirstInterval,
 			l.openInterval-min(l.openInterval, deployment.RetainedIntervals))
 		for end := l.getCollectionEnd(g); end > oldest && !r.IsClosing(); end-- {
-			if g.config.findEpochInForce(end-1) == s.epoch && !g.state.IsSettled(end-1) && !yield(end-1) {
+			if g.Config.FindEpochInForce(end-1) == s.epoch && !g.State.IsSettled(end-1) && !yield(end-1) {
 				return
 			}
 		}

@@ -13,6 +13,8 @@ import (
 	"fogsum.example/fogsum/internal/fog/centerclient"
 	"fogsum.example/fogsum/internal/fog/collection"
 	"fogsum.example/fogsum/internal/fog/diagnosis"
+	"fogsum.example/fogsum/internal/fog/replica"
+	"fogsum.example/fogsum/internal/fog/rostercache"
 	"fogsum.example/fogsum/internal/fog/store"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/slotset"
@@ -25,8 +27,8 @@ type totalID struct {
 // total is one neighborhood and interval without a final outcome.
 type total struct {
 	*collection.Total
-	group    *group
-	epoch    *epoch
+	group    *replica.Neighborhood
+	epoch    *rostercache.Epoch
 	interval uint32
 	// aggregator has combined exactly the reports of Total. It is nil while the total is
 	// backlog and below its floor.
@@ -46,23 +48,23 @@ type total struct {
 	recovery *activeRecovery
 }
 
-func (t *total) getMeter(slot int) meter { return meter{t.group, t.epoch, slot} }
+func (t *total) getMeter(slot int) replica.Meter { return t.group.GetMeter(t.epoch, slot) }
 
 func (t *total) isRecovering() bool { return t.recovery != nil }
 
 func (t *total) getReports() *store.Table {
-	return cmp.Or(t.volatile, t.group.Records).Table(t.epoch.served.getReportKey(t.interval))
+	return cmp.Or(t.volatile, t.group.Records).Table(t.epoch.GetReportKey(t.interval))
 }
 
 func (l *leader) newTotal(s *servedEpoch, interval uint32) *total {
-	r := s.epoch.roster
+	r := s.epoch.Roster
 	enrolled := r.Enrolled(interval)
 	t := &total{
 		Total: s.NewTotal(interval, enrolled, r.Limits.CountRequired(enrolled.Count())),
 		group: s.group, epoch: s.epoch, interval: interval,
 	}
 	if !l.collection.IsBacklog(interval) {
-		t.aggregator = s.epoch.scheme.NewAggregator()
+		t.aggregator = s.epoch.Scheme.NewAggregator()
 	}
 	return t
 }
@@ -82,13 +84,13 @@ func (s *servedEpoch) reserveMemory(t *total, interval uint32) bool {
 
 // storeVolatileReports moves the reports of t to the store once a merge has created their table there.
 func (t *total) storeVolatileReports() {
-	key := t.epoch.served.getReportKey(t.interval)
+	key := t.epoch.GetReportKey(t.interval)
 	if t.volatile == nil || t.group.Records.Table(key) == nil {
 		return
 	}
 	reports := t.volatile.Table(key)
 	for slot := range reports.Slots().All() {
-		t.group.storeRecord(store.Record{TableKey: key, Slot: slot, Value: reports.Get(slot)})
+		t.group.StoreRecord(store.Record{TableKey: key, Slot: slot, Value: reports.Get(slot)})
 	}
 	t.volatile, t.examinedCount = nil, 0
 }
@@ -110,11 +112,11 @@ func (l *leader) advanceTotals() {
 // startScan reports whether to advance totalCount totals in this step, and then sets scannedAt. If each step
 // visited a long list, a backlog would slow the steps that drain it.
 func (l *leader) startScan(scannedAt *time.Duration, totalCount int) bool {
-	if dueAt := *scannedAt + time.Duration(totalCount-maxStepTotals)*scanDelayPerTotal; l.node.timer.Now < dueAt {
-		l.node.timer.WakeBy(dueAt)
+	if dueAt := *scannedAt + time.Duration(totalCount-maxStepTotals)*scanDelayPerTotal; l.mesh.Timer.Now < dueAt {
+		l.mesh.Timer.WakeBy(dueAt)
 		return false
 	}
-	*scannedAt = l.node.timer.Now
+	*scannedAt = l.mesh.Timer.Now
 	return true
 }
 
@@ -122,31 +124,31 @@ func (l *leader) advanceTotal(t *total) {
 	n, g := l.node, t.group
 	l.addStoredReports(t)
 	if !l.collection.IsOverdue(t.interval) {
-		n.timer.WakeBy(t.GetCloseTime() + l.timing.Deadline)
+		n.host.Timer.WakeBy(t.GetCloseTime() + l.timing.Deadline)
 	} else {
 		// The center may settle it without this node, as expired or from another replica's result.
-		g.refreshState(l.timing.MaxBackoff())
+		g.RefreshState(l.timing.MaxBackoff())
 		if !t.isDelayAnnounced && !l.collection.IsOverdue(t.interval+1) {
 			t.isDelayAnnounced = true
-			t.epoch.served.announce(t.interval, t.GetReported())
+			getServed(t.epoch).announce(t.interval, t.GetReported())
 		}
 	}
 	if t.GetState() == collection.Frozen {
 		l.advanceRecovery(t)
 		return
 	}
-	if mergeAt := g.GetMergeTime(); mergeAt > n.timer.Now {
-		n.timer.WakeBy(mergeAt)
+	if mergeAt := g.GetMergeTime(); mergeAt > n.host.Timer.Now {
+		n.host.Timer.WakeBy(mergeAt)
 		return
 	}
 	if t.aggregator == nil && t.MeetsFloor() {
 		l.aggregateAgain(t)
 	}
-	n.timer.WakeBy(t.Advance())
+	n.host.Timer.WakeBy(t.Advance())
 	switch {
 	case t.GetState() == collection.Suspended:
 		t.aggregator = nil
-	case !g.hasCurrentConfig() || !l.hasCurrentDiagnoses(g):
+	case !g.HasCurrentConfig() || !l.hasCurrentDiagnoses(g):
 	case t.NeedsCount():
 		l.proposeCount(t, nil)
 	case t.GetState() == collection.Sealed && !l.awaitsTests(t):
@@ -162,7 +164,7 @@ func (l *leader) advanceTotal(t *total) {
 // addStoredReports adds the reports that were stored before t was opened, or that another replica has supplied.
 func (l *leader) addStoredReports(t *total) {
 	t.storeVolatileReports()
-	count := t.getReports().Count() + t.group.getOffsets(t.epoch).Count()
+	count := t.getReports().Count() + t.group.GetTable(t.epoch.GetTableKey(store.KindOffsets)).Count()
 	if t.examinedCount == count {
 		return
 	}
@@ -182,10 +184,10 @@ func (l *leader) addStoredReports(t *total) {
 // iterateStoredReports yields the reports for t of the enrolled meters whose key setup is complete.
 func (l *leader) iterateStoredReports(t *total) iter.Seq[diagnosis.Report] {
 	return func(yield func(diagnosis.Report) bool) {
-		reports, r := t.getReports(), t.epoch.roster
+		reports, r := t.getReports(), t.epoch.Roster
 		for slot := range reports.Slots().All() {
-			offsets := l.getOffsets(t.getMeter(slot))
-			if r.IsEnrolled(slot, t.interval) && r.CanReport(slot) && len(offsets) == t.epoch.sizes.Offsets &&
+			offsets := t.getMeter(slot).GetOffsets()
+			if r.IsEnrolled(slot, t.interval) && r.CanReport(slot) && len(offsets) == t.epoch.Sizes.Offsets &&
 				!yield(diagnosis.Report{
 					Slot: slot, Interval: t.interval, Payload: reports.Get(slot), Offsets: offsets,
 				}) {
@@ -197,13 +199,13 @@ func (l *leader) iterateStoredReports(t *total) iter.Seq[diagnosis.Report] {
 
 // proposeCount tells the center that t is below its floor without the slots of omitted, which decides nothing.
 func (l *leader) proposeCount(t *total, omitted slotset.Set) {
-	if t.group.operations.Count() >= maxBacklogTotals && l.collection.IsBacklog(t.interval) {
+	if t.group.CountOperations() >= maxBacklogTotals && l.collection.IsBacklog(t.interval) {
 		return
 	}
 	reported := t.GetReported().Subtract(omitted)
-	t.group.request(t.group.makeTotalKey(centerclient.Count, t.interval), func() *rpc.Operation {
+	t.group.Request(l.makeTotalKey(centerclient.Count, t.interval), func() *rpc.Operation {
 		return &rpc.Operation{Kind: &rpc.Operation_Count{Count: &rpc.Count{
-			Fence: l.fence, Interval: t.interval, Epoch: uint32(t.epoch.roster.Epoch), Reported: reported,
+			Fence: l.term.Fence, Interval: t.interval, Epoch: uint32(t.epoch.Roster.Epoch), Reported: reported,
 		}}}
 	}, func(result *rpc.Result) {
 		if result.Code == rpc.Code_CODE_OK {
@@ -214,19 +216,19 @@ func (l *leader) proposeCount(t *total, omitted slotset.Set) {
 
 // proposeFreeze asks the center to freeze t. A repeated proposal may include more reports, and either may win.
 func (l *leader) proposeFreeze(t *total) {
-	t.group.request(t.group.makeTotalKey(centerclient.Freeze, t.interval), func() *rpc.Operation {
+	t.group.Request(l.makeTotalKey(centerclient.Freeze, t.interval), func() *rpc.Operation {
 		return &rpc.Operation{Kind: &rpc.Operation_Freeze{Freeze: &rpc.Freeze{
-			Fence: l.fence, Interval: t.interval, Epoch: uint32(t.epoch.roster.Epoch),
+			Fence: l.term.Fence, Interval: t.interval, Epoch: uint32(t.epoch.Roster.Epoch),
 			Included: slices.Clone(t.GetReported()), Aggregate: t.aggregator.Bytes(),
 		}}}
 	}, func(result *rpc.Result) { l.applyFrozen(t, result.Frozen) })
 }
 
-func (g *group) requestFrozen(interval uint32, handle func(*rpc.Result)) {
-	if g.operations.Count() >= 2*maxBacklogTotals {
+func (l *leader) requestFrozen(g *replica.Neighborhood, interval uint32, handle func(*rpc.Result)) {
+	if g.CountOperations() >= 2*maxBacklogTotals {
 		return
 	}
-	g.request(g.makeTotalKey(centerclient.GetFrozen, interval), func() *rpc.Operation {
+	g.Request(l.makeTotalKey(centerclient.GetFrozen, interval), func() *rpc.Operation {
 		return &rpc.Operation{Kind: &rpc.Operation_GetFrozen{GetFrozen: &rpc.GetFrozen{Interval: interval}}}
 	}, handle)
 }
@@ -235,6 +237,6 @@ func (g *group) requestFrozen(interval uint32, handle func(*rpc.Result)) {
 func (l *leader) applyFrozen(t *total, frozen *rpc.Frozen) {
 	if t.recovery == nil && len(frozen.GetAggregate()) > 0 {
 		t.recovery = l.newRecovery(t, frozen)
-		t.group.storeFrozenSet(frozen)
+		t.group.StoreFrozenSet(frozen)
 	}
 }

@@ -23,6 +23,4 @@ const (
 	// unbatchedReportCount is the number of last reports of an interval that are
 	// handled as they arrive, so that batching does not delay the seal.
 	unbatchedReportCount = 8
-	// linkKeyBatchSize is the number of key agreements between two Steps.
-	linkKeyBatchSize = 64
 )

@@ -8,6 +8,7 @@ import (
 	"bytes"
 	"time"
 
+	"fogsum.example/fogsum/internal/fog/gateway"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 	"fogsum.example/fogsum/internal/protocol/wire"
@@ -31,7 +32,7 @@ type verification struct {
 
 // verifyReports reports whether t may be given up. It restarts the recovery if a meter has corrected a report.
 func (l *leader) verifyReports(t *total) (isConclusive bool) {
-	r, now := t.recovery, l.node.timer.Now
+	r, now := t.recovery, l.mesh.Timer.Now
 	if r.verification == nil {
 		r.verification = &verification{
 			unverified: r.included.Subtract(t.directSlots), roundCount: 1, corrections: map[int][]byte{},
@@ -46,10 +47,10 @@ func (l *leader) verifyReports(t *total) (isConclusive bool) {
 		v.asked, v.roundCount, v.expiresAt = nil, v.roundCount+1, now+l.collection.GetTimeout()
 	}
 	if v.unverified.Count() > 0 && v.roundCount <= maxVerificationRoundCount && now < v.endAt {
-		l.node.timer.WakeBy(v.endAt)
+		l.mesh.Timer.WakeBy(v.endAt)
 		return false
 	}
-	v.suppliers = t.group.ListSuppliers(t.epoch.served.getReportKey(t.interval), v.unverified)
+	v.suppliers = t.group.ListSuppliers(t.epoch.GetReportKey(t.interval), v.unverified)
 	v.isFinished, v.unverified = true, nil
 	return len(v.corrections) == 0 || !l.correctAggregate(t)
 }
@@ -62,41 +63,41 @@ func (l *leader) requestVerifications(t *total) {
 	}
 	for slot := range v.unverified.Subtract(v.asked).All() {
 		m := t.getMeter(slot)
-		state := m.getState()
+		state := getState(m)
 		if !state.IsCutOff() {
 			if !state.GetCollector().IsOpen() {
 				continue
 			}
 			request := wire.ReportRequest{
-				Sequence: state.StartExchange(wire.Overhead+wire.ReportRequestSize, wire.Overhead+t.epoch.sizes.Report),
-				Interval: t.interval, Generation: t.group.getGeneration(t.interval), OwnCount: 1,
+				Sequence: state.StartExchange(wire.Overhead+wire.ReportRequestSize, wire.Overhead+t.epoch.Sizes.Report),
+				Interval: t.interval, Generation: t.group.GetGeneration(t.interval), OwnCount: 1,
 			}
-			to := path{l.selectPath(m).address, l.node.Node}
-			m.send(to, m.makeHeader(wire.TypeReportRequest), request.Append(nil))
+			to := gateway.Path{Address: l.selectPath(m).Address, Gateway: l.node.Node}
+			l.node.gateway.Send(m, to, m.MakeHeader(wire.TypeReportRequest), request.Append(nil))
 		}
 		v.asked.Add(slot)
 		v.expiresAt = max(v.expiresAt, state.GetExpiry())
 	}
-	if v.expiresAt > l.node.timer.Now {
-		l.node.timer.WakeBy(v.expiresAt)
+	if v.expiresAt > l.mesh.Timer.Now {
+		l.mesh.Timer.WakeBy(v.expiresAt)
 	}
 }
 
 // handleVerification reports whether answer is the first to a request of requestVerifications.
-func (l *leader) handleVerification(u uplink, answer *wire.Answer) (isFresh bool) {
-	r, _ := l.findRecovery(u.meter, answer.Interval)
-	if r == nil || r.verification == nil || u.from.gateway != l.node.Node ||
-		!u.getState().FinishExchange(answer.Sequence) {
+func (l *leader) handleVerification(u gateway.Uplink, answer *wire.Answer) (isFresh bool) {
+	r, _ := l.findRecovery(u.Meter, answer.Interval)
+	if r == nil || r.verification == nil || u.From.Gateway != l.node.Node ||
+		!getState(u.Meter).FinishExchange(answer.Sequence) {
 		return false
 	}
-	v, stored := r.verification, l.findTotal(u.meter, answer.Interval).getReports().Get(u.slot)
-	if !v.unverified.Contains(u.slot) {
+	v, stored := r.verification, l.findTotal(u.Meter, answer.Interval).getReports().Get(u.Slot)
+	if !v.unverified.Contains(u.Slot) {
 		return true
 	}
-	v.unverified.Remove(u.slot)
+	v.unverified.Remove(u.Slot)
 	for _, report := range answer.Reports {
 		if report.Interval == answer.Interval && !bytes.Equal(report.Payload, stored) {
-			v.corrections[u.slot] = bytes.Clone(report.Payload)
+			v.corrections[u.Slot] = bytes.Clone(report.Payload)
 		}
 	}
 	return true
@@ -104,22 +105,22 @@ func (l *leader) handleVerification(u uplink, answer *wire.Answer) (isFresh bool
 
 // correctAggregate reports whether it has given the recovery of t the aggregate with the corrected reports.
 func (l *leader) correctAggregate(t *total) bool {
-	r, aggregator, d := t.recovery, t.epoch.scheme.NewAggregator(), l.findDiagnosis(t.group, t.epoch)
+	r, aggregator, d := t.recovery, t.epoch.Scheme.NewAggregator(), l.findDiagnosis(t.group, t.epoch)
 	for slot := range r.included.All() {
 		payload := t.getReports().Get(slot)
 		if corrected := r.verification.corrections[slot]; corrected != nil {
 			if payload != nil {
-				t.group.logger.Warn("a report from another replica differs from that of its meter",
-					"interval", t.interval, "meter", t.epoch.roster.Members[slot].ID)
+				t.group.Logger.Warn("a report from another replica differs from that of its meter",
+					"interval", t.interval, "meter", t.epoch.Roster.Members[slot].ID)
 			}
 			payload = corrected
 		}
-		offsets, _ := d.selectOffsets(slot, t.interval, l.getOffsets(t.getMeter(slot)))
+		offsets, _ := d.selectOffsets(slot, t.interval, t.getMeter(slot).GetOffsets())
 		if aggregator.Add(payload, offsets) != nil {
 			return false
 		}
 	}
 	r.ReplaceAggregate(aggregator.Bytes())
-	l.node.timer.WakeBy(l.node.timer.Now)
+	l.mesh.Timer.WakeBy(l.mesh.Timer.Now)
 	return true
 }

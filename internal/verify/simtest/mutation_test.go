@@ -34,8 +34,8 @@ var mutations = []mutation{
 	},
 	{
 		"ack_an_excluded_report", "fog/node/acks.go",
-		"status.ForSlot(included, m.slot)",
-		"status.ForSlot(slices.Repeat(slotset.Set{0xff}, len(included)), m.slot)",
+		"status.ForSlot(included, m.Slot)",
+		"status.ForSlot(slices.Repeat(slotset.Set{0xff}, len(included)), m.Slot)",
 		DurableAcks,
 	},
 	{
@@ -113,13 +113,13 @@ var mutations = []mutation{
 	{
 		"ignore_one_meter", "fog/node/ingest.go",
 		"case l.isTooEarly(report.Interval) ||",
-		"case m.slot == 9 || l.isTooEarly(report.Interval) ||",
+		"case m.Slot == 9 || l.isTooEarly(report.Interval) ||",
 		Inclusion,
 	},
 	{
-		"never_replace_a_leader", "fog/node/mesh.go",
-		"func (m *mesh) monitorLeader() {",
-		"func (m *mesh) monitorLeader() { if m.state.Fence > 0 { return }",
+		"never_replace_a_leader", "fog/leadership/follower.go",
+		"func (f *Follower) Advance() {",
+		"func (f *Follower) Advance() { if f.mesh.State.Fence > 0 { return }",
 		Freshness,
 	},
 	{
