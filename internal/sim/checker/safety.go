@@ -82,7 +82,7 @@ func checkSafety(directory string, topology *record.Topology) ([]record.Result, 
 		if err != nil {
 			return err
 		}
-		return state.addReading(line)
+		return state.addReading(&state.totals[line.Interval], line)
 	}); err != nil {
 		return nil, err
 	}
@@ -91,7 +91,7 @@ func checkSafety(directory string, topology *record.Topology) ([]record.Result, 
 		if err != nil {
 			return err
 		}
-		return state.addObservation(line)
+		return state.addObservation(&state.totals[line.Interval], line)
 	}); err != nil {
 		return nil, err
 	}
@@ -115,6 +115,25 @@ func checkSafety(directory string, topology *record.Topology) ([]record.Result, 
 	return results, nil
 }
 
+// CheckTotal is the part of Check that needs only one total: its readings, its final outcome, the number of its enrolled
+// meters and the time of its cutoff. A simulator can call it as soon as the total is final.
+func CheckTotal(
+	readings []record.Reading, outcome record.Total, enrolledCount int, cutoffMs int64,
+) (record.Result, error) {
+	state := neighborhoodState{
+		Neighborhood: record.Neighborhood{MeterCount: enrolledCount}, meterIndexes: map[string]int32{},
+	}
+	total := &totalState{result: record.Result{Neighborhood: outcome.Neighborhood, Interval: outcome.Interval}}
+	for index := range readings {
+		if err := state.addReading(total, &readings[index]); err != nil {
+			return record.Result{}, err
+		}
+	}
+	err := state.addObservation(total, &outcome)
+	total.measureArrivals(enrolledCount, cutoffMs)
+	return total.result, err
+}
+
 func (n *neighborhoodState) internMeter(id string) int32 {
 	index, known := n.meterIndexes[id]
 	if !known {
@@ -125,8 +144,8 @@ func (n *neighborhoodState) internMeter(id string) int32 {
 	return index
 }
 
-func (n *neighborhoodState) addReading(line *record.Reading) error {
-	total, index := &n.totals[line.Interval], int(n.internMeter(line.Meter))
+func (n *neighborhoodState) addReading(total *totalState, line *record.Reading) error {
+	index := int(n.internMeter(line.Meter))
 	if missing := index + 1 - len(total.readings); missing > 0 {
 		total.readings = append(total.readings, make([]reading, missing)...)
 	}
@@ -141,8 +160,7 @@ func (n *neighborhoodState) addReading(line *record.Reading) error {
 	return nil
 }
 
-func (n *neighborhoodState) addObservation(line *record.Total) error {
-	total := &n.totals[line.Interval]
+func (n *neighborhoodState) addObservation(total *totalState, line *record.Total) error {
 	result := &total.result
 	switch {
 	case !slices.Contains([]string{record.StatusPublished, record.StatusWithheld, record.StatusPending}, line.Status):

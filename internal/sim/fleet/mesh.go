@@ -13,12 +13,10 @@ import (
 // collector is a link and its meters, which belong to one shard. On a multi-hop mesh that is a
 // border router. Any other mesh has one for each of its shards, and they share a channel.
 type collector struct {
-	*radio.Link
+	*radio.Collector[*simulatedMeter]
 	meshNumber int
 	shard      *shard
-	// meters is indexed by their number on the link.
-	meters  []*simulatedMeter
-	airtime airtimeCounter
+	airtime    airtimeCounter
 }
 
 // countCollectors returns the number of shards that the collectors of one mesh need. The fog
@@ -62,33 +60,33 @@ func (f *Fleet) placeMeters() {
 
 // createCollectors gives a mesh one collector in each shard that has some of its meters.
 func (f *Fleet) createCollectors(meshNumber int, meters []*simulatedMeter) {
-	channel, collectors := &radio.Channel{}, map[*shard]*collector{}
+	var shards []*shard
+	channel, metersByShard := &radio.Channel{}, map[*shard][]*simulatedMeter{}
 	for _, m := range meters {
-		c := collectors[m.shard]
-		if c == nil {
-			c = &collector{meshNumber: meshNumber, shard: m.shard}
-			seed := uint64(f.Scenario.Seed)<<32 + uint64(meshNumber)<<12 + uint64(len(collectors))
-			collectors[m.shard], m.shard.collectors = c, append(m.shard.collectors, c)
-			m.shard.enqueueCommand(func() { c.createLink(channel, seed) })
+		if metersByShard[m.shard] == nil {
+			shards = append(shards, m.shard)
 		}
-		m.collector, m.linkNumber, c.meters = c, int32(len(c.meters)), append(c.meters, m)
+		metersByShard[m.shard] = append(metersByShard[m.shard], m)
+	}
+	for index, s := range shards {
+		c := &collector{meshNumber: meshNumber, shard: s}
+		for number, m := range metersByShard[s] {
+			m.collector, m.linkNumber = c, int32(number)
+		}
+		s.collectors = append(s.collectors, c)
+		seed := uint64(f.Scenario.Seed)<<32 + uint64(meshNumber)<<12 + uint64(index)
+		s.enqueueCommand(func() { c.createLink(metersByShard[s], channel, seed) })
 	}
 }
 
-func (c *collector) createLink(channel *radio.Channel, seed uint64) {
+func (c *collector) createLink(meters []*simulatedMeter, channel *radio.Channel, seed uint64) {
 	settings := &c.shard.fleet.Scenario.Radio
-	c.Link = radio.NewLink(settings.Config, len(c.meters), &c.shard.radio, seed)
+	c.Collector = radio.NewCollector(settings.Config, meters, &c.shard.radio, seed, func(m *simulatedMeter) {
+		c.shard.scheduleNow(m.tickMachine)
+	})
 	c.Channel = channel
-	c.OnParentChange = func(number int) { c.shard.scheduleNow(c.meters[number].tickMachine) }
 	if settings.CapSetup {
 		c.SetLimited()
-	}
-}
-
-// attachMeter gives a meter that joins later its number on the link.
-func (c *collector) attachMeter(m *simulatedMeter) {
-	if m.linkNumber < 0 {
-		m.linkNumber, c.meters = int32(c.AddMeter()), append(c.meters, m)
 	}
 }
 

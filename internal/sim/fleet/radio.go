@@ -57,9 +57,7 @@ func (s *shard) routeInbound(source netip.AddrPort, datagram []byte) {
 	if err != nil || m == nil {
 		return
 	}
-	m.transmitDatagram(datagram, func(arrive func()) radio.Transmission {
-		return m.collector.SendDown(int(m.linkNumber), source, len(datagram), arrive)
-	}, func() bool {
+	m.transmitDatagram(datagram, radio.NewDownlinkPath(int(m.linkNumber), source), func() bool {
 		return m.scheduleInput(func(_ *meter.Meter, now meter.Time, output *meter.Output) error {
 			return m.receiveFromFog(now, datagram, output)
 		})
@@ -112,9 +110,7 @@ func (m *simulatedMeter) sendDatagram(datagram meter.Datagram) {
 
 func (m *simulatedMeter) sendToFog(datagram meter.Datagram, data []byte) {
 	s := m.shard
-	m.transmitDatagram(data, func(arrive func()) radio.Transmission {
-		return m.collector.SendUp(int(m.linkNumber), datagram.Address, len(data), arrive)
-	}, func() bool {
+	m.transmitDatagram(data, radio.NewUplinkPath(int(m.linkNumber), datagram.Address), func() bool {
 		s.socket.Send(datagram.Address, data)
 		if !s.fleet.isNodeReachable(datagram.Node) {
 			return false
@@ -129,32 +125,27 @@ func (m *simulatedMeter) sendToFog(datagram meter.Datagram, data []byte) {
 }
 
 func (m *simulatedMeter) sendToNeighbor(address netip.AddrPort, data []byte) {
-	number, ok := m.collector.FindNeighbor(address)
-	if !ok {
-		m.shard.fleet.Fail(fmt.Errorf("meter %s sends a link-local datagram to the unknown %s", m.id, address))
+	neighbor, path, err := m.collector.FindNeighborPath(int(m.linkNumber), address)
+	if err != nil {
+		m.shard.fleet.Fail(fmt.Errorf("meter %s: %w", m.id, err))
 		return
 	}
-	neighbor, source := m.collector.meters[number], radio.GetNeighborAddress(int(m.linkNumber))
-	m.transmitDatagram(data, func(arrive func()) radio.Transmission {
-		return m.collector.SendToNeighbor(int(m.linkNumber), number, len(data), arrive)
-	}, func() bool {
+	source := radio.GetNeighborAddress(int(m.linkNumber))
+	m.transmitDatagram(data, path, func() bool {
 		return neighbor.scheduleInput(func(machine *meter.Meter, now meter.Time, output *meter.Output) error {
 			return machine.ReceiveFrom(now, source, data, output)
 		})
 	})
 }
 
-// transmitDatagram sends a datagram to or from m with send, and counts it. deliver is called
+// transmitDatagram sends a datagram to or from m on path, and counts it. deliver is called
 // for each copy that arrives, and returns false if the receiver is down.
-func (m *simulatedMeter) transmitDatagram(
-	datagram []byte, send func(arrive func()) radio.Transmission, deliver func() bool,
-) {
+func (m *simulatedMeter) transmitDatagram(datagram []byte, path radio.Path, deliver func() bool) {
 	m.shard.advanceRadio()
 	class := m.countTraffic(datagram)
-	var sent radio.Transmission
-	sent = send(func() {
-		if deliver() && sent.Airtime > 0 {
-			m.countDelivery(class, datagram, sent.Airtime)
+	sent := m.collector.Send(path, len(datagram), func(airtime time.Duration) {
+		if deliver() && airtime > 0 {
+			m.countDelivery(class, datagram, airtime)
 		}
 	})
 	if sent.Airtime > 0 {

@@ -31,7 +31,9 @@ type setupQueue struct {
 
 func (s *shard) queueStart(m *simulatedMeter, isHolder bool) {
 	s.meters = append(s.meters, m)
-	m.collector.attachMeter(m)
+	if m.linkNumber < 0 {
+		m.linkNumber = int32(m.collector.AttachMeter(m))
+	}
 	if isHolder {
 		s.unstartedHolders = append(s.unstartedHolders, m)
 	} else {

@@ -14,8 +14,8 @@ func GetNeighborAddress(meter int) netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom16(octets), neighborPort)
 }
 
-// FindNeighbor is the inverse of GetNeighborAddress.
-func (l *Link) FindNeighbor(address netip.AddrPort) (meter int, ok bool) {
+// findNeighbor is the inverse of GetNeighborAddress.
+func (l *Link) findNeighbor(address netip.AddrPort) (meter int, ok bool) {
 	octets := address.Addr().As16()
 	meter = int(binary.BigEndian.Uint32(octets[12:]))
 	return meter, meter < l.meterCount && address == GetNeighborAddress(meter)

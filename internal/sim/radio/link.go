@@ -17,8 +17,8 @@ import (
 // Link is the meters of one collector, or of one single channel. They are numbered from 0.
 // It starts without a limit, until SetLimited. It is not safe for concurrent use.
 type Link struct {
-	// OnParentChange is optional, and is called only for a meter that can relay.
-	OnParentChange func(meter int)
+	// onParentChange is optional, and is called only for a meter that can relay.
+	onParentChange func(meter int)
 	// Channel may be replaced by that of another link, on which the rest of the same mesh runs.
 	Channel *Channel
 
@@ -48,8 +48,8 @@ type Transmission struct {
 	IsRefused, IsLost bool
 }
 
-// NewLink returns a link whose random draws follow from seed.
-func NewLink(config Config, meterCount int, clock events.Clock, seed uint64) *Link {
+// newLink returns a link whose random draws follow from seed.
+func newLink(config Config, meterCount int, clock events.Clock, seed uint64) *Link {
 	l := &Link{
 		config: config, clock: clock, random: rand.New(rand.NewPCG(seed, 2)), rateFactor: 1,
 		Channel: &Channel{}, isNonRelay: map[int]bool{}, natBindings: map[int][]natBinding{},
@@ -68,8 +68,8 @@ func NewLink(config Config, meterCount int, clock events.Clock, seed uint64) *Li
 	return l
 }
 
-// AddMeter installs one more meter, and returns its number.
-func (l *Link) AddMeter() int {
+// addMeter installs one more meter, and returns its number.
+func (l *Link) addMeter() int {
 	if l.hops != nil {
 		l.hops.AddMeter()
 	}
@@ -133,14 +133,14 @@ func (l *Link) GetParent(meter int) (parent int, ok bool) {
 }
 
 func (l *Link) notifyParentChange(node int) {
-	if l.OnParentChange != nil && l.CanRelay(node-1) {
-		l.OnParentChange(node - 1)
+	if l.onParentChange != nil && l.CanRelay(node-1) {
+		l.onParentChange(node - 1)
 	}
 }
 
-// SendUp sends size bytes of UDP payload from a meter to server. It calls deliver in a
+// sendUp sends size bytes of UDP payload from a meter to server. It calls deliver in a
 // later event, up to twice.
-func (l *Link) SendUp(meter int, server netip.AddrPort, size int, deliver func()) Transmission {
+func (l *Link) sendUp(meter int, server netip.AddrPort, size int, deliver func()) Transmission {
 	if l.config.NATTimeout > 0 {
 		forward, expiry := deliver, l.clock.Now()+l.config.NATTimeout
 		deliver = func() {
@@ -155,8 +155,8 @@ func (l *Link) SendUp(meter int, server netip.AddrPort, size int, deliver func()
 	return Transmission{Airtime: l.computeHopAirtime(size, true)}
 }
 
-// SendDown is SendUp in the other direction. A datagram that the NAT drops still takes airtime.
-func (l *Link) SendDown(meter int, server netip.AddrPort, size int, deliver func()) Transmission {
+// sendDown is sendUp in the other direction. A datagram that the NAT drops still takes airtime.
+func (l *Link) sendDown(meter int, server netip.AddrPort, size int, deliver func()) Transmission {
 	if l.config.NATTimeout > 0 {
 		forward := deliver
 		deliver = func() {
@@ -172,8 +172,8 @@ func (l *Link) SendDown(meter int, server netip.AddrPort, size int, deliver func
 	return Transmission{Airtime: l.computeHopAirtime(size, true)}
 }
 
-// SendToNeighbor sends a link-local datagram. A neighbor that cannot relay discards it.
-func (l *Link) SendToNeighbor(meter, neighbor, size int, deliver func()) Transmission {
+// sendToNeighbor sends a link-local datagram. A neighbor that cannot relay discards it.
+func (l *Link) sendToNeighbor(meter, neighbor, size int, deliver func()) Transmission {
 	if !l.CanRelay(neighbor) {
 		deliver = func() {}
 	}

@@ -19,7 +19,7 @@ type testLink struct {
 
 func newTestLink(config Config, meterCount int) testLink {
 	loop := &events.Loop{}
-	l := testLink{NewLink(config, meterCount, loop, 1), loop}
+	l := testLink{newLink(config, meterCount, loop, 1), loop}
 	l.SetLimited()
 	return l
 }
@@ -28,7 +28,7 @@ func newTestLink(config Config, meterCount int) testLink {
 func (l testLink) sendReports(meterCount int) (delays []time.Duration) {
 	start := l.loop.Now()
 	for meter := range meterCount {
-		l.SendUp(meter, server, 100, func() { delays = append(delays, l.loop.Now()-start) })
+		l.sendUp(meter, server, 100, func() { delays = append(delays, l.loop.Now()-start) })
 	}
 	l.loop.RunUntil(start + time.Minute)
 	return delays
@@ -69,7 +69,7 @@ func TestChannelCarriesItsBandwidthAndDropsTheRest(t *testing.T) {
 func TestLinkHasNoLimitUntilSetLimited(t *testing.T) {
 	for _, config := range []Config{{BandwidthKbps: 1}, {Multihop: &Multihop{PHYKbps: 50}, Loss: 0.5, Delay: 1}} {
 		loop := &events.Loop{}
-		if delays := (testLink{NewLink(config, 300, loop, 1), loop}).sendReports(300); len(delays) != 300 ||
+		if delays := (testLink{newLink(config, 300, loop, 1), loop}).sendReports(300); len(delays) != 300 ||
 			delays[299] != 0 {
 			t.Errorf("%+v: the delays are %v, expected 300 times 0", config, delays)
 		}
@@ -79,11 +79,11 @@ func TestLinkHasNoLimitUntilSetLimited(t *testing.T) {
 func TestNATAdmitsOnlyRecentDestinationsOfTheSameMeter(t *testing.T) {
 	l := newTestLink(Config{NATTimeout: 30 * time.Second}, 2)
 	isDelivered := func(meter int, source netip.AddrPort) (result bool) {
-		l.SendDown(meter, source, 100, func() { result = true })
+		l.sendDown(meter, source, 100, func() { result = true })
 		l.loop.RunUntil(l.loop.Now())
 		return result
 	}
-	l.SendUp(0, server, 100, func() {})
+	l.sendUp(0, server, 100, func() {})
 	l.loop.RunUntil(29 * time.Second)
 	if !isDelivered(0, server) || isDelivered(0, netip.AddrPortFrom(server.Addr(), 2)) || isDelivered(1, server) {
 		t.Error("expected a binding for exactly one meter and one address")
@@ -108,11 +108,11 @@ func TestOnlyARelayReceivesLinkLocalDatagrams(t *testing.T) {
 	counts := map[bool]int{}
 	for meter := range meterCount {
 		address, hasParent := Topology{l.Link, meter}.GetParent()
-		if parent, ok := l.FindNeighbor(address); ok != hasParent {
+		if parent, ok := l.findNeighbor(address); ok != hasParent {
 			t.Fatalf("meter %d has the parent %s, which is no neighbor", meter, address)
 		} else if ok {
 			isDelivered := false
-			l.SendToNeighbor(meter, parent, 60, func() { isDelivered = true })
+			l.sendToNeighbor(meter, parent, 60, func() { isDelivered = true })
 			if l.loop.RunUntil(l.loop.Now() + 5*time.Second); isDelivered != l.CanRelay(parent) {
 				t.Fatalf("the delivery to meter %d is %t, expected %t", parent, isDelivered, l.CanRelay(parent))
 			}

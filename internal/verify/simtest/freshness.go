@@ -68,20 +68,6 @@ func (s *simulation) checkInclusion(t *total) {
 	}
 }
 
-// findReadyTime returns the time at which every reading of id was available or, if that
-// is sooner, the later of the cutoff and the time at which they met the privacy floor.
-func (s *simulation) findReadyTime(id totalID) time.Duration {
-	var times []time.Duration
-	for _, m := range s.history.listEnrolledMeters(id) {
-		if times = append(times, never); m.readings[id.interval] != nil {
-			times[len(times)-1] = m.readings[id.interval].availableAt
-		}
-	}
-	slices.Sort(times)
-	floorTime := times[len(times)-1-len(times)/10]
-	return min(times[len(times)-1], max(s.getCloseTime(id.interval)+s.Timing.Cutoff, floorTime))
-}
-
 func (s *simulation) checkAddedLatency(t *total) {
 	if s.MaxAddedLatency == 0 || !s.isPromised(t.interval) || t.record.Status != outcome.Published {
 		return

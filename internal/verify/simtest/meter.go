@@ -84,8 +84,7 @@ func (s *simulation) addMeter(key *keys.Private, storage meter.Storage) *meterNo
 func (m *meterNode) installMeter(n *neighborhood, route []byte) {
 	if m.collector == nil {
 		c := drawElement(m.sim.random, n.mesh.collectors...)
-		c.AddMeter()
-		c.attachMeter(m)
+		c.assignAddress(m, c.AttachMeter(m))
 	}
 	m.config.Route, m.config.Cache = route, n.cache
 	m.config.Hook = simhook.Hook{Accelerator: &n.accelerator}

@@ -173,7 +173,7 @@ func (s *simulation) addMesh() {
 func (s *simulation) createNeighborhood(meterCount int) *neighborhood {
 	number := len(s.operator.neighborhoods)
 	definition := &rpc.Neighborhood{
-		Number: uint32(number), Id: fmt.Sprint("n", number), Mesh: uint32(number%s.MeshCount + 1),
+		Number: uint32(number), Id: formatNeighborhoodID(uint32(number)), Mesh: uint32(number%s.MeshCount + 1),
 	}
 	spec := roster.Spec{
 		Neighborhood: definition.Number, NeighborhoodID: definition.Id, Epoch: 1, Version: 1, Scheme: s.Scheme,

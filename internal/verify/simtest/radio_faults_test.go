@@ -15,9 +15,6 @@ import (
 type radioFault func(s *simulation, closeTime time.Duration)
 
 const (
-	// permanent is the duration of a fault that does not heal.
-	permanent = never / 4
-
 	rotationLeadIntervals = 8
 	outageIntervalCount   = 16
 	allEndpoints          = fogEndpoints | centerEndpoints | meterEndpoints

@@ -99,7 +99,7 @@ func (t *fakeTopology) GetParent() (address netip.AddrPort, ok bool) {
 
 func (r *relayRun) findParent(m *meterNode) *meterNode {
 	if parent, ok := m.collector.GetParent(m.linkNumber); ok {
-		return m.collector.meters[parent]
+		return m.collector.Meters[parent]
 	}
 	return nil
 }

@@ -8,12 +8,12 @@ import (
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/wire"
+	"fogsum.example/fogsum/internal/sim/checker"
 	"fogsum.example/fogsum/internal/sim/reports"
 )
 
-// meetsPrivacyFloor restates the promise, independently of roster.Limits.
 func meetsPrivacyFloor(includedCount, enrolledCount int) bool {
-	return includedCount >= 5 && 10*(enrolledCount-includedCount) <= enrolledCount
+	return includedCount >= checker.CountRequired(enrolledCount)
 }
 
 func (s *simulation) checkReport(m *meterNode, carried reports.Carried) {
@@ -49,24 +49,22 @@ func (s *simulation) checkFrozenSet(t *total) {
 }
 
 func (s *simulation) checkOutcome(t *total) {
+	for _, violation := range s.judgeTotal(t.totalID).Violations {
+		property := Exactness
+		if violation.Kind == checker.BelowPrivacyFloor {
+			property = PrivacyFloor
+		}
+		s.failf(property, "%s: %s", t, violation.Detail)
+	}
 	s.checkAddedLatency(t)
 	if t.record.Status != outcome.Published {
 		s.checkFinalWithholding(t)
 		return
 	}
-	var expectedWh int64
-	for _, m := range t.meters {
-		r := m.readings[t.interval]
-		if r == nil || r.neighborhood != t.neighborhood {
-			s.failf(Exactness, "%s: includes %s, which sent no such report", t, m.name)
-		}
-		expectedWh += r.wh
-	}
 	enrolledCount := len(s.history.listEnrolledMeters(t.totalID))
-	if r := t.record; r.TotalWh != expectedWh || int(r.ReportedCount) != len(t.meters) ||
-		int(r.EnrolledCount) != enrolledCount {
-		s.failf(Exactness, "%s: published %d Wh of %d/%d meters, expected %d Wh of %d/%d",
-			t, r.TotalWh, r.ReportedCount, r.EnrolledCount, expectedWh, len(t.meters), enrolledCount)
+	if r := t.record; int(r.ReportedCount) != len(t.meters) || int(r.EnrolledCount) != enrolledCount {
+		s.failf(Exactness, "%s: published with %d of %d meters, expected %d of %d",
+			t, r.ReportedCount, r.EnrolledCount, len(t.meters), enrolledCount)
 	}
 	if len(t.record.FaultyHolders) > 0 && !s.hasFaultyParticipant() {
 		s.failf(Exactness, "%s: the correct holders %v are named as faulty", t, t.record.FaultyHolders)

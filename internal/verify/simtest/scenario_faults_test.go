@@ -202,7 +202,7 @@ func (r *scenarioRun) listTargetMeters(fault *scheduledFault, number int) (targe
 func (r *scenarioRun) startMeterFault(fault *scheduledFault, number int) {
 	targets, holders := r.listTargetMeters(fault, number)
 	r.meterFaults = append(r.meterFaults, record.MeterFault{
-		Action: fault.Action, Neighborhood: r.operator.neighborhoods[number].definition.Id, MeterCount: len(targets),
+		Action: fault.Action, Neighborhood: formatNeighborhoodID(uint32(number)), MeterCount: len(targets),
 		Holders: holders, StartMs: fault.start.Milliseconds(), EndMs: convertTime(fault.end),
 	})
 	for _, m := range targets {

@@ -168,26 +168,12 @@ func (r *scenarioRun) takeReadings(offset int) {
 	}
 }
 
-// convertTime returns the time of a record, or nil for an instant that the run does not reach.
-func convertTime(instant time.Duration) *int64 {
-	if instant >= permanent {
-		return nil
-	}
-	return new(instant.Milliseconds())
-}
-
-// writeRecord omits the acks, because checkFinalAck has compared each one with the committed outcome.
 func (r *scenarioRun) writeRecord(directory string) {
 	var readings []record.Reading
 	var finals, provisionals []record.Total
 	for _, id := range r.listScenarioTotals() {
-		neighborhoodID := r.operator.neighborhoods[id.neighborhood].definition.Id
-		offset := int(id.interval - r.getInterval(0))
-		for _, m := range r.history.listEnrolledMeters(id) {
-			if taken := m.readings[id.interval]; taken != nil {
-				readings = append(readings, taken.buildRecord(neighborhoodID, m.name, offset))
-			}
-		}
+		neighborhoodID, offset := formatNeighborhoodID(id.neighborhood), int(id.interval-r.getInterval(0))
+		readings = append(readings, r.history.listReadingRecords(id, offset)...)
 		if w := r.history.withholdings[id]; w != nil {
 			provisionals = append(provisionals, record.Total{
 				Neighborhood: neighborhoodID, Interval: offset, ObservedMs: w.firstAt.Milliseconds(),
@@ -196,7 +182,7 @@ func (r *scenarioRun) writeRecord(directory string) {
 			})
 		}
 		if r.history.isSettled(id) {
-			finals = append(finals, r.history.totals[id].buildRecord(neighborhoodID, offset))
+			finals = append(finals, r.history.totals[id].buildRecord(offset))
 		}
 	}
 	topology := sim.BuildTopology(r.scenario, r.scenario.ListNeighborhoods(), r.Scheme, r.getInterval(0),
@@ -210,34 +196,4 @@ func (r *scenarioRun) writeRecord(directory string) {
 		record.WriteLines(directory, record.ProvisionalFile, false, provisionals),
 		record.WriteLines(directory, record.FaultsFile, false, r.nodeFaults),
 		record.WriteLines(directory, record.MeterFaultsFile, false, r.meterFaults)))
-}
-
-func (r *reading) buildRecord(neighborhoodID, meterID string, offset int) record.Reading {
-	line := record.Reading{
-		Neighborhood: neighborhoodID, Meter: meterID, Interval: offset, Wh: r.wh,
-		AvailableMs: convertTime(r.availableAt),
-	}
-	if r.report != nil && line.AvailableMs != nil {
-		line.FirstSentMs = line.AvailableMs
-	}
-	if r.receiptedAt != 0 {
-		line.ReceiptedMs = convertTime(r.receiptedAt)
-	}
-	return line
-}
-
-func (t *total) buildRecord(neighborhoodID string, offset int) record.Total {
-	line := record.Total{
-		Neighborhood: neighborhoodID, Interval: offset, ObservedMs: t.settledAt.Milliseconds(),
-		Status: t.record.Status.String(),
-	}
-	if line.Status != record.StatusPublished {
-		line.Reason = t.record.Reason.String()
-		return line
-	}
-	line.TotalWh = &t.record.TotalWh
-	for _, m := range t.meters {
-		line.Included = append(line.Included, m.name)
-	}
-	return line
 }
