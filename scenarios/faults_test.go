@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/sim/record"
@@ -18,6 +19,9 @@ import (
 // maxMemoryGrowthBytes is what the garbage collector may need under overload. The junk that a node receives in the
 // overload scenario is 30 times as much.
 const maxMemoryGrowthBytes = 16 << 20
+
+// A scenario whose intervals last longer than maxRunDuration does not wait a whole interval for its last acks.
+const maxRunDuration = 15 * time.Minute
 
 var (
 	allSchemes = flag.Bool("all-schemes", runtime.GOMAXPROCS(0) >= 8, "run the fault scenarios with every scheme")
@@ -120,6 +124,13 @@ func runScenarios(t *testing.T, pattern string) {
 // checkScenario relies on the exit code, which covers the promises and the scenario's own expectation.
 func checkScenario(t *testing.T, path, outputDirectory string, flags ...string) record.Summary {
 	t.Helper()
+	s, err := scenario.Load(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if time.Duration(s.Intervals)*s.Timing.Interval > maxRunDuration && !*runsLong {
+		flags = append(flags, "--ack-timeout", "1m")
+	}
 	startScenario(t, path, outputDirectory, flags...).expectExitCode(t, 0)
 	summary := readSummary(t, outputDirectory)
 	t.Logf("slowest total: %d ms after its close, %d ms added; %.2f%% of live meters included; %.0f s of CPU",

@@ -78,6 +78,8 @@ own name in --host, and one secret of 16 or more characters in $FOGSUM_SIM_SECRE
 		"leave the full record in the data directory, and output one line per total")
 	flags.BoolVar(&options.Profile, "profile", false, "write CPU and heap profiles of every process beside the logs")
 	flags.DurationVar(&options.SamplePeriod, "sample-period", 0, "sample each node's CPU, memory and disk this often")
+	flags.DurationVar(&options.AckTimeout, "ack-timeout", 0,
+		"longest wait for the meters' acks after the last outcome (default and maximum: one interval)")
 	flags.IntVar(&options.FogMaxProcs, "fog-max-procs", 0, "GOMAXPROCS of a fog node (default: the node's own choice)")
 	flags.StringSliceVar(&options.Hosts.Center, "center-hosts", nil, "hosts that run the center nodes")
 	flags.StringSliceVar(&options.Hosts.Fog, "fog-hosts", nil, "hosts that run the fog nodes")

@@ -112,7 +112,11 @@ func (r *run) runMeterHost(ctx context.Context, lastEvent, latestEnd time.Time) 
 // waitForAcks waits, for up to one interval, until live meters have the acks of all settled totals.
 func (r *run) waitForAcks(ctx context.Context, o *observer) error {
 	defer runPeriodically(ctx, progressPeriod, func() { r.printIntervalProgress(o) })()
-	waitContext, cancel := context.WithTimeout(ctx, r.Scenario.Timing.Interval)
+	timeout := r.Scenario.Timing.Interval
+	if r.AckTimeout > 0 {
+		timeout = min(timeout, r.AckTimeout)
+	}
+	waitContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for o.countUnansweredReadings() > 0 && waitContext.Err() == nil {
 		sleepUntil(waitContext, time.Now().Add(pollPeriod))

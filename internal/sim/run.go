@@ -53,6 +53,8 @@ type Options struct {
 	Profile bool
 	// SamplePeriod, unless 0, is the period of the samples of the nodes' resources.
 	SamplePeriod time.Duration
+	// AckTimeout, if positive, shortens the wait of one interval for the acks of the last outcomes.
+	AckTimeout time.Duration
 	// FogMaxProcs, unless 0, overrides the fog nodes' GOMAXPROCS.
 	FogMaxProcs int
 

@@ -22,19 +22,23 @@ import (
 
 const (
 	scenarioDirectory = "../../../scenarios"
-	// Key setup must end within scenarioSetupTime. One interval of readings without faults follows it, in which the
-	// meters confirm their rosters as those of a running deployment have.
-	scenarioSetupTime = 5 * time.Minute
+	// Key setup must end within setupDeadlineCount deadlines. One interval of readings without faults follows it, in
+	// which the meters confirm their rosters as those of a running deployment have.
+	setupDeadlineCount = 3
 )
 
+// The files in testdata/accelerated have the deadlines of 5 to 24 s that real processes cannot meet on a busy host.
+// They bound what does not scale with the timing, such as an election.
 func TestScenarios(t *testing.T) {
-	for _, directory := range []string{"faults", "links", "long"} {
-		paths := requireValue(filepath.Glob(filepath.Join(scenarioDirectory, directory, "*.yaml")))
+	for _, directory := range []string{
+		scenarioDirectory + "/faults", scenarioDirectory + "/links", scenarioDirectory + "/long", "testdata/accelerated",
+	} {
+		paths := requireValue(filepath.Glob(directory + "/*.yaml"))
 		if len(paths) == 0 {
 			t.Fatalf("%s has no scenario", directory)
 		}
 		for _, path := range paths {
-			t.Run(directory+"/"+strings.TrimSuffix(filepath.Base(path), ".yaml"), func(t *testing.T) {
+			t.Run(filepath.Base(directory)+"/"+strings.TrimSuffix(filepath.Base(path), ".yaml"), func(t *testing.T) {
 				t.Parallel()
 				loaded := requireValue(scenario.Load(path))
 				summary := runScenario(t, loaded)
@@ -57,10 +61,9 @@ type scenarioRun struct {
 	// lastEvent is the last close, or the end of the last fault that heals.
 	lastEvent time.Duration
 	// senderFaults holds the active faults that alter what a meter sends.
-	senderFaults     map[*meterNode][]*scenario.Fault
-	nodeFaults       []record.Fault
-	meterFaults      []record.MeterFault
-	setupLeaderCount int
+	senderFaults map[*meterNode][]*scenario.Fault
+	nodeFaults   []record.Fault
+	meterFaults  []record.MeterFault
 }
 
 func runScenario(t *testing.T, loaded *scenario.Scenario) *record.Summary {
@@ -69,12 +72,15 @@ func runScenario(t *testing.T, loaded *scenario.Scenario) *record.Summary {
 		simulation: newTestSimulation(buildScenarioPlan(loaded)), scenario: loaded,
 		senderFaults: map[*meterNode][]*scenario.Fault{},
 	}
-	if violation := r.catchViolation(r.runIntervals).Violation; violation != nil {
+	directory := t.TempDir()
+	if violation := r.catchViolation(func() { r.runIntervals(directory) }).Violation; violation != nil {
 		t.Fatal(violation)
 	}
-	directory := t.TempDir()
-	r.writeRecord(directory)
 	return &requireValue(checker.Check([]string{directory}, nil)).Summary
+}
+
+func getSetupTimeout(s *scenario.Scenario) time.Duration {
+	return startUpDuration + setupDeadlineCount*s.Timing.Deadline
 }
 
 func buildScenarioPlan(s *scenario.Scenario) Plan {
@@ -90,7 +96,7 @@ func buildScenarioPlan(s *scenario.Scenario) Plan {
 			panic(fmt.Sprintf("%s has the primary %d, which a Plan cannot express", n.ID, n.Fog[0]))
 		}
 	}
-	p.SetupIntervalCount = int(scenarioSetupTime / s.Timing.Interval)
+	p.SetupIntervalCount = int(getSetupTimeout(s) / s.Timing.Interval)
 	// The links lose nothing after IntervalCount, which must therefore lie beyond the run.
 	p.IntervalCount, p.HasScriptedOutage = p.SetupIntervalCount+1+s.Intervals+int(time.Hour/s.Timing.Interval), true
 	p.MaxClockSkew, p.MaxMeterClockSkew, p.KeepsPorts, p.SkipsReceiptChecks = s.NodeClockSkew, s.ClockSkew, true, true
@@ -115,7 +121,8 @@ func (r *scenarioRun) getInterval(offset int) uint32 {
 	return r.getFirstRosterInterval() + uint32(1+offset)
 }
 
-func (r *scenarioRun) runIntervals() {
+// runIntervals writes its record to directory.
+func (r *scenarioRun) runIntervals(directory string) {
 	r.provisionServers()
 	r.runUntil(r.now + startUpDuration)
 	r.prepareMeters(r.meters)
@@ -128,15 +135,17 @@ func (r *scenarioRun) runIntervals() {
 		r.scheduleAt(r.getCloseTime(r.getInterval(offset))-r.scenario.ClockSkew, func() { r.takeReadings(offset) })
 	}
 	for slices.ContainsFunc(r.meters, func(m *meterNode) bool { return !m.isRunning || !m.machine.IsSetUp() }) {
-		if r.runUntil(r.now + time.Second); r.now >= scenarioSetupTime {
+		if r.runUntil(r.now + time.Second); r.now >= getSetupTimeout(r.scenario) {
 			r.failf(Liveness, "%d of %d meters have finished key setup", r.counts["meter/set_up"], len(r.meters))
 		}
 	}
-	r.setupLeaderCount = r.counts["leaderships"]
+	setupLeaderCount := r.counts["leaderships"]
 	isPending := func(id totalID) bool { return !r.history.isSettled(id) }
 	for ids := r.listScenarioTotals(); slices.ContainsFunc(ids, isPending) && r.now < r.lastEvent+2*r.Timing.Deadline; {
 		r.runUntil(r.now + time.Second)
 	}
+	r.writeRecord(directory, r.counts["leaderships"]-setupLeaderCount)
+	r.runUntil(r.now + r.Timing.Interval) // The last acks are checked as they are sent.
 }
 
 // prepareMeters gives meters the scenario's clocks, and leaves their readings to takeReadings.
@@ -168,7 +177,7 @@ func (r *scenarioRun) takeReadings(offset int) {
 	}
 }
 
-func (r *scenarioRun) writeRecord(directory string) {
+func (r *scenarioRun) writeRecord(directory string, leaderChangeCount int) {
 	var readings []record.Reading
 	var finals, provisionals []record.Total
 	for _, id := range r.listScenarioTotals() {
@@ -187,7 +196,7 @@ func (r *scenarioRun) writeRecord(directory string) {
 	}
 	topology := sim.BuildTopology(r.scenario, r.scenario.ListNeighborhoods(), r.Scheme, r.getInterval(0),
 		time.Unix(0, int64(r.getCloseTime(r.getInterval(0)))))
-	usage := record.Usage{EndMs: r.now.Milliseconds(), LeaderChanges: new(r.counts["leaderships"] - r.setupLeaderCount)}
+	usage := record.Usage{EndMs: r.now.Milliseconds(), LeaderChanges: &leaderChangeCount}
 	requireNoError(cmp.Or(
 		record.WriteJSON(directory, record.TopologyFile, topology),
 		record.WriteJSON(directory, record.UsageFile, usage),

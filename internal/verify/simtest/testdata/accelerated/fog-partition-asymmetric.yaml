@@ -1,0 +1,15 @@
+# One-way partitions, and partial ones that cut a single link.
+seed: 104
+neighborhoods: [{count: 3, meters: 80}]
+fog_nodes: 3
+intervals: 4
+timing: {interval: 8s, cutoff: 3s, deadline: 7500ms}
+arrivals: {burst: 1500ms}
+radio: {loss: 0.01, duplicate: 0.01, delay: 30ms, jitter: 30ms}
+faults:
+  - {interval: 0, at: -100ms, action: meters_dark, count: 2} # so that sealing waits for the cutoff
+  - {interval: 0, at: 700ms, for: 7s, action: partition, fog: [0], one_way: true}
+  - {interval: 1, at: 2900ms, for: 5s, action: partition, fog: [1], from: [meters], one_way: true}
+  - {interval: 2, at: 700ms, for: 7s, action: partition, fog: [0], peers: {fog: [1]}}
+  - {interval: 3, at: 700ms, action: partition, fog: [2], peers: {fog: [1], center: [leader]}}
+expect: {published: 12, on_time_fraction: 1, max_added: 3s}
