@@ -41,7 +41,7 @@ test_races() {
     grep -rlE --include='*.go' --exclude='*_test.go' '^\s*go [a-zA-Z_.]+ ?\(|\.Go\(|sync\.(RW)?Mutex' \
       ./client ./cmd ./internal ./meter | xargs dirname | sort -u
   )
-  run_at_low_priority run_go_test -race -short "${packages[@]}" "$@"
+  run_go_test -race -short "${packages[@]}" "$@"
 }
 
 # Its clusters run at production timing, so it takes 17 minutes and mostly waits.
@@ -94,12 +94,12 @@ finish_steps() {
   fi
 }
 
-# run_test_stages FLAG... may return before the scenarios have ended. Call finish_steps after it.
+# run_test_stages FLAG... may return before the background stages have ended. Call finish_steps after it.
 run_test_stages() {
   start_step test_scenarios "$@"
   run_step test_units "$@"
   run_step test_operations "$@"
   start_step test_scenarios_for_races "$@"
-  run_step test_races "$@"
+  start_step test_races "$@"
   run_step test_simulations "$@"
 }
