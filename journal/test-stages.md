@@ -14,3 +14,19 @@ Two more runs of `e760521` ended early together with their shell. No run repeate
 
 [.ci/test](../.ci/test) therefore runs the packages in stages. No limit, timing, workload or seed has changed.
 [Builds](bug-builds-delay-real-time-tests.md) had the same effect, and no longer run beside a cluster either.
+
+## The stages overlap again
+
+The scenarios now run [at production timing](production-timing-tests.md), which takes 17 minutes and little CPU. With 16 cores or more, [the stages](../.ci/stages.sh) therefore run in two lanes.
+
+| Lane | Stages |
+| --- | --- |
+| Background | The scenarios. After `operationstest`, also the race detector: on the packages, and in every process of four scenarios. |
+| Foreground | Unit tests, `operationstest`, the simulations, and then the linters and other checks. |
+
+- `operationstest` still has intervals of seconds, so nothing CPU-bound runs beside it.
+- The simulations take every core, so they come late, at `nice 19`. The tightest scenarios, which allow a fog failure 3 s, end after about 8 minutes.
+- The linters used to run first, and would delay the longest lane by 40 s.
+- With fewer cores the stages run in turn, with six clusters per core.
+
+The race stage selects every package whose code starts a goroutine or has a mutex, so a new one needs no entry in a list.
