@@ -115,8 +115,8 @@ func checkSafety(directory string, topology *record.Topology) ([]record.Result, 
 	return results, nil
 }
 
-// CheckTotal is the part of Check that needs only one total: its readings, its final outcome, the number of its enrolled
-// meters and the time of its cutoff. A simulator can call it as soon as the total is final.
+// CheckTotal is the part of Check that needs only one total: its readings, its final outcome, the number of its
+// enrolled meters and the time of its cutoff. A simulator can call it as soon as the total is final.
 func CheckTotal(
 	readings []record.Reading, outcome record.Total, enrolledCount int, cutoffMs int64,
 ) (record.Result, error) {

@@ -41,7 +41,8 @@ var slowChannel = scenario.Radio{Config: radio.Config{BandwidthKbps: 80}, CapSet
 // sendTestDatagram sends 100 bytes, which take 10 ms on slowChannel.
 func (m *simulatedMeter) sendTestDatagram(datagramType wire.Type, hasReceiver bool) {
 	datagram := append(wire.AppendHeader(nil, wire.Header{Type: datagramType}), make([]byte, 100-wire.HeaderSize)...)
-	m.transmitDatagram(datagram, radio.NewUplinkPath(int(m.linkNumber), netip.AddrPort{}), func() bool { return hasReceiver })
+	path := radio.NewUplinkPath(int(m.linkNumber), netip.AddrPort{})
+	m.transmitDatagram(datagram, path, func() bool { return hasReceiver })
 }
 
 type carried = map[record.TrafficClass]float64

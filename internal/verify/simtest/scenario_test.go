@@ -31,7 +31,8 @@ const (
 // They bound what does not scale with the timing, such as an election.
 func TestScenarios(t *testing.T) {
 	for _, directory := range []string{
-		scenarioDirectory + "/faults", scenarioDirectory + "/links", scenarioDirectory + "/long", "testdata/accelerated",
+		scenarioDirectory + "/faults", scenarioDirectory + "/links", scenarioDirectory + "/long",
+		"testdata/accelerated",
 	} {
 		paths := requireValue(filepath.Glob(directory + "/*.yaml"))
 		if len(paths) == 0 {
