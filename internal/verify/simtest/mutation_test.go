@@ -174,7 +174,7 @@ func TestEachMutationIsDetected(t *testing.T) {
 			output, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlayPath, "-vet=off",
 				"-timeout=0",
 				".", "-run=^TestSeeds$", "-seeds=10000", "-stop-at="+string(m.expected)).CombinedOutput()
-			detection := regexp.MustCompile(`seed (\d+): ` + string(m.expected) +
+			detection := regexp.MustCompile(`seed (\d+) \(.*?\): ` + string(m.expected) +
 				` .*`).FindStringSubmatch(string(output))
 			if detection == nil {
 				t.Fatalf("no seed violated %s; go test returned %v:\n%.2000s", m.expected, err, output)
