@@ -62,6 +62,7 @@ class Section(IntEnum):
     LATE_KEYS = 7
     KEY_UPLOAD = 8
     TIME = 10
+    CLOCK_NOTICE = 11
 
 
 class Message(NamedTuple):

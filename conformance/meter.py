@@ -12,6 +12,7 @@ from collections.abc import Callable
 from deployment import decode_route
 from diagnosis import compute_diagnosis_payload
 from epoch import Epoch
+from gate import Gate, HeldReading
 from link import (
     DATAGRAM_HEADER,
     MAX_DATAGRAM_SIZE,
@@ -47,6 +48,10 @@ def encode_wall_time() -> bytes:
     return struct.pack(">Q", round(time.time() * 1000))
 
 
+def draw_request_id(_section: Section) -> int:
+    return secrets.randbits(16)
+
+
 class Meter:
     def __init__(self, udp_socket: socket.socket, state: State, route: bytes, log_event: Callable[[str], None]) -> None:
         self.socket, self.state, self.deployment, self.log_event = udp_socket, state, state.deployment, log_event
@@ -57,6 +62,7 @@ class Meter:
         self.manifest_id: int | None = None
         self.clock_origin_s = 0.0
         self.relay: Relay | None = None
+        self.gate = Gate(self.deployment.interval_s)
 
     def create_link(self, data: bytes) -> Link:
         route = decode_route(self.deployment.id, self.state.center_keys, data)
@@ -225,7 +231,8 @@ class Meter:
         if status == Status.OFFSETS_STORED:
             epoch.needs_offsets = False
         elif status == Status.PREMATURE:
-            settled = epoch.unacked_intervals & {interval}
+            if settled := epoch.unacked_intervals & {interval}:
+                self.gate.return_report(interval)
         elif interval in epoch.unacked_intervals:
             self.handle_generation(interval, generation)
             if poll_delay > 0 and not self.link.route.has_nat:
@@ -315,7 +322,7 @@ class Meter:
 
     def fetch_manifest(self) -> bytes:
         while True:
-            self.manifest_id = secrets.randbits(16)
+            self.manifest_id = draw_request_id(Section.MANIFEST)
             if manifest := self.fetch_section(Section.MANIFEST, self.manifest_id):
                 self.manifest_id = None
                 return manifest
@@ -339,13 +346,13 @@ class Meter:
                 epoch.roster.load_late_keys(self.deployment, self.fetch_section(Section.LATE_KEYS, number))
                 epoch.set_roster(epoch.roster)
         if route_version > self.link.route.version or self.link.route.key_serial != state.center_keys.serial:
-            self.store_route(self.fetch_section(Section.ROUTE, secrets.randbits(16)))
+            self.store_route(self.fetch_section(Section.ROUTE, draw_request_id(Section.ROUTE)))
         if next_key_epoch == state.latest_epoch + 1:
             self.upload_key(next_key_epoch, state.unused_key.public)
         self.generation, self.needs_sync = generation, False
 
     def complete_setup(self) -> None:
-        """Syncs and sends offsets, where either is due."""
+        """Syncs, sends offsets and fetches an anchor, where each is due."""
         while self.needs_sync:
             with contextlib.suppress(RouteReplacedError):
                 self.sync_rosters()
@@ -357,30 +364,47 @@ class Meter:
                 self.send_request(offsets, Type.ACK, encode_u32(0))
                 for interval in epoch.unacked_intervals:
                     self.link.send_message(self.preferred_index, epoch.build_report(interval))
+        if self.state.epochs and self.gate.needs_anchor():
+            self.fetch_anchor()
 
-    def is_clock_refuted(self, origin_s: float) -> bool:
-        """Returns whether the wall clock and the fog both contradict a clock that showed origin_s at monotonic 0."""
-        tolerance_s = max(self.deployment.interval_s / 2, 10)
-        while abs(time.time() - time.monotonic() - origin_s) > tolerance_s:
+    def fetch_anchor(self) -> None:
+        while True:
             with contextlib.suppress(RouteReplacedError):
-                (fog_ms,) = struct.unpack(">Q", self.fetch_section(Section.TIME, secrets.randbits(16)))
-                return bool(abs(fog_ms / 1000 - time.monotonic() - origin_s) > tolerance_s)
-        return False
+                requested_s = time.monotonic()
+                section = self.fetch_section(Section.TIME, draw_request_id(Section.TIME))
+                if section and self.gate.set_anchor(int.from_bytes(section[:8], "big") / 1000, requested_s):
+                    return
+
+    def send_clock_notice(self, error_s: float) -> None:
+        body = self.state.identity.public + struct.pack(">BHi", Section.CLOCK_NOTICE, 0, round(error_s))
+        self.link.send_message(self.preferred_index, Message(Type.SYNC_REQUEST, CAPABILITY_BASE, 0, body))
 
     def report_reading(self, interval: int, reading_wh: int, duration_s: float) -> None:
         length_s = self.deployment.interval_s
         require(abs(duration_s - length_s) <= length_s / 10, f"duration_s is {duration_s}, expected about {length_s}")
         require(abs(reading_wh) <= 2**23, f"reading_wh is {reading_wh}, expected a magnitude of at most 2^23")
         self.handle_clock_step()
+        require(interval not in self.state.reported_intervals, f"interval {interval} is already reported")
+        reading = HeldReading(reading_wh, closed_s=(interval + 1) * length_s - self.clock_origin_s)
+        self.gate.hold_reading(interval, reading)
+        if not self.gate.is_verified(interval):
+            self.fetch_anchor()
+        if not self.gate.is_verified(interval):
+            self.send_clock_notice(self.gate.measure_error(interval))
+            self.log_event(f"held {interval}")
+        for other, verified in self.gate.release_readings():
+            self.send_report(other, verified.reading_wh)
+
+    def send_report(self, interval: int, reading_wh: int | None) -> None:
+        """Encrypts and sends a verified reading. Without reading_wh, it sends the stored report again."""
         self.needs_sync |= interval > self.confirmed_interval
         self.needs_sync |= self.link.route.has_nat and self.state.has_fallback_epoch(interval)
-        origin_s = self.clock_origin_s
         self.complete_setup()
-        if self.is_clock_refuted(origin_s):
-            self.state.reported_intervals.add(interval)
-            self.log_event(f"dropped {interval}")
-            return
-        epoch = self.state.store_report(interval, reading_wh)
+        if reading_wh is None:
+            epoch = next(epoch for epoch in self.state.epochs.values() if interval in epoch.reports)
+            epoch.unacked_intervals.add(interval)
+        else:
+            epoch = self.state.store_report(interval, reading_wh)
         report, relay = epoch.build_report(interval), self.select_relay(interval)
         if self.link.route.has_nat:
             self.send_request(report, Type.ACK, encode_u32(interval))

@@ -6,12 +6,10 @@ from typing import Any
 from unittest import mock
 
 from deployment import decode_route, split_routes
-from link import Address, Section
+from link import Address
 from meter import Meter
 from primitives import derive_key_pair
-from test_vectors import create_state, read_vectors
-
-RANDOM_ID_SECTIONS = (Section.MANIFEST, Section.ROUTE, Section.TIME)
+from test_vectors import create_state, patch_request_ids, read_vectors
 
 
 class ScriptedFog:
@@ -34,6 +32,9 @@ class ScriptedFog:
         listed = [(entry["udp_payload"], entry["port"]) for entry in self.expected]
         entry = self.expected.pop(listed.index((datagram.hex(), address[1])))
         self.inbox += [entry["reply"]] if "reply" in entry else []
+        self.apply_clock_step()
+
+    def apply_clock_step(self) -> None:
         self.wall_origin_s, self.clock_step_s = self.wall_origin_s + self.clock_step_s, 0
 
     def recvfrom(self, _size: int) -> tuple[bytes, Address]:
@@ -41,12 +42,6 @@ class ScriptedFog:
             self.monotonic_s += self.timeout_s
             raise TimeoutError
         return bytes.fromhex(self.inbox.pop(0)), ("127.0.0.1", 0)
-
-
-def list_random_ids(vectors: Any) -> list[int]:
-    sent = (entry for step in vectors["steps"] for entry in step["sent"] if entry["type"] == "sync_request")
-    selectors = dict.fromkeys(bytes.fromhex(entry["udp_payload"])[41:44] for entry in sent)
-    return [int.from_bytes(selector[1:], "big") for selector in selectors if selector[0] in RANDOM_ID_SECTIONS]
 
 
 class SyncVectorTest(unittest.TestCase):
@@ -59,7 +54,7 @@ class SyncVectorTest(unittest.TestCase):
             mock.patch("time.time", lambda: fog.wall_origin_s + fog.monotonic_s),
             mock.patch("time.monotonic", lambda: fog.monotonic_s),
             mock.patch("secrets.token_bytes", side_effect=map(bytes.fromhex, vectors["signature_randomness"])),
-            mock.patch("secrets.randbits", side_effect=list_random_ids(vectors)),
+            patch_request_ids(entry for step in vectors["steps"] for entry in step["sent"]),
             mock.patch("state.generate_key_pair", side_effect=next_keys),
         ):
             for step in vectors["steps"]:
@@ -68,6 +63,7 @@ class SyncVectorTest(unittest.TestCase):
                     meter.serve_datagram(timeout_s=1)
                 if reading := step.get("reading"):
                     meter.report_reading(reading["interval"], reading["wh"], meter.deployment.interval_s)
+                fog.apply_clock_step()
                 meter.complete_setup()
                 while fog.inbox:
                     meter.serve_datagram(timeout_s=1)

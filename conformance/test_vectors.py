@@ -4,13 +4,14 @@ import json
 import socket
 import time
 import unittest
+from collections.abc import Iterable
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
 from unittest import mock
 
 from deployment import CenterKeys, Deployment, Root, build_enrollment_record
-from link import Address
+from link import Address, Flag, Type
 from meter import Meter
 from primitives import TAG_SIZE, KeyPair, ProtocolError, compute_tag, derive_key_pair
 from relay import MAX_HELD_COUNT, RELAYED_REPORT_SIZE, Relay
@@ -51,19 +52,31 @@ def create_meter(vectors: Any, vector: Any) -> tuple[Meter, mock.Mock]:
     return meter, udp_socket
 
 
-def get_manifest_id(vector: Any) -> int:
-    return int.from_bytes(list_datagrams(vector, "to")[0][0][42:44], "big")
+def patch_request_ids(entries: Iterable[Any]) -> Any:
+    """Makes the meter draw the ids of the sync requests among entries, in their order within each section."""
+    requests = (entry for entry in entries if entry.get("type") == "sync_request")
+    ids: dict[int, list[int]] = {}
+    for selector in dict.fromkeys(bytes.fromhex(entry["udp_payload"])[41:44] for entry in requests):
+        ids.setdefault(selector[0], []).append(int.from_bytes(selector[1:], "big"))
+    return mock.patch("meter.draw_request_id", lambda section: ids[section].pop(0))
+
+
+def find_retry_ticks(vector: Any) -> int:
+    """Returns the retry_delay of the meter's announcement, which follows from a random backoff."""
+    answers = (data for data, _ in list_datagrams(vector, "to") if data[0] & 15 == Type.ANSWER)
+    return next((int.from_bytes(data[18:20], "big") for data in answers if data[17] & Flag.RETRY_DELAY), 0)
 
 
 def replay_transcript(vectors: Any, vector: Any) -> tuple[Meter, mock.Mock]:
     """Gives the inputs of its transcript to the meter of vector, and returns it and its socket."""
     meter, udp_socket = create_meter(vectors, vector)
-    received_count = 0
+    received_count, origin_s = 0, vector["transcript"][0]["unix_ms"] / 1000 - time.monotonic()
     with (
         mock.patch("time.time") as clock,
-        mock.patch("time.monotonic", return_value=time.monotonic()),
+        mock.patch("time.monotonic", lambda: clock.return_value - origin_s),
         mock.patch("secrets.token_bytes", return_value=bytes.fromhex(vector["signature_randomness"])),
-        mock.patch("secrets.randbits", return_value=get_manifest_id(vector)),
+        patch_request_ids(vector["transcript"]),
+        mock.patch("meter.RETRY_TICKS", find_retry_ticks(vector)),
         mock.patch("state.generate_key_pair", return_value=KeyPair(b"", bytes.fromhex(vector["next_epoch_key"]))),
     ):
         for entry in vector["transcript"]:
@@ -185,13 +198,14 @@ class VectorTest(unittest.TestCase):
         meter, _ = create_meter(vectors, vector)
         with (
             mock.patch("time.time", return_value=(interval + 9) * 900),
-            mock.patch("secrets.randbits", return_value=get_manifest_id(vector)),
+            mock.patch("time.monotonic", return_value=0),
+            patch_request_ids(vector["transcript"]),
         ):
             meter.complete_setup()
         with (
-            mock.patch("time.time", return_value=(interval + 1) * 900),
-            mock.patch("time.monotonic", return_value=time.monotonic() + 4 * 900),
+            mock.patch("time.time", return_value=(interval + 3) * 900),
+            mock.patch("time.monotonic", return_value=3 * 900),
             mock.patch.object(meter, "sync_rosters") as sync_rosters,
         ):
-            meter.report_reading(interval, 1, 900)
+            meter.report_reading(interval + 2, 1, 900)
         sync_rosters.assert_called_once()

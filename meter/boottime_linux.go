@@ -1,6 +1,7 @@
 package meter
 
 import (
+	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -10,4 +11,13 @@ import (
 func readSuspendedTime() time.Duration {
 	// In this order, a delay between both readings cannot pass for a suspension.
 	return readClock(unix.CLOCK_BOOTTIME) - readClock(unix.CLOCK_MONOTONIC)
+}
+
+// readBootTimer returns an ID of this boot and the time since it, or the ID 0 if the kernel does not give one.
+func readBootTimer() (id uint64, elapsed time.Duration) {
+	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil || len(bootID) == 0 {
+		return 0, 0
+	}
+	return hashName(string(bootID)), readClock(unix.CLOCK_BOOTTIME)
 }

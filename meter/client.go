@@ -41,14 +41,20 @@ type Client struct {
 // NewClient starts a meter that uses socket, which must not be connected: see ListenUDP. The
 // client calls handleEvent for one event at a time, and handleEvent must not
 // call the client. After a crash, it may get the final event of a reading a second time.
+// Without a Config.Timeline.ID, the timeline is the time since the host's boot, bridged from one boot to the next.
 func NewClient(config Config, socket *net.UDPConn, handleEvent func(Event)) (*Client, error) {
+	if timeline := &config.Timeline; timeline.ID == 0 {
+		timeline.ID, timeline.Offset = readBootTimer()
+		timeline.IsBridged = true
+	}
+	origin, suspended := time.Now(), readSuspendedTime()
 	m, err := New(config)
 	if err != nil {
 		return nil, err
 	}
 	m.defersSettlement = true
 	return &Client{
-		socket: socket, handleEvent: handleEvent, origin: time.Now(), suspendedAtOrigin: readSuspendedTime(), meter: m,
+		socket: socket, handleEvent: handleEvent, origin: origin, suspendedAtOrigin: suspended, meter: m,
 	}, nil
 }
 
@@ -65,7 +71,7 @@ func (c *Client) Run(ctx context.Context) error {
 		if err := c.applyInput(input); err != nil {
 			return err
 		} else if ctx.Err() != nil {
-			return c.applyInput(c.meter.saveTimeBound)
+			return nil
 		}
 		switch size, source, err := c.socket.ReadFromUDPAddrPort(buffer); {
 		case err == nil:
@@ -109,7 +115,20 @@ func (c *Client) findLocalAddress() (netip.AddrPort, error) {
 
 // Record is Meter.Record. The reading is durable when it returns nil.
 func (c *Client) Record(reading Reading) error {
-	return c.applyInput(func(now Time, out *Output) error { return c.meter.Record(now, reading, out) })
+	return c.applyInput(func(now Time, out *Output) error {
+		if reading.ClosedAt != 0 {
+			reading.ClosedAt = convertRawTime(now, reading.ClosedAt)
+		}
+		return c.meter.Record(now, reading, out)
+	})
+}
+
+// ObserveSourceClock is Meter.ObserveSourceClock.
+func (c *Client) ObserveSourceClock(clock SourceClock) error {
+	return c.applyInput(func(now Time, out *Output) error {
+		clock.ReadAt = convertRawTime(now, clock.ReadAt)
+		return c.meter.ObserveSourceClock(now, clock, out)
+	})
 }
 
 // CheckReading is Meter.CheckReading.
@@ -117,6 +136,13 @@ func (c *Client) CheckReading(reading Reading) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.meter.CheckReading(reading)
+}
+
+// HasReading is Meter.HasReading.
+func (c *Client) HasReading(interval uint32) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.meter.HasReading(interval)
 }
 
 // PendingCount is Meter.PendingCount.

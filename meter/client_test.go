@@ -32,6 +32,7 @@ func startSocketGroup(
 	g := n.addGroup(scheme.ElGamal, n.devices)
 	g.rosters, d.nextKey = nil, g.rosters[0].Members[0].EpochKey
 	g.rotateEpoch(scheme.ElGamal, n.timing.IntervalAt(time.Now())-4, n.devices)
+	g.skew = time.Since(n.getWallTime())
 	server := listenOnLoopback()
 	route := roster.Route{Neighborhood: g.number, Version: 1, Replicas: []roster.Endpoint{
 		{Address: server.LocalAddr().(*net.UDPAddr).AddrPort(), Key: g.fogKeys[0].Public()},

@@ -1,188 +1,232 @@
 package meter
 
-// A reading that is taken under a wrong clock has the number of another interval. A step of the wall clock shows that
-// the clock was wrong either before or after it, so the reading stays unencrypted until a fog node's time decides.
-// See journal/bug-mislabelled-reading.md.
+// This file connects the label gate and the anchor's download to the history, the reporter and the link.
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/rostersync"
 )
 
-// clockSavesPerInterval bounds the part of a step back that a restart hides.
-const clockSavesPerInterval = 4
+// maxUnsettledCount bounds the held and the pending readings together. It allows for their erasure by whole pages,
+// so a source that gives one reading per interval never reaches it.
+const maxUnsettledCount = deployment.RetainedIntervals + 2*readingsPerPage
 
-// The wall clock and the monotonic timer may differ by maxClockJitter and 5% of the elapsed time without a step.
-const maxClockJitter, timerDriftDivisor = 2 * time.Second, 20
+var (
+	errSuperseded = errors.New("the center's time did not confirm the reading, and a later one has the same interval")
+	errUnverified = errors.New("the center's time did not confirm the reading's interval while the meter kept it")
+	errPremature  = errors.New("the fog nodes find the reading's interval in the future")
+)
 
-// A kindClock record is clockState.stepSum and the wall time, followed by the dropped readings.
-const clockPrefixSize = 16
-
-var errMislabelled = errors.New("the reading was taken under a clock that was wrong by over half an interval")
-
-// clockState follows the steps of the wall clock. It is stored only while a reading has a clockLabel.
-type clockState struct {
-	// stepSum is the sum of all steps. The time for which the meter was off counts as one.
-	stepSum time.Duration
-	// last is the last observation, or before the first the stored wall time.
-	last      Time
-	isStarted bool
-	saveDueAt time.Duration
-	// storedOrigin is refusalState.ackedOrigin as the earlier starts have left it, or zero: see provendue.go.
-	storedOrigin time.Time
-	// dropped holds the readings that handleFogTime has dropped: see mislabelled.go.
-	// recheckAt is the earliest time at which they need the fog's time again.
-	dropped   []pendingReport
-	recheckAt time.Duration
-}
-
-// clockLabel describes the clock that has numbered an unencrypted reading.
-type clockLabel struct {
-	stepSum time.Duration
-	// precedesStart means that the reading was recorded before this start.
-	precedesStart bool
-	// mayBeAhead is false if an earlier final ack showed that the clock was not ahead.
-	mayBeAhead bool
-}
-
-// makeRecord returns the kindReport record of an unencrypted reading: stepSum, then a 1 unless mayBeAhead.
-func (l *clockLabel) makeRecord(interval uint32) Entry {
-	value := binary.BigEndian.AppendUint64(make([]byte, reportPrefixSize), uint64(l.stepSum))
-	if !l.mayBeAhead {
-		value = append(value, 1)
+// ObserveSourceClock gives a meter with Timeline.HasSourceClock the time of the clock that numbers its readings.
+// Call it as soon after the start as possible, and then often. It commits only at the first call, or after a step.
+func (m *Meter) ObserveSourceClock(now Time, clock SourceClock, out *Output) error {
+	if m.stopErr != nil || !m.gate.timeline.HasSourceClock {
+		return m.stopErr
 	}
-	return Entry{Key: kindReport.makeKey(uint64(interval)), Value: value}
-}
-
-// makeClockLabel returns nil unless the wall clock shows about the close of interval. Any other
-// reading has been numbered by the clock of its source.
-func (m *Meter) makeClockLabel(now Time, reading Reading) *clockLabel {
-	age := now.Wall.Sub(m.deployment.Timing.CloseTime(reading.Interval))
-	if reading.HasOwnTimestamp || age.Abs() > m.getClockTolerance()/2 {
-		return nil
-	}
-	return &clockLabel{stepSum: m.clock.stepSum, mayBeAhead: !m.isProvenDue(now, reading.Interval)}
-}
-
-// getClockTolerance returns the error from which most of a reading belongs to another interval.
-func (m *Meter) getClockTolerance() time.Duration {
-	return max(m.deployment.Timing.Interval/2, minFutureTolerance)
-}
-
-// observeClock adds a step since the last call to m.clock, and stores that if it is due.
-func (m *Meter) observeClock(now Time) error {
-	c, hadDropped := &m.clock, len(m.clock.dropped) > 0
-	step, maxDrift := now.Wall.Round(0).Sub(c.last.Wall), m.deployment.Timing.Cutoff
-	if c.isStarted {
-		elapsed := now.Monotonic - c.last.Monotonic
-		step, maxDrift = step-elapsed, min(maxDrift, maxClockJitter+elapsed/timerDriftDivisor)
-	} else if !c.storedOrigin.IsZero() {
-		c.storedOrigin = c.storedOrigin.Add(-now.Monotonic)
-	}
-	var labels []Entry
-	if !c.last.Wall.IsZero() && step.Abs() > maxDrift {
-		c.stepSum, c.saveDueAt = c.stepSum+step, 0
-		if !c.isStarted && step > 0 && step <= maxRetention {
-			labels = m.discountDowntime(step)
-		}
-		if !c.isStarted && (step < 0 || step > m.getClockTolerance()) {
-			c.dropped = nil // An unknown part of this step is downtime.
-		}
-	}
-	c.last, c.isStarted = now, true
-	needsRecord := slices.ContainsFunc(m.pending, func(report pendingReport) bool { return report.label != nil }) ||
-		m.mayRestoreReading() || hadDropped && c.saveDueAt == 0
-	if !needsRecord || !m.expireOrArmTimer(now, c.saveDueAt) {
-		return nil
-	}
-	return m.commitChanges(append(m.appendTimeBound(labels), m.makeClockRecord())...)
-}
-
-// discountDowntime keeps downtime from cancelling the correction of a clock that was ahead, before or after it.
-// It returns the changed records.
-func (m *Meter) discountDowntime(downtime time.Duration) (records []Entry) {
-	for _, report := range m.pending {
-		if label := report.label; label != nil && label.mayBeAhead {
-			label.stepSum += downtime
-			records = append(records, label.makeRecord(report.interval))
-		}
-	}
-	return records
-}
-
-// makeClockRecord returns the record that the caller must commit.
-func (m *Meter) makeClockRecord() Entry {
-	c := &m.clock
-	c.saveDueAt = c.last.Monotonic + m.deployment.Timing.Interval/clockSavesPerInterval
-	m.scheduleWakeup(c.saveDueAt)
-	value := binary.BigEndian.AppendUint64(nil, uint64(c.stepSum))
-	value = binary.BigEndian.AppendUint64(value, uint64(c.last.Wall.UnixMilli()))
-	return Entry{Key: kindClock.makeKey(0), Value: m.appendDroppedReadings(value)}
-}
-
-func (m *Meter) loadClock() error {
-	value := m.storage.Get(kindClock.makeKey(0))
-	if err := m.loadTimeBound(); err != nil || value == nil {
+	if err := m.sampleSourceClock(clock.ReadAt, clock.Time, hashName(clock.ID)); err != nil {
 		return err
-	} else if len(value) < clockPrefixSize || (len(value)-clockPrefixSize)%droppedEntrySize != 0 {
-		return describeCorruption(kindClock, 0,
-			fmt.Errorf("%d bytes, expected %d plus a multiple of %d", len(value), clockPrefixSize, droppedEntrySize))
 	}
-	m.clock.stepSum = time.Duration(binary.BigEndian.Uint64(value))
-	m.clock.last.Wall = time.UnixMilli(int64(binary.BigEndian.Uint64(value[8:])))
-	m.loadDroppedReadings(value[clockPrefixSize:])
+	return m.performDueWork(now, out)
+}
+
+func (m *Meter) sampleSourceClock(monotonic time.Duration, instant time.Time, clock uint64) error {
+	changes := m.gate.observeSource(clockSample{m.gate.timeline.makeStamp(monotonic), instant, clock})
+	if len(changes) == 0 {
+		return nil
+	}
+	return m.commitChanges(changes...)
+}
+
+// sampleWallClock is ObserveSourceClock for a meter whose wall clock numbers the readings.
+func (m *Meter) sampleWallClock(now Time) error {
+	if m.gate.timeline.HasSourceClock {
+		return nil
+	}
+	return m.sampleSourceClock(now.Monotonic, now.Wall, 0)
+}
+
+// passGate admits or holds a reading whose interval is not in the history.
+func (m *Meter) passGate(now Time, reading Reading, out *Output) error {
+	if err := m.sampleWallClock(now); err != nil {
+		return err
+	}
+	g := &m.gate
+	h := heldReading{
+		interval: reading.Interval, wh: int32(reading.Wh), closedAt: g.timeline.makeStamp(reading.ClosedAt),
+		uptime: uint32(m.countUptimeIntervals()),
+	}
+	h.state = g.checkLabel(&h)
+	var changes []Entry
+	if earlier := g.findReading(h.interval); earlier != nil {
+		if earlier.state == labelVerified || g.coversSameTime(earlier, &h) {
+			return checkRepeated(reading, int64(earlier.wh)) // The state is the same with and without the error.
+		}
+		_, changes = g.removeReadings(func(other *heldReading) bool { return other.interval == h.interval })
+		out.addEvent(EventDropped, h.interval, errSuperseded)
+	}
+	isNearRoster := m.isNearRoster(h.interval)
+	if h.state == labelVerified && isNearRoster {
+		return m.admitReadings(now, []heldReading{h}, changes)
+	}
+	if err := m.commitChanges(slices.Concat(changes, g.holdReading(h), []Entry{m.makeUptimeRecord()})...); err != nil {
+		return err
+	}
+	if h.state.isContradicted() {
+		m.emitHeldEvent(&h, out)
+	}
+	m.anchorFetch.timer.expedite()
+	if !isNearRoster {
+		for _, n := range m.neighborhoods {
+			m.expediteSync(n) // The label is right if the meter has missed whole epochs.
+		}
+	} else if h.state == labelUnanchored && m.findConfirmedEpoch(h.interval) == nil {
+		m.confirmRosters()
+	}
 	return nil
 }
 
-// isMislabelled reports whether the interval of report is wrong, if the true time is the wall clock plus skew.
-func (m *Meter) isMislabelled(report *pendingReport, skew time.Duration) bool {
-	if report.label == nil {
-		return false
+func (m *Meter) emitHeldEvent(h *heldReading, out *Output) {
+	clockError, _ := m.gate.measureError(h)
+	direction := "ahead of"
+	if clockError < 0 {
+		direction = "behind"
 	}
-	lag, tolerance := m.clock.stepSum-report.label.stepSum+skew, m.getClockTolerance()
-	return lag < -tolerance || lag > tolerance && !report.label.precedesStart
+	out.addEvent(EventHeld, h.interval, fmt.Errorf("the clock that numbered the reading is %s %s the center's",
+		clockError.Abs().Round(time.Second), direction))
 }
 
-// needsFogTime reports whether the wall clock contradicts a pending reading, or agrees with a dropped one.
-func (m *Meter) needsFogTime(now Time) bool {
-	return m.isRecheckDue(now) ||
-		slices.ContainsFunc(m.pending, func(report pendingReport) bool { return m.isMislabelled(&report, 0) })
+// returnReport moves m.pending[index] back to the gate after a premature ack, which also contradicts the anchor.
+func (m *Meter) returnReport(index int, out *Output) error {
+	interval := m.pending[index].interval
+	reportKey, stampKey := kindReport.makeKey(uint64(interval)), kindStamp.makeKey(uint64(interval))
+	changes := m.gate.holdReading(heldReading{
+		interval: interval, closedAt: parseStamp(m.storage.Get(stampKey)), state: labelContradicted,
+		uptime: uint32(m.countUptimeIntervals()), report: m.storage.Get(reportKey),
+	})
+	m.pending = slices.Delete(m.pending, index, index+1)
+	out.addEvent(EventHeld, interval, errPremature)
+	return m.commitChanges(append(changes, m.gate.discardAnchor(), Entry{Key: reportKey}, Entry{Key: stampKey})...)
 }
 
-// handleFogTime drops the readings that both the wall clock and the fog's time contradict, releases
-// those that only the wall clock does, and restores the dropped ones that neither does. If the two also
-// contradict each other, the other meters' time can release a reading.
-func (m *Meter) handleFogTime(now Time, section []byte, out *Output) error {
-	times, err := rostersync.ParseTime(section)
-	if err == nil {
-		err = m.observeClock(now)
-	}
-	c, skew, droppedCount := &m.clock, times.Center.Sub(now.Wall), len(m.clock.dropped)
-	// isOutvoted needs an exact lag. That of a reading from before the start includes the downtime.
-	isOutvoted := func(report *pendingReport) bool {
-		return skew.Abs() > m.getClockTolerance() && !times.Meters.IsZero() && !report.label.precedesStart &&
-			!m.isMislabelled(report, times.Meters.Sub(now.Wall))
-	}
-	for index := len(m.pending) - 1; index >= 0 && err == nil; index-- {
-		switch report := &m.pending[index]; {
-		case !m.isMislabelled(report, 0):
-		case m.isMislabelled(report, skew) && !isOutvoted(report):
-			c.dropped = append(c.dropped, *report)
-			err = m.settleReport(index, EventDropped, errMislabelled, out)
-		default:
-			report.label = nil
-		}
-	}
-	if err == nil && len(c.dropped) > droppedCount {
-		err = m.commitChanges(m.makeClockRecord())
-	}
-	if err != nil {
+// releaseReadings passes the verified readings to the history, and the verified reports to the reporter.
+func (m *Meter) releaseReadings(now Time, out *Output) error {
+	if err := m.sampleWallClock(now); err != nil {
 		return err
 	}
-	return m.restoreDroppedReadings(now, skew)
+	released, changes := m.gate.removeReadings(func(h *heldReading) bool {
+		return h.state == labelVerified && m.isNearRoster(h.interval)
+	})
+	if len(released) == 0 {
+		return nil
+	}
+	var readings []heldReading
+	var reports []pendingReport
+	for _, h := range released {
+		_, isRecorded := m.findReading(h.interval)
+		switch e := m.findReportEpoch(h.report); {
+		case e != nil && isRecorded:
+			changes = append(changes, Entry{Key: kindReport.makeKey(uint64(h.interval)), Value: h.report},
+				h.makeStampRecord())
+			reports = append(reports, pendingReport{interval: h.interval, epoch: e})
+		case h.isReturnedReport() || isRecorded || m.isEvicted(h.interval):
+			out.addEvent(EventDropped, h.interval, ErrEvicted)
+		default:
+			readings = append(readings, h)
+		}
+	}
+	if err := m.admitReadings(now, readings, changes); err != nil {
+		return err
+	}
+	for _, report := range reports {
+		m.insertPendingReport(now, report)
+	}
+	return m.evictReadings(now, out)
+}
+
+// dropHeldReadings erases the held readings and returned reports that match.
+func (m *Meter) dropHeldReadings(matches func(*heldReading) bool, out *Output) error {
+	dropped, changes := m.gate.removeReadings(matches)
+	if len(dropped) == 0 {
+		return nil
+	}
+	for _, h := range dropped {
+		reason := errUnverified
+		if h.state == labelVerified {
+			reason = ErrEvicted
+		}
+		out.addEvent(EventDropped, h.interval, reason)
+	}
+	return m.commitChanges(changes...)
+}
+
+// evictHeldReadings applies the retention period, and maxUnsettledCount.
+func (m *Meter) evictHeldReadings(out *Output) (err error) {
+	if isExpired := m.gate.selectExpired(m.countUptimeIntervals()); isExpired != nil {
+		err = m.dropHeldReadings(isExpired, out)
+	}
+	for err == nil && len(m.gate.held) > 0 && m.PendingCount() > maxUnsettledCount {
+		interval := m.gate.findFirstToEvict()
+		err = m.dropHeldReadings(func(h *heldReading) bool { return h.interval == interval }, out)
+	}
+	return err
+}
+
+// sendAnchorRequest asks for the center's time, if that is due.
+func (m *Meter) sendAnchorRequest(now Time, out *Output) {
+	f, g, n := &m.anchorFetch, &m.gate, m.findCurrentNeighborhood()
+	// A fog node answers only a few requests per second from meters outside its rosters.
+	if n == nil || m.countEnrolledEpochs() == 0 && (!m.connection.hasSynced || !g.isAwaitingAnchor()) {
+		return
+	}
+	state, nextAt := f.selectState(g, now.Monotonic)
+	if m.scheduleWakeup(nextAt); state > f.state {
+		spread := m.getFallbackSpread()
+		if state == fetchRefresh {
+			spread = g.getCoverage() / refreshesPerCoverage
+		}
+		f.state, f.timer = state, setupTimer{retryTimer: retryTimer{due: now.Monotonic + m.drawJitter(spread)}}
+	}
+	if f.state == fetchIdle || !m.expireOrArmSetupTimer(now, &f.timer, f.state >= fetchForReading) {
+		return
+	}
+	replica := m.startSetupAttempt(now, &f.timer, n)
+	if newest := g.findNewestUnverified(); newest != nil && newest.state.isContradicted() && f.replica > 0 {
+		// An anchor is one fog node's statement, so the others are asked next.
+		replica = (f.replica - 1 + int(f.timer.attemptCount)) % len(n.route.Replicas)
+	}
+	if f.state == fetchForReading {
+		m.limitBackoff(now, &f.timer.retryTimer, m.getOpenInterval(now)-1)
+	}
+	untagged := f.appendRequest(m.startSyncRequest(n), m.publicKey, now.Monotonic, g.getTolerance()/2,
+		uint16(m.jitter.Uint64()))
+	out.Datagrams = append(out.Datagrams, m.finishDatagram(n, replica, untagged))
+}
+
+// handleAnchorReply handles a reply with the time section. If that contradicts a new reading, the meter tells the fog
+// the error of its clock. A lost notice is repeated after the next reading.
+func (m *Meter) handleAnchorReply(now Time, n *neighborhood, replica int, body []byte, out *Output) error {
+	g := &m.gate
+	times, midpoint, ok := m.anchorFetch.handleReply(body, replica, now.Monotonic, g.getTolerance()/2)
+	if !ok {
+		return nil
+	}
+	newest, wasAwaited := g.findNewestUnverified(), g.isAwaitingAnchor()
+	contradicted, changes := g.setAnchor(g.timeline.makeStamp(midpoint), times)
+	if err := m.commitChanges(changes...); err != nil {
+		return err
+	}
+	for _, h := range contradicted {
+		m.emitHeldEvent(&h, out)
+	}
+	if wasAwaited && newest != nil && newest.state.isContradicted() {
+		clockError, _ := g.measureError(newest)
+		untagged := rostersync.AppendClockNotice(m.startSyncRequest(n), m.publicKey, clockError)
+		out.Datagrams = append(out.Datagrams, m.finishDatagram(n, replica, untagged))
+	}
+	return nil
 }

@@ -52,8 +52,10 @@ func (m *Meter) countUptimeIntervals() int64 {
 }
 
 // getRetention returns the number of intervals for which a pending total can still be completed.
-func (m *Meter) getRetention() int64 {
-	return min(deployment.RetainedIntervals, int64(maxRetention/m.deployment.Timing.Interval))
+func (m *Meter) getRetention() int64 { return countRetainedIntervals(&m.deployment.Timing) }
+
+func countRetainedIntervals(timing *Timing) int64 {
+	return min(deployment.RetainedIntervals, int64(maxRetention/timing.Interval))
 }
 
 // epochTimer holds two intervals, each of which plus the uptime estimates the current one.
@@ -147,9 +149,13 @@ func (m *Meter) eraseEpoch(e *epoch, out *Output) error {
 	if err := m.dropReports(func(report pendingReport) bool { return report.epoch == e }, out); err != nil {
 		return err
 	}
+	end := min(e.getEnd(), e.header.ExpiryInterval)
+	if err := m.dropHeldReadings(func(h *heldReading) bool { return h.interval < end }, out); err != nil {
+		return err
+	}
 	// A stolen key can sign an epoch and a time that are years ahead. Intervals that the meter
 	// has yet to measure must stay usable after its revocation.
-	if end := min(e.getEnd(), e.header.ExpiryInterval, m.findReadingsEnd()); end > 0 {
+	if end = min(end, m.findReadingsEnd()); end > 0 {
 		if err := m.eraseReadings(intervalRange{end: end}, out); err != nil {
 			return err
 		}

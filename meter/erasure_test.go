@@ -10,7 +10,6 @@ import (
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
-	"fogsum.example/fogsum/internal/verify/knownbug"
 	"fogsum.example/fogsum/meter"
 )
 
@@ -58,14 +57,12 @@ func TestNextRosterErasesWhatExpiredWithoutPower(t *testing.T) {
 	n.queue, n.elapsed = nil, 60*day+day
 	g.rotateEpoch(scheme.ElGamal, first, n.devices)
 	d.startMeter()
-	if err := d.recordReading(d.makeReading(first + 95)); !errors.Is(err, meter.ErrFuture) {
-		t.Fatalf("a reading long after the only known roster gave error %v, expected ErrFuture", err)
-	}
+	d.checkError(d.recordReading(d.makeReading(first + 95)))
 	n.runFor(n.timing.Interval)
 	d.checkError(d.recordReading(d.makeReading(first + 96)))
 	n.runFor(time.Minute)
-	if len(d.listEvents(meter.EventErased)) != 1 || len(d.listEvents(meter.EventAcked)) != 1 {
-		t.Errorf("events are %v, expected an erasure and an ack", d.events)
+	if len(d.listEvents(meter.EventErased)) != 1 || len(d.listEvents(meter.EventAcked)) != 2 {
+		t.Errorf("events are %v, expected an erasure and two acks", d.events)
 	}
 }
 
@@ -81,17 +78,21 @@ func TestRunningMeterKeepsItsReadingsLongAfterTheExpiry(t *testing.T) {
 	g.checkTotal(interval, 5)
 }
 
-// See journal/bug-unpowered-meter-refuses-readings.md.
 func TestUnpoweredMeterKeepsItsReadingsLongAfterTheExpiry(t *testing.T) {
 	n := newNetwork(t)
-	n.startGroup(scheme.ElGamal, 5)
+	g := n.startGroup(scheme.ElGamal, 5)
 	d := n.devices[0]
 	n.queue, n.elapsed = nil, 60*day
 	d.startMeter()
 	n.runFor(2 * n.timing.Interval)
-	knownbug.Expect(t, "unpowered-meter-refuses-readings", "check the clock", func() error {
-		return d.recordReading(d.makeReading(n.timing.IntervalAt(n.getWallTime()) - 1))
-	})
+	interval := d.recordAtNextClose()
+	n.runFor(day)
+	d.startMeter()
+	g.rotateEpoch(scheme.ElGamal, interval, n.devices)
+	d.recordAtNextClose()
+	if n.runFor(n.timing.Interval); g.reports[messageID{d, interval}] == nil {
+		t.Errorf("the reading is not reported after the renewal; events: %v", d.events)
+	}
 }
 
 func TestMeterRecoversFromAnyClock(t *testing.T) {
@@ -116,10 +117,7 @@ func TestMeterRecoversFromAnyClock(t *testing.T) {
 				n.runUntil(firstInterval, 0)
 				d.skew = test.skew
 				for range test.readingCount {
-					err := d.recordReading(d.makeReading(n.timing.IntervalAt(d.getTime().Wall) - 1))
-					if !errors.Is(err, meter.ErrFuture) {
-						d.checkError(err)
-					}
+					d.checkError(d.recordReading(d.makeReading(n.timing.IntervalAt(d.getTime().Wall) - 1)))
 					n.runFor(n.timing.Interval)
 				}
 				d.skew, d.isDark = 0, false

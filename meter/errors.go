@@ -13,8 +13,7 @@ var (
 	ErrDuration = errors.New("reading does not cover one interval")
 	// ErrNoSupply means that the home had no supply for over half of the interval.
 	ErrNoSupply = errors.New("reading covers an outage")
-	// ErrFuture means that the interval closes far in the future, or long after the
-	// latest roster expires.
+	// ErrFuture means that the interval closes far in the future: by Reading.ClosedAt, or without that by Time.Wall.
 	ErrFuture = errors.New("interval is in the future")
 	// ErrEvicted means that the interval has been erased from the history, so
 	// the meter can no longer tell whether it has been used.

@@ -72,6 +72,9 @@ func (m *Meter) loadEvictedRanges() error {
 // page while RetainedIntervals readings remain without it. Pages of the future are counted apart, so that they
 // displace no current reading. The wall clock can therefore only delay an eviction.
 func (m *Meter) evictReadings(now Time, out *Output) error {
+	if err := m.evictHeldReadings(out); err != nil {
+		return err
+	}
 	for m.readingCount > 0 {
 		pageIDs := listIDs(m.storage, kindReadings)
 		pageID := slices.MinFunc(pageIDs, func(a, b uint64) int {
@@ -121,10 +124,6 @@ func (m *Meter) eraseReadings(erased intervalRange, out *Output) error {
 		return err
 	}
 	var changes []Entry
-	m.clock.dropped = slices.DeleteFunc(m.clock.dropped, isErased)
-	if len(m.storage.Get(kindClock.makeKey(0))) > clockPrefixSize {
-		changes = append(changes, m.makeClockRecord())
-	}
 	for _, pageID := range listIDs(m.storage, kindReadings) {
 		if page := getPageRange(pageID); page.end <= erased.first || page.first >= erased.end {
 			continue
@@ -149,9 +148,12 @@ func (m *Meter) eraseReadings(erased intervalRange, out *Output) error {
 }
 
 func (m *Meter) dropReports(isErased func(pendingReport) bool, out *Output) error {
-	m.refusals.reports = slices.DeleteFunc(m.refusals.reports, func(report refusedReport) bool {
-		return isErased(report.pendingReport)
-	})
+	if err := m.dropHeldReadings(func(h *heldReading) bool {
+		e := m.findReportEpoch(h.report)
+		return e != nil && isErased(pendingReport{interval: h.interval, epoch: e})
+	}, out); err != nil {
+		return err
+	}
 	for index := slices.IndexFunc(m.pending, isErased); index >= 0; index = slices.IndexFunc(m.pending, isErased) {
 		if err := m.settleReport(index, EventDropped, ErrEvicted, out); err != nil {
 			return err

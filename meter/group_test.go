@@ -44,6 +44,10 @@ type group struct {
 	skew time.Duration
 	// medianSkew, if set, is the error of the meters' time in that section.
 	medianSkew *time.Duration
+	// checkTime, if set, returns the status of a report that is too early, or 0.
+	checkTime func(interval uint32) wire.Status
+	// clockErrors has the error in each clock notice.
+	clockErrors []time.Duration
 	// alterBody, if set, replaces each body before it is authenticated.
 	alterBody func(d *device, body []byte) []byte
 	// status, if set, is the reply to every report and poll. The stub then sends no request.
@@ -292,6 +296,9 @@ func (g *group) makeReplies(d *device, node uint32, datagram []byte) (replies []
 				times.Meters = g.network.getWallTime().Add(*g.medianSkew)
 			}
 			body = rostersync.MakeTimeReply(body, times)
+		} else if clockError, isNotice := rostersync.ParseClockNotice(body); isNotice {
+			g.clockErrors = append(g.clockErrors, clockError)
+			return nil
 		} else {
 			body = requireValue(g.server.Respond(requireValue(rostersync.RequestKey(body)), body))
 		}
@@ -310,6 +317,8 @@ func (g *group) makeReplies(d *device, node uint32, datagram []byte) (replies []
 		interval, status := requireValue(wire.ParsePoll(body)).Interval, wire.StatusPending
 		if g.reports[messageID{d, interval}] != nil {
 			status = wire.StatusIncluded
+		} else if g.checkTime != nil && g.checkTime(interval) == 0 {
+			g.requestMissingReports(interval)
 		}
 		return []message{g.makeAck(header, interval, cmp.Or(g.status, status))}
 	case wire.TypeShareResponse:
@@ -347,6 +356,8 @@ func (g *group) handleReport(d *device, header wire.Header, report wire.Report) 
 	switch {
 	case g.status != 0:
 		return g.status
+	case g.checkTime != nil && g.checkTime(report.Interval) != 0:
+		return g.checkTime(report.Interval)
 	case r.Epoch != header.Epoch || !r.IsEnrolled(int(header.Slot), report.Interval) ||
 		r.Members[header.Slot].Key != d.key:
 		return wire.StatusWrongEpoch

@@ -4,9 +4,8 @@ package meter
 //
 // Invariants:
 //   - An interval enters the history at most once, ever, in the same commit as
-//     its kindReport record. Only restoreDroppedReadings creates that record again,
-//     for a reading that was never encrypted, and restoreRefusedReports, with the same
-//     bytes. So a meter produces one report per interval across all epochs and neighborhoods.
+//     its kindReport record. Only releaseReadings creates that record again, with the
+//     same bytes. So a meter produces one report per interval across all epochs and neighborhoods.
 //   - An evicted interval is refused for ever: see eviction.go.
 
 import (
@@ -59,13 +58,14 @@ type Reading struct {
 	// a remote disconnection. Readings of a blackout are known to be 0, so their total
 	// would be the reading of a home whose clock reaches that interval at another time.
 	Outage time.Duration
-	// HasOwnTimestamp means that Interval does not come from the clock of Time.Wall,
-	// so that a step of that clock casts no doubt on it.
-	HasOwnTimestamp bool
+	// ClosedAt is the Time.Monotonic at which the accumulation ended. For a Client it is a value of ReadRawTimer.
+	// Zero stands for the time at which Time.Wall showed the close of Interval, if it has not stepped since.
+	// Set it if another clock numbers the readings, or if they are recorded long after their close.
+	ClosedAt time.Duration
 }
 
-// Record persists a reading and reports it. Recording the same value again has
-// no effect. Record refuses a reading with ErrOutOfRange, ErrConflict,
+// Record persists a reading, and reports it once the center's time confirms its interval. Recording the same value
+// again has no effect. Record refuses a reading with ErrOutOfRange, ErrConflict,
 // ErrDuration, ErrNoSupply, ErrFuture or ErrEvicted, and never alters one.
 func (m *Meter) Record(now Time, reading Reading, out *Output) error {
 	if err := m.CheckReading(reading); err != nil {
@@ -74,38 +74,70 @@ func (m *Meter) Record(now Time, reading Reading, out *Output) error {
 	if _, isRecorded := m.findReading(reading.Interval); isRecorded {
 		return nil
 	}
-	if err := m.checkNotFuture(now, reading.Interval); err != nil {
-		return err
+	if reading.ClosedAt == 0 {
+		if err := m.checkNotFuture(now, reading.Interval); err != nil {
+			return err
+		}
+		reading.ClosedAt = now.convertToMonotonic(m.deployment.Timing.CloseTime(reading.Interval))
+	} else if lead := reading.ClosedAt - now.Monotonic; lead > m.gate.getTolerance() {
+		return fmt.Errorf("%w: ClosedAt is %s after the present time of the timer", ErrFuture, lead)
 	}
 	m.uptime.advance(now)
-	if err := m.checkValidity(reading.Interval); err != nil {
-		for _, n := range m.neighborhoods {
-			m.expediteSync(n) // the clock is right if the meter has missed whole epochs
-		}
-		return errors.Join(err, m.performDueWork(now, out))
-	}
-	if err := m.observeClock(now); err != nil {
+	if err := m.passGate(now, reading, out); err != nil {
 		return err
 	}
-	if err := m.addPendingReport(now, reading, m.makeHistoryRecords(reading)...); err != nil {
-		return err
-	}
-	m.readingCount++
 	if err := m.evictReadings(now, out); err != nil {
 		return err
 	}
 	return m.performDueWork(now, out)
 }
 
-func (m *Meter) makeHistoryRecords(reading Reading) []Entry {
-	pageID := uint64(reading.Interval / readingsPerPage)
-	page := m.storage.Get(kindReadings.makeKey(pageID))
-	entry := binary.BigEndian.AppendUint32([]byte{byte(reading.Interval % readingsPerPage)}, uint32(reading.Wh))
-	records := []Entry{{Key: kindReadings.makeKey(pageID), Value: slices.Concat(page, entry)}, m.makeUptimeRecord()}
-	if page == nil {
-		records = append(records, makeIntegerRecord(kindPageUptime, pageID, uint32(m.countUptimeIntervals())))
+// admitReadings uses up the intervals of verified readings, in one commit with changes. A single reading is encrypted
+// in that commit if its epoch is confirmed. A backlog is left to encryptWaitingReadings, which pauses.
+func (m *Meter) admitReadings(now Time, readings []heldReading, changes []Entry) error {
+	reports := make([]pendingReport, len(readings))
+	var page Entry
+	for index, h := range readings {
+		if reports[index].interval = h.interval; len(readings) == 1 {
+			reports[index].epoch = m.findConfirmedEpoch(h.interval)
+		}
+		record, err := m.makeReportRecord(reports[index].epoch, h.interval, int64(h.wh))
+		if err != nil && len(changes) > 0 { // The gate has removed a reading that only the storage still has.
+			m.stopErr = err
+		}
+		if err != nil {
+			return err
+		}
+		if pageID := uint64(h.interval / readingsPerPage); page.Key != kindReadings.makeKey(pageID) {
+			if page.Value != nil {
+				changes = append(changes, page)
+			}
+			if page = (Entry{Key: kindReadings.makeKey(pageID)}); m.storage.Get(page.Key) == nil {
+				changes = append(changes, makeIntegerRecord(kindPageUptime, pageID, uint32(m.countUptimeIntervals())))
+			}
+			page.Value = m.storage.Get(page.Key)
+		}
+		entry := binary.BigEndian.AppendUint32([]byte{byte(h.interval % readingsPerPage)}, uint32(h.wh))
+		page.Value = slices.Concat(page.Value, entry)
+		changes = append(changes, record, h.makeStampRecord())
 	}
-	return records
+	if page.Value != nil {
+		changes = append(changes, page)
+	}
+	if err := m.commitChanges(append(changes, m.makeUptimeRecord())...); err != nil {
+		return err
+	}
+	m.readingCount += len(readings)
+	for _, report := range reports {
+		m.insertPendingReport(now, report)
+	}
+	return nil
+}
+
+// HasReading reports whether a reading of interval is in the history, or is held.
+func (m *Meter) HasReading(interval uint32) bool {
+	_, isRecorded := m.findReading(interval)
+	return isRecorded || m.gate.findReading(interval) != nil
 }
 
 // CheckReading returns the error with which Record would refuse reading once its
@@ -127,9 +159,8 @@ func (m *Meter) CheckReading(reading Reading) error {
 	if !isRecorded && (reading.Outage < 0 || reading.Outage > reading.Duration/2) {
 		return fmt.Errorf("%w: outage is not between 0 and half of the duration", ErrNoSupply)
 	}
-	if isRecorded && earlierWh != reading.Wh {
-		// Errors reach logs, so they never contain a valid reading.
-		return fmt.Errorf("%w: interval %d has another value", ErrConflict, reading.Interval)
+	if isRecorded {
+		return checkRepeated(reading, earlierWh)
 	}
 	if m.isEvicted(reading.Interval) {
 		return fmt.Errorf("%w: interval is %d", ErrEvicted, reading.Interval)
@@ -137,19 +168,24 @@ func (m *Meter) CheckReading(reading Reading) error {
 	return nil
 }
 
-// checkValidity refuses an interval that is one retention period beyond every roster, and beyond the time that the
-// meter's uptime shows. Any other reading waits for the next roster.
-func (m *Meter) checkValidity(interval uint32) error {
-	for e := range m.iterateEpochs {
-		if int64(interval) < m.getErasureHorizon(e)+2*m.getRetention() {
-			return nil
-		}
-	}
-	if expiry := m.findLatestExpiry(); expiry != 0 && int64(interval) >= int64(expiry)+m.getRetention() {
-		return fmt.Errorf("%w: interval is %d, but the latest roster expires at interval %d: check the clock",
-			ErrFuture, interval, expiry)
+// checkRepeated returns an error unless reading has earlierWh. Errors reach logs, so they never contain a reading.
+func checkRepeated(reading Reading, earlierWh int64) error {
+	if reading.Wh != earlierWh {
+		return fmt.Errorf("%w: interval %d has another value", ErrConflict, reading.Interval)
 	}
 	return nil
+}
+
+// isNearRoster is false for an interval that is one retention period beyond every roster, and beyond the time that
+// the meter's uptime shows. The gate keeps such a reading, so that wrong clocks cannot use up intervals years ahead.
+func (m *Meter) isNearRoster(interval uint32) bool {
+	for e := range m.iterateEpochs {
+		if int64(interval) < m.getErasureHorizon(e)+2*m.getRetention() {
+			return true
+		}
+	}
+	expiry := m.findLatestExpiry()
+	return expiry == 0 || int64(interval) < int64(expiry)+m.getRetention()
 }
 
 func checkRetained(interval, firstRetained uint32) error {

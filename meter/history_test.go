@@ -156,14 +156,14 @@ func TestUndeliveredReadingsAreDroppedWhenEvicted(t *testing.T) {
 	n.startGroup(scheme.ElGamal, 1)
 	d := n.devices[0]
 	d.isDark = true
-	for offset := range uint32(deployment.RetainedIntervals + 64) {
+	for offset := range uint32(deployment.RetainedIntervals + 65) { // The anchor does not cover the last 64.
 		n.runInterval(firstInterval + offset)
 	}
 	d.startMeter()
 	if droppedCount := len(d.listEvents(meter.EventDropped)); droppedCount != 64 ||
-		d.PendingCount() != deployment.RetainedIntervals {
+		d.PendingCount() != deployment.RetainedIntervals+1 {
 		t.Errorf("%d readings are dropped and %d pending, expected 64 and %d",
-			droppedCount, d.PendingCount(), deployment.RetainedIntervals)
+			droppedCount, d.PendingCount(), deployment.RetainedIntervals+1)
 	}
 }
 

@@ -55,7 +55,16 @@ func (m *Meter) storeIdentity(root RootID, changes ...Entry) error {
 }
 
 func (m *Meter) makePrivateKeyRecord() Entry {
-	return Entry{Key: kindPrivateKey.makeKey(0), Value: append([]byte{stateVersion}, m.key.Bytes()...)}
+	return Entry{Key: kindPrivateKey.makeKey(0), Value: append([]byte{m.getStateVersion()}, m.key.Bytes()...)}
+}
+
+// getStateVersion returns the lowest version whose firmware may open the state. Firmware of gatelessStateVersion
+// ignores the gate's records, so a meter can be rolled back to it. But it would never erase a held reading.
+func (m *Meter) getStateVersion() byte {
+	if len(m.gate.held) > 0 {
+		return stateVersion
+	}
+	return gatelessStateVersion
 }
 
 // LoadPublicKey returns the public half of the key in storage, or ErrNoKey.
@@ -157,7 +166,7 @@ func (m *Meter) checkDeployment() error {
 // start. The root is then that key alone. All other records remain valid. Version 2 only lacks later kinds.
 func (m *Meter) upgradeState() error {
 	switch m.storage.Get(kindPrivateKey.makeKey(0))[0] {
-	case stateVersion:
+	case gatelessStateVersion, stateVersion:
 		return nil
 	case 2:
 		return m.commitChanges(m.makePrivateKeyRecord())

@@ -21,6 +21,9 @@
 //  7. Its pads come from a key that serves one epoch, or several that begin
 //     within days, and that it erases by its own timer (epochkey.go, erasure.go).
 //  8. Its long-term key is lost with its state, and erased only by Retire (identity.go).
+//
+// It also encrypts a reading only once the center's time has confirmed its interval, so that a wrong
+// clock puts no energy into another interval's total (gate.go).
 package meter
 
 import (
@@ -37,6 +40,7 @@ import (
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/platform/simhook"
 	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/rostersync"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
@@ -68,6 +72,8 @@ type Config struct {
 	// MaxReadingWh bounds the magnitude of a reading, so that a cumulative register or
 	// a wrong unit cannot enter a total. Zero selects DefaultMaxReadingWh.
 	MaxReadingWh int64
+	// Timeline is the timer on which readings are stamped. Firmware must give one that runs without power.
+	Timeline Timeline
 	// Topology is optional. With it, the meter relays its neighbors' reports.
 	Topology Topology
 
@@ -118,8 +124,8 @@ type Meter struct {
 
 	// clockOrigin is the wall time of monotonic time 0, as of the last Tick.
 	clockOrigin time.Time
-	clock       clockState
-	refusals    refusalState
+	gate        labelGate
+	anchorFetch anchorFetch
 
 	connection      connection
 	statement       capabilityStatement
@@ -151,13 +157,18 @@ func New(config Config) (*Meter, error) {
 		return nil, fmt.Errorf("read jitter seed: %w", err)
 	}
 	m.jitter.Seed(binary.BigEndian.Uint64(seed[:]), binary.BigEndian.Uint64(seed[8:]))
+	m.gate = labelGate{timing: &m.deployment.Timing, timeline: config.Timeline}
+	if timeline := &m.gate.timeline; timeline.ID == 0 {
+		timeline.ID, timeline.IsBridged = hashName(string(seed[:])), true
+	}
 	m.link.sendDelay = m.drawJitter(config.ReportSpread)
 	if config.Topology != nil {
 		m.relay = &relay{topology: config.Topology}
 	}
 	for _, load := range []func() error{
 		m.loadKey, m.upgradeState, m.checkDeployment, m.loadUptime, m.loadNeighborhoods, m.loadEpochs, m.loadHistory,
-		m.loadPendingReports, m.loadAnswers, m.loadCapabilityStatement, m.loadSchedule, m.loadClock,
+		func() error { return m.gate.loadRecords(m.storage) }, m.migrateClockSteps,
+		m.loadPendingReports, m.loadAnswers, m.loadCapabilityStatement, m.loadSchedule,
 	} {
 		if err := load(); err != nil {
 			return nil, err
@@ -175,6 +186,9 @@ func New(config Config) (*Meter, error) {
 		if len(n.epochs) == 0 || !m.hasOpenEnrollment() {
 			m.ensureSync(n)
 		}
+	}
+	if m.countEnrolledEpochs() == 0 && !m.gate.hasAnchor() {
+		m.anchorFetch.state = fetchForSetup
 	}
 	return m, nil
 }
@@ -239,6 +253,7 @@ func (m *Meter) performDueWork(now Time, out *Output) error {
 			}
 			m.sendPolls(now, n, out)
 		}
+		m.sendAnchorRequest(now, out)
 		m.sendReports(now, out)
 	}
 	m.relay.send(m, now, out)
@@ -256,7 +271,7 @@ func (m *Meter) performDueWork(now Time, out *Output) error {
 
 // IsSetUp reports whether key setup is complete for every roster that the meter
 // knows of: it is enrolled, a fog node has stored its share offsets, and, as a
-// holder, it has derived its pads.
+// holder, it has derived its pads. The first key setup also gets the center's time.
 func (m *Meter) IsSetUp() bool {
 	for _, n := range m.neighborhoods {
 		if n.sync != nil && n.sync.manifest != nil && len(n.sync.manifest.Epochs) > 0 {
@@ -268,7 +283,7 @@ func (m *Meter) IsSetUp() bool {
 			return false
 		}
 	}
-	return m.countEnrolledEpochs() > 0
+	return m.countEnrolledEpochs() > 0 && m.anchorFetch.state != fetchForSetup
 }
 
 // Receive processes a datagram from any source, and does not retain it. A
@@ -316,6 +331,9 @@ func (m *Meter) dispatchMessage(
 			return m.handleReportRequest(now, n, replica, header, request, out)
 		}
 	case wire.TypeSyncReply:
+		if rostersync.IsTimeReply(body) {
+			return m.handleAnchorReply(now, n, replica, body, out)
+		}
 		return m.handleSyncReply(now, n, replica, header, body, out)
 	case wire.TypeDiagnosisRequest:
 		e := n.findEpochByNumber(header.Epoch)

@@ -82,6 +82,8 @@ type device struct {
 	address  netip.AddrPort
 	topology meter.Topology
 	skew     time.Duration
+	// timeline, if set, replaces the persistent timeline of the next start.
+	timeline *meter.Timeline
 	isDark   bool
 	wakeup   time.Duration
 	events   []meter.Event
@@ -213,12 +215,25 @@ func (d *device) getTime() meter.Time {
 	return meter.Time{Wall: d.network.getWallTime().Add(d.skew), Monotonic: d.network.elapsed}
 }
 
+func (d *device) getTimeline() meter.Timeline {
+	if d.timeline != nil {
+		return *d.timeline
+	}
+	return meter.Timeline{ID: 1}
+}
+
+func (d *device) restartAfter(downtime time.Duration) {
+	d.wakeup = idle
+	d.network.runFor(downtime)
+	d.startMeter()
+}
+
 // startMeter boots or reboots the device.
 func (d *device) startMeter() {
 	n := d.network
 	d.Meter = requireValue(meter.New(meter.Config{
 		Deployment: n.deployment, Route: d.route, Storage: d.storage, Cache: n.cache, Hook: n.hook,
-		Random: cmp.Or[io.Reader](d.random, n.entropy), Topology: d.topology,
+		Random: cmp.Or[io.Reader](d.random, n.entropy), Topology: d.topology, Timeline: d.getTimeline(),
 	}))
 	if d.localAddress.IsValid() {
 		d.setAddress(d.localAddress)

@@ -42,7 +42,7 @@ type Event struct {
 	Kind EventKind
 	// Interval is 0 if the event concerns no interval.
 	Interval uint32
-	// Err is the reason for EventDropped, EventRefused, EventUnreachable and EventNotEnrolled.
+	// Err is the reason for EventDropped, EventHeld, EventRefused, EventUnreachable and EventNotEnrolled.
 	Err error
 }
 
@@ -57,9 +57,8 @@ const (
 	// EventTooLate means that the interval was frozen without the reading.
 	EventTooLate
 	// EventDropped means that the meter has stopped trying to deliver the
-	// reading: it was not enrolled for the interval, or the reading was evicted.
-	// One that is dropped after a step of the meter's clock, or of most others, is still delivered,
-	// and ends with a second event, if that step is undone and the fog's time agrees.
+	// reading: it was not enrolled for the interval, the reading was evicted, or
+	// it was held and a later reading has the same interval.
 	EventDropped
 	// EventSetUp means that IsSetUp is true, after a start or a new roster.
 	EventSetUp
@@ -80,12 +79,16 @@ const (
 	EventUnreachable
 	// EventNotEnrolled means that fog nodes answer, but no valid roster lists the meter.
 	EventNotEnrolled
+	// EventHeld means that the center's time contradicts the reading's interval. The meter keeps the
+	// reading for 7 days, and reports it if a later time of the center confirms it.
+	EventHeld
 )
 
 var eventKindNames = [...]string{
 	EventAcked: "acked", EventTooLate: "too_late", EventDropped: "dropped", EventSetUp: "set_up",
 	EventAnswered: "answered", EventRefused: "refused", EventErased: "erased", EventWithheld: "withheld",
 	EventReceipted: "receipted", EventUnreachable: "unreachable", EventNotEnrolled: "not_enrolled",
+	EventHeld: "held",
 }
 
 func (k EventKind) String() string {

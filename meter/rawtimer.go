@@ -21,3 +21,8 @@ func readClock(id int32) time.Duration {
 	}
 	return time.Duration(now.Nano())
 }
+
+// convertRawTime returns the Time.Monotonic at which ReadRawTimer returned raw.
+func convertRawTime(now Time, raw time.Duration) time.Duration {
+	return now.Monotonic - (ReadRawTimer() - raw)
+}

@@ -60,9 +60,12 @@ const (
 	kindAddress       // ID 0: the meter's address, as the fog nodes know it
 	kindSpareKey      // ID neighborhood<<16 | epoch: see sparekey.go
 	kindConfirmation  // ID neighborhood: see storeConfirmation
-	kindClock         // ID 0: see makeClockRecord. ID timeBoundID: see provendue.go.
+	kindClockSteps    // see migrate_clock.go
 	kindServedFrom    // ID neighborhood: neighborhood.servedFrom
 	kindCapabilities  // ID 0: the wire.Capabilities that the center has
+	kindClockSample   // ID anchorRecordID or bridgeRecordID: a clockSample
+	kindHeld          // ID interval: a heldReading
+	kindStamp         // ID interval: the stamp of a kindReport record, for the case that it returns to the gate
 )
 
 // epochKinds lists the records that are erased with their epoch.
@@ -71,8 +74,8 @@ var epochKinds = []recordKind{
 	kindOffsetsUnsent, kindEpochKey, kindGrant, kindLateKeys, kindEpochTimer, kindKeyOrigin, kindSpareKey,
 }
 
-// stateVersion is the version of the records above.
-const stateVersion = 3
+// stateVersion is the version of the records above. State without a kindHeld record has gatelessStateVersion.
+const gatelessStateVersion, stateVersion = 3, 4
 
 const recordIDBits = 56
 
@@ -104,12 +107,16 @@ func loadIntegerRecord(storage Storage, kind recordKind, id uint64, integers ...
 		return nil
 	}
 	if len(value) != 4*len(integers) {
-		return describeCorruption(kind, id, fmt.Errorf("%d bytes, expected %d", len(value), 4*len(integers)))
+		return describeWrongSize(kind, id, value, 4*len(integers))
 	}
 	for index, integer := range integers {
 		*integer = binary.BigEndian.Uint32(value[4*index:])
 	}
 	return nil
+}
+
+func describeWrongSize(kind recordKind, id uint64, value []byte, expectedSize int) error {
+	return describeCorruption(kind, id, fmt.Errorf("%d bytes, expected %d", len(value), expectedSize))
 }
 
 func describeCorruption(kind recordKind, id uint64, cause error) error {
@@ -122,6 +129,10 @@ func (m *Meter) commitChanges(changes ...Entry) error {
 	// No report record may outlive its reading or its epoch.
 	if len(m.settled) > 0 && slices.ContainsFunc(changes, func(change Entry) bool { return change.Purge }) {
 		changes, m.settled = append(m.settled, changes...), nil
+	}
+	if slices.ContainsFunc(changes, func(change Entry) bool { return change.Key>>recordIDBits == uint64(kindHeld) }) &&
+		m.storage.Get(kindPrivateKey.makeKey(0))[0] != m.getStateVersion() {
+		changes = append(changes, m.makePrivateKeyRecord())
 	}
 	if err := m.storage.Commit(changes...); err != nil {
 		m.stopErr = fmt.Errorf("%w: %w", ErrStorage, err)

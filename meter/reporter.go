@@ -20,13 +20,12 @@ import (
 )
 
 // A kindReport record is the epoch's record ID followed by the payload, or
-// reportPrefixSize zeros and any clockLabel while the reading waits for its epoch.
+// reportPrefixSize zeros while the reading waits for its epoch.
 const reportPrefixSize = 8
 
 var (
 	errNotEnrolled    = errors.New("meter is not enrolled for the interval")
 	errWrongEpoch     = errors.New("fog node holds another roster for the interval")
-	errPremature      = errors.New("interval is in the future, so the reading was taken under a fast clock")
 	errEpochNotServed = errors.New("the interval's total is final, and the fog nodes no longer have its epoch")
 )
 
@@ -38,15 +37,13 @@ type pendingReport struct {
 	needsOffsets bool
 	// epoch is nil until the reading is encrypted.
 	epoch *epoch
-	// label is nil unless the reading is unencrypted, and numbered by the wall clock.
-	label *clockLabel
 	// due is the time from which the meter sends it unasked.
 	due time.Duration
 }
 
 // PendingCount returns the number of recorded readings whose final event has
 // not been emitted yet.
-func (m *Meter) PendingCount() int { return len(m.pending) }
+func (m *Meter) PendingCount() int { return len(m.pending) + len(m.gate.held) }
 
 func (m *Meter) findPendingReport(interval uint32) (index int, found bool) {
 	return slices.BinarySearchFunc(m.pending, interval, func(report pendingReport, interval uint32) int {
@@ -55,39 +52,40 @@ func (m *Meter) findPendingReport(interval uint32) (index int, found bool) {
 }
 
 func (m *Meter) hasUnencryptedReading() bool {
-	return slices.ContainsFunc(m.pending, func(report pendingReport) bool { return report.epoch == nil })
+	return m.gate.isAwaitingAnchor() ||
+		slices.ContainsFunc(m.pending, func(report pendingReport) bool { return report.epoch == nil })
 }
 
-// addPendingReport commits the report record of reading together with its history records.
-func (m *Meter) addPendingReport(now Time, reading Reading, history ...Entry) error {
-	m.reportedInterval = max(m.reportedInterval, reading.Interval)
-	report := pendingReport{interval: reading.Interval, epoch: m.findConfirmedEpoch(reading.Interval)}
-	record, err := m.makeReportRecord(report.epoch, reading.Interval, reading.Wh)
-	if err != nil {
-		return err
-	}
-	if label := m.makeClockLabel(now, reading); label != nil && report.epoch == nil {
-		record = label.makeRecord(reading.Interval)
-		report.label, history = label, append(history, m.makeClockRecord())
-	}
-	if err := m.commitChanges(append(m.appendTimeBound(history), record)...); err != nil {
-		return err
-	}
+// insertPendingReport adds report, whose record has been committed.
+func (m *Meter) insertPendingReport(now Time, report pendingReport) {
+	m.reportedInterval = max(m.reportedInterval, report.interval)
 	if report.epoch != nil {
 		m.scheduleFirstAttempt(now, &report)
 	}
-	index, _ := m.findPendingReport(reading.Interval)
+	index, _ := m.findPendingReport(report.interval)
 	m.pending = slices.Insert(m.pending, index, report)
-	m.syncBeforeMove(reading.Interval)
-	if report.epoch == nil && index == len(m.pending)-1 {
-		for _, n := range m.neighborhoods {
-			if n.hasOpenEnrollment() || !m.hasOpenEnrollment() {
-				m.confirmRoster(n)
-				n.sync.expedite()
-			}
+	m.syncBeforeMove(report.interval)
+	if index == len(m.pending)-1 && m.findConfirmedEpoch(report.interval) == nil {
+		m.confirmRosters()
+	}
+}
+
+// confirmRosters starts or expedites the syncs for which a new reading waits.
+func (m *Meter) confirmRosters() {
+	for _, n := range m.neighborhoods {
+		if n.hasOpenEnrollment() || !m.hasOpenEnrollment() {
+			m.confirmRoster(n)
+			n.sync.expedite()
 		}
 	}
-	return nil
+}
+
+// findReportEpoch returns the epoch under which a kindReport record is encrypted, or nil.
+func (m *Meter) findReportEpoch(record []byte) *epoch {
+	if len(record) <= reportPrefixSize {
+		return nil
+	}
+	return m.findEpochByID(binary.BigEndian.Uint64(record))
 }
 
 // makeReportRecord encrypts wh under e, unless e is nil.
@@ -107,11 +105,8 @@ func (m *Meter) makeReportRecord(e *epoch, interval uint32, wh int64) (Entry, er
 // encryptWaitingReadings encrypts each reading whose epoch has been confirmed,
 // and drops those that precede the meter's enrollment.
 func (m *Meter) encryptWaitingReadings(now Time, out *Output) error {
-	if err := m.observeClock(now); err != nil {
+	if err := m.releaseReadings(now, out); err != nil {
 		return err
-	}
-	if n := m.findCurrentNeighborhood(); n != nil && m.isRecheckDue(now) {
-		m.ensureSync(n)
 	}
 	for index := len(m.pending) - 1; index >= 0; index-- {
 		report := &m.pending[index]
@@ -120,8 +115,6 @@ func (m *Meter) encryptWaitingReadings(now Time, out *Output) error {
 		}
 		var err error
 		switch e := m.findEpoch(report.interval); {
-		case e != nil && m.isMislabelled(report, 0):
-			m.ensureSync(e.neighborhood)
 		case e != nil && e.isConfirmed(report.interval):
 			if m.admitEncryption(now) {
 				err = m.encryptReading(now, report, e)
@@ -170,7 +163,7 @@ func (m *Meter) encryptReading(now Time, report *pendingReport, e *epoch) error 
 	if err := m.commitChanges(record); err != nil {
 		return err
 	}
-	report.epoch, report.label = e, nil
+	report.epoch = e
 	m.scheduleFirstAttempt(now, report)
 	return nil
 }
@@ -178,7 +171,9 @@ func (m *Meter) encryptReading(now Time, report *pendingReport, e *epoch) error 
 // settleReport removes m.pending[index] and its record.
 func (m *Meter) settleReport(index int, kind EventKind, reason error, out *Output) error {
 	interval := m.pending[index].interval
-	if m.settled = append(m.settled, Entry{Key: kindReport.makeKey(uint64(interval))}); !m.defersSettlement {
+	m.settled = append(m.settled,
+		Entry{Key: kindReport.makeKey(uint64(interval))}, Entry{Key: kindStamp.makeKey(uint64(interval))})
+	if !m.defersSettlement {
 		if err := m.commitSettlements(); err != nil {
 			return err
 		}
@@ -242,7 +237,7 @@ func (m *Meter) handleAck(now Time, e *epoch, replica int, ack wire.Ack, out *Ou
 		if !found { // Such an ack confirms nothing else.
 			return nil
 		}
-		return m.dropPrematureReport(now, index, out)
+		return m.returnReport(index, out)
 	}
 	// Any other ack is a duplicate or a replay.
 	isCurrent := found || ack.Interval+1 >= m.getOpenInterval(now) && (n.poll.isActive || n.announcement != nil)
@@ -280,9 +275,7 @@ func (m *Meter) handleAck(now Time, e *epoch, replica int, ack wire.Ack, out *Ou
 		if found && ack.Generation == n.generation {
 			m.storeConfirmation(n, ack.Interval)
 		}
-		if err = m.settleReports(e, ack, out); found && err == nil {
-			err = m.restoreRefusedReports(now, ack.Interval)
-		}
+		err = m.settleReports(e, ack, out)
 	case !found:
 	case ack.Status == wire.StatusWrongEpoch:
 		n.confirmedThrough = 0
@@ -357,9 +350,6 @@ func (m *Meter) loadPendingReports() error {
 			if report.epoch = m.findEpochByID(epochID); report.epoch == nil {
 				return describeCorruption(kindReport, id, errors.New("report has an unknown epoch"))
 			}
-		} else if label := value[reportPrefixSize:]; len(label) >= 8 {
-			stepSum := time.Duration(binary.BigEndian.Uint64(label))
-			report.label = &clockLabel{stepSum: stepSum, precedesStart: true, mayBeAhead: len(label) == 8}
 		}
 		m.pending = append(m.pending, report)
 	}

@@ -102,7 +102,7 @@ func TestFinalRepliesEndRetries(t *testing.T) {
 	for status, expected := range map[wire.Status]meter.EventKind{
 		wire.StatusIncluded: meter.EventAcked, wire.StatusExcluded: meter.EventTooLate,
 		wire.StatusWithheld:   meter.EventWithheld,
-		wire.StatusWrongEpoch: meter.EventDropped, wire.StatusPremature: meter.EventDropped,
+		wire.StatusWrongEpoch: meter.EventDropped, wire.StatusPremature: meter.EventHeld,
 	} {
 		n := newNetwork(t)
 		g := n.startGroup(scheme.ElGamal, 1)
@@ -219,7 +219,9 @@ func TestClockCorrectedWhileTheMeterIsOffLosesNoReading(t *testing.T) {
 	n := newNetwork(t)
 	g := n.startGroup(scheme.ElGamal, 5)
 	d := n.devices[0]
-	d.skew = 8 * n.timing.Interval
+	n.runUntil(firstInterval, 0)
+	d.checkError(d.recordReading(d.makeReading(firstInterval)))
+	d.skew = 8 * n.timing.Interval // The ack arrives under this clock.
 	n.runInterval(firstInterval)
 	g.checkTotal(firstInterval, 5)
 

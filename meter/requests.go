@@ -59,6 +59,10 @@ func (m *Meter) encryptForRequest(now Time, request wire.ReportRequest, out *Out
 
 // addRequestedReports adds the reports of e, which may be nil. The fog asks again if they are lost.
 func (m *Meter) addRequestedReports(now Time, e *epoch, request wire.ReportRequest, answer *wire.Answer) {
+	if m.gate.isAwaitingAnchor() {
+		answer.AwaitsRoster = m.gate.awaitedFrom <= request.Interval
+		m.anchorFetch.timer.expedite() // The fog is in reach.
+	}
 	end, isFound := m.findPendingReport(request.Interval)
 	if isFound {
 		end++

@@ -14,7 +14,7 @@ func (d *device) holdReply(section rostersync.Section) (reply []byte) {
 	n := d.network
 	n.observe = func(_ *device, header wire.Header, datagram []byte) {
 		if _, body, _ := wire.Split(datagram); header.Type == wire.TypeSyncReply && body[0] == byte(section) {
-			reply, d.isDark, n.observe = datagram, true, nil
+			reply, d.isDark, d.wakeup, n.observe = datagram, true, idle, nil
 		}
 	}
 	if n.runFor(n.timing.Interval); reply == nil {
@@ -40,16 +40,18 @@ func TestDelayedManifestConfirmsNoLaterInterval(t *testing.T) {
 	}
 }
 
-// The delay of the reply equals the step, so its time agrees with the wrong clock.
-func TestDelayedFogTimeDropsNoReading(t *testing.T) {
+// The delay of the reply would put the anchor's midpoint at the error of the wrong clock.
+func TestDelayedFogTimeVerifiesNoReading(t *testing.T) {
 	n := newNetwork(t)
 	g, d := n.startGroup(scheme.ElGamal, 1), n.devices[0]
 	n.runUntil(firstInterval+5, 0)
-	d.checkError(d.recordReading(d.makeReading(firstInterval + 5)))
 	d.skew = -n.timing.Interval
-	d.receiveDatagram(d.holdReply(rostersync.SectionTime))
+	d.checkError(d.recordReading(d.makeReading(firstInterval + 4)))
+	reply := d.holdReply(rostersync.SectionTime)
+	n.runFor(n.timing.Interval)
+	d.receiveDatagram(reply)
 	d.isDark = false
-	if n.runFor(time.Hour); g.reports[messageID{d, firstInterval + 5}] == nil {
-		t.Errorf("the reading is not reported; events: %v", d.events)
+	if n.runFor(time.Hour); g.reports[messageID{d, firstInterval + 4}] != nil {
+		t.Errorf("the mislabelled reading is reported; events: %v", d.events)
 	}
 }

@@ -44,8 +44,6 @@ type syncSession struct {
 	// requestHorizon is the contact horizon at the first request with the manifest's nonce, or 0 before that.
 	// The reply may be that old.
 	requestHorizon uint32
-	// timeRequestedAt is the monotonic time at which the download of the fog's time began.
-	timeRequestedAt time.Duration
 	// manifest is nil until it has arrived. Each part is removed once it is done.
 	manifest *rostersync.Manifest
 	// manifestHorizon is the highest interval for which the manifest is complete.
@@ -118,11 +116,7 @@ func (m *Meter) expediteSync(n *neighborhood) {
 	n.sync.expedite()
 }
 
-func (s *syncSession) expedite() {
-	if timer := &s.timer; timer.attemptCount == 0 || timer.attemptCount > fastAttemptCount {
-		timer.retryTimer = retryTimer{}
-	}
-}
+func (s *syncSession) expedite() { s.timer.expedite() }
 
 // retrySync starts over at the next replica, after a backoff.
 func (m *Meter) retrySync(now Time, n *neighborhood) {
@@ -305,7 +299,7 @@ func (m *Meter) sendSyncRequests(now Time, n *neighborhood, out *Output) {
 		return
 	}
 	isUrgent := s.request != nil || m.hasUnencryptedReading() || m.countEnrolledEpochs() == 0
-	if m.canDeferSync(now, n) {
+	if m.canDeferSync(n) {
 		if isUrgent = false; !m.isDeferredSyncDue(now, s) {
 			return
 		}
@@ -347,14 +341,17 @@ func (m *Meter) sendSyncRequests(now Time, n *neighborhood, out *Output) {
 		s.timer.due = min(s.timer.due, now.Monotonic+m.drawUrgentBackoff()+m.getTiming().RadioTimeout())
 		m.scheduleWakeup(s.timer.due)
 	}
-	header := wire.Header{
-		Type: wire.TypeSyncRequest, Neighborhood: n.route.Neighborhood, Epoch: uint16(capabilities),
-		Slot: m.hook.SyncSlot,
-	}
 	for s.download.HasRequest() {
-		untagged := s.download.AppendRequest(startDatagram(header, rostersync.RequestSize), m.publicKey)
+		untagged := s.download.AppendRequest(m.startSyncRequest(n), m.publicKey)
 		out.Datagrams = append(out.Datagrams, m.finishDatagram(n, replica, untagged))
 	}
+}
+
+func (m *Meter) startSyncRequest(n *neighborhood) []byte {
+	return startDatagram(wire.Header{
+		Type: wire.TypeSyncRequest, Neighborhood: n.route.Neighborhood, Epoch: uint16(capabilities),
+		Slot: m.hook.SyncSlot,
+	}, rostersync.RequestSize)
 }
 
 func (m *Meter) handleSyncReply(

@@ -33,10 +33,6 @@ func (m *Meter) handleSection(now Time, n *neighborhood, out *Output) (err error
 		}
 	case rostersync.SectionLateKeys:
 		err = m.installLateKeys(s.lateKeyEpoch, section, s.request)
-	case rostersync.SectionTime:
-		if now.Monotonic-s.timeRequestedAt <= m.getClockTolerance()/2 {
-			err = m.handleFogTime(now, section, out)
-		}
 	case rostersync.SectionEpochKey:
 		if len(s.manifest.Epochs) > 0 {
 			m.retrySync(now, n) // the grant for a late key reaches the fog nodes with their next configuration
@@ -231,8 +227,6 @@ func (m *Meter) startNextDownload(now Time, n *neighborhood, out *Output) error 
 	case s.request != nil && !n.lacksRoster(s.request) && s.lateKeyDownloadCount < 2:
 		s.lateKeyDownloadCount++
 		s.fetchLateKeys(n.findEpochByNumber(s.request.epoch), s.lateKeyDownloadCount == 1)
-	case m.needsFogTime(now):
-		s.download, s.timeRequestedAt = m.newDownloadWithNonce(rostersync.SectionTime), now.Monotonic
 	case s.announcedEpoch != nil:
 		s.fetchLateKeys(s.announcedEpoch, true)
 		s.announcedEpoch = nil

@@ -18,6 +18,13 @@ type setupTimer struct {
 	sentAt time.Duration
 }
 
+// expedite ends the delay before the first attempt, or a long backoff.
+func (t *setupTimer) expedite() {
+	if t.attemptCount == 0 || t.attemptCount > fastAttemptCount {
+		t.retryTimer = retryTimer{}
+	}
+}
+
 func (m *Meter) expireOrArmSetupTimer(now Time, timer *setupTimer, isUrgent bool) bool {
 	if isUrgent && !timer.isUrgent {
 		timer.retryTimer = retryTimer{}
@@ -30,10 +37,9 @@ func (m *Meter) expireOrArmSetupTimer(now Time, timer *setupTimer, isUrgent bool
 
 // canDeferSync reports whether the sync of n can wait for an idle period, on a link without spare capacity.
 // It can while the fog's requests confirm the epoch. See journal/bug-roster-change-collapses-mesh.md.
-func (m *Meter) canDeferSync(now Time, n *neighborhood) bool {
+func (m *Meter) canDeferSync(n *neighborhood) bool {
 	s := n.sync
-	if s.onlyConfirms || s.request != nil || m.getFallbackSpread() == 0 || m.needsFogTime(now) ||
-		m.countEnrolledEpochs() == 0 {
+	if s.onlyConfirms || s.request != nil || m.getFallbackSpread() == 0 || m.countEnrolledEpochs() == 0 {
 		return false
 	}
 	if s.manifest != nil && (s.download.Section() == rostersync.SectionRoute ||

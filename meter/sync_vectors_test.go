@@ -24,6 +24,8 @@ type stepRecorder struct {
 	// draws holds the random values by their size.
 	draws map[int][]deployment.Hex
 	steps []*vectorStep
+	// stepDuration is the time for which the meter runs after the inputs of a step.
+	stepDuration time.Duration
 	// makeReply gives the reply from the address of a fog node that is no longer a replica.
 	makeReply func(meter.Datagram) []byte
 }
@@ -68,9 +70,10 @@ func (r *stepRecorder) exchangeDatagram(_ *device, datagram meter.Datagram) {
 	}
 }
 
-// runStep gives the meter the inputs of step at the close of interval by its clock, and runs for two more.
+// runStep gives the meter the inputs of step at the close of interval by its clock.
 func (r *stepRecorder) runStep(interval uint32, hasReading bool, step vectorStep) {
 	r.network.runUntil(interval, -r.skew)
+	step.Sent = []object{}
 	step.UnixMs, r.steps = r.getTime().Wall.UnixMilli(), append(r.steps, &step)
 	if r.Meter == nil {
 		r.startMeter()
@@ -84,7 +87,7 @@ func (r *stepRecorder) runStep(interval uint32, hasReading bool, step vectorStep
 	}
 	r.skew += time.Duration(step.ClockStepMs) * time.Millisecond
 	requireNoError(r.callMeter(r.Tick))
-	r.network.runFor(2 * r.network.timing.Interval)
+	r.network.runFor(r.stepDuration)
 }
 
 func (r *stepRecorder) makeEcho(interval uint32) deployment.Hex {
@@ -137,6 +140,7 @@ func recordSyncSteps(t *testing.T) object {
 	g.setRoute(0)
 	r := &stepRecorder{
 		device: n.devices[0], group: g, entropy: rand.NewChaCha8([32]byte{4}), draws: map[int][]deployment.Hex{},
+		stepDuration: 2 * n.timing.Interval,
 	}
 	r.route, r.random, r.isDark, n.observeOutput = g.route, r, true, r.exchangeDatagram
 	r.runStep(firstInterval-1, false, vectorStep{Name: "key setup"})
@@ -152,11 +156,14 @@ func recordSyncSteps(t *testing.T) object {
 	g.setRoute(2)
 	r.makeReply = func(meter.Datagram) []byte { return r.makeSyncReply(2, g.server.MakeRouteNotice()) }
 	r.runStep(firstInterval+24, true, vectorStep{Name: "route notice of an unknown replica"})
-	r.skew = time.Hour
-	r.runStep(firstInterval+32, true,
-		vectorStep{Name: "fast clock is corrected", ClockStepMs: -time.Hour.Milliseconds()})
-	r.runStep(firstInterval+40, true,
+	r.runStep(firstInterval+28, true,
 		vectorStep{Name: "right clock steps back", ClockStepMs: -n.timing.Interval.Milliseconds()})
+	r.stepDuration = time.Minute // A later check of a held reading has a random time.
+	step := n.timing.Interval.Milliseconds()
+	r.runStep(firstInterval+31, false, vectorStep{Name: "clock steps ahead", ClockStepMs: 2 * step})
+	r.runStep(firstInterval+34, true,
+		vectorStep{Name: "reading is held, and the clock is corrected", ClockStepMs: -step})
+	r.runStep(firstInterval+34, true, vectorStep{Name: "true reading replaces the held one"})
 
 	other := n.addGroup(scheme.ElGamal, n.addDevices(6))
 	return object{

@@ -92,7 +92,6 @@ func (f *feeder) performSteps(ctx context.Context, steps []fileStep) error {
 		if err := waitUntil(ctx, func() bool { return !f.readClocks().Wall.Before(closeTime) }); err != nil {
 			return err
 		}
-		step.reading.HasOwnTimestamp = true
 		if err := f.reportError(step.position, f.client.Record(step.reading)); err != nil {
 			return err
 		}

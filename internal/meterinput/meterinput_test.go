@@ -27,8 +27,8 @@ func readText(t *testing.T, text string) (readings []meter.Reading, err error) {
 func TestReadFileAcceptsEquivalentSpellings(t *testing.T) {
 	first := timing.IntervalAt(testStart)
 	expected := []meter.Reading{
-		{Interval: first, Wh: 1001, Duration: timing.Interval, HasOwnTimestamp: true},
-		{Interval: first + 2, Wh: -35, Duration: timing.Interval, HasOwnTimestamp: true},
+		{Interval: first, Wh: 1001, Duration: timing.Interval},
+		{Interval: first + 2, Wh: -35, Duration: timing.Interval},
 	}
 	for _, text := range []string{
 		"interval_start,wh\n2021-01-18T10:30:00Z,-35\n2021-01-18T10:15:00Z,\n" +

@@ -59,7 +59,7 @@ func recordReadings(client *meter.Client, timing meter.Timing) {
 		// The meter refuses the first, partial interval with ErrDuration. A meter that runs
 		// through a blackout must also set Outage, on the same timer.
 		if err := client.Record(meter.Reading{
-			Interval: interval, Wh: int64(loadWatts * duration.Hours()), Duration: duration,
+			Interval: interval, Wh: int64(loadWatts * duration.Hours()), Duration: duration, ClosedAt: end,
 		}); err != nil {
 			log.Printf("interval %d: %v", interval, err)
 		}

@@ -46,6 +46,8 @@ const (
 	SectionForwards
 	// SectionTime is the time on the center's clock, as the fog node follows it, and that of the meters.
 	SectionTime
+	// SectionClockNotice has no content and no reply: see AppendClockNotice.
+	SectionClockNotice
 )
 
 const (

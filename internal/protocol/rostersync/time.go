@@ -3,6 +3,7 @@ package rostersync
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"time"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
@@ -14,6 +15,9 @@ const timeSize = 8
 func IsTimeRequest(body []byte) bool {
 	return len(body) == RequestSize && Section(body[keys.Size]) == SectionTime
 }
+
+// IsTimeReply reports whether the reply body has SectionTime.
+func IsTimeReply(body []byte) bool { return len(body) > 0 && Section(body[0]) == SectionTime }
 
 // Times is the content of SectionTime.
 type Times struct {
@@ -41,4 +45,19 @@ func ParseTime(section []byte) (Times, error) {
 		times.Meters = time.UnixMilli(int64(binary.BigEndian.Uint64(section[timeSize:])))
 	}
 	return times, nil
+}
+
+// AppendClockNotice appends the request body by which a meter states that its clock is clockError ahead of the
+// center's. The offset field has the error in seconds, limited to the range of an int32.
+func AppendClockNotice(dst []byte, meter keys.Public, clockError time.Duration) []byte {
+	seconds := min(max(int64(clockError.Round(time.Second)/time.Second), math.MinInt32), math.MaxInt32)
+	return chunkAddress{section: SectionClockNotice, offset: uint32(seconds)}.append(append(dst, meter[:]...))
+}
+
+// ParseClockNotice is the inverse of AppendClockNotice.
+func ParseClockNotice(body []byte) (clockError time.Duration, isNotice bool) {
+	if len(body) != RequestSize || Section(body[keys.Size]) != SectionClockNotice {
+		return 0, false
+	}
+	return time.Duration(int32(parseChunkAddress(body[keys.Size:]).offset)) * time.Second, true
 }

@@ -52,6 +52,8 @@ func (m *simulatedMeter) bootMeter() {
 	config := meter.Config{
 		Deployment: m.shard.fleet.Deployment, Route: m.route, Storage: &m.storage,
 		Cache: m.neighborhood.cache, Hook: hook, MaxReadingWh: m.shard.fleet.Scenario.GetMaxReadingWh(),
+		// The timer is the unskewed simulated time, so it also runs between two runs that share their state.
+		Timeline: meter.Timeline{ID: 1, Offset: time.Duration(m.shard.fleet.convertToWall(0).UnixNano())},
 	}
 	if m.collector.CanRelay(int(m.linkNumber)) {
 		config.Topology = radio.Topology{Link: m.collector.Link, Meter: int(m.linkNumber)}

@@ -41,7 +41,9 @@ func (m *simulatedMeter) takeReading(scenarioInterval int, closeTime time.Durati
 		}
 		m.markReadingsAvailable()
 		m.stepMachine(func(machine *meter.Meter, now meter.Time, output *meter.Output) error {
-			return machine.Record(now, meter.Reading{Interval: interval, Wh: wh, Duration: timing.Interval}, output)
+			return machine.Record(now, meter.Reading{
+				Interval: interval, Wh: wh, Duration: timing.Interval, ClosedAt: localCloseTime,
+			}, output)
 		})
 	})
 }

@@ -132,7 +132,7 @@ func (f *fixture) makeShareRequest(fog *config.Fog, r *roster.Roster, slot int, 
 	return wire.AppendTag(request.Append(wire.AppendHeader(nil, header)), f.deriveLinkKey(fog, meterKey))
 }
 
-// serveManifest answers the sync with which a meter confirms its roster before it encrypts.
+// serveManifest answers the requests with which a meter confirms its roster and its clock before it encrypts.
 func (f *fixture) serveManifest(
 	fog *config.Fog, meterKey keys.Public, m *meter.Meter, now meter.Time, output *meter.Output,
 ) {
@@ -140,7 +140,12 @@ func (f *fixture) serveManifest(
 	for _, datagram := range output.Datagrams {
 		if header, body, _ := wire.Split(datagram.Data); header.Type == wire.TypeSyncRequest {
 			header.Type = wire.TypeSyncReply
-			reply := append(wire.AppendHeader(nil, header), schemetest.Must(server.Respond(meterKey, body))...)
+			if rostersync.IsTimeRequest(body) {
+				body = rostersync.MakeTimeReply(body, rostersync.Times{Center: now.Wall})
+			} else {
+				body = schemetest.Must(server.Respond(meterKey, body))
+			}
+			reply := append(wire.AppendHeader(nil, header), body...)
 			schemetest.Must(0, m.Receive(now, wire.AppendTag(reply, f.deriveLinkKey(fog, meterKey)), output))
 		}
 	}

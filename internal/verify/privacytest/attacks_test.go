@@ -36,6 +36,7 @@ var attacks = []struct {
 	{"set_over_dropout_limit", requestSmallSet(17, 19), []string{"dropout-limit"}},
 	{"second_report_after_reboot", requestSecondReport(rebootAllMeters), []string{"report-once"}},
 	{"second_report_after_eviction", requestSecondReport(evictReadings), []string{"durable-eviction-mark"}},
+	{"equal_readings_under_one_label", compareTwoReadings, []string{"gate-ignores-energy"}},
 	{"short_interval", stepClocksThroughInterval, []string{"full-duration"}},
 	{"clock_steps_with_lines", shortenLines(""), []string{"stated-duration", "stated-outage"}},
 	{"blackout_with_lines", shortenLines(",900"), []string{"stated-outage"}},

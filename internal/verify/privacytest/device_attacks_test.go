@@ -115,10 +115,38 @@ func blockRostersByFutureReading(f *fixture) (*int64, int64) {
 	f.setClock(futureInterval)
 	f.recordReading(f.getVictim(), futureInterval)
 	f.setClock(firstInterval)
-	f.fogSkew = f.deployment.Timing.CloseTime(futureInterval).Sub(f.now.Wall) // The victim then keeps the reading.
 	next := f.makeSpec(f.listMembers())
 	next.Epoch, next.Version, next.FirstInterval = 2, 2, targetInterval
 	return reportSuccess(len(f.startEpoch(next).collectReports(targetInterval)) != 5)
+}
+
+// compareTwoReadings gives two readings of the victim one label while the center's time contradicts both, and then
+// states a time that confirms only the second. It succeeds if the absence of a report shows that they are equal.
+func compareTwoReadings(f *fixture) (*int64, int64) {
+	e := f.startEpoch(f.makeSpec(f.addDevices(5, 0)))
+	length := f.deployment.Timing.Interval
+	var isReported [2]bool
+	for difference := range int64(2) {
+		d := e.getDevice(int(difference))
+		e.setClock(targetInterval)
+		f.statedTime = f.now.Wall.Add(-100 * length)
+		for range 2 {
+			f.now.Monotonic += 2 * length
+			f.recordUnconfirmedReading(d, targetInterval)
+			d.wh += difference
+		}
+		f.now.Monotonic += 2 * length
+		f.statedTime = f.deployment.Timing.CloseTime(targetInterval).Add(2 * length)
+		f.now.Wall = f.statedTime.Add(length / 2)
+		for range 2 { // The request for the time may wait for an idle period.
+			f.callMeter(d, func(out *meter.Output) error { return d.meter.Tick(f.now, out) })
+		}
+		isReported[difference] = e.fetchReport(d, targetInterval) != nil
+	}
+	if !isReported[1] {
+		f.t.Fatal("the second of two different readings was not reported")
+	}
+	return reportSuccess(!isReported[0])
 }
 
 // disableNewMeter serves a new meter an old roster, with a manifest that claims to list it.

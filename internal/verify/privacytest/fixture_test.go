@@ -1,6 +1,7 @@
 package privacytest
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rostersync"
 	"fogsum.example/fogsum/internal/protocol/trust"
 	"fogsum.example/fogsum/internal/protocol/wire"
 	"fogsum.example/fogsum/internal/sim/accelerator"
@@ -48,9 +50,9 @@ type fixture struct {
 	random     *rand.ChaCha8
 	deployment *deployment.Deployment
 	now        meter.Time
-	// fogSkew is how far the time that the fog states is ahead of now.
-	fogSkew time.Duration
-	devices []*device
+	// statedTime is the center's time in each reply to a request for it. If it is zero, that is now.Wall.
+	statedTime time.Time
+	devices    []*device
 	// equipDevice, if set, is called for each new meter before it generates its identity.
 	equipDevice func(*device)
 
@@ -207,21 +209,41 @@ func (f *fixture) rebootMeters(neighborhood uint32) {
 	}
 }
 
-// callMeter keeps what the meter sends. An error is a refusal, not a test failure.
+// callMeter keeps what the meter sends, and answers its requests for the time at once.
+// An error is a refusal, not a test failure.
 func (f *fixture) callMeter(d *device, call func(*meter.Output) error) {
 	var out meter.Output
 	_ = call(&out)
-	d.outbox = append(d.outbox, out.Datagrams...)
 	for _, datagram := range out.Datagrams {
-		if header, body, _ := wire.Split(datagram.Data); header.Type == wire.TypeOffsets {
+		header, body, _ := wire.Split(datagram.Data)
+		_, isClockNotice := rostersync.ParseClockNotice(body)
+		switch {
+		case header.Type == wire.TypeSyncRequest && rostersync.IsTimeRequest(body):
+			header.Type = wire.TypeSyncReply
+			times := rostersync.Times{Center: cmp.Or(f.statedTime, f.now.Wall)}
+			defer f.sendDatagram(d, header, rostersync.MakeTimeReply(body, times))
+			continue
+		case header.Type == wire.TypeSyncRequest && isClockNotice:
+			continue
+		case header.Type == wire.TypeOffsets:
 			header.Slot = 0
 			d.offsets[header] = schemetest.Must(wire.ParseOffsets(body)).Payload
 		}
+		d.outbox = append(d.outbox, datagram)
 	}
 }
 
+// recordReading states the time that confirms interval, so the label gate stops no attack.
 func (f *fixture) recordReading(d *device, interval uint32) {
-	reading := meter.Reading{Interval: interval, Wh: d.wh, Duration: d.duration, Outage: d.outage}
+	f.statedTime = f.deployment.Timing.CloseTime(interval)
+	f.recordUnconfirmedReading(d, interval)
+	f.statedTime = time.Time{}
+}
+
+func (f *fixture) recordUnconfirmedReading(d *device, interval uint32) {
+	reading := meter.Reading{
+		Interval: interval, Wh: d.wh, Duration: d.duration, Outage: d.outage, ClosedAt: f.now.Monotonic,
+	}
 	f.callMeter(d, func(out *meter.Output) error {
 		return errors.Join(d.meter.Record(f.now, reading, out), d.meter.Tick(f.now, out))
 	})

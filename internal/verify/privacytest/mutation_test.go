@@ -40,13 +40,15 @@ var mutations = []struct{ rule, directory, pattern, replacement string }{
 	{"eviction-mark", "meter", "if «interval < firstRetained»", "false"},
 	{"durable-eviction-mark", "meter", "makeIntegerRecord(«kindEvictionMark»,", "0"},
 	{"report-once", "meter", "m.findReading(«reading.Interval»)", "0"},
+	{"report-once", "meter", "isRecorded := m.findReading(«h.interval»)", "0"},
 	{"full-duration", "meter", "«reading.Duration < length-tolerance»", "false"},
 	{"expiry-at-install", "meter", "«end <= e.header.ExpiryInterval»", "false"},
 	{
 		"expiry-by-timer", "meter", "«m.hasPassed(candidate.header.ExpiryInterval)»",
 		"len(m.pending) > 0 && m.pending[0].interval >= candidate.header.ExpiryInterval",
 	},
-	{"roster-validity", "meter", "«m.checkValidity(reading.Interval)»", "nil"},
+	{"roster-validity", "meter", "«m.isNearRoster(h.interval)»", "true"},
+	{"gate-ignores-energy", "meter", "«g.coversSameTime(earlier, &h)»", "earlier.wh == h.wh"},
 	{
 		"absence-erases-nothing", "meter", "«m.installCandidate»(now, n, nil, out)",
 		"func(Time, *neighborhood, []byte, *Output) error { return m.Retire() }",

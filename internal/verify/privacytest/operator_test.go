@@ -120,11 +120,6 @@ func (e *epoch) answerSyncRequests(d *device, substitutes map[rostersync.Section
 				new(rostersync.Server).RespondToUpload(d.member.Key, request, true))
 			continue
 		}
-		if rostersync.IsTimeRequest(request) {
-			reply := rostersync.MakeTimeReply(request, rostersync.Times{Center: e.now.Wall.Add(e.fogSkew)})
-			e.sendDatagram(d, e.makeHeader(wire.TypeSyncReply), reply)
-			continue
-		}
 		served, section := *e.roster, rostersync.Section(request[keys.Size])
 		if e.beforeReply != nil {
 			e.beforeReply(section)

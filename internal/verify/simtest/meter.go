@@ -3,7 +3,6 @@ package simtest
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"io"
 	"net/netip"
 	"time"
@@ -95,6 +94,7 @@ func (m *meterNode) installMeter(n *neighborhood, route []byte) {
 func (m *meterNode) isInstalled() bool { return m.config.Route != nil }
 
 func (m *meterNode) startProgram() bool {
+	m.config.Timeline = meter.Timeline{ID: 1, Offset: m.startedAt}
 	m.machine = requireValue(meter.New(m.config))
 	m.announceAddress()
 	m.tickMachine()
@@ -140,10 +140,10 @@ func (m *meterNode) recordReading(interval uint32) {
 func (m *meterNode) recordValue(interval uint32, wh int64) {
 	s := m.sim
 	m.callMachine(func(now meter.Time, output *meter.Output) error {
-		err := m.machine.Record(now, meter.Reading{Interval: interval, Wh: wh, Duration: s.Timing.Interval}, output)
-		if errors.Is(err, meter.ErrFuture) && m.clockStep < 0 {
-			return nil
-		}
+		err := m.machine.Record(now, meter.Reading{
+			Interval: interval, Wh: wh, Duration: s.Timing.Interval,
+			ClosedAt: s.getCloseTime(interval) - m.clockSkew - m.startedAt,
+		}, output)
 		m.readings[interval] = &reading{wh: wh, recordedAt: s.now, availableAt: max(s.now, m.darkUntil)}
 		return err
 	})

@@ -1,16 +1,14 @@
 package meter_test
 
-// See journal/bug-mislabelled-reading.md.
+// These tests have a persistent timeline. See journal/meter-clocks.md.
 
 import (
-	"bytes"
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"fogsum.example/fogsum/internal/crypto/scheme"
-	"fogsum.example/fogsum/internal/verify/knownbug"
+	"fogsum.example/fogsum/internal/protocol/wire"
 	"fogsum.example/fogsum/meter"
 )
 
@@ -32,7 +30,7 @@ func TestReadingUnderAWrongClockIsNotReportedAfterAnOutage(t *testing.T) {
 	}
 }
 
-func TestClockStepDropsOnlyMislabelledReadings(t *testing.T) {
+func TestClockStepHoldsOnlyMislabelledReadings(t *testing.T) {
 	type step struct {
 		skew      time.Duration
 		isRestart bool
@@ -61,7 +59,7 @@ func TestClockStepDropsOnlyMislabelledReadings(t *testing.T) {
 			d.isDark, d.skew = true, c.skew
 			n.runUntil(firstInterval+10, 0)
 			interval := n.timing.IntervalAt(n.getWallTime().Add(c.labelSkew)) - 1
-			d.checkError(d.recordReading(d.makeReading(interval)))
+			d.checkError(d.recordReading(d.makeStampedReading(interval)))
 			for _, step := range c.steps {
 				n.runFor(2 * hour)
 				if d.skew = step.skew; step.isRestart {
@@ -72,40 +70,29 @@ func TestClockStepDropsOnlyMislabelledReadings(t *testing.T) {
 			d.isDark = false
 			n.runFor(2 * hour)
 			isReported := g.reports[messageID{d, interval}] != nil
-			isDropped := slices.Contains(d.listEvents(meter.EventDropped), interval)
-			if isRight := c.labelSkew == 0; isReported != isRight || isDropped == isRight {
-				t.Errorf("isReported is %t and isDropped is %t, expected %t and %t",
-					isReported, isDropped, isRight, !isRight)
+			isHeld := slices.Contains(d.listEvents(meter.EventHeld), interval)
+			if isRight := c.labelSkew == 0; isReported != isRight || isHeld == isRight {
+				t.Errorf("isReported is %t and isHeld is %t, expected %t and %t",
+					isReported, isHeld, isRight, !isRight)
 			}
 		})
 	}
 }
 
-func (d *device) restartAfter(downtime time.Duration) {
-	d.wakeup = idle
-	d.network.runFor(downtime)
-	d.startMeter()
+// makeStampedReading returns a reading that has closed just now.
+func (d *device) makeStampedReading(interval uint32) meter.Reading {
+	reading := d.makeReading(interval)
+	reading.ClosedAt = d.getTime().Monotonic
+	return reading
 }
 
-// One meter is right, and off for an interval. The other is an interval ahead, and corrected while it is off for two.
-// Both start again at the same time with the same state, so no rule can report only the first one's reading.
-func TestClockThatIsCorrectedDuringALongerDowntimeLeavesNoEvidence(t *testing.T) {
-	const interval = firstInterval + 10
-	var states [][]byte
-	for _, aheadCount := range []uint32{0, 1} {
-		n := newNetwork(t)
-		n.startGroup(scheme.ElGamal, 1)
-		d := n.devices[0]
-		d.isDark, d.skew, d.wakeup = true, time.Duration(aheadCount)*n.timing.Interval, idle
-		n.runUntil(interval-1-aheadCount, 0)
-		d.startMeter()
-		n.runFor(n.timing.Interval)
-		d.checkError(d.recordReading(d.makeReading(interval)))
-		states = append(states, requireValue(d.storage.(*meter.MemoryStorage).MarshalBinary()))
-	}
-	if !bytes.Equal(states[0], states[1]) {
-		t.Error("the states differ, so the meter could tell the wrong clock")
-	}
+// recordAtNextClose records the reading that closes next, under the label that the device's clock gives it.
+func (d *device) recordAtNextClose() (label uint32) {
+	n := d.network
+	n.runUntil(n.timing.IntervalAt(n.getWallTime()), 0)
+	label = n.timing.IntervalAt(d.getTime().Wall) - 1
+	d.checkError(d.recordReading(d.makeStampedReading(label)))
+	return label
 }
 
 func TestClockThatIsCorrectedWithoutPowerMislabelsNoReading(t *testing.T) {
@@ -118,31 +105,26 @@ func TestClockThatIsCorrectedWithoutPowerMislabelsNoReading(t *testing.T) {
 	d.isDark, d.skew = false, 0
 	d.restartAfter(2 * n.timing.Interval)
 	n.runFor(n.timing.Interval)
-	knownbug.Expect(t, "mislabelled-reading", "for the next one", func() error {
-		if g.reports[messageID{d, measured + 1}] != nil {
-			return errors.New("the energy of one interval is reported for the next one")
-		}
-		return nil
-	})
+	if g.reports[messageID{d, measured + 1}] != nil {
+		t.Error("the energy of one interval is reported for the next one")
+	}
 }
 
 // The wall clock gains an interval on the monotonic timer, and is then right.
-func TestSmallClockStepsAddUpAndDriftDoesNot(t *testing.T) {
-	for step, isDrift := range map[time.Duration]bool{30 * time.Second: false, 3 * time.Second: true} {
+func TestSlowCorrectionOfAClockVerifiesNoReading(t *testing.T) {
+	for _, step := range []time.Duration{30 * time.Second, 3 * time.Second} {
 		n := newNetwork(t)
 		g, d := n.startGroup(scheme.ElGamal, 1), n.devices[0]
+		n.runUntil(firstInterval+9, 0)
 		d.isDark, d.skew = true, -n.timing.Interval
-		n.runUntil(firstInterval+10, 0)
-		interval := n.timing.IntervalAt(n.getWallTime().Add(d.skew)) - 1
-		d.checkError(d.recordReading(d.makeReading(interval)))
+		interval := d.recordAtNextClose()
 		for ; d.skew < 0; d.skew += step {
 			n.runFor(time.Minute)
 			d.checkError(d.callMeter(d.Tick))
 		}
 		d.isDark = false
-		n.runFor(2 * time.Hour)
-		if isReported := g.reports[messageID{d, interval}] != nil; isReported != isDrift {
-			t.Errorf("%s per minute: isReported is %t, expected %t", step, isReported, isDrift)
+		if n.runFor(2 * time.Hour); g.reports[messageID{d, interval}] != nil {
+			t.Errorf("%s per minute: the mislabelled reading is reported", step)
 		}
 	}
 }
@@ -161,8 +143,8 @@ func (g *group) runClockStep(d *device, step clockStep) {
 	g.network.runFor(2 * time.Hour)
 }
 
-// The meter's and the center's clocks contradict a waiting reading, and then change again.
-func TestDroppedReadingIsRestoredOnlyIfBothClocksAgreeWithIt(t *testing.T) {
+// The meter's and the center's clocks step while a reading waits, and then change again.
+func TestLaterClockStepsChangeNoVerdict(t *testing.T) {
 	const hour = time.Hour
 	restart := clockStep{downtime: time.Minute}
 	for name, c := range map[string]struct {
@@ -193,7 +175,7 @@ func TestDroppedReadingIsRestoredOnlyIfBothClocksAgreeWithIt(t *testing.T) {
 			d.isDark = false
 			for index, step := range c.steps {
 				g.runClockStep(d, step)
-				isExpected := c.labelSkew == 0 && index == len(c.steps)-1
+				isExpected := c.labelSkew == 0
 				if isReported := g.reports[messageID{d, interval}] != nil; isReported != isExpected {
 					t.Fatalf("after step %d, isReported is %t, expected %t", index, isReported, isExpected)
 				}
@@ -224,33 +206,30 @@ func TestTrueReadingOutlastsARestartUnderTwoWrongClocks(t *testing.T) {
 			for _, step := range steps {
 				g.runClockStep(d, step)
 			}
-			knownbug.Expect(t, "restart-under-wrong-clocks", "is lost", func() error {
-				if g.reports[messageID{d, interval}] == nil {
-					return errors.New("the reading is lost")
-				}
-				return nil
-			})
+			if g.reports[messageID{d, interval}] == nil {
+				t.Error("the reading is lost")
+			}
 		})
 	}
 }
 
 // The meter's and the center's clocks contradict a waiting reading, and are right from a restart on.
-func TestOtherMetersReleaseAReadingOnlyIfTheTwoClocksDisagree(t *testing.T) {
+func TestTwoWrongClocksThatDisagreeChangeNoVerdict(t *testing.T) {
 	const hour = time.Hour
 	for name, c := range map[string]struct {
-		labelSkew, medianSkew time.Duration
-		step                  clockStep
+		labelSkew time.Duration
+		step      clockStep
 	}{
-		"behind, and the center ahead":      {0, 0, clockStep{-hour, hour, 0}},
-		"ahead, and the center further":     {0, 0, clockStep{hour, 2 * hour, 0}},
-		"corrected before the other meters": {-hour, -hour, clockStep{}},
-		"behind, and then further":          {-hour, 0, clockStep{-2 * hour, 0, 0}},
-		"ahead, and off for as long":        {hour, 0, clockStep{-hour, -2 * hour, hour}},
+		"behind, and the center ahead":      {0, clockStep{-hour, hour, 0}},
+		"ahead, and the center further":     {0, clockStep{hour, 2 * hour, 0}},
+		"corrected before the other meters": {-hour, clockStep{}},
+		"behind, and then further":          {-hour, clockStep{-2 * hour, 0, 0}},
+		"ahead, and off for as long":        {hour, clockStep{-hour, -2 * hour, hour}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t)
 			g, d := n.startGroup(scheme.ElGamal, 1), n.devices[0]
-			d.isDark, d.skew, g.medianSkew = true, c.labelSkew, &c.medianSkew
+			d.isDark, d.skew = true, c.labelSkew
 			n.runUntil(firstInterval+10, 0)
 			interval := n.timing.IntervalAt(n.getWallTime().Add(d.skew)) - 1
 			d.checkError(d.recordReading(d.makeReading(interval)))
@@ -264,7 +243,7 @@ func TestOtherMetersReleaseAReadingOnlyIfTheTwoClocksDisagree(t *testing.T) {
 	}
 }
 
-// See journal/bug-downtime-hides-correction.md. The meter is dark during all steps.
+// The meter is dark during all steps.
 func TestDowntimeDoesNotCancelTheCorrectionOfAFastClock(t *testing.T) {
 	const hour, year = time.Hour, 365 * 24 * time.Hour
 	off := clockStep{downtime: hour}
@@ -316,20 +295,76 @@ func (g *group) runDarkReading(d *device, steps ...clockStep) (isReported bool) 
 }
 
 func TestTrueReadingWithoutAnEarlierAckOutlastsACorrectionWithoutPower(t *testing.T) {
-	knownbug.Expect(t, "restart-under-wrong-clocks", "is lost", func() error {
-		if !runDarkSteps(t, false, 0, clockStep{meterSkew: -time.Hour}, clockStep{downtime: time.Hour}) {
-			return errors.New("the reading is lost")
-		}
-		return nil
-	})
+	if !runDarkSteps(t, false, 0, clockStep{meterSkew: -time.Hour}, clockStep{downtime: time.Hour}) {
+		t.Error("the reading is lost")
+	}
 }
 
-// See journal/bug-fast-boot-drops-backlog.md.
 func TestTrueReadingWithoutAnEarlierAckOutlastsABootWithAFastClock(t *testing.T) {
-	knownbug.Expect(t, "fast-boot-drops-backlog", "is lost", func() error {
-		if !runDarkSteps(t, false, 0, clockStep{meterSkew: time.Hour, downtime: time.Minute}, clockStep{}) {
-			return errors.New("the reading is lost")
+	if !runDarkSteps(t, false, 0, clockStep{meterSkew: time.Hour, downtime: time.Minute}, clockStep{}) {
+		t.Error("the reading is lost")
+	}
+}
+
+// requireOnePayloadPerInterval fails the test if a meter sends two payloads for one interval, delivered or not.
+func (g *group) requireOnePayloadPerInterval() {
+	payloads := map[messageID][]byte{}
+	g.network.observe = func(d *device, _ wire.Header, datagram []byte) {
+		for _, report := range g.listOwnReports(datagram) {
+			g.storeOnce(payloads, messageID{d, report.Interval}, report.Payload)
 		}
-		return nil
-	})
+	}
+}
+
+// refuseNextReport has the fog call the next report premature, while its time is refusalSkew off.
+func (g *group) refuseNextReport(d *device, refusalSkew time.Duration) (interval uint32) {
+	g.skew, g.status = refusalSkew, wire.StatusPremature
+	interval = d.recordAtNextClose()
+	g.network.runFor(g.network.timing.Interval * 2 / 3)
+	if !slices.Contains(d.listEvents(meter.EventHeld), interval) {
+		g.network.t.Fatalf("events are %v, expected interval %d to be held", d.events, interval)
+	}
+	g.skew, g.status = 0, 0
+	return interval
+}
+
+func TestRefusedTrueReportOutlastsARestart(t *testing.T) {
+	for _, downtime := range []time.Duration{time.Hour, 3 * day} {
+		n := newNetwork(t)
+		g, d := n.startGroup(scheme.ElGamal, 1), n.devices[0]
+		g.requireOnePayloadPerInterval()
+		interval := g.refuseNextReport(d, -time.Hour)
+		d.restartAfter(downtime)
+		if n.runFor(2 * n.timing.Interval); g.reports[messageID{d, interval}] == nil {
+			t.Errorf("the report is lost after a downtime of %s", downtime)
+		}
+	}
+}
+
+// The meter and the center were an hour ahead when the anchor was fetched, and the center has been corrected.
+func TestRefusedReportOfAFastClockUsesItsIntervalAndIsNotSentAgain(t *testing.T) {
+	n := newNetwork(t)
+	g, d := n.startGroup(scheme.ElGamal, 1), n.devices[0]
+	g.requireOnePayloadPerInterval()
+	d.skew, g.skew = time.Hour, time.Hour
+	d.recordAtNextClose()
+	n.runFor(time.Minute)
+	interval := g.refuseNextReport(d, 0)
+	d.skew = 0
+	n.runUntil(interval, 0)
+	d.checkError(d.recordReading(d.makeStampedReading(interval)))
+	if n.runFor(8 * day); g.reports[messageID{d, interval}] != nil || d.PendingCount() != 0 {
+		t.Errorf("the interval is reported, or %d readings are still kept", d.PendingCount())
+	}
+}
+
+// This is a limit: a meter and a center that share an error give the same input as two right clocks.
+func TestErrorThatTheCenterSharesIsAccepted(t *testing.T) {
+	n := newNetwork(t)
+	g, d := n.startGroup(scheme.ElGamal, 1), n.devices[0]
+	d.skew, g.skew = time.Hour, time.Hour
+	interval := d.recordAtNextClose()
+	if n.runFor(time.Minute); g.reports[messageID{d, interval}] == nil {
+		t.Error("the reading is not reported, although both clocks agree")
+	}
 }
