@@ -1,22 +1,46 @@
 package simtest
 
 import (
+	"slices"
 	"testing"
 
+	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
-// expectFailingSeed runs one seed of TestSeeds that shows a known bug.
-func expectFailingSeed(t *testing.T, name, errorPattern string, seed uint64) {
-	t.Parallel()
-	knownbug.Expect(t, name, errorPattern, func() error {
-		return findFirstViolation([]uint64{seed}, func(seed uint64) *simulation {
-			return newTestSimulation(DrawPlan(seed))
-		})
-	})
+// listSeeds returns the seeds below count.
+func listSeeds(count int) (seeds []uint64) {
+	for seed := range uint64(count) {
+		seeds = append(seeds, seed)
+	}
+	return seeds
 }
 
-// Just before the freeze, the leader stops receiving from the meters and from the two center nodes that it tries first.
+// newRunWithoutEpisodes returns the deployment and the links that TestSeeds draws for planSeed, without its faults.
+func newRunWithoutEpisodes(planSeed, seed uint64) *simulation {
+	plan := DrawPlan(planSeed)
+	plan.Seed, plan.EpisodeCount = seed, 0
+	return newTestSimulation(plan)
+}
+
+// At the freeze, the leader stops receiving from the meters, a follower, and the two center nodes that it tries first.
 func TestLeaderThatLosesItsMetersAndTwoCenterNodesAddsAtMostThreeSeconds(t *testing.T) {
-	expectFailingSeed(t, "partial-partition-adds-timeouts", "^freshness .* expected at most 3s", 502824)
+	t.Parallel()
+	knownbug.Expect(t, "partial-partition-adds-timeouts", "^freshness .* expected at most 3s", func() error {
+		return findFirstViolation(listSeeds(20), func(seed uint64) *simulation {
+			s := newRunWithoutEpisodes(502824, seed)
+			s.HasScriptedFailure = true
+			isFreeze := func(o *rpc.Operation) bool { return o.GetFreeze() != nil }
+			s.network.interceptExchange = func(request *rpc.ExchangeRequest) {
+				if slices.ContainsFunc(request.Operations, isFreeze) {
+					s.network.interceptExchange = nil
+					const secondReplica, firstTwoCenters = 1 << 1, 0b11 << firstCenterEndpoint
+					s.addPartition(partition{
+						senders: meterEndpoints | secondReplica | firstTwoCenters, receivers: 1, end: s.getHealTime(),
+					})
+				}
+			}
+			return s
+		})
+	})
 }

@@ -4,6 +4,7 @@ package simtest
 
 import (
 	"testing"
+	"time"
 
 	"fogsum.example/fogsum/internal/verify/knownbug"
 )
@@ -16,11 +17,13 @@ func TestAddressThatOneEpochHasLostIsTakenFromAnother(t *testing.T) {
 func TestRelayShowsALostAddressWithinAShortInterval(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "relay-address-stays-lost", "^(freshness|inclusion) ", func() error {
-		for _, seed := range []uint64{8351466, 8341769, 9111897} {
-			if violation := newTestSimulation(DrawPlan(seed)).runToEnd().Violation; violation != nil {
-				return violation
-			}
-		}
-		return nil
+		return findFirstViolation(listSeeds(20), func(seed uint64) *simulation {
+			s := newRunWithoutEpisodes(9111897, seed)
+			s.HasScriptedOutage = true
+			s.scheduleFault(FogEmptyDisk, 2500*time.Millisecond, 6400*time.Millisecond, 0, 1, 2)
+			s.scheduleFault(FogOldDisk, 12500*time.Millisecond, 18500*time.Millisecond, 0, 1)
+			s.scheduleFault(FogEmptyDisk, 12550*time.Millisecond, s.getHealTime(), 1, 2)
+			return s
+		})
 	})
 }
