@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/protocol/rostersync"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
@@ -15,8 +16,8 @@ func TestMeterSyncsUntilItsCapabilitiesAreStored(t *testing.T) {
 	g.ignoresCapabilities = true
 	g.setRoute(0, 1, 2)
 	requestCounts, interval := map[*device]int{}, uint32(firstInterval)
-	n.observe = func(d *device, header wire.Header, _ []byte) {
-		if header.Type == wire.TypeSyncRequest {
+	n.observe = func(d *device, header wire.Header, datagram []byte) {
+		if _, body, _ := wire.Split(datagram); header.Type == wire.TypeSyncRequest && !rostersync.IsTimeRequest(body) {
 			requestCounts[d]++
 			if stated, isStored := header.GetCapabilities(); !stated.Has(wire.CapabilityBase) || isStored {
 				t.Errorf("a sync request has %#x in place of the epoch", header.Epoch)
