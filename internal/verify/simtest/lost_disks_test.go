@@ -21,11 +21,14 @@ func TestFullLinkRecoversFromTheLossOfEveryDiskWithSlack(t *testing.T) {
 // The scenario runs at ten times real time, so its queue of 1 s is this long.
 func TestDeepQueueRecoversFromTheLossOfEveryDisk(t *testing.T) {
 	t.Parallel()
-	s, outageEnd := playLossOfEveryDisk(t, 18, 10*time.Second)
-	delay := requirePublishedBy(t, s, s.listTotalIDs(firstInterval+4), never) - outageEnd
 	knownbug.Expect(t, "all-disks-lost", "^the last total", func() error {
-		if limit := 2 * s.Timing.Deadline * 3 / 4; delay > limit {
-			return fmt.Errorf("the last total is published %s after the outage, expected at most %s", delay, limit)
+		for _, seed := range listSeeds(40) { // Any change of timing redraws a run.
+			s, outageEnd := playLossOfEveryDisk(t, seed, 10*time.Second)
+			delay := requirePublishedBy(t, s, s.listTotalIDs(firstInterval+4), never) - outageEnd
+			if limit := 2 * s.Timing.Deadline * 3 / 4; delay > limit {
+				return fmt.Errorf("the last total of seed %d is published %s after the outage, expected at most %s",
+					seed, delay, limit)
+			}
 		}
 		return nil
 	})
