@@ -68,6 +68,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Neighborhood {{ $labels.neighborhood }} has share holders that answer wrongly. fogsum status names them."
+      - alert: FogsumMeterClock
+        expr: max by (neighborhood, subject, reason) (fogsum_center_finding{kind="meter_clock"} and on (instance) fogsum_center_is_leader == 1) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "Neighborhood {{ $labels.neighborhood }} has meters whose clocks keep them out of its totals. fogsum status names them."
       - alert: FogsumRestoreIncomplete
         expr: max by (neighborhood, subject, reason) (fogsum_center_finding{kind="restore_hold"} and on (instance) fogsum_center_is_leader == 1) > 0
         for: 10m

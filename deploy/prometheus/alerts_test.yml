@@ -16,6 +16,7 @@ tests:
       - {series: 'fogsum_center_finding{instance="leader",kind="authority_expiring"}', values: _x121 1x100}
       - {series: 'fogsum_center_finding{instance="leader",kind="thin_committee"}', values: _x121 1x100}
       - {series: 'fogsum_center_finding{instance="leader",kind="faulty_holders"}', values: _x121 1x100}
+      - {series: 'fogsum_center_finding{instance="leader",kind="meter_clock"}', values: _x121 1x100}
       - {series: 'fogsum_center_quarantined_meter{instance="leader",neighborhood="n1"}', values: _x121 1x100}
       - {series: 'fogsum_center_finding{instance="leader",kind="restore_hold"}', values: _x121 1x100}
       - {series: 'fogsum_center_finding{instance="leader",kind="below_floor"}', values: _x121 1x100}
@@ -39,7 +40,7 @@ tests:
     promql_expr_test:
       - {eval_time: 119m, expr: ALERTS, exp_samples: []}
       # Every rule but FogsumCenterHasNoLeader.
-      - {eval_time: 195m, expr: 'count(ALERTS{alertstate="firing"})', exp_samples: [{value: 25}]}
+      - {eval_time: 195m, expr: 'count(ALERTS{alertstate="firing"})', exp_samples: [{value: 26}]}
       - {eval_time: 210m, expr: 'count(ALERTS{alertstate="firing",alertname="FogsumCenterHasNoLeader"})', exp_samples: [{value: 1}]}
     alert_rule_test:
       - eval_time: 195m

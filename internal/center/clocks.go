@@ -34,6 +34,7 @@ func (s *clockServer) ReadClocks(
 	response := s.clock.ReadClocks()
 	response.LatestClusterVersion = uint32(clusterversion.Latest)
 	response.Measurements, response.MeasurementRevision = s.service.ListMeasurements(request.MeasurementRevision)
+	response.ClockNotices, response.ClockNoticeRevision = s.service.ListClockNotices(request.ClockNoticeRevision)
 	return response, nil
 }
 
@@ -103,19 +104,21 @@ func (n *node) pollClock(ctx context.Context, h host.Host, peer clockPeer) {
 		return
 	}
 	defer connection.Close()
-	var measurementRevision uint64
+	request := &rpc.ReadClocksRequest{}
 	readClocks := func(ctx context.Context) {
 		ctx, cancel := context.WithTimeout(ctx, clock.MaxSkew)
 		defer cancel()
 		start := time.Now()
-		request := &rpc.ReadClocksRequest{MeasurementRevision: measurementRevision}
 		response, err := rpcgrpc.NewClockClient(connection).ReadClocks(ctx, request, grpc.WaitForReady(true))
 		if err != nil {
 			return
 		}
 		n.clock.RecordPeerResponse(peer.node, response, time.Since(start))
 		n.service.MergeMeasurements(response.Measurements)
-		measurementRevision = response.MeasurementRevision
+		n.service.MergeClockNotices(response.ClockNotices)
+		request = &rpc.ReadClocksRequest{
+			MeasurementRevision: response.MeasurementRevision, ClockNoticeRevision: response.ClockNoticeRevision,
+		}
 		n.updateClockPeers()
 	}
 	readClocks(ctx)

@@ -38,6 +38,7 @@ func (s *exchangeServer) Exchange(ctx context.Context, request *rpc.ExchangeRequ
 	}
 	s.clock.RecordFogRequest(fogNode, request)
 	s.service.RecordMeasurements(fogNode, request.Measurements, s.now())
+	s.service.RecordClockNotices(fogNode, request.ClockNotices, s.now())
 	start := time.Now()
 	response, err := s.serveExchange(ctx, fogNode, request)
 	if err != nil {

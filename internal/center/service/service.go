@@ -42,14 +42,16 @@ type Config struct {
 
 // Service is one center node's ledger and key caches. It is safe for concurrent use.
 type Service struct {
-	config         Config
-	signer         outcome.Signer
-	ledger         *ledger.Ledger
-	keys           keyCache
-	measurements   measurementStore
-	moves          moveIndex
-	rosters        ledger.RosterIndex
-	enrolledCounts ledger.EnrolledCounts
+	config       Config
+	signer       outcome.Signer
+	ledger       *ledger.Ledger
+	keys         keyCache
+	measurements measurementStore
+	// ownClockNotices are from fog nodes, and peerClockNotices from the other center nodes.
+	ownClockNotices, peerClockNotices clockNoticeLog
+	moves                             moveIndex
+	rosters                           ledger.RosterIndex
+	enrolledCounts                    ledger.EnrolledCounts
 }
 
 // ProposeFunc commits a command and returns its result once it is applied locally.

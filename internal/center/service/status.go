@@ -34,6 +34,7 @@ var findingRemedies = map[string]string{
 	"below_floor":        belowFloorRemedy,
 	"withheld":           "Run fogsum explain for the interval.",
 	"clock_skew":         "Repair the node's time synchronization.",
+	"meter_clock":        meterClockRemedy,
 	"overdue":            "Run fogsum explain for the oldest interval.",
 	"restore_hold":       remedies[outcome.ReasonRestoreHold],
 	"near_dropout_limit": repairRemedy,
@@ -103,6 +104,7 @@ func (s *Service) GetStatus(
 	}
 	b.checkCollectors(reader)
 	b.checkClocks()
+	b.checkMeterClocks()
 	b.checkFogContact()
 	return b.response, nil
 }

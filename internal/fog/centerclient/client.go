@@ -46,6 +46,7 @@ type session struct {
 
 	queue, configQueue []queuedOperation
 	measurements       []*rpc.LinkMeasurement
+	clockNotices       []*rpc.ClockNotice
 	inFlight           map[uint64]pendingExchange
 	inFlightCounts     [exchangeKindCount]int
 	backlog            backlogWindow

@@ -88,6 +88,7 @@ func (c *Client) startExchange(kind exchangeKind, operations []queuedOperation) 
 		request.Version = clusterversion.DescribeProgram(c.Version)
 	}
 	request.Measurements, c.measurements = c.measurements, nil
+	request.ClockNotices, c.clockNotices = c.clockNotices, nil
 	for _, queued := range operations {
 		request.Operations = append(request.Operations, queued.operation)
 	}

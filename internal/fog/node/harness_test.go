@@ -69,6 +69,8 @@ type harness struct {
 	config *rpc.NeighborhoodConfig
 	state  *rpc.GroupState
 	frozen *rpc.Frozen
+	// clockNotices are those of all requests.
+	clockNotices []*rpc.ClockNotice
 	// isConfigDelayed leaves requests for the config unanswered.
 	isConfigDelayed bool
 	// isStateDelayed leaves requests for the state unanswered.
@@ -258,6 +260,7 @@ func (h *harness) answerExchange(n *node.Node, exchange centerclient.Exchange) {
 		return
 	}
 	response := &rpc.ExchangeResponse{Incarnation: incarnation, NowUnixMs: h.getWallTime().UnixMilli()}
+	h.clockNotices = append(h.clockNotices, exchange.Request.ClockNotices...)
 	for _, operation := range exchange.Request.Operations {
 		result := &rpc.Result{State: h.state}
 		switch kind := operation.Kind.(type) {

@@ -63,6 +63,9 @@ func (l *leader) dispatchUplink(u gateway.Uplink) (_ gateway.Disposition, isFres
 			return gateway.Accepted, false
 		}
 	case wire.TypeSyncRequest:
+		if forwardClockNotice(u, l.mesh.Center.AddClockNotice) {
+			return gateway.Accepted, false
+		}
 		return l.queueSyncReply(u), false
 	default:
 	}

@@ -2573,7 +2573,7 @@ type Finding struct {
 	Detail         string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
 	// What the operator can do.
 	Remedy string `protobuf:"bytes,4,opt,name=remedy,proto3" json:"remedy,omitempty"`
-	// For below_floor, silent_meters, quarantined_meters and faulty_holders.
+	// For below_floor, silent_meters, meter_clock, quarantined_meters and faulty_holders.
 	MeterIds []string `protobuf:"bytes,5,rep,name=meter_ids,json=meterIds,proto3" json:"meter_ids,omitempty"`
 	// Replaces neighborhood_id in a finding about a mesh or a node, as in "mesh north" or "fog-3".
 	Subject string `protobuf:"bytes,10,opt,name=subject,proto3" json:"subject,omitempty"`

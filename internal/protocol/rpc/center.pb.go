@@ -105,6 +105,8 @@ type ExchangeRequest struct {
 	Version string `protobuf:"bytes,7,opt,name=version,proto3" json:"version,omitempty"`
 	// From the leader of a mesh, about once per interval.
 	Measurements []*LinkMeasurement `protobuf:"bytes,8,rep,name=measurements,proto3" json:"measurements,omitempty"`
+	// Those that meters have sent since the last request.
+	ClockNotices []*ClockNotice `protobuf:"bytes,60,rep,name=clock_notices,json=clockNotices,proto3" json:"clock_notices,omitempty"`
 	// If present, the response has the outcome copies that follow. A cursor of another history gives the latest ones.
 	CopyCursor *CopyCursor `protobuf:"bytes,20,opt,name=copy_cursor,json=copyCursor,proto3" json:"copy_cursor,omitempty"`
 	// If present, the center imports the outcomes that it lacks, applies nothing else, and returns held_range.
@@ -191,6 +193,13 @@ func (x *ExchangeRequest) GetVersion() string {
 func (x *ExchangeRequest) GetMeasurements() []*LinkMeasurement {
 	if x != nil {
 		return x.Measurements
+	}
+	return nil
+}
+
+func (x *ExchangeRequest) GetClockNotices() []*ClockNotice {
+	if x != nil {
+		return x.ClockNotices
 	}
 	return nil
 }
@@ -2347,8 +2356,8 @@ var File_center_proto protoreflect.FileDescriptor
 
 const file_center_proto_rawDesc = "" +
 	"\n" +
-	"\fcenter.proto\x12\tfogsum.v1\x1a\x0fdiagnosis.proto\x1a\n" +
-	"link.proto\x1a\x13outcomecopies.proto\x1a\x0eversions.proto\"\x9d\x04\n" +
+	"\fcenter.proto\x12\tfogsum.v1\x1a\x11clocknotice.proto\x1a\x0fdiagnosis.proto\x1a\n" +
+	"link.proto\x1a\x13outcomecopies.proto\x1a\x0eversions.proto\"\xda\x04\n" +
 	"\x0fExchangeRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12-\n" +
 	"\x12assignment_version\x18\x02 \x01(\x04R\x11assignmentVersion\x124\n" +
@@ -2358,7 +2367,8 @@ const file_center_proto_rawDesc = "" +
 	"\x12registration_nonce\x18\x04 \x01(\x06R\x11registrationNonce\x12\x1e\n" +
 	"\vnow_unix_ms\x18\x06 \x01(\x03R\tnowUnixMs\x12\x18\n" +
 	"\aversion\x18\a \x01(\tR\aversion\x12>\n" +
-	"\fmeasurements\x18\b \x03(\v2\x1a.fogsum.v1.LinkMeasurementR\fmeasurements\x126\n" +
+	"\fmeasurements\x18\b \x03(\v2\x1a.fogsum.v1.LinkMeasurementR\fmeasurements\x12;\n" +
+	"\rclock_notices\x18< \x03(\v2\x16.fogsum.v1.ClockNoticeR\fclockNotices\x126\n" +
 	"\vcopy_cursor\x18\x14 \x01(\v2\x15.fogsum.v1.CopyCursorR\n" +
 	"copyCursor\x12A\n" +
 	"\x0freturned_copies\x18\x15 \x01(\v2\x18.fogsum.v1.OutcomeCopiesR\x0ereturnedCopies\x12?\n" +
@@ -2582,63 +2592,65 @@ var file_center_proto_goTypes = []any{
 	(*EpochConfig)(nil),          // 27: fogsum.v1.EpochConfig
 	(*Frozen)(nil),               // 28: fogsum.v1.Frozen
 	(*LinkMeasurement)(nil),      // 29: fogsum.v1.LinkMeasurement
-	(*CopyCursor)(nil),           // 30: fogsum.v1.CopyCursor
-	(*OutcomeCopies)(nil),        // 31: fogsum.v1.OutcomeCopies
-	(*CopyInventory)(nil),        // 32: fogsum.v1.CopyInventory
-	(*CopyPage)(nil),             // 33: fogsum.v1.CopyPage
-	(*HeldRange)(nil),            // 34: fogsum.v1.HeldRange
-	(*StoreCapabilities)(nil),    // 35: fogsum.v1.StoreCapabilities
-	(*SetDiagnosis)(nil),         // 36: fogsum.v1.SetDiagnosis
-	(*CheckDiagnostic)(nil),      // 37: fogsum.v1.CheckDiagnostic
-	(*Diagnosis)(nil),            // 38: fogsum.v1.Diagnosis
+	(*ClockNotice)(nil),          // 30: fogsum.v1.ClockNotice
+	(*CopyCursor)(nil),           // 31: fogsum.v1.CopyCursor
+	(*OutcomeCopies)(nil),        // 32: fogsum.v1.OutcomeCopies
+	(*CopyInventory)(nil),        // 33: fogsum.v1.CopyInventory
+	(*CopyPage)(nil),             // 34: fogsum.v1.CopyPage
+	(*HeldRange)(nil),            // 35: fogsum.v1.HeldRange
+	(*StoreCapabilities)(nil),    // 36: fogsum.v1.StoreCapabilities
+	(*SetDiagnosis)(nil),         // 37: fogsum.v1.SetDiagnosis
+	(*CheckDiagnostic)(nil),      // 38: fogsum.v1.CheckDiagnostic
+	(*Diagnosis)(nil),            // 39: fogsum.v1.Diagnosis
 }
 var file_center_proto_depIdxs = []int32{
 	11, // 0: fogsum.v1.ExchangeRequest.operations:type_name -> fogsum.v1.Operation
 	29, // 1: fogsum.v1.ExchangeRequest.measurements:type_name -> fogsum.v1.LinkMeasurement
-	30, // 2: fogsum.v1.ExchangeRequest.copy_cursor:type_name -> fogsum.v1.CopyCursor
-	31, // 3: fogsum.v1.ExchangeRequest.returned_copies:type_name -> fogsum.v1.OutcomeCopies
-	32, // 4: fogsum.v1.ExchangeRequest.copy_inventory:type_name -> fogsum.v1.CopyInventory
-	3,  // 5: fogsum.v1.ExchangeResponse.assignment:type_name -> fogsum.v1.Assignment
-	23, // 6: fogsum.v1.ExchangeResponse.results:type_name -> fogsum.v1.Result
-	33, // 7: fogsum.v1.ExchangeResponse.copy_page:type_name -> fogsum.v1.CopyPage
-	34, // 8: fogsum.v1.ExchangeResponse.held_range:type_name -> fogsum.v1.HeldRange
-	31, // 9: fogsum.v1.ExchangeResponse.missing_copies:type_name -> fogsum.v1.OutcomeCopies
-	9,  // 10: fogsum.v1.Assignment.neighborhoods:type_name -> fogsum.v1.AssignedNeighborhood
-	10, // 11: fogsum.v1.Assignment.peers:type_name -> fogsum.v1.FogPeer
-	8,  // 12: fogsum.v1.Assignment.meshes:type_name -> fogsum.v1.MeshState
-	4,  // 13: fogsum.v1.Assignment.former_neighborhoods:type_name -> fogsum.v1.FormerNeighborhood
-	7,  // 14: fogsum.v1.Mesh.radio:type_name -> fogsum.v1.Radio
-	6,  // 15: fogsum.v1.Mesh.expected_previous:type_name -> fogsum.v1.Mesh
-	6,  // 16: fogsum.v1.MeshState.mesh:type_name -> fogsum.v1.Mesh
-	24, // 17: fogsum.v1.MeshState.members:type_name -> fogsum.v1.Member
-	5,  // 18: fogsum.v1.AssignedNeighborhood.certificate:type_name -> fogsum.v1.ReplicaCertificate
-	13, // 19: fogsum.v1.Operation.get_state:type_name -> fogsum.v1.GetState
-	14, // 20: fogsum.v1.Operation.get_config:type_name -> fogsum.v1.GetConfig
-	15, // 21: fogsum.v1.Operation.get_frozen:type_name -> fogsum.v1.GetFrozen
-	19, // 22: fogsum.v1.Operation.freeze:type_name -> fogsum.v1.Freeze
-	21, // 23: fogsum.v1.Operation.publish:type_name -> fogsum.v1.Publish
-	20, // 24: fogsum.v1.Operation.count:type_name -> fogsum.v1.Count
-	16, // 25: fogsum.v1.Operation.store_epoch_key:type_name -> fogsum.v1.StoreEpochKey
-	17, // 26: fogsum.v1.Operation.store_addresses:type_name -> fogsum.v1.AddressBackup
-	35, // 27: fogsum.v1.Operation.store_capabilities:type_name -> fogsum.v1.StoreCapabilities
-	18, // 28: fogsum.v1.Operation.locate_meter:type_name -> fogsum.v1.LocateMeter
-	12, // 29: fogsum.v1.Operation.lead:type_name -> fogsum.v1.Lead
-	36, // 30: fogsum.v1.Operation.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
-	37, // 31: fogsum.v1.Operation.check_diagnostic:type_name -> fogsum.v1.CheckDiagnostic
-	24, // 32: fogsum.v1.Lead.members:type_name -> fogsum.v1.Member
-	22, // 33: fogsum.v1.Publish.unconfirmed_reports:type_name -> fogsum.v1.SuppliedReports
-	0,  // 34: fogsum.v1.Result.code:type_name -> fogsum.v1.Code
-	25, // 35: fogsum.v1.Result.state:type_name -> fogsum.v1.GroupState
-	26, // 36: fogsum.v1.Result.config:type_name -> fogsum.v1.NeighborhoodConfig
-	28, // 37: fogsum.v1.Result.frozen:type_name -> fogsum.v1.Frozen
-	38, // 38: fogsum.v1.GroupState.diagnoses:type_name -> fogsum.v1.Diagnosis
-	27, // 39: fogsum.v1.NeighborhoodConfig.epochs:type_name -> fogsum.v1.EpochConfig
-	17, // 40: fogsum.v1.NeighborhoodConfig.address_backups:type_name -> fogsum.v1.AddressBackup
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	30, // 2: fogsum.v1.ExchangeRequest.clock_notices:type_name -> fogsum.v1.ClockNotice
+	31, // 3: fogsum.v1.ExchangeRequest.copy_cursor:type_name -> fogsum.v1.CopyCursor
+	32, // 4: fogsum.v1.ExchangeRequest.returned_copies:type_name -> fogsum.v1.OutcomeCopies
+	33, // 5: fogsum.v1.ExchangeRequest.copy_inventory:type_name -> fogsum.v1.CopyInventory
+	3,  // 6: fogsum.v1.ExchangeResponse.assignment:type_name -> fogsum.v1.Assignment
+	23, // 7: fogsum.v1.ExchangeResponse.results:type_name -> fogsum.v1.Result
+	34, // 8: fogsum.v1.ExchangeResponse.copy_page:type_name -> fogsum.v1.CopyPage
+	35, // 9: fogsum.v1.ExchangeResponse.held_range:type_name -> fogsum.v1.HeldRange
+	32, // 10: fogsum.v1.ExchangeResponse.missing_copies:type_name -> fogsum.v1.OutcomeCopies
+	9,  // 11: fogsum.v1.Assignment.neighborhoods:type_name -> fogsum.v1.AssignedNeighborhood
+	10, // 12: fogsum.v1.Assignment.peers:type_name -> fogsum.v1.FogPeer
+	8,  // 13: fogsum.v1.Assignment.meshes:type_name -> fogsum.v1.MeshState
+	4,  // 14: fogsum.v1.Assignment.former_neighborhoods:type_name -> fogsum.v1.FormerNeighborhood
+	7,  // 15: fogsum.v1.Mesh.radio:type_name -> fogsum.v1.Radio
+	6,  // 16: fogsum.v1.Mesh.expected_previous:type_name -> fogsum.v1.Mesh
+	6,  // 17: fogsum.v1.MeshState.mesh:type_name -> fogsum.v1.Mesh
+	24, // 18: fogsum.v1.MeshState.members:type_name -> fogsum.v1.Member
+	5,  // 19: fogsum.v1.AssignedNeighborhood.certificate:type_name -> fogsum.v1.ReplicaCertificate
+	13, // 20: fogsum.v1.Operation.get_state:type_name -> fogsum.v1.GetState
+	14, // 21: fogsum.v1.Operation.get_config:type_name -> fogsum.v1.GetConfig
+	15, // 22: fogsum.v1.Operation.get_frozen:type_name -> fogsum.v1.GetFrozen
+	19, // 23: fogsum.v1.Operation.freeze:type_name -> fogsum.v1.Freeze
+	21, // 24: fogsum.v1.Operation.publish:type_name -> fogsum.v1.Publish
+	20, // 25: fogsum.v1.Operation.count:type_name -> fogsum.v1.Count
+	16, // 26: fogsum.v1.Operation.store_epoch_key:type_name -> fogsum.v1.StoreEpochKey
+	17, // 27: fogsum.v1.Operation.store_addresses:type_name -> fogsum.v1.AddressBackup
+	36, // 28: fogsum.v1.Operation.store_capabilities:type_name -> fogsum.v1.StoreCapabilities
+	18, // 29: fogsum.v1.Operation.locate_meter:type_name -> fogsum.v1.LocateMeter
+	12, // 30: fogsum.v1.Operation.lead:type_name -> fogsum.v1.Lead
+	37, // 31: fogsum.v1.Operation.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
+	38, // 32: fogsum.v1.Operation.check_diagnostic:type_name -> fogsum.v1.CheckDiagnostic
+	24, // 33: fogsum.v1.Lead.members:type_name -> fogsum.v1.Member
+	22, // 34: fogsum.v1.Publish.unconfirmed_reports:type_name -> fogsum.v1.SuppliedReports
+	0,  // 35: fogsum.v1.Result.code:type_name -> fogsum.v1.Code
+	25, // 36: fogsum.v1.Result.state:type_name -> fogsum.v1.GroupState
+	26, // 37: fogsum.v1.Result.config:type_name -> fogsum.v1.NeighborhoodConfig
+	28, // 38: fogsum.v1.Result.frozen:type_name -> fogsum.v1.Frozen
+	39, // 39: fogsum.v1.GroupState.diagnoses:type_name -> fogsum.v1.Diagnosis
+	27, // 40: fogsum.v1.NeighborhoodConfig.epochs:type_name -> fogsum.v1.EpochConfig
+	17, // 41: fogsum.v1.NeighborhoodConfig.address_backups:type_name -> fogsum.v1.AddressBackup
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_center_proto_init() }
@@ -2646,6 +2658,7 @@ func file_center_proto_init() {
 	if File_center_proto != nil {
 		return
 	}
+	file_clocknotice_proto_init()
 	file_diagnosis_proto_init()
 	file_link_proto_init()
 	file_outcomecopies_proto_init()

@@ -25,8 +25,9 @@ const (
 
 type ReadClocksRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// That of the previous response from this node, or zero.
+	// Those of the previous response from this node, or zero.
 	MeasurementRevision uint64 `protobuf:"varint,1,opt,name=measurement_revision,json=measurementRevision,proto3" json:"measurement_revision,omitempty"`
+	ClockNoticeRevision uint64 `protobuf:"varint,60,opt,name=clock_notice_revision,json=clockNoticeRevision,proto3" json:"clock_notice_revision,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -68,6 +69,13 @@ func (x *ReadClocksRequest) GetMeasurementRevision() uint64 {
 	return 0
 }
 
+func (x *ReadClocksRequest) GetClockNoticeRevision() uint64 {
+	if x != nil {
+		return x.ClockNoticeRevision
+	}
+	return 0
+}
+
 type ReadClocksResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The answering node's own wall clock.
@@ -77,6 +85,9 @@ type ReadClocksResponse struct {
 	// The measurements that the node has stored since the request's measurement_revision.
 	Measurements        []*LinkMeasurement `protobuf:"bytes,3,rep,name=measurements,proto3" json:"measurements,omitempty"`
 	MeasurementRevision uint64             `protobuf:"varint,4,opt,name=measurement_revision,json=measurementRevision,proto3" json:"measurement_revision,omitempty"`
+	// The same for the notices that fog nodes have sent to this node.
+	ClockNotices        []*ClockNotice `protobuf:"bytes,60,rep,name=clock_notices,json=clockNotices,proto3" json:"clock_notices,omitempty"`
+	ClockNoticeRevision uint64         `protobuf:"varint,61,opt,name=clock_notice_revision,json=clockNoticeRevision,proto3" json:"clock_notice_revision,omitempty"`
 	// The highest cluster version that the answering node supports. See package clusterversion.
 	LatestClusterVersion uint32 `protobuf:"varint,10,opt,name=latest_cluster_version,json=latestClusterVersion,proto3" json:"latest_cluster_version,omitempty"`
 	unknownFields        protoimpl.UnknownFields
@@ -137,6 +148,20 @@ func (x *ReadClocksResponse) GetMeasurements() []*LinkMeasurement {
 func (x *ReadClocksResponse) GetMeasurementRevision() uint64 {
 	if x != nil {
 		return x.MeasurementRevision
+	}
+	return 0
+}
+
+func (x *ReadClocksResponse) GetClockNotices() []*ClockNotice {
+	if x != nil {
+		return x.ClockNotices
+	}
+	return nil
+}
+
+func (x *ReadClocksResponse) GetClockNoticeRevision() uint64 {
+	if x != nil {
+		return x.ClockNoticeRevision
 	}
 	return 0
 }
@@ -222,15 +247,18 @@ var File_clock_proto protoreflect.FileDescriptor
 
 const file_clock_proto_rawDesc = "" +
 	"\n" +
-	"\vclock.proto\x12\tfogsum.v1\x1a\n" +
-	"link.proto\"F\n" +
+	"\vclock.proto\x12\tfogsum.v1\x1a\x11clocknotice.proto\x1a\n" +
+	"link.proto\"z\n" +
 	"\x11ReadClocksRequest\x121\n" +
-	"\x14measurement_revision\x18\x01 \x01(\x04R\x13measurementRevision\"\x8f\x02\n" +
+	"\x14measurement_revision\x18\x01 \x01(\x04R\x13measurementRevision\x122\n" +
+	"\x15clock_notice_revision\x18< \x01(\x04R\x13clockNoticeRevision\"\x80\x03\n" +
 	"\x12ReadClocksResponse\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x127\n" +
 	"\tfog_nodes\x18\x02 \x03(\v2\x1a.fogsum.v1.FogClockReadingR\bfogNodes\x12>\n" +
 	"\fmeasurements\x18\x03 \x03(\v2\x1a.fogsum.v1.LinkMeasurementR\fmeasurements\x121\n" +
-	"\x14measurement_revision\x18\x04 \x01(\x04R\x13measurementRevision\x124\n" +
+	"\x14measurement_revision\x18\x04 \x01(\x04R\x13measurementRevision\x12;\n" +
+	"\rclock_notices\x18< \x03(\v2\x16.fogsum.v1.ClockNoticeR\fclockNotices\x122\n" +
+	"\x15clock_notice_revision\x18= \x01(\x04R\x13clockNoticeRevision\x124\n" +
 	"\x16latest_cluster_version\x18\n" +
 	" \x01(\rR\x14latestClusterVersion\"\x84\x01\n" +
 	"\x0fFogClockReading\x12\x12\n" +
@@ -257,15 +285,17 @@ var file_clock_proto_goTypes = []any{
 	(*ReadClocksResponse)(nil), // 1: fogsum.v1.ReadClocksResponse
 	(*FogClockReading)(nil),    // 2: fogsum.v1.FogClockReading
 	(*LinkMeasurement)(nil),    // 3: fogsum.v1.LinkMeasurement
+	(*ClockNotice)(nil),        // 4: fogsum.v1.ClockNotice
 }
 var file_clock_proto_depIdxs = []int32{
 	2, // 0: fogsum.v1.ReadClocksResponse.fog_nodes:type_name -> fogsum.v1.FogClockReading
 	3, // 1: fogsum.v1.ReadClocksResponse.measurements:type_name -> fogsum.v1.LinkMeasurement
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	4, // 2: fogsum.v1.ReadClocksResponse.clock_notices:type_name -> fogsum.v1.ClockNotice
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_clock_proto_init() }
@@ -273,6 +303,7 @@ func file_clock_proto_init() {
 	if File_clock_proto != nil {
 		return
 	}
+	file_clocknotice_proto_init()
 	file_link_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
