@@ -212,7 +212,7 @@ func (m *Meter) sendAnchorRequest(now Time, out *Output) {
 func (m *Meter) handleAnchorReply(now Time, n *neighborhood, replica int, body []byte, out *Output) error {
 	g := &m.gate
 	times, midpoint, ok := m.anchorFetch.handleReply(body, replica, now.Monotonic, g.getTolerance()/2)
-	if !ok {
+	if !ok || g.prefersStoredAnchor(g.timeline.makeStamp(midpoint), times) {
 		return nil
 	}
 	newest, wasAwaited := g.findNewestUnverified(), g.isAwaitingAnchor()

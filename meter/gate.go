@@ -94,7 +94,7 @@ type labelGate struct {
 	// anchor is the center's time in the latest reply on this timeline.
 	anchor clockSample
 	// metersLead is the time by which the meters' median was ahead of the anchor, or 0 if that is unknown.
-	// It verifies no label, and only decides which readings are bridged.
+	// It verifies no label.
 	metersLead time.Duration
 	// bridge is the stored sample of the source's clock, and source the latest one since the start.
 	bridge, source clockSample
@@ -241,6 +241,17 @@ func (g *labelGate) findFirstToEvict() uint32 {
 	return slices.MinFunc(g.held, func(a, b heldReading) int {
 		return cmp.Or(cmp.Compare(a.state/labelVerified, b.state/labelVerified), cmp.Compare(a.uptime, b.uptime))
 	}).interval
+}
+
+// prefersStoredAnchor reports whether the meters' median contradicts the center's time in times and agrees with the
+// stored anchor, while no reading needs another. A wrong center would otherwise take each meter that refreshes its
+// anchor out of the totals.
+func (g *labelGate) prefersStoredAnchor(at stamp, times rostersync.Times) bool {
+	if !g.hasAnchor() || times.Meters.IsZero() || g.findNewestUnverified() != nil {
+		return false
+	}
+	return times.Meters.Sub(times.Center).Abs() > g.getTolerance() &&
+		times.Meters.Sub(g.anchor.estimateTime(at.value)).Abs() <= g.getTolerance()
 }
 
 // setAnchor checks each label against times. It returns the readings that are contradicted for the first time.

@@ -86,6 +86,15 @@ func TestRightMeterWithAWrongAnchorMakesItsTotal(t *testing.T) {
 	g.checkTotal(firstInterval, 5)
 }
 
+func TestRefreshUnderAWrongCenterHoldsNoReading(t *testing.T) {
+	_, g, d := startSingleMeter(t)
+	g.skew, g.medianSkew = time.Hour, new(time.Duration)
+	nodes := d.network.logTimeRequests()
+	if d.recordIntervals(3 * 96); len(*nodes) < 2 || len(g.reports) != 3*96 {
+		t.Errorf("%d reports after %d refreshes, expected %d and at least 2", len(g.reports), len(*nodes), 3*96)
+	}
+}
+
 func TestAnchorCostsAboutOneExchangeADay(t *testing.T) {
 	t.Parallel()
 	for _, wrongCount := range []int{0, 1} {
