@@ -1,5 +1,7 @@
 # A boot with a fast clock drops a true backlog
 
+Fixed by the [label gate](meter-clocks.md), which replaced the rules below.
+
 - **Found by** the model that tested the last clock, register and restore fixes.
 - **Symptom.** Dark meters without a final ack since their start booted an hour ahead, and were corrected 2 s later. Six of eight totals were lost.
 - **Cause.** [The fix for downtime](bug-downtime-hides-correction.md) takes the step forward for downtime, and counts the step back.

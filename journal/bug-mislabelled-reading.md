@@ -1,5 +1,7 @@
 # A meter reported the readings of a wrong clock after that clock was corrected
 
+Fixed by the [label gate](meter-clocks.md), which replaced the rules below.
+
 **Found by** the model that fixed [fast-clock-reading-published](bug-fast-clock-reading-published.md). The fog refuses a premature report, but sees none while the meter is dark.
 
 **Cause.** A waiting reading kept its interval number, and nothing about the clock that had given it.

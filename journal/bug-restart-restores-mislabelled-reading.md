@@ -1,5 +1,7 @@
 # A restart restored readings that were rightly dropped
 
+Fixed by the [label gate](meter-clocks.md), which replaced the rules below.
+
 - **Found by** the model that tested [the return of dropped readings](bug-unfetched-readings-after-faults.md), whose regression it is.
 - **Symptom.** A clock was behind twice by the same offset, and right after a restart. Three totals had the energy of other intervals.
 - **Cause.** We took a start's whole step forward for downtime, although a part can be a correction.

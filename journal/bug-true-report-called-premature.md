@@ -1,5 +1,7 @@
 # Meters dropped true reports while most clocks were behind
 
+Fixed by the [label gate](meter-clocks.md), which replaced the rules below.
+
 - **Found by** the model that traced the failing seeds, in seed 9104089.
 - **Symptom.** The center's clock and most meters' were behind by over half an interval. The fog answered two waiting reports with `premature`, and their total stayed below its floor.
 - **Cause.** That is the rule against [a fast clock](bug-fast-clock-reading-published.md). When it applies, a right meter among slow ones gives every node the same input as a fast meter among right ones. They differ only once the step is undone, and by then the report was gone.

@@ -1,5 +1,7 @@
 # A meter that was off for a week refuses its readings long after an expiry (open)
 
+Fixed by the [label gate](meter-clocks.md), which replaced the rules below.
+
 - **Found by** the model that fixed the [renewal after a long expiry](bug-renewal-after-long-expiry.md).
 - **How it shows:** the meter was without power for over 7 days since its last roster, which expired over 7 days ago. It refuses each reading until it has the renewal, so the backfill's totals lack it.
 - **Cause:** the reading is over 7 days beyond both the roster and the time that the uptime shows. A clock that is far ahead gives the same input.
