@@ -67,6 +67,7 @@ func (t *Total) advanceSeal() (wakeAt time.Duration) {
 	}
 	if !t.isLate() && m.now >= t.GetLastSealTime() && t.isOverloaded() {
 		t.isPostponed, t.lastRoundAt = true, never
+		return t.advanceSeal()
 	}
 	lastAt := t.GetLastSealTime()
 	sealAt := min(t.getQuietTime(), lastAt)
@@ -75,6 +76,7 @@ func (t *Total) advanceSeal() (wakeAt time.Duration) {
 			return roundAt
 		}
 		t.startLastRound()
+		return t.advanceSeal()
 	}
 	if m.now < sealAt {
 		return sealAt

@@ -91,7 +91,7 @@ func (t *Total) HasClockSteppedBack() bool {
 }
 
 // IsAsking reports whether the missing reports are being requested.
-func (t *Total) IsAsking() bool { return t.isAsking }
+func (t *Total) IsAsking() bool { return t.isAsking && t.state != Frozen }
 
 // GetCloseTime returns the time at which the interval closes.
 func (t *Total) GetCloseTime() time.Duration { return t.epoch.mesh.GetCloseTime(t.Interval) }

@@ -236,6 +236,7 @@ func (l *leader) requestFrozen(g *replica.Neighborhood, interval uint32, handle 
 // applyFrozen starts the recovery of the set that the center has committed. frozen may be nil.
 func (l *leader) applyFrozen(t *total, frozen *rpc.Frozen) {
 	if t.recovery == nil && len(frozen.GetAggregate()) > 0 {
+		t.Freeze()
 		t.recovery = l.newRecovery(t, frozen)
 		t.group.StoreFrozenSet(frozen)
 	}
