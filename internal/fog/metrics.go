@@ -8,6 +8,7 @@ import (
 
 	"fogsum.example/fogsum/internal/fog/gateway"
 	"fogsum.example/fogsum/internal/fog/node"
+	"fogsum.example/fogsum/internal/fog/total"
 )
 
 // getStats returns the zero Stats if the node has stopped.
@@ -93,6 +94,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	emitFlag("fogsum_fog_center_unreachable", "1 if the center does not answer.", stats.CenterUnreachable)
 	emitFlag("fogsum_fog_disk_stalled", "1 if a write is overdue.", stats.DiskStalled)
 	emitFlag("fogsum_fog_meter_link_down", "1 if no meter answers echoes.", stats.MeterLinkDown)
+	emitTotals(metrics, &stats)
 	for _, stats := range stats.Collectors {
 		emitCollector(metrics, stats)
 	}
@@ -109,4 +111,24 @@ func emitCollector(metrics chan<- prometheus.Metric, stats node.CollectorStats) 
 	emit("round_trip_seconds", "Smoothed round trip to a collector's meters.", float64(stats.RoundTripMs)/1000)
 	emit("window", "Congestion window of a collector, in requests.", stats.Window)
 	emit("round_seconds", "Time that a collector needs for one report of each meter.", stats.RoundTime.Seconds())
+}
+
+// emitTotals emits every seal reason, and each combination of a state and a reason that some total has.
+func emitTotals(metrics chan<- prometheus.Metric, stats *node.Stats) {
+	seals := prometheus.NewDesc("fogsum_fog_seals_total",
+		"Times that this node has stopped waiting for a total's reports, by reason.", []string{"reason"}, nil)
+	totals := prometheus.NewDesc("fogsum_fog_totals",
+		"Unsettled totals that this node leads, by state and by what they wait for.", []string{"state", "reason"}, nil)
+	for reason := range total.ReasonCount {
+		if reason.IsSeal() {
+			metrics <- prometheus.MustNewConstMetric(seals, prometheus.CounterValue, float64(stats.Seals[reason]),
+				reason.String())
+		}
+		for state := range total.StateCount {
+			if count := stats.Totals[state][reason]; count > 0 {
+				metrics <- prometheus.MustNewConstMetric(totals, prometheus.GaugeValue, float64(count),
+					state.String(), reason.String())
+			}
+		}
+	}
 }

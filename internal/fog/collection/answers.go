@@ -63,7 +63,7 @@ func (c *Collector) recoverFromOutage(wasMeshDown bool) {
 	for _, e := range m.epochs {
 		if e.IsIn(c) {
 			for _, t := range e.Totals {
-				t.lastRoundAt = never
+				t.CancelFinalRound()
 			}
 			e.forgetSilence(c)
 		}
@@ -115,7 +115,7 @@ func (meter *Meter) noteMissingReports(r request, answer *wire.Answer) {
 	e, slot, isMiss := meter.Epoch, int(meter.Slot), false
 	for _, t := range e.Totals {
 		isRequested := r.interval-t.Interval < uint32(r.ownCount)
-		if t.Interval > r.interval || !t.isMissing(slot) || r.ownCount == 0 {
+		if t.Interval > r.interval || !t.IsMissing(slot) || r.ownCount == 0 {
 			continue
 		} else if !isRequested && t.Interval <= answer.Previous {
 			break
@@ -126,11 +126,11 @@ func (meter *Meter) noteMissingReports(r request, answer *wire.Answer) {
 		if !hasReading {
 			// The burst ends later for a meter whose clock is slow.
 			timing := e.mesh.Timing
-			if t.lacking.Add(slot); e.mesh.now >= t.GetCloseTime()+timing.Burst()+timing.RadioTimeout() {
-				t.rechecked.Add(slot)
+			if t.noReadingSlots.Add(slot); e.mesh.now >= t.GetCloseTime()+timing.Burst()+timing.RadioTimeout() {
+				t.recheckedSlots.Add(slot)
 			}
 		}
-		isMiss = isMiss || isRequested && (hasReading || !t.isOverdue)
+		isMiss = isMiss || isRequested && (hasReading || !t.IsOverdue())
 	}
 	if next, _ := meter.findMissingTotal(); isMiss && !meter.isHead() &&
 		(answer.AwaitsRoster || next == nil || next.Interval == r.interval) {

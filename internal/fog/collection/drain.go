@@ -3,7 +3,11 @@ package collection
 // A backlog beyond the fog's memory is fetched in parts, each once the previous one is settled. Behind a NAT a
 // part must not wait again for the meters that have not returned.
 
-import "time"
+import (
+	"time"
+
+	"fogsum.example/fogsum/internal/fog/total"
+)
 
 // drain is what an Epoch behind a NAT knows of its meters' returns.
 type drain struct {
@@ -18,28 +22,28 @@ func newDrain() drain {
 }
 
 // recordReturn follows a new report. One that is older than another from slot shows no return.
-func (t *Total) recordReturn(slot int) {
+func (t *TotalLink) recordReturn(slot int) {
 	m, d := t.epoch.mesh, &t.epoch.drain
 	if newest := d.newestIntervals[slot]; m.HasNAT && t.Interval > newest {
-		if d.newestIntervals[slot] = t.Interval; t.isOverdue || t.Interval > newest+1 {
+		if d.newestIntervals[slot] = t.Interval; t.IsOverdue() || t.Interval > newest+1 {
 			d.returnedAt = m.now
 		}
 	}
 }
 
 // getReturnTime returns the time at which the meters returned with which the total meets its floor.
-func (t *Total) getReturnTime() time.Duration {
+func (t *TotalLink) getReturnTime() time.Duration {
 	if m := t.epoch.mesh; m.HasNAT && m.IsBacklog(t.Interval) && t.MeetsFloor() {
-		return min(t.floorMetAt, t.epoch.drain.returnedAt)
+		return min(t.GetFloorTime(), t.epoch.drain.returnedAt)
 	}
-	return t.floorMetAt
+	return t.GetFloorTime()
 }
 
 // getAbsenceTime returns the time from which a meter that has been heard counts as absent. Behind a NAT, one whose
 // report the fog could not store sends again only with its next reading.
 func (meter *Meter) getAbsenceTime() time.Duration {
 	m := meter.Epoch.mesh
-	absentAt := meter.heardAt + m.getLateTimeout()
+	absentAt := meter.heardAt + total.GetLateTimeout(m.Timing)
 	if !m.HasNAT || meter.collector == nil {
 		return absentAt
 	}
@@ -58,7 +62,7 @@ func (meter *Meter) IsNeededForDrain() bool {
 	hasUnfetchedReport, hasRecoverableTotal := false, false
 	for _, t := range e.Totals {
 		if isDraining && m.IsBacklog(t.Interval) {
-			hasUnfetchedReport = hasUnfetchedReport || t.isMissing(slot) && !t.lacking.Contains(slot)
+			hasUnfetchedReport = hasUnfetchedReport || t.IsMissing(slot) && !t.noReadingSlots.Contains(slot)
 			hasRecoverableTotal = hasRecoverableTotal || t.MeetsFloor()
 		}
 	}

@@ -46,7 +46,7 @@ type EpochConfig struct {
 type Epoch struct {
 	EpochConfig
 	// Totals is in descending order of interval. The caller sets it.
-	Totals []*Total
+	Totals []*TotalLink
 
 	mesh      *Mesh
 	source    Source
@@ -90,8 +90,8 @@ func (e *Epoch) GetMeter(slot int) *Meter {
 }
 
 // FindTotal returns the total of interval, or nil.
-func (e *Epoch) FindTotal(interval uint32) *Total {
-	index, found := slices.BinarySearchFunc(e.Totals, interval, func(t *Total, interval uint32) int {
+func (e *Epoch) FindTotal(interval uint32) *TotalLink {
+	index, found := slices.BinarySearchFunc(e.Totals, interval, func(t *TotalLink, interval uint32) int {
 		return int(int64(interval) - int64(t.Interval))
 	})
 	if !found {
@@ -102,7 +102,7 @@ func (e *Epoch) FindTotal(interval uint32) *Total {
 
 // iterateByUrgency yields Totals with their indexes: the current ones, those that meters will soon
 // evict, and the rest. A week's backlog can take hours on a slow link.
-func (e *Epoch) iterateByUrgency(yield func(int, *Total) bool) {
+func (e *Epoch) iterateByUrgency(yield func(int, *TotalLink) bool) {
 	const expiringCount = 16
 	backlogStart, expiringStart := 0, len(e.Totals)
 	for backlogStart < len(e.Totals) && !e.mesh.IsBacklog(e.Totals[backlogStart].Interval) {
@@ -159,8 +159,8 @@ func (e *Epoch) forgetSilence(c *Collector) {
 
 func (e *Epoch) forgetLacking(slot int) {
 	for _, t := range e.Totals {
-		if t.lacking.Contains(slot) {
-			t.lacking.Remove(slot)
+		if t.noReadingSlots.Contains(slot) {
+			t.noReadingSlots.Remove(slot)
 		}
 	}
 }

@@ -34,7 +34,7 @@ func (m *Mesh) AddStatus(status *rpc.LeaderStatus) {
 	for _, e := range m.epochs {
 		e.addHeads(status)
 		for _, t := range e.Totals {
-			if t.isOverdue {
+			if t.IsOverdue() {
 				break
 			}
 			t.addAbsence(status)
@@ -84,8 +84,8 @@ func (e *Epoch) addHeads(status *rpc.LeaderStatus) {
 	}
 }
 
-func (t *Total) addAbsence(status *rpc.LeaderStatus) {
-	if !t.MeetsFloor() || t.state == Frozen {
+func (t *TotalLink) addAbsence(status *rpc.LeaderStatus) {
+	if !t.MeetsFloor() || t.IsFrozen() {
 		return
 	}
 	var slots slotset.Set
@@ -96,8 +96,8 @@ func (t *Total) addAbsence(status *rpc.LeaderStatus) {
 	}
 	status.Absences = append(status.Absences, &rpc.Absence{
 		Neighborhood: t.epoch.Neighborhood, Epoch: uint32(t.epoch.Number), Interval: t.Interval, Slots: slots,
-		IsLastRound: t.lastRoundAt != never && !t.epoch.mesh.IsLinkDown(),
-		ArrivalMs:   uint32(max(t.arrivedAt-t.GetCloseTime(), 0).Milliseconds()),
+		IsLastRound: t.getFinalRoundTime() != never && !t.epoch.mesh.IsLinkDown(),
+		ArrivalMs:   uint32(max(t.GetDelayedReportTime()-t.GetCloseTime(), 0).Milliseconds()),
 	})
 }
 
@@ -151,16 +151,13 @@ func (e *Epoch) inheritHeads(heads *rpc.Heads) {
 	}
 }
 
-func (t *Total) inheritAbsence(absence *rpc.Absence, receivedAt time.Duration) {
-	t.arrivedAt = t.GetCloseTime() + time.Duration(absence.ArrivalMs)*time.Millisecond
-	if t.MeetsFloor() { // Loading its reports after the count time must not make the total late.
-		t.floorMetAt = min(t.floorMetAt, t.arrivedAt)
-	}
+func (t *TotalLink) inheritAbsence(absence *rpc.Absence, receivedAt time.Duration) {
+	t.InheritDelayedReportTime(t.GetCloseTime() + time.Duration(absence.ArrivalMs)*time.Millisecond)
 	if m := t.epoch.mesh; m.upSince-m.downSince >= 2*m.Timing.RadioTimeout() {
 		return // A silent meter may have returned since.
 	}
 	if absence.IsLastRound {
-		t.lastRoundAt, t.isRoundInherited = receivedAt, true
+		t.InheritFinalRound(receivedAt)
 	}
 	for slot := range slotset.Set(absence.Slots).All() {
 		if meter := t.epoch.GetMeter(slot); meter != nil {

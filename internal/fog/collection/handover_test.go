@@ -63,7 +63,7 @@ func TestStoredReportsDoNotDelayTheSealBehindANAT(t *testing.T) {
 	s.setTime(s.now + time.Millisecond)
 	for slot := range 95 {
 		s.reports[firstInterval].Add(slot)
-		s.epoch.FindTotal(firstInterval).AddStoredReport(slot)
+		addStoredReport(s.epoch.FindTotal(firstInterval), slot)
 	}
 	s.runCommands("replay 0-15", "expect seal 95 50s 53s")
 }

@@ -1,6 +1,7 @@
 package collection_test
 
 import (
+	"cmp"
 	"math"
 	"net/netip"
 	"slices"
@@ -11,6 +12,8 @@ import (
 
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/fog/collection"
+	"fogsum.example/fogsum/internal/fog/total"
+	"fogsum.example/fogsum/internal/fog/total/totaltest"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/slotset"
@@ -55,8 +58,8 @@ type harness struct {
 	// reports holds the stored ones of each unsettled interval.
 	reports      map[uint32]*slotset.Set
 	nextInterval uint32
-	// states is as of the last step, and events lists the changes that the script has yet to expect.
-	states map[uint32]collection.State
+	// states holds getEventName as of the last step, and events lists the changes that the script has yet to expect.
+	states map[uint32]string
 	events []event
 }
 
@@ -73,8 +76,22 @@ type event struct {
 	at          time.Duration
 }
 
-var eventNames = map[collection.State]string{
-	collection.Collecting: "resume", collection.Suspended: "suspend", collection.Sealed: "seal",
+// getEventName returns the name in a script of the event that leads to the state of t, or "frozen".
+func getEventName(t *collection.TotalLink) string {
+	switch {
+	case t.IsFrozen():
+		return "frozen"
+	case t.IsSealed():
+		return "seal"
+	case t.IsSuspended():
+		return "suspend"
+	}
+	return "resume"
+}
+
+func addStoredReport(t *collection.TotalLink, slot int) {
+	totaltest.StoreReport(t.Total, slot, 1)
+	t.LoadStoredReports()
 }
 
 func newHarness(t *testing.T) *harness {
@@ -127,7 +144,7 @@ func (h *harness) startLeader(status *rpc.LeaderStatus) {
 	}, h)
 	h.epoch.Grow(meterCount)
 	h.mesh.SetEpochs([]*collection.Epoch{h.epoch})
-	h.states = map[uint32]collection.State{}
+	h.states = map[uint32]string{}
 	h.setTime(h.now)
 	h.mesh.InheritTotals(status, h.now)
 }
@@ -147,15 +164,17 @@ func (h *harness) setTime(now time.Duration) {
 	for ; h.mesh.GetCloseTime(h.nextInterval) <= now; h.nextInterval++ {
 		h.reports[h.nextInterval] = new(slotset.Set)
 	}
-	var totals []*collection.Total
+	var totals []*collection.TotalLink
 	for interval := h.nextInterval - 1; len(totals) < len(h.reports); interval-- {
 		t := h.epoch.FindTotal(interval)
 		if h.reports[interval] == nil {
 			continue
 		} else if t == nil {
-			t = h.epoch.NewTotal(interval, slotset.NewFull(meterCount), requiredCount)
+			config := totaltest.NewConfig(meterCount, timing)
+			config.Interval = interval
+			t = h.epoch.OpenTotal(config)
 			for slot := range h.reports[interval].All() {
-				t.AddStoredReport(slot)
+				addStoredReport(t, slot)
 			}
 		}
 		totals = append(totals, t)
@@ -167,7 +186,7 @@ func (h *harness) setTime(now time.Duration) {
 func (h *harness) step() (wakeAt time.Duration) {
 	currentCount, isAsking := 0, false
 	for _, t := range h.epoch.Totals {
-		if t.GetState() != collection.Suspended && !h.mesh.IsBacklog(t.Interval) {
+		if !t.IsSuspended() && !h.mesh.IsBacklog(t.Interval) {
 			currentCount++
 		}
 	}
@@ -175,7 +194,7 @@ func (h *harness) step() (wakeAt time.Duration) {
 	wakeAt = h.mesh.GetCloseTime(h.nextInterval)
 	for _, t := range h.epoch.Totals {
 		wakeAt = min(wakeAt, h.advanceTotal(t))
-		isAsking = isAsking || t.IsAsking() && t.GetState() != collection.Suspended
+		isAsking = isAsking || t.IsRequesting() && !t.IsSuspended()
 	}
 	h.mesh.Send(collection.ClassHeads, collection.ClassSetup)
 	if isAsking {
@@ -190,21 +209,24 @@ func (h *harness) step() (wakeAt time.Duration) {
 	return wakeAt
 }
 
-func (h *harness) advanceTotal(t *collection.Total) (wakeAt time.Duration) {
+func (h *harness) advanceTotal(t *collection.TotalLink) (wakeAt time.Duration) {
 	recordState := func() {
-		if name := eventNames[t.GetState()]; t.GetState() != h.states[t.Interval] && name != "" {
+		schemetest.Must(0, t.CheckInvariants())
+		name := getEventName(t)
+		if name != cmp.Or(h.states[t.Interval], "resume") && name != "frozen" {
 			h.events = append(h.events, event{name, t.Interval, t.GetReported().Count(), h.now})
 		}
-		h.states[t.Interval] = t.GetState()
+		h.states[t.Interval] = name
 	}
 	recordState()
-	if wakeAt = t.Advance(); t.NeedsCount() {
-		h.events = append(h.events, event{"count", t.Interval, t.GetReported().Count(), h.now})
-		t.SetCounted(t.GetReported().Count())
-		wakeAt = t.Advance()
+	result := t.Advance(total.Prerequisites{HasCurrentConfig: true})
+	if result.Action == total.ActionCount {
+		h.events = append(h.events, event{"count", t.Interval, result.Counted.Count(), h.now})
+		t.HandleCount(result.Counted.Count())
+		result = t.Advance(total.Prerequisites{HasCurrentConfig: true})
 	}
 	recordState()
-	return wakeAt
+	return result.WakeAt
 }
 
 // runUntil advances the time to end, or until isDone.
@@ -237,10 +259,10 @@ func (h *harness) runUntil(end time.Duration, isDone func() bool) {
 // addReport passes on a report that has arrived, and reports whether it is new.
 func (h *harness) addReport(slot int, interval uint32, isFirstAttempt bool) (isNew bool) {
 	t := h.epoch.FindTotal(interval)
-	if t == nil || t.GetState() == collection.Frozen || h.reports[interval].Contains(slot) {
+	if t == nil || t.IsFrozen() || h.reports[interval].Contains(slot) {
 		return false
 	}
 	h.reports[interval].Add(slot)
-	t.AddReport(slot, isFirstAttempt)
+	schemetest.Must(t.AddReport(total.Arrival{Slot: slot, Payload: []byte{1}, IsFirstAttempt: isFirstAttempt}))
 	return true
 }

@@ -5,8 +5,8 @@ package collection
 func (meter *Meter) HandleLateReport(interval uint32) {
 	slot, wasLacking := int(meter.Slot), false
 	for _, t := range meter.Epoch.Totals {
-		if t.isOverdue && t.Interval < interval && t.lacking.Contains(slot) {
-			t.lacking.Remove(slot)
+		if t.IsOverdue() && t.Interval < interval && t.noReadingSlots.Contains(slot) {
+			t.noReadingSlots.Remove(slot)
 			wasLacking = true
 		}
 	}

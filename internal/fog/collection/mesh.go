@@ -1,5 +1,5 @@
-// Package collection gathers the reports of one mesh. It decides which meter to ask for what, and
-// when a total is sealed. It does no I/O, and its times are monotonic.
+// Package collection requests the reports of one mesh. It decides which meter to ask for what, and gives each total the
+// evidence for its seal. It does no I/O, and its times are monotonic.
 //
 // No guess here is final. A wrong one leaves a meter out of a total, or delays the total.
 package collection

@@ -153,17 +153,18 @@ func (meter *Meter) Wake() {
 
 // findMissingTotal returns the most urgent total for which to ask the meter, and its position. One
 // for which the meter has said that it has no report yet comes last, except for one request after the burst.
-func (meter *Meter) findMissingTotal() (found *Total, position int) {
+func (meter *Meter) findMissingTotal() (found *TotalLink, position int) {
 	e, slot := meter.Epoch, int(meter.Slot)
 	isAnswering := meter.isHeard || meter.missCount < deadMissCount || e.isResumed()
 	for index, t := range e.iterateByUrgency {
 		switch {
-		case !t.isAsking || !t.isMissing(slot) || !isAnswering && !t.awaitsSilent(meter):
-		case found != nil && e.mesh.IsBacklog(t.Interval) && found.hasBurstEnded() && !found.rechecked.Contains(slot):
+		case !t.IsRequesting() || !t.IsMissing(slot) || !isAnswering && !t.awaitsSilent(meter):
+		case found != nil && e.mesh.IsBacklog(t.Interval) && found.hasBurstEnded() &&
+			!found.recheckedSlots.Contains(slot):
 			return found, position // Its answers for the backlog would pass for having no current reading.
-		case !t.lacking.Contains(slot) && (!e.mesh.IsBacklog(t.Interval) || e.source.CanStore(t.Interval)):
+		case !t.noReadingSlots.Contains(slot) && (!e.mesh.IsBacklog(t.Interval) || e.source.CanStore(t.Interval)):
 			return t, index
-		case found == nil && !t.isOverdue && t.state == Collecting:
+		case found == nil && !t.IsOverdue() && t.IsCollecting():
 			found, position = t, index
 		}
 	}
@@ -184,7 +185,7 @@ func (meter *Meter) schedule(dueAt time.Duration) {
 	case meter.isPreferredHead():
 		class = ClassHeads
 	case isHead:
-	case !meter.isHeard && meter.missCount > 0 && t.isOverdue && !t.MeetsFloor() && !meter.Epoch.isResumed():
+	case !meter.isHeard && meter.missCount > 0 && t.IsOverdue() && !t.MeetsFloor() && !meter.Epoch.isResumed():
 		class = ClassProbes
 	case !isHead && (meter.Epoch.mesh.IsBacklog(t.Interval) || t.hasNoReading(meter)):
 		class = ClassBacklog
@@ -206,7 +207,7 @@ func (meter *Meter) ask() {
 	body := wire.ReportRequest{Interval: m.closedInterval}
 	if t != nil && (!isHead || t.Interval == body.Interval) {
 		body.Interval, body.OwnCount = t.Interval, uint8(meter.countMissingRun(e.Totals[position:]))
-	} else if current := e.FindTotal(body.Interval); current != nil && current.isMissing(int(meter.Slot)) {
+	} else if current := e.FindTotal(body.Interval); current != nil && current.IsMissing(int(meter.Slot)) {
 		body.OwnCount = 1
 	}
 	if body.Interval == m.closedInterval {
@@ -217,7 +218,8 @@ func (meter *Meter) ask() {
 	if meter.isPreferredHead() { // Heads cannot hear each other, so two answers at once take longer than in turn.
 		cost = congestion.WholeWindow
 		meter.head.unproductiveCount++
-	} else if !isHead && meter.missCount > 0 && !t.isOverdue { // It is probably dark, and holds its cost for a timeout.
+	} else if !isHead && meter.missCount > 0 && !t.IsOverdue() {
+		// It is probably dark, and holds its cost for a timeout.
 		cost = meter.collector.window.DiscountUrgent(cost)
 	}
 	meter.isAsked = true
@@ -225,7 +227,7 @@ func (meter *Meter) ask() {
 	body.Sequence = meter.startRequest(r, cost)
 	e.source.SendRequest(meter, body)
 	// So near the cutoff, this request decides whether the meter is left out. Outside a storm a copy costs little.
-	if !isHead && meter.missCount == silentMissCount-1 && !t.isOverdue && 50*t.CountMissing() <= t.enrolledCount &&
+	if !isHead && meter.missCount == silentMissCount-1 && !t.IsOverdue() && 50*t.CountMissing() <= t.CountEnrolled() &&
 		m.now+2*m.GetTimeout() >= t.GetCloseTime()+m.Timing.Cutoff {
 		e.source.SendRequest(meter, body)
 	}
@@ -233,11 +235,11 @@ func (meter *Meter) ask() {
 
 // countMissingRun returns for how many consecutive intervals, from that of totals[0] backward, one
 // answer should bring reports. A report of the last interval travels alone, so that no backlog delays it.
-func (meter *Meter) countMissingRun(totals []*Total) int {
+func (meter *Meter) countMissingRun(totals []*TotalLink) int {
 	count, limit := 1, min(len(totals), wire.GetMaxOwnCount(meter.Epoch.ReportSize))
 	isBacklog := meter.Epoch.mesh.IsBacklog(totals[0].Interval)
 	for isBacklog && count < limit && totals[count].Interval+uint32(count) == totals[0].Interval &&
-		totals[count].isMissing(int(meter.Slot)) && meter.Epoch.source.CanStore(totals[count].Interval) {
+		totals[count].IsMissing(int(meter.Slot)) && meter.Epoch.source.CanStore(totals[count].Interval) {
 		count++
 	}
 	return count

@@ -11,7 +11,7 @@ import (
 
 // getMinorityWaitEnd returns the time by which every missing meter that is alive has called this leader, or a past
 // time once a majority has answered it.
-func (t *Total) getMinorityWaitEnd() time.Duration {
+func (t *TotalLink) getMinorityWaitEnd() time.Duration {
 	end, e, m := longAgo, t.epoch, t.epoch.mesh
 	if !m.HasNAT || e.source.HasFencedMajority() {
 		return end
@@ -30,7 +30,7 @@ func (t *Total) getMinorityWaitEnd() time.Duration {
 
 // getRecentMeterWaitEnd returns the end of the next burst if a missing meter has called since the previous close, or
 // a past time. Most of its retries go to replicas that cannot pass them on.
-func (t *Total) getRecentMeterWaitEnd() time.Duration {
+func (t *TotalLink) getRecentMeterWaitEnd() time.Duration {
 	m := t.epoch.mesh
 	for meter := range t.iterateMissing {
 		if !t.hasNoReading(meter) && meter.heardAt >= m.GetCloseTime(t.Interval-1) {

@@ -9,22 +9,24 @@ import "slices"
 const overloadDivisor, minOverloadCount, overloadTicks = 50, 8, 8
 
 // addArrival records the time of a new report, and keeps as many as show an overload.
-func (t *Total) addArrival() {
+func (t *TotalLink) addArrival() {
 	t.arrivalTimes = append(t.arrivalTimes, t.epoch.mesh.now)
 	t.arrivalTimes = t.arrivalTimes[max(len(t.arrivalTimes)-t.getOverloadCount(), 0):]
 }
 
-func (t *Total) getOverloadCount() int { return max(t.enrolledCount/overloadDivisor, minOverloadCount) }
+func (t *TotalLink) getOverloadCount() int {
+	return max(t.CountEnrolled()/overloadDivisor, minOverloadCount)
+}
 
 // isReceiving reports whether the total's reports are still arriving at the rate of an overload.
-func (t *Total) isReceiving() bool {
+func (t *TotalLink) isReceiving() bool {
 	m := t.epoch.mesh
 	return len(t.arrivalTimes) == t.getOverloadCount() && m.now-t.arrivalTimes[0] <= overloadTicks*m.Timing.Tick()
 }
 
-// isOverloaded reports whether a congested link has had no room to ask the total's meters, or is still delivering
+// IsOverloaded reports whether a congested link has had no room to ask the total's meters, or is still delivering
 // its reports from meters that no request may reach: behind a NAT, or after several have moved.
-func (t *Total) isOverloaded() bool {
+func (t *TotalLink) IsOverloaded() bool {
 	m := t.epoch.mesh
 	return t.hasUnaskedMeters() || t.isReceiving() && (m.HasNAT || m.retries.earlierMovedAt >= t.GetCloseTime()) &&
 		slices.ContainsFunc(t.epoch.collectors, func(c *Collector) bool { return c.window.Rate.IsLimit() })
@@ -33,18 +35,18 @@ func (t *Total) isOverloaded() bool {
 // hasUnaskedMeters reports whether over 0.5% of the total's meters wait for a request, behind others that still bring
 // reports. Those count that were asked only before their reading, and all while first requests keep their retries
 // waiting. Other retries do not, because in a storm they go to dark meters.
-func (t *Total) hasUnaskedMeters() bool {
+func (t *TotalLink) hasUnaskedMeters() bool {
 	unaskedCount := 0
 	for meter := range t.iterateMissing {
 		if meter.heap == nil || meter.isSilent() || t.hasNoReading(meter) {
 			continue
 		}
-		wasAskedEarly := meter.isHeard && t.lacking.Contains(int(meter.Slot))
+		wasAskedEarly := meter.isHeard && t.noReadingSlots.Contains(int(meter.Slot))
 		if wasAskedEarly || len(meter.collector.due[ClassReports]) >= minOverloadCount {
 			unaskedCount++
 		}
 	}
-	return 200*unaskedCount > t.enrolledCount && slices.ContainsFunc(t.epoch.mesh.epochs, func(e *Epoch) bool {
+	return 200*unaskedCount > t.CountEnrolled() && slices.ContainsFunc(t.epoch.mesh.epochs, func(e *Epoch) bool {
 		other := e.FindTotal(t.Interval)
 		return other != nil && other.isReceiving()
 	})

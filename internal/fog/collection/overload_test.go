@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"fogsum.example/fogsum/internal/fog/collection"
 	"fogsum.example/fogsum/internal/fog/link"
 	"fogsum.example/fogsum/internal/verify/knownbug"
 )
@@ -24,7 +23,7 @@ func TestLateTotalOnAFullLinkIsSealedOneIntervalAfterItsLastReport(t *testing.T)
 	knownbug.Expect(t, "full-link-delays-late-seal", "is not sealed", func() error {
 		// startAt is the time of the last report. The link never fails, even if its queue makes it count as down.
 		reportCount, startAt := 0, s.now
-		isSealed := func() bool { return s.states[s.interval] == collection.Sealed }
+		isSealed := func() bool { return s.states[s.interval] == "seal" }
 		s.runUntil(s.now+24*time.Hour, func() bool {
 			if isSealed() {
 				return true

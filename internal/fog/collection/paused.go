@@ -13,15 +13,15 @@ func (meter *Meter) HandleManifestRequest(isWithheld bool) {
 	}
 }
 
-// getPauseEnd returns the time by which every missing meter has ended its pause toward this leader, or a past time.
-func (t *Total) getPauseEnd() time.Duration {
+// GetPauseEnd returns the time by which every missing meter has ended its pause toward this leader, or a past time.
+func (t *TotalLink) GetPauseEnd() time.Duration {
 	end, e, m := t.getMinorityWaitEnd(), t.epoch, t.epoch.mesh
 	for interval := m.closedInterval + 2; m.HasNAT; interval-- {
 		readingEnd := m.GetCloseTime(interval) + m.Timing.Burst() + m.Timing.Cutoff
 		if readingEnd <= m.now {
 			break
 		}
-		if interval == t.Interval && !t.isLate() { // The pause ends with this total's reading, so it costs no time.
+		if interval == t.Interval && !t.IsLate() { // The pause ends with this total's reading, so it costs no time.
 			readingEnd = min(readingEnd, t.GetLastSealTime())
 		}
 		for meter := range t.iterateMissing {

@@ -72,23 +72,23 @@ func (m *Mesh) getRetryPeriod() time.Duration {
 
 // awaitsRetries reports whether a live meter may be silent because no request reaches it. Without a NAT that
 // takes a renumbering, of which one meter's new address is no evidence.
-func (t *Total) awaitsRetries() bool {
+func (t *TotalLink) awaitsRetries() bool {
 	m := t.epoch.mesh
 	return m.HasNAT || m.retries.earlierMovedAt >= t.GetCloseTime()+m.Timing.Cutoff
 }
 
-// getRetryEnd returns the time by which a live meter that cannot be asked has retried by itself.
-func (t *Total) getRetryEnd() time.Duration {
+// GetRetryEnd returns the time by which a live meter that cannot be asked has retried by itself.
+func (t *TotalLink) GetRetryEnd() time.Duration {
 	m := t.epoch.mesh
 	burstEnd, period := m.getBurstEnd(), m.getRetryPeriod()
 	since := max(min(t.getReturnTime(), m.now), m.upSince)
-	if !t.isLate() {
+	if !t.IsLate() {
 		// A meter's backoff has grown with the part of the outage in which it still had attempts to make.
 		retryEnd := t.GetCloseTime() + burstEnd
 		overlap := min(retryEnd, m.upSince) - m.downSince
 		// Meters are returning, unless the floor was met by the reports that a new leader has loaded.
-		if m.HasNAT && t.floorMetAt > max(retryEnd, m.upSince) && t.arrivedAt >= t.floorMetAt {
-			retryEnd = t.floorMetAt + period
+		if m.HasNAT && t.GetFloorTime() > max(retryEnd, m.upSince) && t.GetDelayedReportTime() >= t.GetFloorTime() {
+			retryEnd = t.GetFloorTime() + period
 		}
 		return max(retryEnd, m.upSince+min(overlap, max(m.getRetryTime(), m.retries.period.get()))*3/2)
 	} else if !t.awaitsRetries() {
@@ -109,23 +109,23 @@ func (t *Total) getRetryEnd() time.Duration {
 }
 
 // needsHolders reports whether a recovery may begin soon.
-func (t *Total) needsHolders() bool {
+func (t *TotalLink) needsHolders() bool {
 	m, previous := t.epoch.mesh, t.epoch.FindTotal(t.Interval-1)
-	isWithheldAgain := t.countedCount >= 0 && !t.MeetsFloor() && previous != nil && previous.state == Suspended
+	isWithheldAgain := t.HasCount() && !t.MeetsFloor() && previous != nil && previous.IsSuspended()
 	switch {
 	case !m.IsOverdue(t.Interval) && !isWithheldAgain || m.now < t.epoch.resumedUntil+m.Timing.Cutoff:
 		return true
-	case !t.MeetsFloor() && t.state != Frozen:
+	case !t.MeetsFloor() && !t.IsFrozen():
 		return false
 	}
-	return !m.IsOverdue(m.closedInterval) || !m.IsBacklog(t.Interval) && t.state == Frozen ||
-		t.MeetsFloor() && m.now < t.getRetryEnd()+m.Timing.Cutoff
+	return !m.IsOverdue(m.closedInterval) || !m.IsBacklog(t.Interval) && t.IsFrozen() ||
+		t.MeetsFloor() && m.now < t.GetRetryEnd()+m.Timing.Cutoff
 }
 
 // countMissing returns the number of reports of interval that all totals still wait for.
 func (m *Mesh) countMissing(interval uint32) (count int) {
 	for _, e := range m.epochs {
-		if t := e.FindTotal(interval); t != nil && t.state == Collecting {
+		if t := e.FindTotal(interval); t != nil && t.IsCollecting() {
 			count += t.CountMissing()
 		}
 	}
@@ -149,13 +149,13 @@ func (meter *Meter) GetOutcomeDelay(interval uint32) time.Duration {
 
 // estimateSealTime returns a time before which the total is unlikely to need its holders. It uses only this
 // interval's rate, because a short queue behind much jitter can be full without counting as congested.
-func (t *Total) estimateSealTime(c *Collector) time.Duration {
+func (t *TotalLink) estimateSealTime(c *Collector) time.Duration {
 	m := t.epoch.mesh
 	twiceTheAge := 2*m.now - m.GetCloseTime(m.closedInterval)
 	switch limit := t.GetCloseTime() + m.Timing.RetryLimit() + 2*m.Timing.RadioTimeout(); {
-	case t.state >= Sealed:
+	case t.IsSealed():
 		return m.now
-	case m.now < limit || !t.isLate():
+	case m.now < limit || !t.IsLate():
 		const attemptsPerReport = 1.5
 		seconds := attemptsPerReport * float64(m.countMissing(t.Interval)) / max(c.window.Rate.Peak, 1)
 		return min(m.now+time.Duration(seconds*float64(time.Second)), twiceTheAge, limit)
@@ -164,7 +164,7 @@ func (t *Total) estimateSealTime(c *Collector) time.Duration {
 	case !t.MeetsFloor():
 		return twiceTheAge
 	}
-	return max(t.getRetryEnd(), m.retries.arrivedAt+m.retries.period.get()/3)
+	return max(t.GetRetryEnd(), m.retries.arrivedAt+m.retries.period.get()/3)
 }
 
 // GetHolderDelay returns the time after which a holder behind a NAT should poll, or 0 if no total needs it. On a
@@ -174,7 +174,7 @@ func (meter *Meter) GetHolderDelay() time.Duration {
 	for _, t := range meter.Epoch.Totals {
 		if meter.collector != nil && neededAt > m.now && t.needsHolders() {
 			sealAt := t.estimateSealTime(meter.collector)
-			if t.isMissing(int(meter.Slot)) { // Its own report comes first, and cancels the poll.
+			if t.IsMissing(int(meter.Slot)) { // Its own report comes first, and cancels the poll.
 				sealAt = max(sealAt, t.GetCloseTime()+m.Timing.Cutoff)
 			}
 			neededAt = min(neededAt, sealAt)

@@ -214,7 +214,7 @@ func (s *script) applyFogChange(command string, arguments []string) (isKnown boo
 	case "remove":
 		s.epoch.FindTotal(s.interval).RemoveReports(slotset.New(parseSlots(arguments[0])...))
 	case "freeze":
-		s.epoch.FindTotal(s.interval).Freeze()
+		s.epoch.FindTotal(s.interval).HandleFreeze()
 	case "settle":
 		delete(s.reports, s.interval)
 		s.setTime(s.now)

@@ -1,18 +1,18 @@
 package node
 
 import (
-	"fogsum.example/fogsum/internal/fog/collection"
 	"fogsum.example/fogsum/internal/fog/replica"
+	"fogsum.example/fogsum/internal/fog/total"
 )
 
 // advanceBacklog is advanceTotals for the totals that are backlog.
-func (l *leader) advanceBacklog(backlog []*total) {
+func (l *leader) advanceBacklog(backlog []*total.Total) {
 	var limit backlogLimit
 	for _, t := range backlog {
-		if t.GetState() < collection.Sealed || limit.admitTotal(t, l.openInterval) {
+		if !t.IsSealed() || limit.admitTotal(t, l.openInterval) {
 			l.advanceTotal(t)
-		} else if t.recovery != nil && t.recovery.IsExhausted() {
-			l.submitAttempt(t) // Its confirmations have their own backoff.
+		} else if t.GetRecovery() != nil && t.GetRecovery().IsExhausted() {
+			l.applyResult(t, t.AdvanceAttempt()) // Its confirmations have their own backoff.
 		}
 	}
 }
@@ -32,12 +32,12 @@ type backlogClass struct {
 
 // admitTotal reports whether to advance t. Beyond the limit, a stalled total asks its silent holders
 // again only once in each interval.
-func (b *backlogLimit) admitTotal(t *total, openInterval uint32) bool {
+func (b *backlogLimit) admitTotal(t *total.Total, openInterval uint32) bool {
 	if b.counts == nil {
 		b.counts = map[backlogClass]int{}
 	}
-	r := t.recovery
-	class := backlogClass{t.group, r != nil && r.IsStalled()}
+	r := t.GetRecovery()
+	class := backlogClass{t.Neighborhood, r != nil && r.IsStalled()}
 	b.counts[class]++
 	switch count := b.counts[class]; {
 	case !class.isStalled:
@@ -48,9 +48,9 @@ func (b *backlogLimit) admitTotal(t *total, openInterval uint32) bool {
 		return isAdmitted
 	case count <= maxBacklogTotals:
 		return true
-	case r.retriedInterval == openInterval:
+	case r.RetriedInterval == openInterval:
 		return false
 	}
-	r.retriedInterval = openInterval
+	r.RetriedInterval = openInterval
 	return true
 }

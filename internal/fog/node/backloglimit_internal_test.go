@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"fogsum.example/fogsum/internal/fog/replica"
+	"fogsum.example/fogsum/internal/fog/total"
 )
 
 func TestBacklogLimitBoundsAMeshAndStarvesNoNeighborhood(t *testing.T) {
@@ -12,7 +13,7 @@ func TestBacklogLimitBoundsAMeshAndStarvesNoNeighborhood(t *testing.T) {
 		groups, admittedGroups, admittedCount := make([]replica.Neighborhood, groupCount), map[int]bool{}, 0
 		for range 2 * maxBacklogTotals {
 			for index := range groups {
-				if limit.admitTotal(&total{group: &groups[index]}, 0) {
+				if limit.admitTotal(&total.Total{Config: total.Config{Neighborhood: &groups[index]}}, 0) {
 					admittedGroups[index] = true
 					admittedCount++
 				}

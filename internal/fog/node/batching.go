@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"fogsum.example/fogsum/internal/fog/total"
 	"fogsum.example/fogsum/internal/fog/wakeup"
 )
 
@@ -47,7 +48,7 @@ func (n *Node) getReadDelay() time.Duration {
 // getTolerance returns how late the link may be served. A total waits for each delay of its recovery.
 func (l *leader) getTolerance() time.Duration {
 	tolerance := l.collection.GetTolerance()
-	if slices.ContainsFunc(l.totals, (*total).isRecovering) {
+	if slices.ContainsFunc(l.totals.GetAll(), (*total.Total).IsRecovering) {
 		return min(tolerance, 2*l.collection.GetTimeout()/readsPerTimeout)
 	}
 	return tolerance

@@ -15,6 +15,7 @@ import (
 	"fogsum.example/fogsum/internal/fog/gateway"
 	"fogsum.example/fogsum/internal/fog/replica"
 	"fogsum.example/fogsum/internal/fog/rostercache"
+	"fogsum.example/fogsum/internal/fog/total"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 	"fogsum.example/fogsum/internal/protocol/wire"
@@ -44,14 +45,6 @@ func (d *activeDiagnosis) getRecord() *rpc.Diagnosis {
 		return nil
 	}
 	return d.GetRecord()
-}
-
-// selectOffsets returns the offsets with which the report of slot joins a total, if it does. d may be nil.
-func (d *activeDiagnosis) selectOffsets(slot int, interval uint32, stored []byte) (offsets []byte, isIncluded bool) {
-	if d == nil {
-		return stored, true
-	}
-	return d.SelectOffsets(slot, stored), !d.IsReportExcluded(slot, interval)
 }
 
 func (d *activeDiagnosis) isReachable(slot int) bool {
@@ -146,9 +139,9 @@ func (d *activeDiagnosis) buildNextEpochRecord(next *rostercache.Epoch) *rpc.Dia
 }
 
 // ensureDiagnosis requires hasCurrentDiagnoses.
-func (l *leader) ensureDiagnosis(t *total) *activeDiagnosis {
+func (l *leader) ensureDiagnosis(t *total.Total) *activeDiagnosis {
 	l.updateDiagnoses()
-	return l.ensureEpochDiagnosis(t.group, t.epoch)
+	return l.ensureEpochDiagnosis(t.Neighborhood, t.Epoch)
 }
 
 func (l *leader) ensureEpochDiagnosis(g *replica.Neighborhood, e *rostercache.Epoch) *activeDiagnosis {
@@ -179,28 +172,57 @@ func (l *leader) startDiagnosis(g *replica.Neighborhood, e *rostercache.Epoch, r
 		GetGrant: func(slot int) []byte { return d.epoch.Grants[slot*centerlink.GrantSize:][:centerlink.GrantSize] },
 	}, record)
 	l.diagnoses = append(l.diagnoses, d)
-	l.submitStoredReports(d, l.totals...)
+	l.submitStoredReports(d)
 	return d
 }
 
-// submitStoredReports submits the reports of those of totals that are in the epoch of d.
-func (l *leader) submitStoredReports(d *activeDiagnosis, totals ...*total) {
-	for _, t := range totals {
-		if l.findDiagnosis(t.group, t.epoch) == d {
-			for report := range l.iterateStoredReports(t) {
+// submitStoredReports submits the reports of the totals in the epoch of d that are not suspended.
+func (l *leader) submitStoredReports(d *activeDiagnosis) {
+	for _, t := range l.totals.GetAll() {
+		if l.findDiagnosis(t.Neighborhood, t.Epoch) == d {
+			for report := range t.IterateStoredReports {
 				d.AddReport(report)
 			}
 		}
 	}
 }
 
+// leaderQuarantine implements total.Quarantine.
+type leaderQuarantine struct{ *leader }
+
+func (q leaderQuarantine) FindSession(t *total.Total) *diagnosis.Session {
+	if d := q.findDiagnosis(t.Neighborhood, t.Epoch); d != nil {
+		return d.Session
+	}
+	return nil
+}
+
+func (q leaderQuarantine) EnsureSession(t *total.Total) *diagnosis.Session {
+	return q.ensureDiagnosis(t).Session
+}
+
+func (q leaderQuarantine) IsCurrent(t *total.Total) bool {
+	return q.hasCurrentDiagnoses(t.Neighborhood)
+}
+
+func (q leaderQuarantine) IsRecorded(t *total.Total) bool {
+	return q.findDiagnosis(t.Neighborhood, t.Epoch).isRecorded()
+}
+
+func (q leaderQuarantine) SubmitEpochReports(t *total.Total) {
+	q.submitStoredReports(q.findDiagnosis(t.Neighborhood, t.Epoch))
+}
+
 // submitRetainedReports continues tests that a previous leader began. Other replicas may
 // supply their reports at any time.
 func (l *leader) submitRetainedReports(d *activeDiagnosis) {
-	t := &total{group: d.group, epoch: d.epoch, interval: d.group.GetFirstRetained()}
-	if count := t.getReports().Count(); count != d.retainedCount && d.group.State.IsSettled(t.interval) {
-		d.retainedCount = count
-		l.submitStoredReports(d, t)
+	interval := d.group.GetFirstRetained()
+	reports := d.group.GetTable(d.epoch.GetReportKey(interval))
+	if reports.Count() != d.retainedCount && d.group.State.IsSettled(interval) {
+		d.retainedCount = reports.Count()
+		for report := range total.IterateReports(d.group, d.epoch, interval, reports) {
+			d.AddReport(report)
+		}
 	}
 }
 
@@ -243,8 +265,8 @@ func (l *leader) recordDiagnosis(d *activeDiagnosis) {
 func (l *leader) sendDiagnoses(isUrgent bool) {
 	var selected []*activeDiagnosis
 	for _, d := range l.diagnoses {
-		mayWait := func(t *total) bool { return getServed(t.epoch) == getServed(d.epoch) && t.MeetsFloor() }
-		if slices.ContainsFunc(l.totals[:l.currentCount], mayWait) == isUrgent {
+		mayWait := func(t *total.Total) bool { return getServed(t.Epoch) == getServed(d.epoch) && t.MeetsFloor() }
+		if slices.ContainsFunc(l.totals.GetCurrent(), mayWait) == isUrgent {
 			selected = append(selected, d)
 			l.sendDiagnosisRequests(d, d.SendConfirmation) // No other neighborhood's pass may delay it.
 		}

@@ -21,8 +21,7 @@ type servedEpoch struct {
 	leader *leader
 	group  *replica.Neighborhood
 	// epoch is the latest version.
-	epoch  *rostercache.Epoch
-	totals map[uint32]*total
+	epoch *rostercache.Epoch
 	// responders holds the holders that have sent a new share response since their last share request.
 	responders slotset.Set
 	// sources holds those of each slot. It is empty without a NAT.

@@ -194,6 +194,7 @@ func (h *harness) runSteps() (wakeAt time.Duration) {
 		h.deliverDatagrams()
 		for _, n := range h.nodes {
 			output := n.Step()
+			schemetest.Must(0, n.CheckInvariants())
 			h.applyOutput(n, output)
 			if wakeAt = min(wakeAt, output.WakeAt); output.WakeAt < h.now {
 				h.Fatalf("node %d wakes at %s, expected %s or later", n.Node, output.WakeAt, h.now)

@@ -1,11 +1,10 @@
 package node
 
 import (
-	"fogsum.example/fogsum/internal/fog/collection"
 	"fogsum.example/fogsum/internal/fog/gateway"
 	"fogsum.example/fogsum/internal/fog/replica"
 	"fogsum.example/fogsum/internal/fog/store"
-	"fogsum.example/fogsum/internal/protocol/slotset"
+	"fogsum.example/fogsum/internal/fog/total"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
@@ -127,18 +126,18 @@ func (l *leader) acceptRelayedReport(from gateway.Path, datagram []byte) gateway
 }
 
 // findTotal returns the open total of interval in which m is enrolled, or nil.
-func (l *leader) findTotal(m replica.Meter, interval uint32) *total {
+func (l *leader) findTotal(m replica.Meter, interval uint32) *total.Total {
 	if !m.Epoch.Roster.IsEnrolled(m.Slot, interval) {
 		return nil
 	}
-	return getServed(m.Epoch).totals[interval]
+	return findEpochTotal(m.Epoch, interval)
 }
 
 // acceptReport combines and stores an authentic report. A repeated one changes nothing.
 func (l *leader) acceptReport(
 	m replica.Meter, from gateway.Path, report wire.Report, isFirstAttempt bool,
 ) gateway.Disposition {
-	s, offsets, t := getServed(m.Epoch), m.GetOffsets(), l.findTotal(m, report.Interval)
+	s, t := getServed(m.Epoch), l.findTotal(m, report.Interval)
 	switch {
 	case l.isTooEarly(report.Interval) || !m.IsInForce(report.Interval):
 		return gateway.OutOfRange
@@ -147,54 +146,33 @@ func (l *leader) acceptReport(
 			getState(m).HandleLateReport(report.Interval)
 		}
 		return gateway.Late
-	case len(offsets) != m.Epoch.Sizes.Offsets || !m.Epoch.Roster.CanReport(m.Slot):
+	case len(m.GetOffsets()) != m.Epoch.Sizes.Offsets || !m.Epoch.Roster.CanReport(m.Slot):
 		return gateway.Unavailable
 	case t != nil && t.GetReported().Contains(m.Slot):
 		return gateway.Replayed
 	case !s.reserveMemory(t, report.Interval):
 		return gateway.Unavailable
 	}
-	record := store.Record{TableKey: s.epoch.GetReportKey(report.Interval), Slot: m.Slot, Value: report.Payload}
 	if t == nil {
+		record := store.Record{TableKey: s.epoch.GetReportKey(report.Interval), Slot: m.Slot, Value: report.Payload}
 		isNew := m.Neighborhood.StoreRecord(record)
 		if isNew && from.Gateway != l.node.Node {
 			m.Neighborhood.RecordSupplier(record, from.Gateway)
 		}
 		return gateway.SelectDisposition(isNew)
 	}
-	isIncluded, err := l.aggregateReport(t, m.Slot, report.Payload, offsets)
+	wasSuspended := t.IsSuspended()
+	isNew, err := t.AddReport(total.Arrival{
+		Slot: m.Slot, Payload: report.Payload, Gateway: from.Gateway, IsFirstAttempt: isFirstAttempt,
+	})
 	if err != nil {
-		t.RemoveReports(slotset.New(m.Slot))
 		return gateway.Malformed
 	}
-	isNew := t.storeReport(record)
-	if isNew && from.Gateway == l.node.Node {
-		t.directSlots.Add(m.Slot)
-	} else if isNew {
-		m.Neighborhood.RecordSupplier(record, from.Gateway)
+	if wasSuspended && !t.IsSuspended() {
+		l.totals.Insert(t)
+		l.totals.CountCurrent()
 	}
-	if !isIncluded {
-		t.RemoveReports(slotset.New(m.Slot))
-		return gateway.SelectDisposition(isNew)
-	}
-	wasSuspended := t.GetState() == collection.Suspended
-	if t.AddReport(m.Slot, isFirstAttempt); wasSuspended {
-		l.insertTotal(t)
-		l.countCurrentTotals()
-	}
-	return gateway.Accepted
-}
-
-func (t *total) storeReport(record store.Record) (isNew bool) {
-	if t.volatile != nil {
-		isNew, _ = t.volatile.Put(record) // its length has been checked
-	} else {
-		isNew = t.group.StoreRecord(record)
-	}
-	if isNew {
-		t.examinedCount++
-	}
-	return isNew
+	return gateway.SelectDisposition(isNew)
 }
 
 // replyToReport tells a meter what it must do next. needsReply means that it retries until then.
@@ -214,10 +192,10 @@ func (l *leader) replyToReport(u gateway.Uplink, interval uint32, disposition ga
 			l.requestOffsets(u, interval)
 		}
 	case !needsReply && !g.State.IsSettled(interval):
-	case disposition != gateway.Accepted && disposition != gateway.Replayed || t != nil && t.volatile != nil ||
+	case disposition != gateway.Accepted && disposition != gateway.Replayed || t != nil && t.IsVolatile() ||
 		l.isInDoubt(u.Meter, interval):
 		l.replyWithStatus(u.Meter, u.From, interval)
-	case t != nil && t.GetState() >= collection.Sealed: // A proposal without this report may still win.
+	case t != nil && t.IsSealed(): // A proposal without this report may still win.
 		l.replyWithStatus(u.Meter, u.From, interval)
 	// Under an old state or assignment, another leader may freeze the total, or may have done so.
 	case g.HasMergedMajority() && !l.term.HasOldState(g) && !l.node.assignment.MayBeFormerReplica():

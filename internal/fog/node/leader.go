@@ -9,6 +9,7 @@ import (
 	"fogsum.example/fogsum/internal/fog/leadership"
 	"fogsum.example/fogsum/internal/fog/link"
 	"fogsum.example/fogsum/internal/fog/replica"
+	"fogsum.example/fogsum/internal/fog/total"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
@@ -37,10 +38,7 @@ type leader struct {
 	openInterval uint32
 
 	epochs []*servedEpoch
-	// totals lists those that are not suspended, in order of priority. The first currentCount
-	// are not backlog.
-	totals       []*total
-	currentCount int
+	totals total.List
 	// These are the times at which the current totals and the backlog were last advanced.
 	currentScannedAt, backlogScannedAt time.Duration
 	diagnoses                          []*activeDiagnosis
@@ -82,7 +80,7 @@ func (l *leader) advance() {
 	if l.incumbent.IsReplaced() {
 		return
 	}
-	l.collection.Advance(l.currentCount)
+	l.collection.Advance(len(l.totals.GetCurrent()))
 	l.updateDiagnoses()
 	for _, d := range l.diagnoses {
 		l.advanceDiagnosis(d)
@@ -111,17 +109,17 @@ func (l *leader) advance() {
 func (l *leader) sendDue() {
 	// A holder may need a roster before it can answer. Taking turns keeps replayed syncs from starving the requests.
 	l.setup.hasTurn = !l.setup.hasTurn
-	if l.setup.hasTurn && slices.ContainsFunc(l.totals[:l.currentCount], (*total).isRecovering) {
+	if l.setup.hasTurn && slices.ContainsFunc(l.totals.GetCurrent(), (*total.Total).IsRecovering) {
 		l.collection.Send(collection.ClassUrgentSetup, collection.ClassUrgentSetup)
 	}
-	l.requestShares(l.totals[:l.currentCount])
+	l.requestShares(l.totals.GetCurrent())
 	l.collection.Send(collection.ClassHeads, collection.ClassReports)
 	if l.setup.hasTurn {
 		l.collection.Send(collection.ClassUrgentSetup, collection.ClassUrgentSetup)
 	}
 	l.sendDiagnoses(true)
 	l.collection.Send(collection.ClassRetries, collection.ClassUrgentSetup)
-	stalled := l.requestShares(l.totals[l.currentCount:])
+	stalled := l.requestShares(l.totals.GetBacklog())
 	l.collection.Send(collection.ClassBacklog, collection.ClassAcks)
 	l.requestStalledShares(stalled)
 	l.collection.Send(collection.ClassProbes, collection.ClassProbes)
@@ -136,11 +134,11 @@ func (l *leader) checkLink() {
 	switch _, hasSample := c.Clock.GetSampleTime(); {
 	case isSkewed:
 		n.host.Timer.WakeBy(c.ReadClocks(l.timing.RadioTimeout()))
-	case slices.ContainsFunc(l.totals, (*total).IsAsking) || hasSample && len(l.totals) > 0:
+	case slices.ContainsFunc(l.totals.GetAll(), (*total.Total).IsRequesting) || hasSample && len(l.totals.GetAll()) > 0:
 		n.host.Timer.WakeBy(c.ReadClocks(clockSampleIntervals * l.timing.Interval))
 	}
 	// No total opens while the meters' time is behind, and only CheckLink asks a silent collector for it again.
-	if isSkewed || len(l.totals) > 0 || c.NeedsLink() || len(l.diagnoses) > 0 {
+	if isSkewed || len(l.totals.GetAll()) > 0 || c.NeedsLink() || len(l.diagnoses) > 0 {
 		n.host.Timer.WakeBy(c.CheckLink())
 	}
 }
@@ -175,13 +173,13 @@ func (l *leader) getStatus() *rpc.LeaderStatus {
 }
 
 // isCollecting reports whether a failure now would delay a current total.
-func (l *leader) isCollecting() bool { return l.currentCount > 0 }
+func (l *leader) isCollecting() bool { return len(l.totals.GetCurrent()) > 0 }
 
 // awaitsDatagram reports whether the next datagram may decide a total, or is being timed.
 func (l *leader) awaitsDatagram() bool {
 	return l.collection.AwaitsAnswer() || slices.ContainsFunc(l.diagnoses, (*activeDiagnosis).IsActive) ||
-		slices.ContainsFunc(l.totals, func(t *total) bool {
-			return t.recovery != nil || t.CountMissing() <= unbatchedReportCount && t.MeetsFloor()
+		slices.ContainsFunc(l.totals.GetAll(), func(t *total.Total) bool {
+			return t.GetRecovery() != nil || t.CountMissing() <= unbatchedReportCount && t.MeetsFloor()
 		})
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"fogsum.example/fogsum/internal/fog/collection"
+	"fogsum.example/fogsum/internal/fog/total"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
@@ -15,19 +16,21 @@ func (l *leader) reportMeasurement() {
 	if l.measuredInterval == interval || len(l.epochs) == 0 {
 		return
 	}
-	isOpen := func(t *total) bool { return t.interval == interval }
-	index := slices.IndexFunc(l.totals, func(t *total) bool { return l.collection.IsOverdue(t.interval) })
-	if index >= 0 && l.totals[index].interval > l.measuredInterval {
-		interval = l.totals[index].interval
-	} else if slices.ContainsFunc(l.totals, isOpen) {
+	isOpen := func(t *total.Total) bool { return t.Interval == interval }
+	index := slices.IndexFunc(l.totals.GetAll(),
+		func(t *total.Total) bool { return l.collection.IsOverdue(t.Interval) })
+	if index >= 0 && l.totals.GetAll()[index].Interval > l.measuredInterval {
+		interval = l.totals.GetAll()[index].Interval
+	} else if slices.ContainsFunc(l.totals.GetAll(), isOpen) {
 		return
 	}
 	l.measuredInterval = interval
 	measurement := &rpc.LinkMeasurement{Mesh: l.mesh.Number, Interval: interval}
 	for _, c := range l.collection.ListCollectors() {
 		entry := describeCollector(c)
-		entry.IsIncomplete = slices.ContainsFunc(l.totals, func(t *total) bool {
-			return isOpen(t) && (t.IsBehind() || c.IsCongested()) && getServed(t.epoch).IsIn(c)
+		entry.IsIncomplete = slices.ContainsFunc(l.totals.GetAll(), func(t *total.Total) bool {
+			return isOpen(t) && (getServed(t.Epoch).FindTotal(t.Interval).IsBehind() || c.IsCongested()) &&
+				getServed(t.Epoch).IsIn(c)
 		})
 		if entry.IsIncomplete {
 			entry.CompletionMs = uint32((l.mesh.Timer.Now - l.collection.GetCloseTime(interval)).Milliseconds())

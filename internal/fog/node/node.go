@@ -166,3 +166,18 @@ func (n *Node) hasLeader(isCounted func(*leader) bool) bool {
 }
 
 func (n *Node) isCollecting() bool { return n.hasLeader((*leader).isCollecting) }
+
+// CheckInvariants returns an error if the state after a Step is inconsistent. Tests call it after every Step.
+func (n *Node) CheckInvariants() error {
+	for _, m := range n.meshes {
+		if m.leader == nil {
+			continue
+		}
+		for t := range m.leader.iterateTotals {
+			if err := t.CheckInvariants(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

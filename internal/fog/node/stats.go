@@ -5,6 +5,7 @@ import (
 
 	"fogsum.example/fogsum/internal/fog/gateway"
 	"fogsum.example/fogsum/internal/fog/replica"
+	"fogsum.example/fogsum/internal/fog/total"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
@@ -15,6 +16,8 @@ type Stats struct {
 	replica.Counters
 	Syncs     uint64
 	Overloads uint64
+	// Seals is indexed by the reason of the seal.
+	Seals [total.ReasonCount]uint64
 
 	Registered        bool
 	CenterUnreachable bool
@@ -28,6 +31,8 @@ type Stats struct {
 	// UnsettledCount is the number of closed intervals without an outcome on which
 	// this node works as a leader. It leaves out the suspended ones.
 	UnsettledCount int
+	// Totals holds the number of totals that this node leads, by their state and by what they wait for.
+	Totals [total.StateCount][total.ReasonCount]int
 	// ReportSize is the memory that Config.MaxReportSize bounds.
 	StoreSize, ReportSize int
 	// Collectors lists those of the meshes that this node leads.
@@ -58,7 +63,11 @@ func (n *Node) GetStats() Stats {
 		}
 		if l := m.leader; l != nil {
 			stats.LedGroupCount += len(m.Neighborhoods)
-			stats.UnsettledCount += len(l.totals)
+			stats.UnsettledCount += len(l.totals.GetAll())
+			for t := range l.iterateTotals {
+				state, reason := t.GetState()
+				stats.Totals[state][reason]++
+			}
 			stats.MeterLinkDown = stats.MeterLinkDown || l.collection.IsLinkDown()
 			for _, c := range l.collection.ListCollectors() {
 				stats.Collectors = append(stats.Collectors, CollectorStats{

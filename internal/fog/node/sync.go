@@ -8,6 +8,7 @@ import (
 	"fogsum.example/fogsum/internal/fog/link"
 	"fogsum.example/fogsum/internal/fog/metersync"
 	"fogsum.example/fogsum/internal/fog/replica"
+	"fogsum.example/fogsum/internal/fog/total"
 	"fogsum.example/fogsum/internal/protocol/rostersync"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
@@ -75,11 +76,13 @@ func (l *leader) isAwaited(m replica.Meter) bool {
 		len(getServed(e).Totals) > 0 && !getServed(e).Totals[0].GetReported().Contains(e.FindSlot(key)) {
 		return true
 	}
-	return slices.ContainsFunc(l.totals[:l.currentCount], func(t *total) bool {
-		if t.group != m.Neighborhood || t.recovery == nil && 2*t.CountMissing() > len(t.epoch.Roster.Members) {
+	return slices.ContainsFunc(l.totals.GetCurrent(), func(t *total.Total) bool {
+		if t.Neighborhood != m.Neighborhood ||
+			t.GetRecovery() == nil && 2*t.CountMissing() > len(t.Epoch.Roster.Members) {
 			return false
 		}
-		slot := t.epoch.FindSlot(key)
-		return !t.GetReported().Contains(slot) || t.recovery != nil && slices.Contains(t.epoch.Roster.Committee, slot)
+		slot := t.Epoch.FindSlot(key)
+		return !t.GetReported().Contains(slot) ||
+			t.GetRecovery() != nil && slices.Contains(t.Epoch.Roster.Committee, slot)
 	})
 }

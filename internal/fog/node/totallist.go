@@ -1,21 +1,14 @@
 package node
 
-// The leader's list of totals. Building it again for each report or outcome would make a drain quadratic.
-
 import (
-	"cmp"
 	"iter"
 	"maps"
 	"slices"
 
 	"fogsum.example/fogsum/internal/fog/collection"
+	"fogsum.example/fogsum/internal/fog/total"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 )
-
-// compareTotals orders totals by priority: the newest interval first.
-func compareTotals(a, b *total) int {
-	return cmp.Or(cmp.Compare(b.interval, a.interval), cmp.Compare(a.group.Number, b.group.Number))
-}
 
 // refreshTotals applies the changes since its last call.
 func (l *leader) refreshTotals() {
@@ -32,38 +25,27 @@ func (l *leader) refreshTotals() {
 func (l *leader) updateChangedTotals() {
 	for _, s := range l.epochs {
 		if slices.Contains(l.term.Changed, s.group) {
-			previous := s.totals
+			previous := s.Totals
 			active := l.updateEpochTotals(s)
-			for interval, t := range previous {
-				if s.totals[interval] != t {
-					l.deleteTotal(t)
+			for _, t := range previous {
+				if s.FindTotal(t.Interval) != t {
+					l.totals.Delete(t.Total)
 				}
 			}
 			for _, t := range active {
-				l.insertTotal(t)
+				l.totals.Insert(t)
 			}
 		}
 		s.retryRefusedReports()
 	}
-	l.countCurrentTotals()
-}
-
-// insertTotal adds t to l.totals if that lacks it. Call countCurrentTotals next.
-func (l *leader) insertTotal(t *total) {
-	if index, found := slices.BinarySearchFunc(l.totals, t, compareTotals); !found {
-		l.totals = slices.Insert(l.totals, index, t)
-	}
-}
-
-func (l *leader) deleteTotal(t *total) {
-	if index, found := slices.BinarySearchFunc(l.totals, t, compareTotals); found {
-		l.totals = slices.Delete(l.totals, index, index+1)
-	}
+	l.totals.CountCurrent()
 }
 
 // updateTotals lists the totals to work on.
 func (l *leader) updateTotals() {
-	l.totals, l.epochs, l.term.IsStale = nil, nil, false
+	l.totals.Replace(nil)
+	l.epochs, l.term.IsStale = nil, false
+	var active []*total.Total
 	var epochs []*collection.Epoch
 	for _, g := range l.mesh.Neighborhoods {
 		if g.Config != nil {
@@ -77,12 +59,12 @@ func (l *leader) updateTotals() {
 	}
 	l.collection.SetEpochs(epochs)
 	for _, s := range l.epochs {
-		l.totals = append(l.totals, l.updateEpochTotals(s)...)
+		active = append(active, l.updateEpochTotals(s)...)
+		l.totals.Replace(active)
 		s.retryRefusedReports()
 		l.applyKeepalives(s)
 	}
-	slices.SortFunc(l.totals, compareTotals)
-	l.countCurrentTotals()
+	l.totals.CountCurrent()
 	if l.predecessor != nil && len(l.epochs) > 0 {
 		l.collection.InheritTotals(l.predecessor, l.predecessorAt)
 		l.predecessor = nil
@@ -91,29 +73,31 @@ func (l *leader) updateTotals() {
 }
 
 // updateEpochTotals returns the totals of s that are not suspended.
-func (l *leader) updateEpochTotals(s *servedEpoch) (active []*total) {
-	g, previous := s.group, s.totals
+func (l *leader) updateEpochTotals(s *servedEpoch) (active []*total.Total) {
+	g := s.group
 	for _, old := range s.Totals {
 		if g.State.IsSettled(old.Interval) {
 			s.RecordCompletion(old.Interval)
 			s.announce(old.Interval, old.GetReported())
 		}
 	}
-	s.Totals, s.totals = nil, make(map[uint32]*total, len(previous))
+	var totals []*collection.TotalLink
 	for interval := range l.iterateUnsettled(s) {
-		t := previous[interval]
-		if t == nil || !t.epoch.HasSameMeters(s.epoch, interval) || t.HasClockSteppedBack() ||
-			t.volatile != nil && t.GetState() <= collection.Suspended && l.collection.IsBacklog(interval) {
-			t = l.newTotal(s, interval)
+		t := s.FindTotal(interval)
+		if t == nil || !t.Epoch.HasSameMeters(s.epoch, interval) || t.NeedsRestart() {
+			t = s.OpenTotal(total.Config{
+				Neighborhood: g, Epoch: s.epoch, Interval: interval, Timing: l.timing, Quarantine: leaderQuarantine{l},
+			})
 		}
-		t.epoch, s.totals[interval], s.Totals = s.epoch, t, append(s.Totals, t.Total)
+		t.Epoch, totals = s.epoch, append(totals, t)
 		if g.State.IsFrozen(interval) {
-			t.Freeze()
+			t.HandleFreeze()
 		}
-		if l.addStoredReports(t); t.GetState() != collection.Suspended {
-			active = append(active, t)
+		if t.LoadStoredReports(); !t.IsSuspended() {
+			active = append(active, t.Total)
 		}
 	}
+	s.Totals = totals
 	return active
 }
 
@@ -122,13 +106,6 @@ func (s *servedEpoch) retryRefusedReports() {
 	if s.hasRefusedStore {
 		s.hasRefusedStore = false
 		s.Reschedule()
-	}
-}
-
-func (l *leader) countCurrentTotals() {
-	l.currentCount = slices.IndexFunc(l.totals, func(t *total) bool { return l.collection.IsBacklog(t.interval) })
-	if l.currentCount < 0 {
-		l.currentCount = len(l.totals)
 	}
 }
 
@@ -141,6 +118,17 @@ func (l *leader) iterateUnsettled(s *servedEpoch) iter.Seq[uint32] {
 			l.openInterval-min(l.openInterval, deployment.RetainedIntervals))
 		for end := l.getCollectionEnd(g); end > oldest && !r.IsClosing(); end-- {
 			if g.Config.FindEpochInForce(end-1) == s.epoch && !g.State.IsSettled(end-1) && !yield(end-1) {
+				return
+			}
+		}
+	}
+}
+
+// iterateTotals yields all totals, including the suspended ones.
+func (l *leader) iterateTotals(yield func(*total.Total) bool) {
+	for _, s := range l.epochs {
+		for _, t := range s.Totals {
+			if !yield(t.Total) {
 				return
 			}
 		}

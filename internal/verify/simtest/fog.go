@@ -109,6 +109,7 @@ func (f *fogNode) stepMachine() {
 		deliver()
 	}
 	output := f.machine.Step()
+	requireValue(0, f.machine.CheckInvariants())
 	f.unread, f.canDatagramsWait = nil, output.DatagramsCanWait
 	for _, exchange := range output.Exchanges {
 		f.startExchange(exchange)

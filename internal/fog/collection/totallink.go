@@ -1,0 +1,122 @@
+package collection
+
+import (
+	"time"
+
+	"fogsum.example/fogsum/internal/fog/total"
+	"fogsum.example/fogsum/internal/protocol/slotset"
+)
+
+// TotalLink connects one total to the meters of its epoch. It implements total.Link, and holds only what requests and
+// arrivals have shown. The total's reports and state belong to Total.
+type TotalLink struct {
+	*total.Total
+	epoch *Epoch
+	// noReadingSlots holds the meters that have said that they have no report, and recheckedSlots those that have said
+	// so after the burst.
+	noReadingSlots, recheckedSlots slotset.Set
+	// arrivalTimes holds the times of the last reports.
+	arrivalTimes []time.Duration
+}
+
+// OpenTotal returns a new total on the link of e. It sets config.Conditions and config.Link.
+func (e *Epoch) OpenTotal(config total.Config) *TotalLink {
+	t := &TotalLink{epoch: e}
+	config.Conditions, config.Link = e.mesh, t
+	t.Total = total.New(config)
+	return t
+}
+
+func (t *TotalLink) hasBurstEnded() bool {
+	return t.epoch.mesh.now >= t.GetCloseTime()+t.epoch.mesh.Timing.Burst()
+}
+
+// iterateMissing yields the meters whose report may still come.
+func (t *TotalLink) iterateMissing(yield func(*Meter) bool) {
+	for slot := range t.IterateMissingSlots {
+		if !yield(t.epoch.meters[slot]) {
+			return
+		}
+	}
+}
+
+// HandleReport implements total.Link.
+func (t *TotalLink) HandleReport(slot int, isFirstAttempt, wasBelowFloor bool) (isDelayed bool) {
+	m, meter := t.epoch.mesh, t.epoch.meters[slot]
+	hasReturned := meter.missCount > silentMissCount && wasBelowFloor
+	t.recordReturn(slot)
+	t.addArrival()
+	if m.reportedAt, meter.missCount = m.now, 0; !t.IsOverdue() {
+		m.currentReportedAt = m.now
+	}
+	if t.IsOverdue() || hasReturned {
+		t.epoch.resume()
+	}
+	if t.IsOverdue() && t.noReadingSlots.Contains(slot) { // The meter has recorded its backlog since it was asked.
+		t.epoch.forgetLacking(slot)
+	}
+	// Behind a NAT, a meter that returns from an outage has not been asked, and makes its first attempt.
+	isDelayed = !isFirstAttempt || meter.checkedAt > t.GetCloseTime() ||
+		m.now-t.GetCloseTime() > max(m.Timing.Cutoff, m.getSpreadEnd())
+	// A reading that was taken late says nothing of the link, so the seal waits for no others like it.
+	isLateReading := t.noReadingSlots.Contains(slot) &&
+		(isFirstAttempt || meter.checkedAt >= t.GetCloseTime()+m.Timing.Burst())
+	meter.schedule(m.now)
+	return t.IsOverdue() || isDelayed && !isLateReading
+}
+
+// HandleDeadline implements total.Link. A meter may have taken its reading since it said that it had none.
+func (t *TotalLink) HandleDeadline() { t.noReadingSlots = nil }
+
+// PrepareShares implements total.Link. Requests to dark meters may have let the window grow far beyond the number of
+// shares that the link carries.
+func (t *TotalLink) PrepareShares() {
+	for _, c := range t.epoch.collectors {
+		if c.window.Rate.IsLimit() {
+			c.window.Size = c.window.GetProvenSize()
+		}
+	}
+}
+
+// RequestHeads implements total.Link.
+func (t *TotalLink) RequestHeads() { t.epoch.mesh.scheduleHeads() }
+
+// RequestMissing implements total.Link. It makes the missing meters due, in the order in which they would send unasked.
+// That keeps a total's meters together, so that an overloaded link finishes whole totals.
+func (t *TotalLink) RequestMissing() {
+	for meter := range t.iterateMissing {
+		if !t.IsOverdue() || meter.heap == nil {
+			meter.schedule(min(t.GetCloseTime()+time.Duration(meter.rank), t.epoch.mesh.now))
+		} else {
+			meter.schedule(meter.dueAt) // Its class may have changed.
+		}
+	}
+	t.RequestHeads()
+}
+
+// RequestFinalRound implements total.Link.
+func (t *TotalLink) RequestFinalRound(needsEcho bool) {
+	if needsEcho {
+		t.epoch.mesh.confirmLink()
+	}
+	for meter := range t.iterateMissing {
+		meter.schedule(t.epoch.mesh.now)
+	}
+}
+
+func (t *TotalLink) getFinalRoundTime() time.Duration {
+	startedAt, _ := t.GetFinalRound()
+	return startedAt
+}
+
+// awaitsSilent reports whether a silent meter is asked for this total, although no meter has returned.
+func (t *TotalLink) awaitsSilent(meter *Meter) bool {
+	return t.IsCollecting() &&
+		(!t.IsOverdue() || t.getFinalRoundTime() != never && meter.checkedAt < t.getFinalRoundTime())
+}
+
+// IsBehind reports whether the link, as opposed to dark meters, keeps the total from being published.
+func (t *TotalLink) IsBehind() bool {
+	m := t.epoch.mesh
+	return t.MeetsFloor() || t.IsFrozen() || m.now-t.GetDelayedReportTime() < m.GetTimeout()
+}

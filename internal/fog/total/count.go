@@ -1,0 +1,66 @@
+package total
+
+// A count tells the center which meters have reported. While the latest one is below the floor, the total reads
+// withheld, provisionally. It decides nothing.
+
+import "time"
+
+type countStatus uint8
+
+const (
+	// countNone means that the center has no count.
+	countNone countStatus = iota
+	// countUnknown means that the total was opened after its cutoff, so that an earlier leader may have sent one.
+	countUnknown
+	// countCommitted means that the center has this leader's.
+	countCommitted
+)
+
+// count is the latest that the center has. reportCount and committedAt are valid with countCommitted.
+type count struct {
+	status      countStatus
+	reportCount int
+	committedAt time.Duration
+}
+
+// HandleCount records that the center has committed a count of reportCount reports.
+func (t *Total) HandleCount(reportCount int) {
+	t.count = count{countCommitted, reportCount, t.getTime()}
+}
+
+// HasCount reports whether the center has committed a count of this leader.
+func (t *Total) HasCount() bool { return t.count.status == countCommitted }
+
+func (t *Total) isCountCurrent() bool { return t.HasCount() && t.count.reportCount == t.reportedCount }
+
+func (t *Total) isCountBelowFloor() bool {
+	return t.HasCount() && t.count.reportCount < t.requiredCount
+}
+
+// needsCount reports whether a count is due: because the total is below its floor, or because it no longer is and
+// the center may still have a count that is.
+func (t *Total) needsCount() bool {
+	if t.getTime() < t.getCountTime() {
+		return false
+	} else if t.MeetsFloor() {
+		return t.isCountBelowFloor() || t.count.status == countUnknown
+	}
+	return !t.isCountCurrent()
+}
+
+// getCountTime returns the earliest time of the next count.
+func (t *Total) getCountTime() time.Duration {
+	if t.MeetsFloor() { // The freeze usually replaces the count sooner, without another entry in the ledger.
+		return max(t.floorMetAt, t.getDeadline()) + t.Timing.Cutoff
+	}
+	switch withholdAt := t.getWithholdTime(); {
+	case !t.HasCount():
+		// The first is early, because a total that meets its floor later can no longer be withheld, and may still
+		// miss the deadline, as after a failover.
+		return min(t.GetCloseTime()+(t.Timing.Cutoff+t.Timing.Deadline)/2, withholdAt)
+	case t.count.committedAt < withholdAt:
+		return withholdAt
+	default:
+		return t.count.committedAt + t.Timing.Cutoff
+	}
+}

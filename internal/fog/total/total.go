@@ -1,0 +1,129 @@
+// Package total owns one neighborhood's total of one interval, from its close until the center has settled it: the set
+// of reports, their aggregate, the state, the seal policy and the recovery. It does no I/O, and its times are
+// monotonic.
+//
+// The table in state.go has every transition. Total.Advance decides those that depend on time, with DecideSeal for the
+// seal, and returns what to send to the center. Total.CheckInvariants states what holds between any two calls.
+//
+// No guess here is final. A wrong one leaves a meter out of a total, or delays the total.
+package total
+
+import (
+	"time"
+
+	"fogsum.example/fogsum/internal/fog/replica"
+	"fogsum.example/fogsum/internal/fog/rostercache"
+	"fogsum.example/fogsum/internal/fog/store"
+	"fogsum.example/fogsum/internal/fog/wakeup"
+	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/slotset"
+)
+
+// minTime precedes every time, with room for arithmetic.
+const minTime = -wakeup.Never / 4
+
+// Config identifies a total, and connects it to the rest of its leader.
+type Config struct {
+	Neighborhood *replica.Neighborhood
+	// Epoch is the latest version of the epoch of Interval. The caller may replace it by a later one if
+	// Epoch.HasSameMeters holds.
+	Epoch    *rostercache.Epoch
+	Interval uint32
+
+	Timing     deployment.Timing
+	Conditions Conditions
+	Link       Link
+	Quarantine Quarantine
+}
+
+// Total is one neighborhood and interval without a final outcome, as one leader sees it.
+type Total struct {
+	Config
+	reportSet
+
+	// state is written only by applyEvent. reason says what the last Advance waited for.
+	state      State
+	reason     Reason
+	timeliness timeliness
+	count      count
+	finalRound finalRound
+	// floorMetAt is the time at which the reports met the floor, or wakeup.Never while they do not.
+	floorMetAt time.Duration
+	// delayedReportAt is the time of the last report that the link has delayed, or minTime.
+	delayedReportAt time.Duration
+	// hasNeededSuspects means that the floor has depended on reports whose tests outlasted GetLastSealTime.
+	hasNeededSuspects bool
+	isDelayAnnounced  bool
+	// wakeAt collects the deadlines of one call of Advance.
+	wakeAt time.Duration
+
+	// aggregate is nil while the total is suspended, or is backlog and has yet to meet its floor.
+	aggregate *aggregate
+	// volatile holds the reports if the store has no room for them. They get no receipt.
+	volatile *store.Group
+	// directSlots holds the slots whose report has reached this leader without another replica.
+	directSlots slotset.Set
+	// examinedCount is the number of stored reports and offsets that reportSet reflects.
+	examinedCount int
+	// recovery is nil before the state Recovering.
+	recovery *Recovery
+}
+
+// New returns a total without reports, in the state Receiving.
+func New(config Config) *Total {
+	r := config.Epoch.Roster
+	enrolled := r.Enrolled(config.Interval)
+	t := &Total{
+		Config: config, reportSet: newReportSet(enrolled, r.Limits.CountRequired(enrolled.Count())),
+		finalRound: noFinalRound, floorMetAt: wakeup.Never, delayedReportAt: minTime,
+		count: count{status: countNone},
+	}
+	if t.getTime() >= t.GetCloseTime()+t.Timing.Cutoff {
+		t.count.status = countUnknown
+	}
+	if !t.isBacklog() {
+		t.aggregate = t.newAggregate()
+	}
+	return t
+}
+
+// GetState returns the state, and what the last Advance waited for.
+func (t *Total) GetState() (State, Reason) { return t.state, t.reason }
+
+// GetMeter returns the meter in slot.
+func (t *Total) GetMeter(slot int) replica.Meter { return t.Neighborhood.GetMeter(t.Epoch, slot) }
+
+// GetRecovery returns nil until the frozen set is known.
+func (t *Total) GetRecovery() *Recovery { return t.recovery }
+
+// GetFloorTime returns the time at which the total met its floor, or wakeup.Never.
+func (t *Total) GetFloorTime() time.Duration { return t.floorMetAt }
+
+// GetDelayedReportTime returns the time of the last report that the link has delayed, or one in the distant past.
+func (t *Total) GetDelayedReportTime() time.Duration { return t.delayedReportAt }
+
+// MarkDelayAnnounced reports whether this is its first call, which tells the meters that the outcome is late.
+func (t *Total) MarkDelayAnnounced() (isFirst bool) {
+	isFirst, t.isDelayAnnounced = !t.isDelayAnnounced, true
+	return isFirst
+}
+
+// NeedsRestart reports whether the caller must replace the total by a new one. After the correction of a clock on which
+// its deadline had passed, the meters' answers that they have no report are void. Volatile reports of a backlog total
+// would exceed the memory limit, and are requested again.
+func (t *Total) NeedsRestart() bool {
+	hasClockSteppedBack := t.IsOverdue() && t.getTime() < t.getDeadline()-t.Timing.RadioTimeout()
+	return !t.IsSealed() && (hasClockSteppedBack || t.IsVolatile() && t.isBacklog())
+}
+
+func (t *Total) getTime() time.Duration { return t.Conditions.GetTime() }
+
+func (t *Total) isBacklog() bool { return t.Conditions.IsBacklog(t.Interval) }
+
+// waitUntil reports whether deadline is in the future, and then makes it a deadline of this Advance.
+func (t *Total) waitUntil(deadline time.Duration) (isWaiting bool) {
+	if isWaiting = t.getTime() < deadline; isWaiting {
+		t.wakeAt = min(t.wakeAt, deadline)
+	}
+	return isWaiting
+}
