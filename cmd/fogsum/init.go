@@ -8,11 +8,13 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"fogsum.example/fogsum/internal/authority"
 	"fogsum.example/fogsum/internal/operator/admin"
 	"fogsum.example/fogsum/internal/operator/enrollment"
 	"fogsum.example/fogsum/internal/operator/inventory"
 	"fogsum.example/fogsum/internal/operator/provision"
 	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 	"fogsum.example/fogsum/internal/protocol/trust"
 )
 
@@ -34,7 +36,7 @@ func newInitCommand() *cobra.Command {
 of the first rosters for the enrollment authority.`,
 		Args: cobra.ExactArgs(1),
 	}
-	f := &initFlags{proposalFlags: addProposalFlags(command), timing: deployment.DefaultTiming()}
+	f := &initFlags{proposalFlags: addProposalFlags(command, enrollmentpb.MaxLead), timing: deployment.DefaultTiming()}
 	f.addMeterFlags()
 	f.addEpochFlags()
 	flags := command.Flags()
@@ -84,9 +86,8 @@ func (f *initFlags) createDeployment(path string) error {
 	if err != nil {
 		return err
 	}
-	plan, err := enrollment.CreateDeployment(path, spec, meters, options, func(plan *enrollment.Plan) error {
-		return f.checkPlan(plan, nil, &enrollment.Queue{})
-	})
+	plan, err := enrollment.CreateDeployment(path, spec, meters, options,
+		authority.Check{Now: f.plannedAt}.ReviewProposal)
 	if err != nil {
 		return err
 	}

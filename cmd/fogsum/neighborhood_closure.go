@@ -16,7 +16,7 @@ func newNeighborhoodCloseCommand() *cobra.Command {
 	addPlanner(command,
 		func(call operatorCall, fleet *enrollment.Fleet, options enrollment.Options) (*enrollment.Plan, error) {
 			return enrollment.PlanClosure(fleet, call.arguments, "", options)
-		}).addCancelFlag()
+		})
 	return command
 }
 
@@ -34,6 +34,6 @@ func newNeighborhoodMergeCommand() *cobra.Command {
 				return nil, errors.New("--into is empty, expected a neighborhood")
 			}
 			return enrollment.PlanClosure(fleet, call.arguments, *destination, options)
-		}).addCancelFlag()
+		})
 	return command
 }

@@ -1,15 +1,12 @@
 package main
 
 import (
-	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"fogsum.example/fogsum/cmd/internal/cli"
-	"fogsum.example/fogsum/internal/authority"
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/operator/enrollment"
 	"fogsum.example/fogsum/internal/protocol/deployment"
@@ -22,18 +19,19 @@ const year = 365 * 24 * time.Hour
 // proposalFlags are the flags of the commands that propose rosters.
 type proposalFlags struct {
 	command                                       *cobra.Command
-	from, schemeName, keysPath, archivePath       string
+	from, schemeName, keysPath                    string
 	replicaCount, minIncluded, maxMissingPermille int
 	plannedAt                                     time.Time
-	cancelsScheduled, distrustsCenter             bool
-	// openQueue is nil for a command whose proposal is not queued.
-	openQueue   queueOpener
+	// maxNotice bounds --from.
+	maxNotice time.Duration
+	// keepsQueue means that the command adds no operation, and only reads the queue.
+	keepsQueue  bool
 	getValidity func() (time.Duration, error)
 }
 
-func addProposalFlags(command *cobra.Command) *proposalFlags {
+func addProposalFlags(command *cobra.Command, maxNotice time.Duration) *proposalFlags {
 	f := &proposalFlags{
-		command: command, replicaCount: 3,
+		command: command, replicaCount: 3, maxNotice: maxNotice,
 		getValidity: cli.AddValidityFlag(command, roster.MaxEpochLength, roster.MaxEpochLength),
 	}
 	command.Flags().StringVar(&f.from, "from", "",
@@ -48,11 +46,6 @@ func (f *proposalFlags) addMeterFlags() {
 	flags.StringVar(&f.keysPath, "keys", "",
 		"CSV `file` with the columns meter and public_key, for rows that have no key")
 	flags.IntVar(&f.replicaCount, "replicas", f.replicaCount, "fog nodes for each new neighborhood: 3 or 5")
-}
-
-func (f *proposalFlags) addCancelFlag() {
-	f.command.Flags().BoolVar(&f.cancelsScheduled, "cancel-scheduled", false,
-		"cancel the changes of these neighborhoods that are scheduled for --from or later")
 }
 
 // addEpochFlags adds the flags for what is fixed within an epoch.
@@ -75,11 +68,13 @@ func (f *proposalFlags) buildOptions(timing deployment.Timing) (options enrollme
 	if err != nil {
 		return options, err
 	}
-	if delay := time.Until(from); delay < -timing.Interval || delay > enrollmentpb.MaxLead {
+	if delay := time.Until(from); delay < -timing.Interval || delay > f.maxNotice {
 		return options, fmt.Errorf("--from is %s, expected a time within the next %d days",
-			from.Format(time.RFC3339), enrollmentpb.MaxLead/(24*time.Hour))
+			from.Format(time.RFC3339), f.maxNotice/(24*time.Hour))
 	}
-	options.ReplicaCount, options.CancelsScheduled = f.replicaCount, f.cancelsScheduled
+	// A delay counts from the signing, except for the first rosters, whose start init prints.
+	_, err = time.ParseDuration(f.from)
+	options.ReplicaCount, options.IsRelative = f.replicaCount, err == nil && f.maxNotice == enrollmentpb.MaxNotice
 	f.plannedAt = time.Now()
 	options.PlannedInterval = timing.IntervalAt(f.plannedAt)
 	options.EffectiveInterval = timing.IntervalAt(from.Add(timing.Interval - 1))
@@ -98,33 +93,6 @@ func (f *proposalFlags) buildOptions(timing deployment.Timing) (options enrollme
 		options.Scheme = &id
 	}
 	return options, checkReplicaCount(f.replicaCount)
-}
-
-// checkPlan runs the authority's review of plan, and adds a warning for each exception that it needs.
-func (f *proposalFlags) checkPlan(plan *enrollment.Plan, rosters []*roster.Roster, queue *enrollment.Queue) error {
-	if f.distrustsCenter && f.archivePath == "" {
-		return nil
-	}
-	check := authority.Check{
-		ArchivePath: f.archivePath, Rosters: rosters, Outstanding: queue.Proposals, Now: f.plannedAt,
-	}
-	violations, err := check.ReviewProposal(plan.Proposal)
-	if conflict, isConflict := errors.AsType[*authority.QueueConflict](err); isConflict {
-		var ids []string
-		for _, index := range conflict.Indexes {
-			ids = append(ids, queue.IDs[index])
-		}
-		return fmt.Errorf("the authority could not sign both this and the outstanding proposal %s: %w\n"+
-			"fogsum roster queue lists its changes. Correct this one, plan it after that one is applied or, if that "+
-			"one is not signed, withdraw it (fogsum roster withdraw) and plan both in one file",
-			strings.Join(ids, ", "), err)
-	} else if err != nil {
-		return fmt.Errorf("the authority would refuse this proposal: %w", err)
-	}
-	for _, violation := range violations {
-		plan.Warnings = append(plan.Warnings, "the authority signs this only with the exception "+violation.String())
-	}
-	return nil
 }
 
 func checkReplicaCount(count int) error {

@@ -8,35 +8,28 @@ import (
 	"github.com/spf13/cobra"
 
 	"fogsum.example/fogsum/cmd/internal/cli"
+	"fogsum.example/fogsum/internal/authority"
 	"fogsum.example/fogsum/internal/operator/admin"
 	"fogsum.example/fogsum/internal/operator/enrollment"
 	"fogsum.example/fogsum/internal/operator/inventory"
-	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
 
 func init() {
 	rootCommand.AddCommand(cli.NewParentCommand("roster", "Propose and apply changes of meters, epochs and expiry",
 		newRosterChangeCommand(), newRosterRotateCommand(), newRosterResetCommand(), newRosterRenewCommand(),
-		newRosterApplyCommand(), newRosterCancelCommand(), newRosterQueueCommand(), newRosterWithdrawCommand(),
+		newRosterApplyCommand(), newRosterSupersedeCommand(), newRosterQueueCommand(), newRosterWithdrawCommand(),
 		newShowCommand("NEIGHBORHOOD",
 			"List the meters of a neighborhood's current and scheduled rosters", (*admin.Client).DescribeRosters)))
 }
 
 type planFunc func(operatorCall, *enrollment.Fleet, enrollment.Options) (*enrollment.Plan, error)
 
-// addPlanner makes command write the proposal that buildPlan returns, and add it to the queue.
+// addPlanner makes command write the proposal that buildPlan returns, and keep its operations in the queue.
 func addPlanner(command *cobra.Command, buildPlan planFunc) *proposalFlags {
-	flags := addUnqueuedPlanner(command, buildPlan)
-	flags.openQueue = addQueueFlag(command)
-	return flags
-}
-
-// addUnqueuedPlanner is for a proposal that no outstanding one may block: a renewal or a reset.
-func addUnqueuedPlanner(command *cobra.Command, buildPlan planFunc) *proposalFlags {
-	flags := addProposalFlags(command)
+	flags, queue := addProposalFlags(command, enrollmentpb.MaxNotice), addQueueFlag(command)
 	outputPath := cli.AddOutputFlag(command, "the proposal")
-	command.Flags().StringVar(&flags.archivePath, "archive", os.Getenv("FOGSUM_ARCHIVE"),
+	archivePath := command.Flags().String("archive", os.Getenv("FOGSUM_ARCHIVE"),
 		"a copy of the authority's archive `file`, to also check its registry and history (or set FOGSUM_ARCHIVE)")
 	addOperatorFlags(command, func(call operatorCall) error {
 		timing := call.client.Deployment.Timing
@@ -47,47 +40,43 @@ func addUnqueuedPlanner(command *cobra.Command, buildPlan planFunc) *proposalFla
 		if err := enrollment.CheckLead(timing, options.EffectiveInterval, time.Now()); err != nil {
 			return err
 		}
+		if !flags.keepsQueue {
+			lock, err := queue.lockQueue(call)
+			if err != nil {
+				return err
+			}
+			defer lock.Close()
+		}
 		fleet, err := enrollment.FetchFleet(call.Context(), call.client)
 		if err != nil {
 			return err
 		}
+		if fleet.Queue, err = enrollment.ReadQueue(queue.getPath(call)); err != nil {
+			return err
+		}
+		fleet.ReviewProposal = authority.Check{
+			ArchivePath: *archivePath, Rosters: fleet.Rosters, Now: flags.plannedAt,
+		}.ReviewProposal
 		plan, err := buildPlan(call, fleet, options)
+		if err == nil && !flags.keepsQueue {
+			err = plan.Queue.WriteFile(queue.getPath(call))
+		}
 		if err != nil {
 			return err
 		}
-		return flags.writeProposal(call, plan, fleet.Rosters, *outputPath)
+		return writeProposal(call, plan, *outputPath)
 	})
 	return flags
 }
 
-// writeProposal writes the proposal of plan to path, unless the authority would refuse it.
-func (f *proposalFlags) writeProposal(
-	call operatorCall, plan *enrollment.Plan, rosters []*roster.Roster, path string,
-) (err error) {
-	queue := &enrollment.Queue{}
-	if f.openQueue != nil {
-		if queue, err = f.openQueue(call, rosters); err != nil {
-			return err
-		}
-		defer queue.Close()
-	}
-	if err := f.checkPlan(plan, rosters, queue); err != nil {
-		return err
-	}
+func writeProposal(call operatorCall, plan *enrollment.Plan, path string) error {
 	admin.WriteWarnings(call.ErrOrStderr(), plan.Warnings)
 	if len(plan.Proposal.Rosters) == 0 {
 		return call.confirmf(nil, "No roster needs a change that is possible now, so no proposal was written.")
 	}
-	timing, firstInterval := call.client.Deployment.Timing, plan.Proposal.FindFirstInterval()
 	digest, err := plan.WriteFile(path)
-	if err == nil && f.openQueue != nil {
-		err = queue.AddProposal(plan.Proposal, digest)
-	}
-	return call.confirmf(err,
-		"Proposal %x\nWrote %s (rosters: %d), which takes effect at %s.\nHave the authority sign it, and apply "+
-			"the result before %s. Signing it later postpones it.",
-		digest, path, len(plan.Proposal.Rosters), timing.StartTime(firstInterval).Format(time.RFC3339),
-		enrollment.ComputeApplyDeadline(timing, firstInterval).Format(time.RFC3339))
+	return call.confirmf(err, "Proposal %x\nWrote %s (neighborhoods: %d), which replaces every unsigned proposal.\n"+
+		"Have the authority sign it, and apply the result.", digest, path, len(plan.Proposal.Rosters))
 }
 
 func newRosterChangeCommand() *cobra.Command {
@@ -119,7 +108,6 @@ meter, and also:
 			return plan, err
 		})
 	flags.addMeterFlags()
-	flags.addCancelFlag()
 	return command
 }
 
@@ -128,30 +116,34 @@ func newRosterRotateCommand() *cobra.Command {
 		Use:   "rotate {NEIGHBORHOOD... | --all}",
 		Short: "Propose new epochs: new committees and masks, and optionally another scheme or limits",
 	}
-	flags := addSelectingPlanner(command, enrollment.PlanRotation)
-	flags.openQueue = addQueueFlag(command)
-	flags.addEpochFlags()
-	flags.addCancelFlag()
-	command.MarkFlagsMutuallyExclusive("all", "cancel-scheduled")
+	addSelectingPlanner(command, enrollment.PlanRotation).addEpochFlags()
 	return command
+}
+
+// addHorizonFlag returns the function that gives the last interval at which a renewal is due.
+func addHorizonFlag(command *cobra.Command) func(*enrollment.Fleet) uint32 {
+	dayCount := command.Flags().Uint16("within-days", uint16(enrollment.RenewalHorizon/(24*time.Hour)),
+		"include the rotations that are scheduled within this many `days`")
+	return func(fleet *enrollment.Fleet) uint32 {
+		return fleet.Deployment.Timing.IntervalAt(time.Now().AddDate(0, 0, int(*dayCount)))
+	}
 }
 
 func newRosterRenewCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "renew", Short: "Propose the routine rotations that are due, and new epochs for thin committees",
-		Args: cobra.NoArgs,
+		Use:   "renew",
+		Short: "Propose the waiting changes, the routine rotations that are due, and new epochs for thin committees",
+		Args:  cobra.NoArgs,
 	}
-	dayCount := command.Flags().Uint16("within-days", uint16(enrollment.RenewalHorizon/(24*time.Hour)),
-		"include the rotations that are scheduled within this many `days`")
-	addUnqueuedPlanner(command,
+	getDueInterval := addHorizonFlag(command)
+	addPlanner(command,
 		func(call operatorCall, fleet *enrollment.Fleet, options enrollment.Options) (*enrollment.Plan, error) {
 			ids, err := enrollment.ListThinCommittees(call.Context(), call.client, fleet)
 			if err != nil {
 				return nil, err
 			}
-			return enrollment.PlanRenewal(fleet, ids,
-				fleet.Deployment.Timing.IntervalAt(time.Now().AddDate(0, 0, int(*dayCount))), options)
-		})
+			return enrollment.PlanRenewal(fleet, ids, getDueInterval(fleet), options)
+		}).keepsQueue = true
 	return command
 }
 
@@ -167,17 +159,4 @@ func newRosterApplyCommand() *cobra.Command {
 		newCount, err := enrollment.Apply(call.Context(), call.client, signed)
 		return call.confirmf(err, "Rosters applied: %d, already present: %d.", newCount, len(signed.Rosters)-newCount)
 	})
-}
-
-func newRosterCancelCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "cancel NEIGHBORHOOD...",
-		Short: "Propose to cancel the joins, removals and closures that are scheduled for --from or later",
-		Args:  cobra.MinimumNArgs(1),
-	}
-	addPlanner(command,
-		func(call operatorCall, fleet *enrollment.Fleet, options enrollment.Options) (*enrollment.Plan, error) {
-			return enrollment.PlanCancellation(fleet, call.arguments, options)
-		})
-	return command
 }

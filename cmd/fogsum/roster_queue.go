@@ -2,65 +2,89 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"fogsum.example/fogsum/internal/operator/enrollment"
-	"fogsum.example/fogsum/internal/protocol/roster"
 )
 
-// queueOpener opens the queue of outstanding proposals, given the center's rosters.
-type queueOpener func(operatorCall, []*roster.Roster) (*enrollment.Queue, error)
+// queueFlag is the directory of the waiting changes, or "" for the default.
+type queueFlag struct{ path *string }
 
-func addQueueFlag(command *cobra.Command) queueOpener {
-	path := command.Flags().String("queue", os.Getenv("FOGSUM_QUEUE"),
-		"`directory` of the outstanding proposals (default: $FOGSUM_QUEUE, or queue beside the configuration file)")
-	return func(call operatorCall, rosters []*roster.Roster) (*enrollment.Queue, error) {
-		defaultPath := filepath.Join(filepath.Dir(call.configPath), "queue")
-		queue, err := enrollment.OpenQueue(cmp.Or(*path, defaultPath), rosters)
-		if err != nil {
-			return nil, fmt.Errorf("the queue of outstanding proposals (--queue): %w", err)
-		}
-		return queue, nil
-	}
+func addQueueFlag(command *cobra.Command) queueFlag {
+	return queueFlag{command.Flags().String("queue", os.Getenv("FOGSUM_QUEUE"),
+		"`directory` of the waiting changes (default: $FOGSUM_QUEUE, or queue beside the configuration file)")}
 }
 
-func (open queueOpener) fetchQueue(call operatorCall) (*enrollment.Queue, error) {
-	rosters, err := call.client.FetchSchedules(call.Context(), nil)
+func (f queueFlag) getPath(call operatorCall) string {
+	return cmp.Or(*f.path, filepath.Join(filepath.Dir(call.configPath), "queue"))
+}
+
+func (f queueFlag) lockQueue(call operatorCall) (io.Closer, error) {
+	lock, err := enrollment.LockQueue(f.getPath(call))
+	if err != nil {
+		return nil, fmt.Errorf("the queue of waiting changes (--queue): %w", err)
+	}
+	return lock, nil
+}
+
+// lockedQueue has the changes that the center lacks. Close releases the lock.
+type lockedQueue struct {
+	enrollment.Queue
+	io.Closer
+}
+
+func (f queueFlag) fetchQueue(call operatorCall) (*lockedQueue, error) {
+	lock, err := f.lockQueue(call)
 	if err != nil {
 		return nil, err
 	}
-	return open(call, rosters)
+	queue, err := enrollment.ReadQueue(f.getPath(call))
+	if err == nil {
+		queue, err = enrollment.RefreshQueue(call.Context(), call.client, queue)
+	}
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return &lockedQueue{queue, lock}, nil
 }
 
 func newRosterQueueCommand() *cobra.Command {
-	command := &cobra.Command{Use: "queue", Short: "List the proposals that are not applied yet", Args: cobra.NoArgs}
-	opener := addQueueFlag(command)
+	command := &cobra.Command{Use: "queue", Short: "List the changes that are not applied yet", Args: cobra.NoArgs}
+	flag := addQueueFlag(command)
 	return addListing(command, func(call operatorCall) (listing, error) {
-		queue, err := opener.fetchQueue(call)
+		queue, err := flag.fetchQueue(call)
 		if err != nil {
 			return nil, err
 		}
-		return call.client.ListProposals(queue.IDs, queue.Proposals), queue.Close()
+		return call.client.ListWaitingChanges(queue.Queue), queue.Close()
 	})
 }
 
 func newRosterWithdrawCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "withdraw PROPOSAL_ID", Short: "Remove from the queue a proposal that will not be signed",
-		Args: cobra.ExactArgs(1),
+		Use:   "withdraw NEIGHBORHOOD...",
+		Short: "Remove the waiting changes of neighborhoods, and the other sides of their moves, from the queue",
+		Args:  cobra.MinimumNArgs(1),
 	}
-	opener := addQueueFlag(command)
+	flag := addQueueFlag(command)
 	return addOperatorFlags(command, func(call operatorCall) error {
-		queue, err := opener.fetchQueue(call)
+		queue, err := flag.fetchQueue(call)
 		if err != nil {
 			return err
 		}
 		defer queue.Close()
-		return call.confirmf(queue.WithdrawProposal(call.arguments[0]),
-			"Withdrew the proposal. Delete its file, and tell the authority if it has a copy.")
+		remaining, err := queue.Withdraw(call.arguments)
+		if err != nil {
+			return err
+		}
+		return call.confirmf(remaining.WriteFile(flag.getPath(call)), "Neighborhoods whose changes are withdrawn: %d. "+
+			"Delete the proposals that have them. This does not undo a change that is signed.",
+			len(queue.Queue)-len(remaining))
 	})
 }

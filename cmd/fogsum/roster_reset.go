@@ -8,12 +8,12 @@ import (
 	"fogsum.example/fogsum/internal/operator/enrollment"
 )
 
-// addSelectingPlanner is addUnqueuedPlanner for a command that takes either neighborhoods or --all.
+// addSelectingPlanner is addPlanner for a command that takes either neighborhoods or --all.
 func addSelectingPlanner(
 	command *cobra.Command, buildPlan func(*enrollment.Fleet, []string, enrollment.Options) (*enrollment.Plan, error),
 ) *proposalFlags {
 	selectsAll := command.Flags().Bool("all", false, command.Name()+" every neighborhood")
-	return addUnqueuedPlanner(command,
+	return addPlanner(command,
 		func(call operatorCall, fleet *enrollment.Fleet, options enrollment.Options) (*enrollment.Plan, error) {
 			if *selectsAll == (len(call.arguments) > 0) {
 				return nil, errors.New("pass either neighborhoods or --all")
@@ -27,8 +27,28 @@ func newRosterResetCommand() *cobra.Command {
 		Use:   "reset {NEIGHBORHOOD... | --all}",
 		Short: "Propose new epochs from the authority's archive, in place of what a revoked key has signed",
 	}
-	flags := addSelectingPlanner(command, enrollment.PlanReset)
-	flags.distrustsCenter = true
-	flags.addCancelFlag()
+	addSelectingPlanner(command, enrollment.PlanReset).keepsQueue = true
+	return command
+}
+
+func newRosterSupersedeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "supersede [NEIGHBORHOOD... | --all]",
+		Short: "Propose new epochs in place of signed files that are lost or too late",
+		Long: `Propose new epochs in place of signed files that are lost or too late. The proposal has
+the waiting changes, the due renewals and the named neighborhoods. The authority starts
+an epoch, with every signed change, in each of those whose last roster the center lacks.`,
+	}
+	selectsAll, getDueInterval := command.Flags().Bool("all", false, "name every neighborhood"), addHorizonFlag(command)
+	addPlanner(command,
+		func(call operatorCall, fleet *enrollment.Fleet, options enrollment.Options) (*enrollment.Plan, error) {
+			names := call.arguments
+			for _, status := range fleet.Topology.Neighborhoods {
+				if *selectsAll {
+					names = append(names, status.Neighborhood.Id)
+				}
+			}
+			return enrollment.PlanSupersede(fleet, names, getDueInterval(fleet), options)
+		}).keepsQueue = true
 	return command
 }

@@ -45,10 +45,6 @@ func readArchive(path string) (*archive, error) {
 		}
 		a.registry[keys.Public(meter.Key)] = meter
 	}
-	if a.Histories == nil {
-		a.deriveHistories()
-	}
-	a.migrateSteps()
 	return a, nil
 }
 

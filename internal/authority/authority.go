@@ -6,6 +6,7 @@
 //   - No output depends on a committee seed until its draw is in the archive.
 //   - The archive is durable before a signature leaves, so no two rosters of a
 //     neighborhood have one version, and no two committees have one epoch.
+//   - The rosters of a neighborhood form one chain: see chain.go.
 //   - A roster that violates a Rule is signed only with a logged Exception.
 //   - One directory signs for one deployment, with one interval length and root.
 package authority
@@ -41,6 +42,8 @@ type Authority struct {
 	root trust.Root
 	// now is the authority's clock at Open.
 	now time.Time
+	// extraNotice is 0, except in tests that schedule changes as an earlier release did.
+	extraNotice time.Duration
 	*archive
 }
 

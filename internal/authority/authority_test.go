@@ -106,7 +106,7 @@ func TestAnotherEncodingDoesNotRedrawTheCommittee(t *testing.T) {
 	f.requireSuccess(err)
 	path, checksum := filepath.Join(t.TempDir(), "proposal"), sha256.Sum256(slices.Concat(prefix, suffix))
 	f.requireSuccess(os.WriteFile(path,
-		slices.Concat([]byte("fogsum roster proposal v2\n"), prefix, suffix, checksum[:]), 0o600))
+		slices.Concat([]byte("fogsum roster proposal v5\n"), prefix, suffix, checksum[:]), 0o600))
 	second, _, err := f.signFile(path)
 	f.requireSuccess(err)
 	if !bytes.Equal(first.Rosters[0].Roster, second.Rosters[0].Roster) {
@@ -121,28 +121,27 @@ func TestInvalidProposalsAreRefused(t *testing.T) {
 		return bytes.Replace(valid.Deployment, []byte(old), []byte(replacement), 1)
 	}
 	for expected, alter := range map[string]func(*enrollmentpb.RosterProposal){
-		"min_included is 4":           func(p *enrollmentpb.RosterProposal) { p.Rosters[0].MinIncluded = 4 },
-		"max_missing_permille is 101": func(p *enrollmentpb.RosterProposal) { p.Rosters[0].MaxMissingPermille = 101 },
-		"is unknown": func(p *enrollmentpb.RosterProposal) {
-			p.Rosters[0].Scheme, p.Rosters[0].KeepsScheme = 257, false
+		"min_included is 4": func(p *enrollmentpb.RosterProposal) { p.Rosters[0].MinIncluded = new(uint32(4)) },
+		"max_missing_permille is 101": func(p *enrollmentpb.RosterProposal) {
+			p.Rosters[0].MaxMissingPermille = new(uint32(101))
 		},
-		"bytes of keys":     func(p *enrollmentpb.RosterProposal) { p.Rosters[0].MeterKeys = nil },
-		"not printable":     func(p *enrollmentpb.RosterProposal) { p.Rosters[0].MeterIds[0] = "\x1b[1A" },
-		"epoch key entries": func(p *enrollmentpb.RosterProposal) { p.Rosters[0].EpochKeys = nil },
-		"over 90 days after": func(p *enrollmentpb.RosterProposal) {
-			p.Rosters[0].DelayIntervalCount = 90 * 96
+		"is unknown":    func(p *enrollmentpb.RosterProposal) { p.Rosters[0].Scheme = new(uint32(257)) },
+		"has 0 bytes":   func(p *enrollmentpb.RosterProposal) { p.Rosters[0].Joining[0].Key = nil },
+		"not printable": func(p *enrollmentpb.RosterProposal) { p.Rosters[0].Joining[0].Id = "\x1b[1A" },
+		"expected at most 2030-01-03T06:15:00Z": func(p *enrollmentpb.RosterProposal) {
+			p.EffectiveInterval = p.PlannedInterval + 194
 		},
-		"over 45 days after":     func(p *enrollmentpb.RosterProposal) { p.ExpiryInterval++ },
-		"before it takes effect": func(p *enrollmentpb.RosterProposal) { p.ExpiryInterval = 6 },
-		"an earlier release": func(p *enrollmentpb.RosterProposal) {
-			p.PlannedInterval, p.EffectiveInterval, p.ExpiryInterval = 0, 5, 6
-		},
+		"over 45 days after":      func(p *enrollmentpb.RosterProposal) { p.ExpiryInterval++ },
+		"before they take effect": func(p *enrollmentpb.RosterProposal) { p.ExpiryInterval = 6 },
+		"an earlier release":      func(p *enrollmentpb.RosterProposal) { p.Kind = 0 },
+		"fogsum roster supersede": func(p *enrollmentpb.RosterProposal) { p.Rosters[0].BaseDigest[0]++ },
 		"outdated or mistyped": func(p *enrollmentpb.RosterProposal) {
 			p.Deployment = replaceInDeployment(`center_signing_key: "0`, `center_signing_key: "1`)
 		},
 		"would be in both": func(p *enrollmentpb.RosterProposal) {
 			p.Rosters = append(p.Rosters, proto.CloneOf(p.Rosters[0]))
 			p.Rosters[1].Neighborhood, p.Rosters[1].NeighborhoodId, p.Rosters[1].BaseVersion = 9, "copy", 0
+			p.Rosters[1].BaseDigest = nil
 		},
 		"twice": func(p *enrollmentpb.RosterProposal) {
 			p.Rosters = append(p.Rosters, p.Rosters[0])
@@ -179,6 +178,8 @@ func TestInvalidRowsAreNamed(t *testing.T) {
 		"add,a,smal":                    `row 2: neighborhood "smal" does not exist`,
 		"add,a,new,,f,s9":               `row 2: substation "s9" has no fog node`,
 		"add,a,small,,g":                `is on feeder "f", not "g"`,
+		"add,a,small,,f,s0":             `row 2: neighborhood "small" is at substation "s1", not "s0"`,
+		"retire,small-1,,,,s0":          `row 2: neighborhood "small" is at substation "s1", not "s0"`,
 		"add,a,n,,f,s0 add,b,n,,f,s1":   `row 3: neighborhood "n" has substation "s1" here`,
 	} {
 		_, err := f.planChanges(strings.Fields(rows)...)

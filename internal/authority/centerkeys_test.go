@@ -24,42 +24,37 @@ func (f *fixture) requireCurrentCenterKeys(neighborhoodID string) {
 	}
 }
 
-func TestProposalsThatPredateTheCenterKeysGetThem(t *testing.T) {
+func TestProposalThatPredatesTheCenterKeysGetsThem(t *testing.T) {
 	f := newFixture(t)
-	f.extraLead = 10 * day
-	swap := f.proposeChanges("swap,a,,large-9")
 	creation := f.proposeChanges(repeatRow(50, "add,third-%d,third,,f,s2")...)
+	f.rotateCenterKeys()
+	f.applyProposal(f.proposeRotation())
+	signed, diff := f.requireSignature(creation)
+	f.requireText(diff, "predates the center's keys of serial 1")
+	f.applySigned(signed)
+	f.requireCurrentCenterKeys("third")
+}
+
+func TestUnappliedRosterWithRevokedCenterKeysIsSuperseded(t *testing.T) {
+	f := newFixture(t)
+	f.extraLead = day
+	f.requireSignature(f.proposeChanges(repeatRow(50, "add,third-%d,third,,f,s2")...))
+	f.keepQueue()
+	f.rotateCenterKeys()
+	f.fleet.Deployment.PreviousCenterKeys[0].RevokedAt = f.now
+	f.applyProposal(f.proposeSupersede())
+	f.requireCurrentCenterKeys("third")
+}
+
+func TestRotationGivesAPendingClosureTheCurrentCenterKeys(t *testing.T) {
+	f := newFixture(t)
+	f.extraLead = day
+	f.applyProposal(f.proposeMerge("", "small"), "closure:small")
+	closure := f.findRoster("small")
 	f.rotateCenterKeys()
 	f.extraLead = 0
 	f.applyProposal(f.proposeRotation())
-	f.requireText(f.applyProposal(swap), "predates the center's keys of serial 1")
-	f.applyProposal(creation)
-	f.requireMembers("large", 200, "a")
-	f.requireCurrentCenterKeys("third")
-}
-
-func TestUnappliedRosterWithRevokedCenterKeysIsReplaced(t *testing.T) {
-	f := newFixture(t)
-	rows := repeatRow(50, "add,third-%d,third,,f,s2")
-	first := f.scheduleLater(f.proposeChanges, rows...)
-	f.requireSignature(first)
-	f.rotateCenterKeys()
-	f.applyProposal(f.proposeRotation())
-	f.fleet.Deployment.PreviousCenterKeys[0].RevokedAt = f.now
-	second := f.scheduleLater(f.proposeChanges, rows...)
-	_, err := f.newCheck(first).ReviewProposal(second)
-	f.requireSuccess(err)
-	f.applyProposal(second)
-	f.requireCurrentCenterKeys("third")
-}
-
-func TestRotationGivesAScheduledClosureTheCurrentCenterKeys(t *testing.T) {
-	f := newFixture(t)
-	f.applyProposal(f.scheduleLater(f.proposeMerge, "", "small"), "closure:small")
-	f.rotateCenterKeys()
-	f.applyProposal(f.proposeRotation())
-	if serial := f.findRoster("small").Center.Serial; serial != 1 {
-		t.Errorf("the closure has the center keys of serial %d, expected 1", serial)
+	if r := f.findRoster("small"); r.Center.Serial != 1 || r.FirstInterval != closure.FirstInterval || !r.IsClosing() {
+		t.Errorf("the last roster is %+v, expected the closure with the center keys of serial 1", r.Header)
 	}
-	f.requireSchedule("large 2:200 2:200 small 1:12 3:0")
 }

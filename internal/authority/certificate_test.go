@@ -34,7 +34,7 @@ func TestCertificateExpiresAndIsReplaced(t *testing.T) {
 	f.now = f.now.Add(670 * day)
 	f.requireText(f.applyProposal(f.proposeRotation()), "warning: this authority's certificate expires")
 	f.now = f.now.Add(20 * day)
-	proposal, previous := f.proposeChanges(f.listSwaps(1, false)...), f.findRoster("large").Certificate
+	proposal, previous := f.proposeRotation("large"), f.findRoster("large").Certificate
 	if _, _, err := f.signProposal(proposal); !errors.Is(err, trust.ErrExpired) {
 		t.Fatalf("error is %v, expected ErrExpired", err)
 	}
@@ -45,7 +45,8 @@ func TestCertificateExpiresAndIsReplaced(t *testing.T) {
 	f.requireSuccess(f.installCertificate(request, "root-3", "root-1"))
 	f.requireText(f.installCertificate(staleRequest, "root-1", "root-2"), "expected more than the installed 2")
 
-	f.requireText(f.applyProposal(proposal), "amends")
+	f.requireText(f.applyChanges(f.listSwaps(1, false)...), "amends")
+	f.applyProposal(f.proposeRotation("large"))
 	if next := f.findRoster("large").Certificate; next.Serial != 2 || next.Key == previous.Key {
 		t.Errorf("the roster has certificate %+v, expected serial 2 with a new key", next)
 	}

@@ -4,7 +4,6 @@ package authority
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -21,49 +20,48 @@ type Check struct {
 	ArchivePath string
 	// Rosters has the center's current and scheduled rosters, in ascending order.
 	Rosters []*roster.Roster
-	// Outstanding has the proposals that are not applied yet, oldest first. Any of them may be signed.
-	Outstanding []*enrollmentpb.RosterProposal
-	Now         time.Time
+	Now     time.Time
 }
 
-// ReviewProposal reviews proposal as the authority would, both before and after the outstanding
-// proposals. It returns the violations that need an exception, and fails if none would help.
-func (k Check) ReviewProposal(proposal *enrollmentpb.RosterProposal) ([]Violation, error) {
-	related := selectRelated(k.Outstanding, proposal)
-	scratch, err := k.loadArchive(proposal, related)
+// ReviewProposal reviews proposal as the authority would. It returns a warning for each exception that proposal needs,
+// and fails if none would help. Without the archive, it can judge only a proposal that supersedes nothing.
+func (k Check) ReviewProposal(proposal *enrollmentpb.RosterProposal) (warnings []string, err error) {
+	if k.ArchivePath == "" && proposal.Kind != enrollmentpb.RosterProposal_KIND_CHANGE {
+		return nil, nil
+	}
+	scratch, err := k.loadArchive(proposal)
 	if err != nil {
 		return nil, err
 	}
-	r, err := scratch.reviewProposal(proposal, k.Now)
-	if err != nil {
+	r := &Review{authority: &Authority{now: k.Now, archive: scratch}, proposal: proto.CloneOf(proposal)}
+	r.assignNumbers()
+	if err := runSteps(r.checkDeployment, r.buildRosters); err != nil {
 		return nil, err
 	}
 	_, violations := r.listViolations()
-	if len(related) == 0 {
-		return violations, nil
-	}
-	later, err := k.reviewWithQueue(r, proposal, related)
-	for _, violation := range later {
-		if !slices.ContainsFunc(violations, func(v Violation) bool { return v.Exception == violation.Exception }) {
-			violations = append(violations, violation)
+	unregistered := enrollmentpb.NeighborhoodErrors{}
+	for _, violation := range violations {
+		if violation.Rule == RuleRegistry {
+			unregistered[violation.NeighborhoodID] = errors.New(violation.Detail)
 		}
+		warnings = append(warnings, "the authority signs this only with the exception "+violation.String())
 	}
-	return violations, err
+	if len(unregistered) > 0 {
+		return nil, unregistered
+	}
+	return warnings, nil
 }
 
 // loadArchive returns an archive that is in memory only.
-func (k Check) loadArchive(proposal *enrollmentpb.RosterProposal, related []queuedProposal) (*archive, error) {
+func (k Check) loadArchive(proposal *enrollmentpb.RosterProposal) (*archive, error) {
 	if k.ArchivePath != "" {
 		return readArchive(k.ArchivePath)
 	}
-	derived, isProposed, proposedRosters := newArchive(), map[string]bool{}, slices.Clone(proposal.Rosters)
-	for _, queued := range related {
-		proposedRosters = append(proposedRosters, queued.Rosters...)
-	}
-	for _, proposed := range proposedRosters {
+	derived, isProposed := newArchive(), map[string]bool{}
+	for _, proposed := range proposal.Rosters {
 		isProposed[proposed.NeighborhoodId] = true
-		for key := range slices.Chunk(proposed.MeterKeys, keys.Size) {
-			derived.addIdentity(keys.Public(key)).FirstEpochKey = key // Any valid key will do.
+		for _, meter := range proposed.Joining {
+			derived.addIdentity(keys.Public(meter.Key)).FirstEpochKey = meter.Key // Any valid key will do.
 		}
 	}
 	for _, r := range k.Rosters {
@@ -71,33 +69,5 @@ func (k Check) loadArchive(proposal *enrollmentpb.RosterProposal, related []queu
 			derived.signed[r.Neighborhood] = append(derived.signed[r.Neighborhood], r)
 		}
 	}
-	derived.deriveHistories()
-	for number, history := range derived.Histories {
-		history.CenterVersion = uint32(derived.signed[number].GetLatest().Version)
-		history.CenterInterval = proposal.PlannedInterval
-	}
 	return derived, nil
-}
-
-// pairProposal is Authority.Review up to the rosters, without the root and the certificate.
-func (a *archive) pairProposal(proposal *enrollmentpb.RosterProposal, now time.Time) (*Review, error) {
-	r := &Review{authority: &Authority{now: now, archive: a}, proposal: proto.CloneOf(proposal)}
-	r.assignNumbers()
-	return r, runSteps(r.checkDeployment, r.pairRosters)
-}
-
-// reviewProposal fails unless the authority could sign proposal, with exceptions or without.
-func (a *archive) reviewProposal(proposal *enrollmentpb.RosterProposal, now time.Time) (*Review, error) {
-	r, err := a.pairProposal(proposal, now)
-	if err == nil {
-		err = r.buildRosters()
-	}
-	if err != nil {
-		return nil, err
-	}
-	_, violations := r.listViolations()
-	if index := slices.IndexFunc(violations, func(v Violation) bool { return v.Rule == RuleRegistry }); index >= 0 {
-		return nil, errors.New(violations[index].String())
-	}
-	return r, nil
 }

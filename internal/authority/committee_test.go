@@ -48,33 +48,45 @@ func TestLaterChangeHidesNoRetiredHolder(t *testing.T) {
 	t.Parallel()
 	t.Run("removal brought forward", func(t *testing.T) {
 		f := newFixture(t)
-		rows := f.listRetirements(f.findRoster("large"), 7)
-		f.extraLead = 60 * day
-		f.applyChanges(rows...)
-		f.extraLead, f.options.CancelsScheduled = 0, true
-		f.requireRefusal(f.proposeChanges(rows...), "holders:large")
+		f.scheduleChange(53, f.proposeChanges, f.listRetirements(f.findRoster("large"), 7))
+		f.requireRefusal(f.proposeSupersede("large"), "holders:large")
+		f.requireRefusal(f.proposeReset("large"), "holders:large")
 	})
-	t.Run("closure cancelled", func(t *testing.T) {
+	t.Run("closure brought forward", func(t *testing.T) {
 		f := newFixture(t)
-		rows := f.listRetirements(f.findRoster("large"), 43)
-		uploaded := schemetest.Must(f.signEpochKeys([]uint32{f.findRoster("large").Neighborhood}))
-		f.fleet.FetchEpochKeys = func([]uint32) (map[keys.Public]identity.EpochKey, error) { return uploaded, nil }
-		f.extraLead = 60 * day
-		f.applyProposal(f.proposeMerge("", "large"))
-		f.extraLead, f.options.CancelsScheduled = 0, true
-		f.requireRefusal(f.proposeChanges(rows...), "holders:large")
+		f.scheduleChange(60, f.proposeMerge, []string{"", "large"}, "gap:large")
+		f.requireRefusal(f.proposeSupersede("large"), "closure:large")
 	})
-	t.Run("closure preceded", func(t *testing.T) {
+	t.Run("closure undone", func(t *testing.T) {
 		f := newFixture(t)
 		first := f.findRoster("large")
-		f.applyProposal(f.proposeRotation("large"))
-		rows := f.listRetirements(first, 7)
-		f.extraLead = 60 * day
-		f.applyProposal(f.proposeMerge("", "large"))
-		f.extraLead = 0
-		f.applyChanges(rows[:6]...)
-		f.requireRefusal(f.proposeChanges(rows[6]), "holders:large")
+		f.scheduleChange(60, f.proposeMerge, []string{"", "large"}, "gap:large")
+		supersede := f.proposeSupersede("large")
+		supersede.Rosters[0].SetOperation(roster.Operation{Join: listOtherMembers(first, first.Committee[:43])})
+		f.requireRefusal(supersede, "holders:large")
 	})
+}
+
+func listOtherMembers(r *roster.Roster, omittedSlots []int) (members []roster.Member) {
+	for slot, member := range r.Members {
+		if !slices.Contains(omittedSlots, slot) {
+			members = append(members, member)
+		}
+	}
+	return members
+}
+
+func TestHoldersThatReturnCountAsLost(t *testing.T) {
+	f := newFixture(t)
+	var retirements, returns []string
+	r := f.findRoster("large")
+	for _, slot := range r.Committee[:7] {
+		retirements = append(retirements, "retire,"+r.Members[slot].ID)
+		returns = append(returns, "add,"+r.Members[slot].ID+",large")
+	}
+	f.applyChanges(retirements[:6]...)
+	f.applyExceptionally(f.proposeChanges(returns[:6]...), "retired:large")
+	f.requireRefusal(f.proposeChanges(retirements[6]), "holders:large")
 }
 
 func TestSmallCommitteeHasALowerLimit(t *testing.T) {
@@ -134,28 +146,43 @@ func (f *fixture) listOutgoingHolders(r *roster.Roster) (rows []string) {
 	return rows
 }
 
+// The replacement lists their keys again, or none, so that they keep them as spare keys.
 func TestHoldersOfAnUnappliedEpochCountWhileItsReplacementHasTheirKeys(t *testing.T) {
-	f := newFixture(t)
-	missed, _ := f.requireSignature(f.proposeRotation("large"))
-	f.applyProposal(f.scheduleLater(f.proposeRotation, "large"))
-	f.now = f.now.Add(53 * day)
-	unapplied, err := roster.Parse(missed.Rosters[0].Roster)
-	f.requireSuccess(err)
-	f.requireRefusal(f.proposeChanges(f.listOutgoingHolders(unapplied)[:7]...), "holders:large")
+	t.Parallel()
+	for _, listsKeys := range []bool{true, false} {
+		t.Run(fmt.Sprint("lists keys=", listsKeys), func(t *testing.T) {
+			f := newFixture(t)
+			missed, _ := f.requireSignature(f.proposeRotation("large"))
+			unapplied := schemetest.Must(roster.Parse(missed.Rosters[0].Roster))
+			f.now = f.now.Add(31 * day)
+			supersede := f.proposeSupersede("large")
+			for slot, member := range unapplied.Members {
+				if uploaded := supersede.Rosters[0].UploadedKeys[slot]; listsKeys {
+					continue
+				} else if slices.Contains(unapplied.Committee[:20], slot) {
+					uploaded.SignedKey = nil
+				} else {
+					uploaded.SignedKey = f.signEpochKey(f.meterKeys[member.Key], unapplied.Neighborhood, 3).Append(nil)
+				}
+			}
+			f.applyProposal(supersede, "stale-key:large")
+			f.now = f.now.Add(22 * day)
+			f.requireRefusal(f.proposeChanges(f.listOutgoingHolders(unapplied)[:7]...), "holders:large")
+		})
+	}
 }
 
-func TestHoldersCountWhenAClosureIsCancelledAtItsOwnInterval(t *testing.T) {
+func TestHoldersCountWhenAClosureIsUndoneAtItsOwnInterval(t *testing.T) {
 	f := newFixture(t)
-	short := f.applyShortEpoch()
-	rows := f.listRetirements(short, 45)
-	f.extraLead, f.darkIDs = 18*day, repeatRow(200, "large-%d") // The cancellation shares the keys of short.
-	f.standingExceptions = []string{"gap:large"}
-	closure := f.proposeMerge("", "large")
-	f.applyProposal(closure)
-	f.extraLead, f.options.CancelsScheduled = 0, true
-	cancellation := f.proposeChanges(rows...)
-	cancellation.EffectiveInterval = closure.EffectiveInterval
-	_, _, err := f.signProposal(cancellation)
+	first := f.findRoster("large")
+	f.extraLead = day
+	f.applyProposal(f.proposeMerge("", "large"), "closure:large")
+	f.extraLead = 0
+	var rows []string
+	for _, member := range listOtherMembers(first, first.Committee[:45]) {
+		rows = append(rows, "add,"+member.ID+",large")
+	}
+	_, _, err := f.signProposal(f.proposeChanges(rows...))
 	f.requireText(err, "45 of the 64 share holders")
 }
 
@@ -175,8 +202,9 @@ func (f *fixture) proposeRotationWithKeysOf(r *roster.Roster) *enrollmentpb.Rost
 	proposed, epoch := rotation.Rosters[0], f.findRoster("large").Epoch+1
 	for _, slot := range r.Committee {
 		holder := r.Members[slot]
-		proposed.EpochKeys[slices.Index(proposed.MeterIds, holder.ID)] = identity.SignEpochKey(f.meterKeys[holder.Key],
-			f.fleet.Deployment, r.Neighborhood, epoch, holder.EpochKey, keys.SignatureRandomness{}).Append(nil)
+		signed := identity.SignEpochKey(f.meterKeys[holder.Key], f.fleet.Deployment, r.Neighborhood, epoch,
+			holder.EpochKey, keys.SignatureRandomness{})
+		proposed.UploadedKeys[slot].SignedKey = signed.Append(nil)
 	}
 	return rotation
 }
@@ -200,41 +228,14 @@ func TestHoldersCountWhileALaterEpochListsTheirUnusedKeys(t *testing.T) {
 	}
 }
 
-// See journal/bug-later-removals-block-swap.md.
-func TestRemovalsAfterAnErasureBlockNoEarlierOne(t *testing.T) {
-	f := newFixture(t)
-	first := f.findRoster("large")
-	f.applyProposal(f.scheduleLater(f.proposeRotation, "large"))
-	rows := f.listOutgoingHolders(first)
-	f.extraLead = 53 * day
-	f.applyChanges(rows[:7]...)
-	f.extraLead = 0
-	f.applyChanges(rows[7])
-}
-
 func TestRemovalCountsOnceItIsBroughtForwardBeforeTheErasure(t *testing.T) {
 	f := newFixture(t)
 	first := f.findRoster("large")
 	f.applyProposal(f.proposeRotation("large"))
 	rows := f.listOutgoingHolders(first)
-	f.extraLead = 53 * day
-	f.applyChanges(rows[:11]...) // They start an epoch, so the limit of amendments allows the others.
-	f.extraLead = 0
-	f.applyChanges(rows[1:4]...)
-	f.applyChanges(rows[11:14]...)
-	f.requireRefusal(f.proposeChanges(rows[14]), "holders:large")
-	f.requireRefusal(f.proposeChanges(rows[0]), "holders:large")
-}
-
-func TestReplacementPostponesNoErasureBeyondAScheduledRemoval(t *testing.T) {
-	f := newFixture(t)
-	short := f.applyShortEpoch()
-	rows := f.listRetirements(short, 7)
-	f.extraLead = day
-	f.requireSignature(f.proposeChanges(rows[:6]...))
-	f.extraLead = 53 * day
-	f.requireSignature(f.proposeChanges(rows[6]))
-	f.now, f.extraLead = f.now.Add(20*day), 0
-	f.requireRefusal(f.proposeRotationWithKeysOf(short), "holders:large")
-	f.requireSignature(f.proposeRotation("large"))
+	f.applyChanges(rows[:3]...)
+	f.scheduleChange(53, f.proposeChanges, rows[3:6])
+	f.standingExceptions = []string{"draws:large"}
+	f.applyProposal(f.proposeSupersede("large"))
+	f.requireRefusal(f.proposeChanges(rows[6]), "holders:large")
 }

@@ -29,32 +29,24 @@ func (r *Review) WriteDiff(output io.Writer) error {
 }
 
 func (c *change) writeHeading(output io.Writer) {
-	next, meterCount := c.next, len(c.spec.Members)
-	if next == nil {
-		fmt.Fprintf(output, "neighborhood %q: no roster can be built\n", c.spec.NeighborhoodID)
+	r := c.review
+	if c.next == nil {
+		fmt.Fprintf(output, "neighborhood %q: no roster can be built\n", c.proposed.NeighborhoodId)
 		return
 	}
-	kind := fmt.Sprintf("amends epoch %d (%d of %d share holders remain)",
-		next.Epoch, next.CountRemainingHolders(), next.CommitteeSize)
-	if c.epochReason != "" {
-		kind = fmt.Sprintf("starts epoch %d (%s)", next.Epoch, c.epochReason)
-	}
-	for _, r := range c.rosters {
-		switch expiry := c.review.formatInterval(r.ExpiryInterval); {
-		case c.epochReason == "" || r == next:
-		case r.Epoch == c.previous.Epoch:
-			fmt.Fprintf(output, "neighborhood %q: version %d amends epoch %d, which then expires %s\n",
-				r.NeighborhoodID, r.Version, r.Epoch, expiry)
-		default:
-			fmt.Fprintf(output, "neighborhood %q: version %d starts epoch %d, which backfills the expired roster "+
-				"from %s to %s\n",
-				r.NeighborhoodID, r.Version, r.Epoch, c.review.formatInterval(r.FirstInterval), expiry)
+	for _, next := range c.rosters {
+		kind := fmt.Sprintf("starts epoch %d (%s)", next.Epoch, c.epochReason)
+		if c.backfill != nil && next != c.next {
+			kind = fmt.Sprintf("starts epoch %d, which backfills the expired roster", next.Epoch)
+		} else if c.epoch == nil || next != c.next {
+			kind = fmt.Sprintf("amends epoch %d (%d of %d share holders remain)",
+				next.Epoch, next.CountRemainingHolders(), next.CommitteeSize)
 		}
+		fmt.Fprintf(output, "neighborhood %q: version %d %s; from %s; expires %s\n", next.NeighborhoodID, next.Version,
+			kind, r.formatInterval(next.FindLastChange()), r.formatInterval(next.ExpiryInterval))
 	}
-	fmt.Fprintf(output, "neighborhood %q: version %d %s\n", next.NeighborhoodID, next.Version, kind)
-	fmt.Fprintf(output, "  %d -> %d meters; %s; %s; from %s; expires %s\n",
-		meterCount-len(c.added)+len(c.removed), meterCount, next.Scheme, formatLimits(next.Limits),
-		c.review.formatInterval(c.spec.FirstInterval), c.review.formatInterval(next.ExpiryInterval))
+	fmt.Fprintf(output, "  %d -> %d meters; %s; %s\n", len(c.members)-len(c.added)+len(c.removed), len(c.members),
+		c.next.Scheme, formatLimits(c.next.Limits))
 }
 
 func (r *Review) formatInterval(interval uint32) string {

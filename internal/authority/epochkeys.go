@@ -1,48 +1,210 @@
 package authority
 
+// A meter has one unused epoch key, which the first roster that lists it spends. The key's origin is the first interval
+// of that epoch. Meters accept it in further epochs, which must end within roster.MaxEpochLength of the origin. The
+// authority counts every signed roster as installed, so it keeps that bound whichever rosters the center holds.
+
 import (
 	"cmp"
+	"crypto/rand"
+	"math"
 	"slices"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/protocol/identity"
 	"fogsum.example/fogsum/internal/protocol/roster"
-	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
 
-// selectEpochKeys sets the epoch key of each member that has a valid one. A key
-// that is malformed, forged or repeated counts as none, so that one faulty meter
-// cannot block its neighborhood's rotation.
-func (c *change) selectEpochKeys() {
-	var stale []roster.Member
-	uploaded := c.indexUploadedKeys()
-	for index := range c.spec.Members {
-		member := &c.spec.Members[index]
-		var isUsed bool
-		if member.EpochKey, isUsed = c.findEpochKey(*member, uploaded[member.ID]); isUsed && c.proposed.IsReset {
-			member.EpochKey = keys.Public{}
-		} else if isUsed {
-			stale = append(stale, *member)
-		}
-	}
-	c.shareEpochKeys()
-	clearRepeatedKeys(c.spec.Members)
-	c.reportMembers(RuleStaleKey, stale, "with the epoch key of an earlier roster")
+const (
+	// unspent is the origin of a key that no signed roster can have spent.
+	unspent = math.MaxUint32
+	// maxSpentKeyAge leaves 15 days to an epoch that supersedes with spent keys.
+	maxSpentKeyAge = 30 * day
+)
+
+// offeredKey is the epoch key that a proposal has for a member. key is zero if it has none.
+type offeredKey struct {
+	key    keys.Public
+	origin uint32
 }
 
-// indexUploadedKeys returns the encoded epoch keys by meter ID.
+// indexUploadedKeys returns the signed keys by long-term key. The center has those of a moved meter in its source.
 func (c *change) indexUploadedKeys() map[string][]byte {
-	uploaded := make(map[string][]byte, len(c.spec.Members))
-	for _, step := range c.proposed.Changes {
-		uploaded[step.LeavingId] = step.LeavingEpochKey
-	}
-	// The operator lists the meters of an abandoned move, with their keys, in their former neighborhood.
+	uploaded := make(map[string][]byte, len(c.proposed.UploadedKeys))
 	for _, lister := range slices.Concat(c.linked, []*change{c}) {
-		for index, id := range lister.proposed.MeterIds {
-			uploaded[id] = lister.proposed.EpochKeys[index]
+		for _, entry := range lister.proposed.UploadedKeys {
+			uploaded[string(entry.MeterKey)] = entry.SignedKey
 		}
 	}
 	return uploaded
+}
+
+// listOfferedKeys returns the key of each of members. One that is malformed or forged counts as none, so that one
+// faulty meter cannot block its neighborhood's rotation.
+func (c *change) listOfferedKeys(members []roster.Member) []offeredKey {
+	uploaded, offered := c.indexUploadedKeys(), make([]offeredKey, len(members))
+	last := c.findLastOpenRoster()
+	listed := roster.IndexByID(last.Members)
+	for index, member := range members {
+		offered[index] = c.findOfferedKey(member, uploaded[string(member.Key[:])])
+		// A key that was signed for a forged epoch looks unspent after a reset has listed it.
+		if key := &offered[index]; c.isSuperseding && key.key == listed[member.ID].EpochKey {
+			key.origin = min(key.origin, cmp.Or(c.history.KeyOriginInterval, last.FirstInterval))
+		}
+	}
+	return offered
+}
+
+func (c *change) findOfferedKey(member roster.Member, uploaded []byte) (offered offeredKey) {
+	r, meter := c.review, c.getIdentity(member)
+	current := meter.Current
+	if len(uploaded) == 0 {
+		if current == nil {
+			offered.origin = unspent
+		} else if host := r.changeByNumber[current.Neighborhood]; meter.Former == nil && host != nil &&
+			host.isSuperseding && current.JoinVersion > host.proposed.BaseVersion {
+			offered.origin = current.KeyOriginInterval
+		} else {
+			return offeredKey{}
+		}
+		copy(offered.key[:], meter.FirstEpochKey)
+		return offered
+	}
+	signed, err := identity.ParseEpochKey(uploaded)
+	if err != nil || current == nil || signed.Verify(r.deployment, member.Key) != nil {
+		return offeredKey{}
+	}
+	offered = offeredKey{signed.Key, unspent}
+	for epoch, start := range r.authority.Histories[signed.Neighborhood].GetEpochStarts() {
+		if epoch >= uint32(signed.Epoch) {
+			offered.origin = min(offered.origin, start)
+		}
+	}
+	switch {
+	case signed.Neighborhood == current.Neighborhood:
+		return offered
+	case c.isSuperseding && meter.Former != nil && signed.Neighborhood == meter.Former.Neighborhood:
+		return offeredKey{signed.Key, min(offered.origin, current.KeyOriginInterval)} // The move has listed it.
+	}
+	return offeredKey{}
+}
+
+// canListAgain reports whether c.epoch may list a key that an epoch from start has, and whose lifetime counts from
+// origin. Meters upload their next key only after they install that epoch, which takes up to a day. They upload none
+// if its file was missed, or if a forged roster omits them.
+func (c *change) canListAgain(start, origin uint32) bool {
+	r, first := c.review, c.epoch.FirstInterval
+	return first < r.addDuration(origin, roster.MaxEpochLength) && (start >= r.currentInterval || r.isReset() ||
+		c.isSuperseding && first <= r.addDuration(origin, maxSpentKeyAge))
+}
+
+// selectEpochKeys gives the members of c.amendment and c.epoch their keys. It lists spent keys only if the unspent
+// ones are too few. A member without a key signs a late one.
+func (c *change) selectEpochKeys() {
+	var amended map[string]roster.Member
+	if c.amendment != nil {
+		added := slices.Clone(c.added)
+		for index, offered := range c.listOfferedKeys(added) {
+			if offered.origin == unspent {
+				added[index].EpochKey = offered.key
+			}
+		}
+		clearRepeatedKeys(added)
+		c.amendment.Add, amended = added, roster.IndexByID(added)
+	}
+	if c.epoch == nil {
+		return
+	}
+	members := c.epoch.Members
+	offered := c.listOfferedKeys(members)
+	listKeys := func(isSelected func(offeredKey) bool) (selected []roster.Member) {
+		for slot, member := range members {
+			if _, isAmended := amended[member.ID]; !isAmended && !member.HasEpochKey() &&
+				offered[slot].key != (keys.Public{}) && isSelected(offered[slot]) {
+				members[slot].EpochKey, selected = offered[slot].key, append(selected, member)
+			}
+		}
+		return selected
+	}
+	for slot := range members {
+		members[slot].EpochKey = keys.Public{}
+	}
+	listKeys(func(key offeredKey) bool { return key.origin == unspent })
+	if !hasEnoughKeys(members) {
+		listKeys(c.acceptKey)
+	}
+	if !hasEnoughKeys(members) {
+		c.copyEpochKeys()
+	}
+	if !c.review.isReset() && (!c.isSuperseding || !hasEnoughKeys(members)) {
+		stale := listKeys(func(key offeredKey) bool { return !c.canListAgain(key.origin, key.origin) })
+		c.reportMembers(RuleStaleKey, stale, "with the epoch key of an earlier roster")
+	}
+	clearRepeatedKeys(members)
+}
+
+// acceptKey reports whether c.epoch or its backfill may list offered, and if so keeps that key's lifetime.
+func (c *change) acceptKey(offered offeredKey) bool {
+	if offered.origin == unspent {
+		return true
+	}
+	isAccepted := c.canListAgain(offered.origin, offered.origin)
+	if isAccepted {
+		c.limitKeyLifetime(offered.origin)
+	}
+	return isAccepted
+}
+
+// copyEpochKeys gives each member without a key the one in the last signed epoch. The keys in a roster of an earlier
+// format attest no root.
+func (c *change) copyEpochKeys() {
+	last := c.findLastOpenRoster()
+	origin := cmp.Or(c.history.KeyOriginInterval, last.FirstInterval)
+	if last.Format != roster.CurrentFormat || !c.canListAgain(last.FirstInterval, origin) {
+		return
+	}
+	listed := roster.IndexByID(last.Members)
+	for slot, member := range c.epoch.Members {
+		if !member.HasEpochKey() && listed[member.ID].Key == member.Key {
+			c.epoch.Members[slot].EpochKey = listed[member.ID].EpochKey
+		}
+	}
+	c.limitKeyLifetime(origin)
+}
+
+// findLastOpenRoster returns the last roster of the schedule that is no closure, or an empty one.
+func (c *change) findLastOpenRoster() *roster.Roster {
+	for _, r := range slices.Backward(c.schedule) {
+		if !r.IsClosing() {
+			return r
+		}
+	}
+	return &roster.Roster{}
+}
+
+// limitKeyLifetime ends c.epoch with the lifetime of keys that are in use from origin.
+func (c *change) limitKeyLifetime(origin uint32) {
+	c.keyOrigin = min(cmp.Or(c.keyOrigin, c.epoch.FirstInterval), origin)
+	c.epoch.ExpiryInterval = min(c.epoch.ExpiryInterval, c.review.addDuration(origin, roster.MaxEpochLength))
+}
+
+// addPlaceholderKeys completes a reset that has too few epoch keys, with keys that nobody has. Its
+// epoch yields no total, but lists the meters again, so that they upload keys for the next one.
+func (c *change) addPlaceholderKeys() error {
+	if !c.review.isReset() || hasEnoughKeys(c.epoch.Members) {
+		return nil
+	}
+	c.hasPlaceholderKeys = true
+	for slot := range c.epoch.Members {
+		key, err := keys.Generate(rand.Reader)
+		if err != nil {
+			return err
+		}
+		if member := &c.epoch.Members[slot]; !member.HasEpochKey() {
+			member.EpochKey = key.Public()
+		}
+	}
+	return nil
 }
 
 func clearRepeatedKeys(members []roster.Member) {
@@ -57,122 +219,7 @@ func clearRepeatedKeys(members []roster.Member) {
 	}
 }
 
-// findLastOpenRoster returns the last roster of the schedule that is no closure, or an empty one.
-func (c *change) findLastOpenRoster() *roster.Roster {
-	for _, r := range slices.Backward(c.schedule) {
-		if !r.IsClosing() {
-			return r
-		}
-	}
-	return &roster.Roster{}
-}
-
-// getKeyOrigin returns the interval from which the lifetime of the keys in r counts. The archive has it only for
-// the last open roster, so for an earlier one it is the lowest that the expiry allows.
-func (c *change) getKeyOrigin(r *roster.Roster) uint32 {
-	if r.Epoch < c.findLastOpenRoster().Epoch {
-		lifetime := uint32(roster.MaxEpochLength / c.review.deployment.Timing.Interval)
-		return r.ExpiryInterval - min(r.ExpiryInterval, lifetime)
-	}
-	return cmp.Or(c.history.KeyOriginInterval, r.FirstInterval)
-}
-
-// limitKeyLifetime ends the new epoch with the lifetime of keys that are in use from origin.
-func (c *change) limitKeyLifetime(origin uint32) {
-	c.keyOrigin = min(cmp.Or(c.keyOrigin, origin), origin)
-	c.spec.ExpiryInterval = min(c.spec.ExpiryInterval, c.review.addDuration(origin, roster.MaxEpochLength))
-}
-
 func hasEnoughKeys(members []roster.Member) bool {
 	keyed := slices.DeleteFunc(slices.Clone(members), func(m roster.Member) bool { return !m.HasEpochKey() })
 	return len(keyed) >= roster.CountRequiredKeys(len(members))
-}
-
-// shareEpochKeys fills a lack of fresh keys with those of an epoch that had not begun when the
-// operator planned. Meters upload the next key only after they install that epoch, which takes
-// up to a day. They accept a key again within its lifetime, which the expiry therefore keeps.
-// A reset may also take those of an epoch that has begun, because a meter that a forged roster omits can upload
-// none. So may the meters of a cancelled move, which have spent their next keys in its destination.
-func (c *change) shareEpochKeys() {
-	if c.epochReason == "" || c.isAbandoning && !c.proposed.IsReset {
-		return
-	}
-	if last := c.findLastOpenRoster(); c.proposed.IsReset || last.FirstInterval >= c.review.proposal.PlannedInterval {
-		c.copyEpochKeys(last, c.spec.Members)
-	}
-	if current := c.schedule.FindRoster(c.getBaseInterval()); c.proposed.CancelsScheduled && current != nil {
-		c.copyEpochKeys(current, c.joining)
-	}
-}
-
-// copyEpochKeys gives each of recipients that has no key the one in source, unless the new epoch has enough.
-// The keys in a roster of an earlier format attest no root.
-func (c *change) copyEpochKeys(source *roster.Roster, recipients []roster.Member) {
-	members, origin := c.spec.Members, min(c.getKeyOrigin(source), c.spec.FirstInterval)
-	if hasEnoughKeys(members) || source.Format != roster.CurrentFormat ||
-		c.review.addDuration(origin, roster.MaxEpochLength) <= c.spec.FirstInterval {
-		return
-	}
-	listed, recipientByID := indexByID(source.Members), indexByID(recipients)
-	for index, member := range members {
-		if !member.HasEpochKey() && listed[member.ID].Key == member.Key && recipientByID[member.ID].Key == member.Key {
-			members[index].EpochKey = listed[member.ID].EpochKey
-		}
-	}
-	c.limitKeyLifetime(origin)
-}
-
-// findEpochKey returns the member's key, or zero, and whether an earlier roster has used it.
-func (c *change) findEpochKey(member roster.Member, uploaded []byte) (key keys.Public, isUsed bool) {
-	meter := c.getIdentity(member)
-	// installed is the last enrollment that the meter can know of.
-	installed := meter.Current
-	if installed != nil {
-		if history, baseVersion := c.review.findHistory(installed.Neighborhood); installed.JoinVersion > baseVersion {
-			installed, isUsed = meter.Former, installed.JoinVersion <= history.UsedVersion
-		}
-	}
-	if installed == nil && len(uploaded) == 0 {
-		// Only a proposal for the meter's neighborhood shows that its join was never applied.
-		if meter.Current != nil && c.review.changeByNumber[meter.Current.Neighborhood] == nil {
-			return keys.Public{}, false
-		}
-		copy(key[:], meter.FirstEpochKey)
-		return key, isUsed
-	}
-	signed, err := identity.ParseEpochKey(uploaded)
-	isSignedFor := func(e *enrollmentpb.MeterEnrollment) bool {
-		return e != nil && e.Neighborhood == signed.Neighborhood
-	}
-	if err != nil || !isSignedFor(installed) && !isSignedFor(meter.Current) ||
-		signed.Verify(c.review.deployment, member.Key) != nil {
-		return keys.Public{}, false
-	}
-	// An epoch that the operator had not applied may have spent the key since.
-	if source := c.review.changeByNumber[signed.Neighborhood]; source != nil && source.isMerged() &&
-		signed.Epoch <= source.findLastOpenRoster().Epoch {
-		return keys.Public{}, false
-	}
-	history, _ := c.review.findHistory(signed.Neighborhood)
-	return signed.Key, isUsed || uint32(signed.Epoch) <= history.UsedEpoch && !c.isSupersededByClosure(signed)
-}
-
-// isSupersededByClosure reports whether key is for an epoch that a closure, which c cancels, has kept from beginning.
-// The next epoch starts before that one would have, so it cannot outlast the key.
-func (c *change) isSupersededByClosure(key identity.EpochKey) bool {
-	open := c.findLastOpenRoster()
-	return key.Neighborhood == c.spec.Neighborhood && open.Epoch != 0 && key.Epoch > open.Epoch &&
-		c.previous.IsClosing() && c.spec.FirstInterval <= c.previous.FirstInterval
-}
-
-// findHistory returns the history of a neighborhood that has a signed roster, and
-// the last version that its meters may have installed.
-func (r *Review) findHistory(number uint32) (history *enrollmentpb.NeighborhoodHistory, baseVersion uint32) {
-	if c := r.changeByNumber[number]; c != nil && c.isMerged() {
-		return c.history, uint32(c.previous.Version)
-	} else if c != nil {
-		return c.history, c.centerVersion
-	}
-	history = r.authority.Histories[number]
-	return history, history.UsedVersion
 }

@@ -47,6 +47,10 @@ type fixture struct {
 	standingExceptions []string
 	// extraLead delays the effective interval.
 	extraLead time.Duration
+	// isEarlierRelease makes the authority sign changes that are further ahead than any notice.
+	isEarlierRelease bool
+	// plannedQueue is that of the last plan. Later plans see it only after keepQueue.
+	plannedQueue enrollment.Queue
 }
 
 func newEmptyFixture(tb testing.TB) *fixture {
@@ -119,11 +123,14 @@ func makeRecord(key *keys.Private, root trust.RootID) identity.Record {
 func (f *fixture) signEpochKeys(neighborhoods []uint32) (map[keys.Public]identity.EpochKey, error) {
 	uploaded := map[keys.Public]identity.EpochKey{}
 	for _, r := range f.fleet.Rosters {
-		if r != f.findRoster(r.NeighborhoodID) {
+		// After a closure, the center still has the keys for the last open epoch.
+		open := slices.DeleteFunc(f.findSchedule(r.NeighborhoodID), (*roster.Roster).IsClosing)
+		if r != open.GetLatest() {
 			continue
 		}
 		for _, member := range r.ListRemainingMembers() {
-			if slices.Contains(neighborhoods, r.Neighborhood) && !slices.Contains(f.darkIDs, member.ID) {
+			if slices.Contains(neighborhoods, r.Neighborhood) && !slices.Contains(f.darkIDs, member.ID) &&
+				(r == f.findRoster(r.NeighborhoodID) || !f.isEnrolled(member.ID)) {
 				uploaded[member.Key] = f.signEpochKey(f.meterKeys[member.Key], r.Neighborhood, r.Epoch+1)
 			}
 		}
@@ -146,6 +153,9 @@ func (f *fixture) writeFile(content string) string {
 func (f *fixture) useAuthority(call func(*authority.Authority) error) error {
 	a := schemetest.Must(authority.Open(f.authorityPath, f.now))
 	defer a.Close()
+	if f.isEarlierRelease {
+		a.AllowScheduledChanges()
+	}
 	return call(a)
 }
 
@@ -191,7 +201,43 @@ func (f *fixture) getProposal(plan *enrollment.Plan, err error) *enrollmentpb.Ro
 	f.Helper()
 	f.requireSuccess(err)
 	plan.Proposal.Placement = schemetest.Must(proto.Marshal(plan.Placement))
+	f.plannedQueue = plan.Queue
 	return plan.Proposal
+}
+
+func (f *fixture) keepQueue() { f.fleet.Queue = f.plannedQueue }
+
+// proposeMerge merges names[1:] into names[0], or only closes them if that is "".
+func (f *fixture) proposeMerge(names ...string) *enrollmentpb.RosterProposal {
+	f.Helper()
+	return f.getProposal(enrollment.PlanClosure(f.fleet, names[1:], names[0], f.advanceOptions()))
+}
+
+// proposeSupersede proposes no renewal.
+func (f *fixture) proposeSupersede(names ...string) *enrollmentpb.RosterProposal {
+	f.Helper()
+	return f.getProposal(enrollment.PlanSupersede(f.fleet, names, 0, f.advanceOptions()))
+}
+
+// scheduleChange signs and applies the result of propose as an earlier release did, with a notice of dayCount days.
+func (f *fixture) scheduleChange(
+	dayCount int, propose func(...string) *enrollmentpb.RosterProposal, arguments []string, exceptions ...string,
+) {
+	f.Helper()
+	extraLead := f.extraLead
+	f.extraLead, f.isEarlierRelease = time.Duration(dayCount)*day, true
+	signed, _ := f.requireSignature(propose(arguments...), exceptions...)
+	f.applySigned(signed)
+	f.extraLead, f.isEarlierRelease = extraLead, false
+}
+
+func (f *fixture) requireSignature(
+	proposal *enrollmentpb.RosterProposal, exceptions ...string,
+) (*enrollmentpb.SignedRosters, string) {
+	f.Helper()
+	signed, diff, err := f.signProposal(proposal, exceptions...)
+	f.requireSuccess(err)
+	return signed, diff
 }
 
 func (f *fixture) proposeChanges(rows ...string) *enrollmentpb.RosterProposal {
@@ -235,8 +281,8 @@ func (f *fixture) signFile(
 }
 
 // newCheck returns the planner's view without a copy of the archive.
-func (f *fixture) newCheck(outstanding ...*enrollmentpb.RosterProposal) authority.Check {
-	return authority.Check{Rosters: f.fleet.Rosters, Outstanding: outstanding, Now: f.now}
+func (f *fixture) newCheck() authority.Check {
+	return authority.Check{Rosters: f.fleet.Rosters, Now: f.now}
 }
 
 // requireRefusal requires exactly the expected violations, each as RULE:NEIGHBORHOOD.
@@ -266,10 +312,12 @@ func (f *fixture) applyProposal(proposal *enrollmentpb.RosterProposal, exception
 	warnings, err := f.newCheck().ReviewProposal(proposal)
 	signed, diff, signErr := f.signProposal(proposal, exceptions...)
 	f.requireSuccess(signErr)
-	if isMerged := signed.EffectiveInterval != proposal.FindFirstInterval(); !isMerged && len(f.omittedIDs) == 0 {
+	if len(f.omittedIDs) == 0 {
 		f.requireSuccess(err)
 		for _, warning := range warnings {
-			f.requireText(diff, fmt.Sprint("violates ", warning.Rule, ":", warning.NeighborhoodID))
+			exception, _, _ := strings.Cut(strings.TrimPrefix(warning,
+				"the authority signs this only with the exception "), " ")
+			f.requireText(diff, "violates "+exception)
 		}
 	}
 	f.applySigned(signed)
@@ -306,14 +354,23 @@ func (f *fixture) tryApply(signed *enrollmentpb.SignedRosters) error {
 		}), schedule.Put(next)...)
 	}
 	for _, n := range request.Neighborhoods {
-		f.fleet.Topology.Neighborhoods = append(f.fleet.Topology.Neighborhoods,
-			&rpc.NeighborhoodStatus{Neighborhood: n})
+		f.fleet.Topology.Neighborhoods = append(f.fleet.Topology.Neighborhoods, &rpc.NeighborhoodStatus{
+			Neighborhood: n,
+			SiteChanges:  []*rpc.SiteChange{{Name: n.Id, Feeder: n.Feeder, Substation: fmt.Sprint("s", n.Replicas[0])}},
+		})
 	}
+	f.updateTopology()
+	return nil
+}
+
+func (f *fixture) updateTopology() {
 	for _, status := range f.fleet.Topology.Neighborhoods {
 		latest := f.findRoster(status.Neighborhood.Id)
 		status.RosterVersion, status.ExpiryInterval = uint32(latest.Version), latest.ExpiryInterval
+		if status.ClosingInterval, status.HasIntervals = 0, true; latest.IsClosing() {
+			status.ClosingInterval = latest.FirstInterval
+		}
 	}
-	return nil
 }
 
 func (f *fixture) applyChanges(rows ...string) (diff string) {
@@ -340,4 +397,59 @@ func (f *fixture) listSwaps(count int, selectsHolders bool) (rows []string) {
 		}
 	}
 	return rows
+}
+
+// isEnrolled reports whether one of the center's latest rosters has the meter.
+func (f *fixture) isEnrolled(meterID string) bool {
+	return slices.ContainsFunc(f.fleet.Topology.Neighborhoods, func(status *rpc.NeighborhoodStatus) bool {
+		return slices.ContainsFunc(f.findRoster(status.Neighborhood.Id).Members, func(member roster.Member) bool {
+			return member.ID == meterID && member.Until == 0
+		})
+	})
+}
+
+// requireMembers checks the latest roster of a neighborhood.
+func (f *fixture) requireMembers(neighborhoodID string, expectedCount int, expectedIDs ...string) {
+	f.Helper()
+	members := roster.IndexByID(f.findRoster(neighborhoodID).ListRemainingMembers())
+	missingIDs := slices.DeleteFunc(expectedIDs, func(id string) bool { return members[id].ID != "" })
+	if len(members) != expectedCount || len(missingIDs) > 0 {
+		f.Errorf("%s has %d meters and lacks %v, expected %d", neighborhoodID, len(members), missingIDs, expectedCount)
+	}
+}
+
+// newMoveFixture adds third-0 to third-59 in "third", and grants the exceptions of any move.
+func newMoveFixture(t *testing.T) *fixture {
+	f := newFixture(t)
+	f.applyChanges(repeatRow(60, "add,third-%d,third,,f,s2")...)
+	f.standingExceptions = []string{"move:large", "move:third", "move:split", "closure:third", "size:split"}
+	f.standingExceptions = append(f.standingExceptions, "draws:large")
+	f.extraLead = day
+	return f
+}
+
+// requireOneNeighborhood checks that the center has a meter in exactly one neighborhood at each interval
+// of the next 60 days, and in the end in expectedID.
+func (f *fixture) requireOneNeighborhood(meterID, expectedID string) {
+	f.Helper()
+	first := f.fleet.Deployment.Timing.IntervalAt(f.now)
+	var ids []string
+	for interval := first; interval < first+60*96; interval++ {
+		ids = nil
+		for _, status := range f.fleet.Topology.Neighborhoods {
+			if r := f.findSchedule(status.Neighborhood.Id).FindRoster(interval); r != nil {
+				for _, member := range r.Members {
+					if member.ID == meterID && member.IsEnrolled(interval) {
+						ids = append(ids, r.NeighborhoodID)
+					}
+				}
+			}
+		}
+		if len(ids) != 1 {
+			f.Fatalf("%d intervals from now, %s is in %v", interval-first, meterID, ids)
+		}
+	}
+	if ids[0] != expectedID {
+		f.Errorf("%s ends in %s, expected %s", meterID, ids[0], expectedID)
+	}
 }

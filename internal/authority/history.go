@@ -11,84 +11,78 @@ import (
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
 
-// advanceHistory returns a copy of a neighborhood's history without the entries
-// that have left their windows. The operator's claim of baseVersion can only mark
-// epoch keys as used earlier than the end of drawWindow does.
-func (r *Review) advanceHistory(number, baseVersion uint32) *enrollmentpb.NeighborhoodHistory {
-	history := &enrollmentpb.NeighborhoodHistory{}
+// advanceHistory returns a copy of a neighborhood's history without the entries that have left their windows.
+func (r *Review) advanceHistory(number uint32) *enrollmentpb.NeighborhoodHistory {
+	history := &enrollmentpb.NeighborhoodHistory{
+		EpochStarts: map[uint32]uint32{0: 0}, Moves: map[uint32]*enrollmentpb.Move{},
+	}
 	proto.Merge(history, r.authority.Histories[number])
-	r.migrateCommittees(history)
-	isOld := func(draw *enrollmentpb.CommitteeDraw) bool {
+	history.Draws = slices.DeleteFunc(history.Draws, func(draw *enrollmentpb.CommitteeDraw) bool {
 		return r.authority.now.Sub(time.Unix(draw.UnixTime, 0)) >= drawWindow
-	}
-	history.UsedVersion = max(history.UsedVersion, baseVersion)
-	for _, draw := range history.Draws {
-		if isOld(draw) || draw.Version <= baseVersion {
-			history.UsedVersion, history.UsedEpoch = max(history.UsedVersion, draw.Version),
-				max(history.UsedEpoch, draw.Epoch)
-		}
-	}
-	history.Draws = slices.DeleteFunc(history.Draws, isOld)
+	})
 	history.Memberships = slices.DeleteFunc(history.Memberships, func(membership *enrollmentpb.Membership) bool {
 		return membership.UntilInterval != 0 && r.addDuration(membership.UntilInterval, peerWindow) <= r.currentInterval
 	})
-	r.recordCommittees(history, r.authority.signed[number]) // An archive before version 3 lacks them.
 	history.Committees = slices.DeleteFunc(history.Committees, func(committee *enrollmentpb.Committee) bool {
 		return r.findErasureInterval(committee.ExpiryInterval) <= r.currentInterval
 	})
 	return history
 }
 
-// updateHistory records the signed roster, after updateRegistry has run for every change.
+// updateHistory records the signed rosters, after updateRegistry has run for every change.
 func (c *change) updateHistory() {
-	a, history, version := c.review.authority, c.history, uint32(c.next.Version)
-	history.LiveUntilInterval = max(history.LiveUntilInterval, c.next.ExpiryInterval)
-	if c.proposed.IsReset {
-		// It builds on the archive's version, but may be missed like the rosters that the center lacks.
-		claimed := c.review.advanceHistory(c.spec.Neighborhood, min(c.claimedVersion, c.proposed.BaseVersion))
-		history.UsedVersion, history.UsedEpoch = claimed.UsedVersion, claimed.UsedEpoch
+	r, history, version := c.review, c.history, uint32(c.next.Version)
+	recordCommittees(history, c.rosters, r.deployment.Timing)
+	history.LastSigning = &enrollmentpb.Signing{
+		ProposalDigest: r.digest[:], FirstVersion: uint32(c.rosters[0].Version), FirstInterval: c.firstInterval,
 	}
-	c.recordStep()
-	c.recordBackfillCommittees()
-	c.review.recordCommittees(history, c.rosters)
-	if c.epochReason != "" && !c.isClosing() || c.backfill != nil {
-		history.KeyOriginInterval = c.keyOrigin
+	if !c.isRenewal || c.backfill != nil {
+		history.LastChangeInterval, history.LastChangeVersion = c.firstInterval, version
+	}
+	if c.epoch != nil && !c.isClosing() || c.backfill != nil {
+		if history.KeyOriginInterval = c.keyOrigin; c.hasPlaceholderKeys {
+			history.KeyOriginInterval = 1 // No later epoch may copy them.
+		}
 		history.Draws = append(history.Draws, &enrollmentpb.CommitteeDraw{
-			UnixTime: a.now.Unix(), Epoch: uint32(c.next.Epoch), Version: version,
+			UnixTime: r.authority.now.Unix(), Epoch: uint32(c.next.Epoch), Version: version,
 		})
 	}
 	if len(history.Memberships) == 0 || len(c.joining)+len(c.isLeaving) > 0 {
 		for _, membership := range history.Memberships {
-			membership.UntilInterval = cmp.Or(membership.UntilInterval,
-				max(c.firstInterval, c.next.FindLastChange()))
+			membership.UntilInterval = cmp.Or(membership.UntilInterval, c.firstInterval)
 		}
 		history.Memberships = append(history.Memberships, &enrollmentpb.Membership{
-			Version: version, MeterCount: uint32(len(c.finalMembers)),
+			Version: version, MeterCount: uint32(len(c.members)),
 		})
 	}
-	// The archive keeps only the rosters that can still be amended, or that a later file needs.
-	var schedule roster.Schedule
-	if !c.isAbandoning && !c.skipsUnappliedChange() {
-		first := c.spec.IssuedInterval
-		for _, r := range c.schedule {
-			if uint32(r.Version) > c.centerVersion {
-				first = min(first, r.FirstInterval)
-			}
-		}
-		schedule = c.schedule.SelectFrom(first)
+	for _, other := range c.linked {
+		history.Moves[other.proposed.Neighborhood] = &enrollmentpb.Move{Version: version, Interval: c.firstInterval}
 	}
+	// The archive keeps only the rosters that the center holds, and that can still be amended.
+	schedule := slices.DeleteFunc(slices.Clone(c.schedule), func(s *roster.Roster) bool {
+		return c.isSuperseding && (!c.isRenewal || s.Version > c.center.Version)
+	}).SelectFrom(r.currentInterval)
 	for _, next := range c.rosters {
-		schedule = schedule.Put(next)
+		schedule, history.RosterDigests = schedule.Put(next), append(history.RosterDigests, next.ComputeDigest())
+		if history.LiveUntilInterval = max(history.LiveUntilInterval, next.ExpiryInterval); !next.IsClosing() {
+			history.EpochStarts[uint32(next.Epoch)] = next.FirstInterval
+		}
 	}
-	a.signed[c.spec.Neighborhood], a.Histories[c.spec.Neighborhood] = schedule, history
+	r.authority.signed[c.proposed.Neighborhood], r.authority.Histories[c.proposed.Neighborhood] = schedule, history
 }
 
 // updateRegistry gives the same result whichever side of a move is recorded first.
 func (c *change) updateRegistry() {
-	a := c.review.authority
 	for key := range c.isLeaving {
-		if enrollment := c.findLocalEnrollment(key); enrollment != nil { // After a cancelled move, it is Former.
+		if enrollment := c.findLocalEnrollment(key); enrollment != nil {
 			c.endEnrollment(enrollment)
+		}
+	}
+	if c.backfill != nil { // It lists meters that leave, or have left with a missed file.
+		for _, member := range c.backfill.Members {
+			if enrollment := c.findLocalEnrollment(member.Key); enrollment.GetUntilInterval() != 0 {
+				enrollment.LiveUntilInterval = max(enrollment.LiveUntilInterval, c.backfill.ExpiryInterval)
+			}
 		}
 	}
 	for _, member := range c.joining {
@@ -98,11 +92,7 @@ func (c *change) updateRegistry() {
 			continue
 		}
 		overlapUntil := meter.Current.GetOverlapUntilInterval()
-		if c.findOriginalSource(meter) != nil {
-			// The meter still signs its epoch keys for Former, which now also stands for the discarded roster.
-			meter.Former.LiveUntilInterval = max(meter.Former.LiveUntilInterval,
-				a.Histories[meter.Current.Neighborhood].LiveUntilInterval)
-		} else if meter.Current != nil && !c.isLocal(meter.Current) {
+		if meter.Current != nil && !c.isLocal(meter.Current) {
 			if !c.isLocal(meter.Former) {
 				overlapUntil = max(overlapUntil, meter.Former.GetLiveUntilInterval())
 			}
@@ -110,18 +100,14 @@ func (c *change) updateRegistry() {
 			c.endEnrollment(meter.Former)
 		}
 		meter.Current = &enrollmentpb.MeterEnrollment{
-			Neighborhood: c.spec.Neighborhood, JoinVersion: uint32(c.next.Version), FromInterval: c.spec.FirstInterval,
-			OverlapUntilInterval: overlapUntil,
-		}
-		if c.next.IsClosing() {
-			meter.Current.UntilInterval = c.next.FirstInterval
-			meter.Current.LiveUntilInterval = c.history.LiveUntilInterval
+			Neighborhood: c.proposed.Neighborhood, JoinVersion: uint32(c.next.Version), FromInterval: c.firstInterval,
+			KeyOriginInterval: c.rosters.FindRoster(c.firstInterval).FirstInterval, OverlapUntilInterval: overlapUntil,
 		}
 	}
-	// A roster that supersedes a scheduled one can bring a join forward.
-	for _, member := range c.next.ListRemainingMembers() {
-		current := c.getIdentity(member).Current
-		current.FromInterval = min(current.FromInterval, member.From)
+	for _, member := range c.members { // A change that supersedes can bring a join forward.
+		if current := c.getIdentity(member).Current; c.isLocal(current) {
+			current.FromInterval = min(current.FromInterval, c.firstInterval)
+		}
 	}
 }
 
@@ -129,8 +115,5 @@ func (c *change) endEnrollment(enrollment *enrollmentpb.MeterEnrollment) {
 	if enrollment.UntilInterval == 0 || enrollment.UntilInterval > c.firstInterval {
 		enrollment.UntilInterval = c.firstInterval
 		enrollment.LiveUntilInterval = c.review.authority.Histories[enrollment.Neighborhood].LiveUntilInterval
-		if source := c.review.changeByNumber[enrollment.Neighborhood]; source != nil && source.backfill != nil {
-			enrollment.LiveUntilInterval = max(enrollment.LiveUntilInterval, source.backfill.ExpiryInterval)
-		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/platform/atomicfile"
+	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 	"fogsum.example/fogsum/internal/protocol/trust"
@@ -25,112 +26,122 @@ func (a *Authority) migrateRoot() error {
 	return atomicfile.Write(filepath.Join(a.path, RootName), a.root.EncodeFile(), 0o644)
 }
 
-// migrateCommittees extends each recent committee to the lifetime of its keys. An archive of version 3 has only its
-// roster's expiry, and may lack that roster. The epoch begins with its step or, if that is abandoned, with the next.
-func (r *Review) migrateCommittees(history *enrollmentpb.NeighborhoodHistory) {
+// migrate derives what the histories of an archive before version 5 lack. Where that archive does not have a fact, it
+// assumes the worst for privacy.
+func (a *archive) migrate(timing deployment.Timing) {
+	if a.Histories == nil {
+		a.deriveHistories()
+	}
+	isOld := map[uint32]bool{}
+	for number, history := range a.Histories {
+		if len(history.EpochStarts) == 0 {
+			isOld[number] = true
+			migrateHistory(history, a.signed[number], timing)
+		}
+	}
+	if len(isOld) > 0 {
+		a.migrateEnrollments(isOld)
+		a.deriveUnknownCommittees(isOld, timing)
+	}
+}
+
+func migrateHistory(history *enrollmentpb.NeighborhoodHistory, schedule roster.Schedule, timing deployment.Timing) {
+	history.EpochStarts, history.Moves = map[uint32]uint32{0: 0}, map[uint32]*enrollmentpb.Move{}
+	history.LastChangeVersion = uint32(schedule.GetLatest().Version)
+	for _, r := range schedule {
+		if history.RosterDigests = append(history.RosterDigests, r.ComputeDigest()); !r.IsClosing() {
+			history.EpochStarts[uint32(r.Epoch)] = r.FirstInterval
+		}
+	}
+	unknownEpoch := uint32(schedule.GetLatest().Epoch) - 1
+	for history.EpochStarts[unknownEpoch] != 0 {
+		unknownEpoch--
+	}
+	history.EpochStarts[unknownEpoch] = 0
+	// Version 3 has only the expiry of a committee's roster. The epoch begins with its step or, if that was missed,
+	// with the next.
 	for _, draw := range history.Draws {
-		steps := listStepsAfter(history, draw.Version-1)
+		index := slices.IndexFunc(history.Steps,
+			func(s *enrollmentpb.SigningStep) bool { return s.Version >= draw.Version })
 		for _, committee := range history.Committees {
-			if committee.Epoch == draw.Epoch && len(steps) > 0 {
+			if committee.Epoch == draw.Epoch && index >= 0 {
 				committee.ExpiryInterval = max(committee.ExpiryInterval,
-					r.addDuration(steps[0].FirstInterval, roster.MaxEpochLength))
+					findKeyExpiry(history.Steps[index].FirstInterval, timing))
 			}
+		}
+	}
+	recordCommittees(history, schedule, timing)
+	for _, step := range history.Steps {
+		for _, link := range step.Links {
+			addMove(history, link.Neighborhood, step.Version, step.FirstInterval)
 		}
 	}
 }
 
-// migrateSteps derives the links and bases that the steps of an archive of version 3 lack. It does nothing if any
-// step has one.
-func (a *archive) migrateSteps() {
-	for _, history := range a.Histories {
-		if slices.ContainsFunc(history.Steps, func(step *enrollmentpb.SigningStep) bool {
-			return len(step.Links) > 0 || step.BaseExpiryInterval != 0
-		}) {
-			return
+func addMove(history *enrollmentpb.NeighborhoodHistory, other, version, interval uint32) {
+	known := history.Moves[other]
+	history.Moves[other] = &enrollmentpb.Move{
+		Version: max(version, known.GetVersion()), Interval: max(interval, known.GetInterval()),
+	}
+}
+
+// migrateEnrollments adds each meter's key origin, and its last move, for which the steps of version 3 have no links.
+// The registry lacks the source's version, so that is taken to be its last.
+func (a *archive) migrateEnrollments(isOld map[uint32]bool) {
+	for _, meter := range a.Identities {
+		current, former := meter.Current, meter.Former
+		if current == nil || !isOld[current.Neighborhood] {
+			continue
+		}
+		if joined := a.signed[current.Neighborhood].FindRoster(current.FromInterval); joined != nil {
+			current.KeyOriginInterval = joined.FirstInterval
+		}
+		if former != nil && current.Neighborhood != former.Neighborhood {
+			addMove(a.Histories[current.Neighborhood], former.Neighborhood,
+				cmp.Or(current.JoinVersion, uint32(a.signed[current.Neighborhood].GetLatest().Version)),
+				current.FromInterval)
+			addMove(a.Histories[former.Neighborhood], current.Neighborhood,
+				uint32(a.signed[former.Neighborhood].GetLatest().Version), former.UntilInterval)
+		}
+	}
+}
+
+// deriveUnknownCommittees adds a committee for each neighborhood whose last epoch has the keys of a committee that
+// version 3 may have deleted. Every meter that has been enrolled since the origin of those keys counts as its holder.
+func (a *archive) deriveUnknownCommittees(isOld map[uint32]bool, timing deployment.Timing) {
+	unknown := map[uint32]*enrollmentpb.Committee{}
+	for number := range isOld {
+		history := a.Histories[number]
+		expiry := findKeyExpiry(history.KeyOriginInterval, timing)
+		if history.KeyOriginInterval != 0 && !hasCommitteesBackTo(history, expiry) {
+			unknown[number] = &enrollmentpb.Committee{ExpiryInterval: expiry}
+			history.Committees = append(history.Committees, unknown[number])
 		}
 	}
 	for _, meter := range a.Identities {
-		if meter.Current != nil && meter.Former != nil {
-			a.deriveLinks(meter.Former, meter.Current)
-		}
-	}
-	for number, schedule := range a.signed {
-		a.deriveBases(a.Histories[number].GetSteps(), schedule)
-	}
-}
-
-// deriveLinks links the steps that have ended former and begun current, if they share their first interval. Of several
-// such steps in the source it takes the last, which the center lacks whenever it lacks the move.
-func (a *archive) deriveLinks(former, current *enrollmentpb.MeterEnrollment) {
-	steps := a.Histories[current.Neighborhood].GetSteps()
-	index := slices.IndexFunc(steps, func(step *enrollmentpb.SigningStep) bool {
-		return step.BaseVersion < current.JoinVersion && current.JoinVersion <= step.Version
-	})
-	if index < 0 {
-		return
-	}
-	join := steps[index]
-	var candidates []*enrollmentpb.SigningStep
-	for _, step := range a.Histories[former.Neighborhood].GetSteps() {
-		if step.FirstInterval == join.FirstInterval && step.Version > former.JoinVersion &&
-			(step.FirstInterval == former.UntilInterval || step.IsReplacement && join.IsReplacement) {
-			candidates = append(candidates, step)
-		}
-	}
-	// A link from the wrong step to a creation would discard a neighborhood that the center has.
-	if len(candidates) == 0 || len(candidates) > 1 && join.BaseVersion == 0 {
-		return
-	}
-	removal := candidates[len(candidates)-1]
-	addLink(removal, current.Neighborhood, join.Version)
-	addLink(join, former.Neighborhood, removal.Version)
-}
-
-func addLink(step *enrollmentpb.SigningStep, neighborhood, version uint32) {
-	if !slices.ContainsFunc(step.Links, func(link *enrollmentpb.StepLink) bool {
-		return link.Neighborhood == neighborhood && link.Version == version
-	}) {
-		step.Links = append(step.Links, &enrollmentpb.StepLink{Neighborhood: neighborhood, Version: version})
-	}
-}
-
-// deriveBases stores what recordBase would have, back to the last step that replaces or precedes an earlier one.
-// Of the steps that share a first interval, only the first gets a base, with the joins and removals of all.
-func (a *archive) deriveBases(steps []*enrollmentpb.SigningStep, schedule roster.Schedule) {
-	members := schedule.GetLatest().ListRemainingMembers()
-	for index, step := range slices.Backward(steps) {
-		var previousInterval uint32
-		for _, earlier := range steps[:index] {
-			previousInterval = max(previousInterval, earlier.FirstInterval)
-		}
-		base := schedule.FindRoster(step.FirstInterval - 1)
-		if base == nil || step.BaseVersion == 0 || step.IsReplacement || step.FirstInterval < previousInterval {
-			return
-		}
-		if step.FirstInterval > previousInterval {
-			end := rosterEnd{a.findMaxExpiry(base, step.FirstInterval), schedule.ListMembers(step.FirstInterval - 1)}
-			storeBase(step, end, members)
-			members = end.members
-		}
-	}
-}
-
-// findMaxExpiry returns an upper bound of the expiry that amended had before its amendments from firstInterval on.
-// Those may have extended it, which only a removal records. The center refuses a backfill that starts too early.
-func (a *archive) findMaxExpiry(amended *roster.Roster, firstInterval uint32) uint32 {
-	expiry := amended.ExpiryInterval
-	for _, member := range amended.Members {
-		if member.Until < firstInterval {
-			continue
-		}
-		meter := a.registry[member.Key]
-		for _, enrollment := range []*enrollmentpb.MeterEnrollment{meter.GetCurrent(), meter.GetFormer()} {
-			if enrollment.GetUntilInterval() == member.Until && enrollment.GetNeighborhood() == amended.Neighborhood {
-				expiry = min(expiry, enrollment.GetLiveUntilInterval())
+		for _, e := range []*enrollmentpb.MeterEnrollment{meter.Current, meter.Former} {
+			if committee := unknown[e.GetNeighborhood()]; e != nil && committee != nil &&
+				(e.UntilInterval == 0 || e.UntilInterval > a.Histories[e.Neighborhood].KeyOriginInterval) {
+				committee.HolderKeys = append(committee.HolderKeys, meter.Key...)
 			}
 		}
 	}
-	return expiry
+}
+
+// hasCommitteesBackTo reports whether history has the whole committee of every epoch, back to one before the last
+// whose keys expire by keyExpiry, or to the first.
+func hasCommitteesBackTo(history *enrollmentpb.NeighborhoodHistory, keyExpiry uint32) bool {
+	for epoch := slices.Max(slices.Collect(maps.Keys(history.EpochStarts))); epoch > 1; epoch-- {
+		index := slices.IndexFunc(history.Committees,
+			func(c *enrollmentpb.Committee) bool { return c.Epoch == epoch-1 })
+		if index < 0 || len(history.Committees[index].EpochKeys) == 0 {
+			return false
+		}
+		if history.Committees[index].ExpiryInterval <= keyExpiry {
+			break
+		}
+	}
+	return true
 }
 
 // deriveHistories derives the enrollments and the histories from the rosters, which
@@ -146,9 +157,6 @@ func (a *archive) deriveHistories() {
 		}
 		for index, r := range schedule {
 			history.LiveUntilInterval = max(history.LiveUntilInterval, r.ExpiryInterval)
-			if !r.IsClosing() {
-				history.Draws = []*enrollmentpb.CommitteeDraw{{Epoch: uint32(r.Epoch), Version: uint32(r.Version)}}
-			}
 			for _, member := range r.Members {
 				if enrollments[member.Key] == nil {
 					enrollments[member.Key] = a.addEnrollment(number, member)

@@ -3,7 +3,7 @@ package authority_test
 // Random sequences of planning, signing, applying and key setup, against a model of the meter's rule for epoch keys.
 
 import (
-	"cmp"
+	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
-	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/operator/enrollment"
 	"fogsum.example/fogsum/internal/protocol/identity"
 	"fogsum.example/fogsum/internal/protocol/roster"
@@ -33,15 +32,11 @@ type modelMeter struct {
 
 type model struct {
 	*fixture
-	random     *rand.Rand
-	queuePath  string
-	meters     map[keys.Public]*modelMeter
-	proposals  []*enrollmentpb.RosterProposal
-	files      []*enrollmentpb.SignedRosters
-	baseEpochs map[*enrollmentpb.RosterProposal]uint16
-	// signingTimes is indexed by epoch.
-	signingTimes map[uint16]time.Time
-	// isEnrolled is the result of the signed changes, by meter ID.
+	random    *rand.Rand
+	meters    map[keys.Public]*modelMeter
+	proposals []*enrollmentpb.RosterProposal
+	files     []*enrollmentpb.SignedRosters
+	// isEnrolled is the result of the planned changes, by meter ID.
 	isEnrolled map[string]bool
 }
 
@@ -95,74 +90,61 @@ func (m *model) fetchEpochKeys([]uint32) (map[keys.Public]identity.EpochKey, err
 	return uploaded, nil
 }
 
-// planProposal uses the queue as the commands do.
+// planProposal uses the queue and the review as the commands do.
 func (m *model) planProposal(step int) {
-	m.extraLead = time.Duration(m.random.IntN(72)) * time.Hour
+	m.extraLead = time.Duration(m.random.IntN(46)) * time.Hour
+	m.fleet.ReviewProposal = func(proposal *enrollmentpb.RosterProposal) ([]string, error) {
+		return m.newCheck().ReviewProposal(proposal)
+	}
 	var plan *enrollment.Plan
 	var err error
-	switch m.random.IntN(6) {
+	joiningID, leavingID := fmt.Sprint("new-", step), fmt.Sprint("m", m.random.IntN(15))
+	switch m.random.IntN(8) {
 	case 0:
-		plan = m.planRenewal(40)
+		plan, joiningID, leavingID = m.planRenewal(40), "", ""
 	case 1:
 		plan, err = enrollment.PlanRotation(m.fleet, nil, m.advanceOptions())
-	case 2:
-		plan, err = m.planChanges(fmt.Sprintf("add,new-%d,n", step))
-	case 3:
-		plan, err = m.planChanges(fmt.Sprintf("retire,m%d", m.random.IntN(5)))
+		joiningID, leavingID = "", ""
+	case 2, 3:
+		plan, err = enrollment.PlanSupersede(m.fleet, []string{"n"}, pickRandom[uint32](m.random, 0, 1<<31),
+			m.advanceOptions())
+		joiningID, leavingID = "", ""
+	case 4:
+		plan, err = m.planChanges("add," + joiningID + ",n")
+		leavingID = ""
+	case 5:
+		joiningID, leavingID = "", fmt.Sprint("m", m.random.IntN(5))
+		plan, err = m.planChanges("retire," + leavingID)
 	default:
-		plan, err = m.planChanges(fmt.Sprintf("swap,new-%d,,m%d", step, m.random.IntN(15)))
+		plan, err = m.planChanges("swap," + joiningID + ",," + leavingID)
 	}
 	if err != nil || len(plan.Proposal.Rosters) == 0 {
-		return
-	}
-	proposal, queue := m.getProposal(plan, nil), &enrollment.Queue{}
-	if !proposal.Rosters[0].IsRenewal {
-		queue = schemetest.Must(enrollment.OpenQueue(m.queuePath,
-			m.findSchedule("n").SelectFrom(proposal.PlannedInterval)))
-		defer queue.Close()
-	}
-	if _, err := m.newCheck(queue.Proposals...).ReviewProposal(proposal); err != nil {
 		m.Log("the planner refuses: ", err)
 		return
 	}
-	m.baseEpochs[proposal] = m.findRoster("n").Epoch
-	if m.proposals = append(m.proposals, proposal); !proposal.Rosters[0].IsRenewal {
-		_, digest, err := enrollmentpb.Encode(proposal)
-		m.requireSuccess(cmp.Or(err, queue.AddProposal(proposal, digest)))
-	}
+	m.proposals, m.isEnrolled[joiningID] = append(m.proposals, m.getProposal(plan, nil)), true
+	m.keepQueue()
+	delete(m.isEnrolled, leavingID)
+	delete(m.isEnrolled, "")
 }
 
-// listStaleKeyException covers what no planner can foresee: keys that were uploaded
-// for the epoch after baseEpoch reach the authority 30 days after it has signed that epoch.
-func (m *model) listStaleKeyException(baseEpoch uint16) []string {
-	if signedAt, isSigned := m.signingTimes[baseEpoch+1]; isSigned && m.now.Sub(signedAt) >= 30*day {
-		return []string{"stale-key:n"}
-	}
-	return nil
-}
-
-// signRandomProposal requires that the authority signs whatever the planner has passed.
+// signRandomProposal allows only the refusals that a proposal meets because it is outdated.
 func (m *model) signRandomProposal() {
 	index := m.random.IntN(len(m.proposals))
 	proposal := m.proposals[index]
 	m.proposals = slices.Delete(m.proposals, index, index+1)
-	signed, diff, err := m.signProposal(proposal, m.listStaleKeyException(m.baseEpochs[proposal])...)
-	if err != nil {
-		m.Fatalf("the authority refuses %v, which the planner has passed: %v\n%s",
-			proposal.Rosters[0].Changes, err, diff)
-	}
-	if strings.Contains(diff, "stale-key") {
-		m.Log("signed with the exception stale-key")
-	}
-	m.files = append(m.files, signed)
-	for _, entry := range signed.Rosters {
-		epoch := schemetest.Must(roster.Parse(entry.Roster)).Epoch
-		m.signingTimes[epoch] = cmp.Or(m.signingTimes[epoch], m.now)
-	}
-	for _, change := range proposal.Rosters[0].Changes {
-		m.isEnrolled[change.JoiningId] = true
-		delete(m.isEnrolled, change.LeavingId)
-		delete(m.isEnrolled, "")
+	signed, diff, err := m.signProposal(proposal)
+	isChecked := proposal.Kind == enrollmentpb.RosterProposal_KIND_CHANGE &&
+		proposal.PlannedInterval == m.fleet.Deployment.Timing.IntervalAt(m.now)
+	switch {
+	case err == nil:
+		m.files = append(m.files, signed)
+		m.Log("signed", describeFile(signed))
+	case errors.Is(err, enrollmentpb.ErrNotApplied) || !isChecked && errors.Is(err, roster.ErrTooFewKeys) ||
+		!isChecked && strings.Contains(err.Error(), "stale-key"):
+		m.Log(err)
+	default:
+		m.Fatalf("the authority refuses what the planner has passed: %v\n%s", err, diff)
 	}
 }
 
@@ -189,9 +171,8 @@ func TestRandomQueuesKeepEveryChangeAndListUsableKeys(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			m := &model{
-				fixture: newEmptyFixture(t), random: rand.New(rand.NewPCG(seed, 1)), queuePath: t.TempDir(),
+				fixture: newEmptyFixture(t), random: rand.New(rand.NewPCG(seed, 1)),
 				meters: map[keys.Public]*modelMeter{}, isEnrolled: map[string]bool{},
-				signingTimes: map[uint16]time.Time{}, baseEpochs: map[*enrollmentpb.RosterProposal]uint16{},
 			}
 			meterCount := []int{15, 60}[seed%2]
 			m.standingExceptions = []string{"size:n", "peers:n", "holders:n", "draws:n"}
@@ -206,7 +187,7 @@ func TestRandomQueuesKeepEveryChangeAndListUsableKeys(t *testing.T) {
 			}
 			m.now = m.now.Add(4 * day)
 			m.syncMeters(100)
-			m.applyProposal(m.proposeRotation("n"), m.listStaleKeyException(m.findRoster("n").Epoch)...)
+			m.applyProposal(m.proposeSupersede("n"), "stale-key:n")
 			m.syncMeters(100)
 			m.requireMembers("n", len(m.isEnrolled), slices.Collect(maps.Keys(m.isEnrolled))...)
 		})

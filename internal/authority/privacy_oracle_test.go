@@ -94,7 +94,7 @@ func (o *privacyOracle) replayMemberships(currentInterval uint32) error {
 	for _, interval := range o.listBoundaries(currentInterval) {
 		after, isEnrolled := map[enrollmentKey]bool{}, map[keys.Public]bool{}
 		for number, schedule := range o.schedules {
-			members := schedule.ListMembers(interval) // An extension can revive an expired roster.
+			members := schedule.ListMembers(interval) // A backfill can revive an expired roster.
 			if len(members) > 0 && o.isBackfill(schedule.FindRoster(interval)) {
 				// A backfill continues the center's roster, which lacks any missed change. No meter leaves by that.
 				for key := range before {

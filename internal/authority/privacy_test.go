@@ -28,8 +28,10 @@ type privacySequence struct {
 	*fixture
 	random *rand.Rand
 	oracle privacyOracle
-	// prefersAmendments selects small changes with long notices, so that they precede each other.
+	// prefersAmendments selects small changes that follow each other closely.
 	prefersAmendments bool
+	// hasMissedFile means that the center may lack a signed roster, so that each proposal supersedes.
+	hasMissedFile bool
 	// eventCounts has the kinds of signed rosters, and the rules of refusals.
 	eventCounts map[string]int
 }
@@ -79,11 +81,11 @@ func (s *privacySequence) withholdEpochKeys(caseCount int) {
 func (s *privacySequence) planRandomChange() (*enrollment.Plan, error) {
 	ids := pickRandom(s.random, []string{"a", "b"}, []string{"a", "b"}, []string{"a", "b"}, []string{"b", "a"})
 	kind := pickRandom(s.random, "retire", "retire", "retire", "swap", "move", "return", "rotate", "rotate", "renew",
-		"reset", "close", "cancel")
+		"reset", "close", "supersede", "supersede")
 	if s.prefersAmendments {
 		ids, kind = []string{ids[1], ids[0]}, pickRandom(s.random, kind, "retire", "retire", "add", "rename")
 	}
-	s.Log("plan", kind, ids[0], "cancel scheduled:", s.options.CancelsScheduled)
+	s.Log("plan", kind, ids[0], "as an earlier release:", s.isEarlierRelease)
 	switch names := ids[:pickRandom(s.random, 1, 1, 2)]; kind {
 	case "retire":
 		return s.planChanges(s.listHolderRows(ids[0], "retire,%s")...)
@@ -97,8 +99,11 @@ func (s *privacySequence) planRandomChange() (*enrollment.Plan, error) {
 	case "rename":
 		plan, err := enrollment.PlanRotation(s.fleet, ids[:1], s.advanceOptions())
 		if err == nil {
-			proposed := plan.Proposal.Rosters[0]
-			proposed.MeterIds[0], proposed.Rotate = strings.ToUpper(proposed.MeterIds[0]), false
+			proposed, member := plan.Proposal.Rosters[0], s.findRoster(ids[0]).ListRemainingMembers()[0]
+			proposed.Rotate = false
+			proposed.SetOperation(roster.Operation{
+				Join: []roster.Member{{ID: strings.ToUpper(member.ID), Key: member.Key}}, Leave: []string{member.ID},
+			})
 		}
 		return plan, err
 	case "return":
@@ -119,7 +124,7 @@ func (s *privacySequence) planRandomChange() (*enrollment.Plan, error) {
 	case "close":
 		return enrollment.PlanClosure(s.fleet, ids[:1], "", s.advanceOptions())
 	}
-	return enrollment.PlanCancellation(s.fleet, ids[:1], s.advanceOptions())
+	return enrollment.PlanSupersede(s.fleet, ids, pickRandom[uint32](s.random, 0, 1<<31), s.advanceOptions())
 }
 
 func (s *privacySequence) planChanges(rows ...string) (*enrollment.Plan, error) {
@@ -133,14 +138,26 @@ func (s *privacySequence) planChanges(rows ...string) (*enrollment.Plan, error) 
 func (s *privacySequence) editProposal(proposal *enrollmentpb.RosterProposal) {
 	switch s.random.IntN(8) {
 	case 0:
-		proposal.EffectiveInterval = max(proposal.EffectiveInterval,
-			s.findRoster(proposal.Rosters[0].NeighborhoodId).ExpiryInterval+erasureIntervalCount)
+		if s.isEarlierRelease {
+			proposal.EffectiveInterval = max(proposal.EffectiveInterval,
+				s.findRoster(proposal.Rosters[0].NeighborhoodId).ExpiryInterval+erasureIntervalCount)
+		}
 	case 1:
 		proposal.PlannedInterval += uint32(pickRandom(s.random, -20, -2, 2, 20) * dayIntervalCount)
-	case 2: // It brings a later membership forward.
-		proposal.EffectiveInterval = proposal.PlannedInterval + 8
+	case 2, 3: // It claims that the center holds an earlier roster, or none.
+		proposal.Kind = max(proposal.Kind, enrollmentpb.RosterProposal_KIND_SUPERSEDE)
 		for _, proposed := range proposal.Rosters {
-			proposed.CancelsScheduled, proposed.DelayIntervalCount = true, 0
+			proposed.BaseVersion, proposed.BaseDigest, proposed.BaseRoster = 0, nil, nil
+			if claimed := pickRandom(s.random, s.oracle.rosters...); claimed.Neighborhood == proposed.Neighborhood {
+				proposed.BaseVersion, proposed.BaseDigest = uint32(claimed.Version), claimed.ComputeDigest()
+				proposed.BaseRoster = schemetest.Must(claimed.MarshalBinary())
+			}
+		}
+	}
+	if s.hasMissedFile && proposal.Kind == enrollmentpb.RosterProposal_KIND_CHANGE {
+		proposal.Kind = enrollmentpb.RosterProposal_KIND_SUPERSEDE
+		for _, proposed := range proposal.Rosters {
+			proposed.BaseRoster = schemetest.Must(s.findRoster(proposed.NeighborhoodId).MarshalBinary())
 		}
 	}
 	if s.random.IntN(6) == 0 {
@@ -169,8 +186,10 @@ func (s *privacySequence) signAndCheck(proposal *enrollmentpb.RosterProposal) *e
 			s.eventCounts["backfill"]++
 		case r.IsClosing():
 			s.eventCounts["signed closure"]++
-		case previous != nil && previous.Epoch == r.Epoch && previous.ExpiryInterval < r.ExpiryInterval:
-			s.eventCounts["extension"]++
+		case previous != nil && entry.BaseVersion < uint32(previous.Version):
+			s.eventCounts["superseding epoch"]++
+		case previous != nil && previous.Epoch == r.Epoch:
+			s.eventCounts["amendment"]++
 		}
 		rosters = append(rosters, r)
 		s.Log("signed at", current, describeFile(signed)[index], "until", r.ExpiryInterval)
@@ -181,12 +200,12 @@ func (s *privacySequence) signAndCheck(proposal *enrollmentpb.RosterProposal) *e
 
 func (s *privacySequence) runStep() {
 	if s.prefersAmendments {
-		s.extraLead = pickRandom(s.random, 0, 7*day, 30*day)
+		s.extraLead = pickRandom(s.random, 0, 0, day, day, day, 7*day)
 	} else {
 		s.now = s.now.AddDate(0, 0, pickRandom(s.random, 0, 0, 0, 0, 0, 0, 0, 1, 1, 4, 11, 11, 18, 18, 46))
 		s.extraLead = pickRandom(s.random, 0, 0, 0, 0, 0, day, 7*day, 30*day)
 	}
-	s.options.CancelsScheduled, s.fleet.FetchEpochKeys = s.random.IntN(5) == 0, s.signEpochKeys
+	s.isEarlierRelease, s.fleet.FetchEpochKeys = s.extraLead > day, s.signEpochKeys
 	s.withholdEpochKeys(6)
 	plan, err := s.planRandomChange()
 	if err != nil || len(plan.Proposal.Rosters) == 0 {
@@ -194,8 +213,8 @@ func (s *privacySequence) runStep() {
 		return
 	}
 	s.editProposal(plan.Proposal)
-	if signed := s.signAndCheck(s.getProposal(plan, nil)); signed != nil && s.random.IntN(5) > 0 {
-		s.Log("apply:", s.tryApply(signed))
+	if signed := s.signAndCheck(s.getProposal(plan, nil)); signed != nil {
+		s.hasMissedFile = s.random.IntN(5) == 0 || s.tryApply(signed) != nil || s.hasMissedFile
 	}
 }
 
@@ -231,7 +250,8 @@ func TestRandomProposalsKeepThePrivacyLimits(t *testing.T) {
 	}
 	t.Log(eventCounts)
 	for _, event := range []string{
-		"extension", "backfill", "signed closure", "holders", "closure", "peers", "size", "retired",
+		"superseding epoch", "amendment", "backfill", "signed closure", "holders", "closure", "peers", "size",
+		"retired",
 	} {
 		if eventCounts[event] == 0 && runCount == *privacySeedCount {
 			t.Errorf("no sequence has the event %q", event)

@@ -39,10 +39,15 @@ func TestResetTakesMembersAndLimitsFromTheArchive(t *testing.T) {
 	f := newFixture(t)
 	forged := f.findRoster("large")
 	genuine := *forged
-	forged.Version, forged.Members, forged.Limits.MinIncluded = math.MaxUint16, f.findRoster("small").Members, 12
+	*forged = *f.findRoster("small")
+	forged.Neighborhood, forged.NeighborhoodID = genuine.Neighborhood, genuine.NeighborhoodID
+	forged.Version, forged.Limits.MinIncluded = math.MaxUint16, 12
 	f.fleet.Topology.Neighborhoods[forged.Neighborhood].RosterVersion = math.MaxUint16
-	_, _, err := f.signProposal(f.proposeRotation("large"))
-	f.requireText(err, "run fogsum roster reset")
+	for _, proposal := range []*enrollmentpb.RosterProposal{f.proposeChanges("add,a,large"),
+		f.proposeSupersede("large")} {
+		_, _, err := f.signProposal(proposal)
+		f.requireText(err, "run fogsum roster reset")
+	}
 
 	reset := f.signReset(f.proposeReset("large"))[0]
 	if reset.Version != 2 || reset.Limits != genuine.Limits ||
@@ -71,21 +76,17 @@ func TestResetListsNoExpiredKey(t *testing.T) {
 	}
 }
 
-func TestResetFollowsOrCancelsAScheduledChange(t *testing.T) {
-	t.Parallel()
-	for cancelsScheduled, expectedCount := range map[bool]int{false: 201, true: 200} {
-		t.Run("", func(t *testing.T) {
-			f := newFixture(t)
-			f.extraLead = 10 * day
-			f.applyChanges("add,later,large")
-			joinInterval := f.options.EffectiveInterval
-			f.extraLead, f.options.CancelsScheduled = 0, cancelsScheduled
-			reset := f.signReset(f.proposeReset("large"))[0]
-			if reset.MemberCount != expectedCount || (reset.FirstInterval < joinInterval) != cancelsScheduled {
-				t.Errorf("the reset has %d meters from interval %d, expected %d; the join is at %d",
-					reset.MemberCount, reset.FirstInterval, expectedCount, joinInterval)
-			}
-		})
+func TestResetWaitsOnlyWhereAChangeIsPending(t *testing.T) {
+	f := newFixture(t)
+	f.extraLead = day
+	f.applyChanges("add,later,large")
+	joinInterval := f.options.EffectiveInterval
+	f.extraLead = 0
+	rosters := f.signReset(f.proposeReset())
+	if large, small := rosters[0], rosters[1]; large.MemberCount != 201 || large.FirstInterval != joinInterval ||
+		small.FirstInterval != f.options.EffectiveInterval {
+		t.Errorf("the resets start at the intervals %d and %d, expected %d and %d",
+			large.FirstInterval, small.FirstInterval, joinInterval, f.options.EffectiveInterval)
 	}
 }
 
@@ -103,64 +104,41 @@ func TestResetClosesANeighborhoodThatTheArchiveLacks(t *testing.T) {
 		t.Fatalf("the reset has %d rosters, expected 3, of which the last closes neighborhood 9", len(rosters))
 	}
 	forged = *rosters[2]
+	f.updateTopology()
 	if rosters = f.signReset(f.proposeReset()); len(rosters) != 2 {
 		t.Errorf("the second reset has %d rosters, expected none for the closed neighborhood", len(rosters))
 	}
 }
 
-func TestResetOfOneNeighborhoodCarriesBothSidesOfAMove(t *testing.T) {
-	t.Parallel()
-	for _, id := range []string{"third", "large"} {
-		t.Run(id, func(t *testing.T) {
-			f := newMoveFixture(t)
-			f.requireSignature(f.scheduleLater(f.proposeChanges, "move,third-1,large"))
-			signed, _ := f.requireSignature(f.proposeReset(id))
-			f.applySigned(signed)
-			f.requireOneNeighborhood("third-1", "large")
-		})
-	}
-}
-
 func TestResetCarriesAMissedMoveOnlyWithBothSides(t *testing.T) {
-	t.Parallel()
-	for _, id := range []string{"third", "large"} {
-		t.Run(id, func(t *testing.T) {
-			f := newMoveFixture(t)
-			f.requireSignature(f.proposeChanges("move,third-1,large"))
-			f.now = f.now.Add(2 * day)
-			signed, _ := f.requireSignature(f.proposeReset(id))
-			f.requireText(f.tryApply(signed), "the earliest interval that can change")
-			signed, _ = f.requireSignature(f.proposeReset("third", "large"))
-			f.applySigned(signed)
-			f.requireOneNeighborhood("third-1", "large")
-		})
-	}
-}
-
-func TestResetPostponesBothSidesOfAnUnappliedMove(t *testing.T) {
 	f := newMoveFixture(t)
 	f.requireSignature(f.proposeChanges("move,third-1,large"))
-	f.requireSignature(f.scheduleLater(f.proposeChanges, "retire,large-9"))
-	signed, _ := f.requireSignature(f.proposeReset())
-	f.applySigned(signed)
+	f.now = f.now.Add(2 * day)
+	for _, id := range []string{"third", "large"} {
+		_, _, err := f.signProposal(f.proposeReset(id))
+		f.requireText(err, "name both neighborhoods")
+	}
+	f.applyProposal(f.proposeReset("third", "large"))
 	f.requireOneNeighborhood("third-1", "large")
 }
 
-func TestResetCancelsBothSidesOfAMove(t *testing.T) {
-	t.Parallel()
-	for id, otherID := range map[string]string{"third": "large", "large": "third"} {
-		t.Run(id, func(t *testing.T) {
-			f := newMoveFixture(t)
-			f.applyProposal(f.scheduleLater(f.proposeChanges, "move,third-1,large"))
-			f.options.CancelsScheduled, f.omittedIDs = true, []string{otherID}
-			reset := f.proposeReset(id)
-			_, _, err := f.signProposal(reset)
-			f.requireText(err, "reset both")
-			f.omittedIDs = nil
-			signed, _ := f.requireSignature(reset)
-			f.applySigned(signed)
-			f.requireOneNeighborhood("third-1", "third")
-		})
+func TestResetCarriesAMissedSplit(t *testing.T) {
+	f := newMoveFixture(t)
+	f.requireSignature(f.proposeChanges(repeatRow(6, "move,third-%d,split,,f,s0")...))
+	f.keepQueue()
+	f.now = f.now.Add(2 * day)
+	f.applyProposal(f.proposeReset())
+	f.requireOneNeighborhood("third-1", "split")
+}
+
+func TestResetProposesNoWaitingOperation(t *testing.T) {
+	f := newFixture(t)
+	f.proposeChanges(append(repeatRow(50, "add,new-%d,new,,f,s0"), "retire,large-1")...)
+	f.keepQueue()
+	f.applyProposal(f.proposeReset())
+	f.requireMembers("large", 200)
+	if count := len(f.plannedQueue); count != 2 || f.findRoster("new") != nil {
+		t.Errorf("%d changes are waiting, expected both", count)
 	}
 }
 
@@ -173,19 +151,10 @@ func TestResetAfterAnAppliedMoveChangesOnlyItsNeighborhood(t *testing.T) {
 	}
 }
 
-func TestResetCancelsBothSidesOfAMerge(t *testing.T) {
-	f := newMoveFixture(t)
-	f.applyProposal(f.scheduleLater(f.proposeMerge, "large", "third"))
-	f.options.CancelsScheduled = true
-	f.standingExceptions = append(f.standingExceptions, "holders:large", "peers:third")
-	signed, _ := f.requireSignature(f.proposeReset())
-	f.applySigned(signed)
-	f.requireOneNeighborhood("third-1", "third")
-}
-
 func TestResetIncludesANeighborhoodWithAScheduledClosure(t *testing.T) {
 	f := newMoveFixture(t)
-	f.applyProposal(f.scheduleLater(f.proposeMerge, "large", "third"))
+	f.applyProposal(f.proposeMerge("large", "third"))
+	f.extraLead = 0
 	closure := f.findRoster("third")
 	f.requireSuccess(f.installCertificate(f.requestCertificate(nil), "root-1", "root-2"))
 	signed, _ := f.requireSignature(f.proposeReset())
@@ -193,17 +162,6 @@ func TestResetIncludesANeighborhoodWithAScheduledClosure(t *testing.T) {
 	if reset := f.findRoster("third"); !closure.IsRevokedBy(reset) || reset.FirstInterval != closure.FirstInterval {
 		t.Errorf("the last roster of third is %+v, expected its closure under the new certificate", reset.Header)
 	}
-	f.requireOneNeighborhood("third-1", "large")
-}
-
-func TestResetDelaysNoSingleSideOfAMove(t *testing.T) {
-	f := newMoveFixture(t)
-	move, _ := f.requireSignature(f.proposeChanges("move,third-1,large"))
-	_, _, err := f.signProposal(f.proposeReset("third"))
-	f.requireText(err, "apply that first")
-	f.applySigned(move)
-	signed, _ := f.requireSignature(f.proposeReset("third"))
-	f.applySigned(signed)
 	f.requireOneNeighborhood("third-1", "large")
 }
 
@@ -223,5 +181,5 @@ func TestMissedResetMarksNoKeyOfAMissedEpochAsUsed(t *testing.T) {
 	f := newFixture(t)
 	f.requireSignature(f.proposeRotation("small"))
 	f.requireSignature(f.proposeReset("small"))
-	f.applyProposal(f.proposeRotation("small"))
+	f.requireText(f.applyProposal(f.proposeSupersede("small")), "without an epoch key: 0")
 }

@@ -2,6 +2,7 @@ package authority
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -39,15 +40,15 @@ type Review struct {
 	predatesCenterKeys bool
 	// currentInterval is the open interval by the authority's clock.
 	currentInterval uint32
+	// start is the first interval of a change that waits for no other. maxStart is the last that a notice allows.
+	start, maxStart uint32
 	// logLength identifies the version of the archive that was reviewed.
 	logLength int
 	// changes omits those of changeByNumber that need no roster.
 	changes        []*change
 	changeByNumber map[uint32]*change
-	// getLeavingMeters reads every signed roster, so only a doubtful removal calls it.
-	getLeavingMeters func() map[string]*leavingMeter
-	// getPendingRemovals reads the whole registry at its first call.
-	getPendingRemovals func() map[uint32][]keys.Public
+	// getScheduledRemovals reads the whole registry at its first call.
+	getScheduledRemovals func() map[uint32][]keys.Public
 }
 
 // Review reads and checks the proposal in the file at path. It changes nothing.
@@ -61,10 +62,11 @@ func (a *Authority) Review(path string, decisions Decisions) (*Review, error) {
 	r.IsRepeated = slices.ContainsFunc(a.ProposalDigests, func(digest []byte) bool {
 		return bytes.Equal(digest, r.digest[:])
 	})
-	if r.IsRepeated {
-		return r, nil
+	steps := []func() error{r.checkDeployment}
+	if !r.IsRepeated {
+		steps = append(steps, r.checkRoot, r.readCertificate, r.buildRosters, r.checkCertificate)
 	}
-	if err := runSteps(r.checkDeployment, r.checkRoot, r.pairRosters, r.checkCertificate, r.buildRosters); err != nil {
+	if err := runSteps(steps...); err != nil {
 		return nil, err
 	}
 	return r, nil
@@ -83,15 +85,42 @@ func (r *Review) readProposal(path string) (err error) {
 	if r.fileDigest, err = enrollmentpb.ReadFile(path, r.proposal); err != nil {
 		return err
 	}
-	r.proposal.Rosters = slices.DeleteFunc(r.proposal.Rosters, func(proposed *enrollmentpb.ProposedRoster) bool {
-		return slices.Contains(r.decisions.OmittedIDs, proposed.NeighborhoodId)
-	})
+	if r.proposal.Kind == enrollmentpb.RosterProposal_KIND_UNSPECIFIED {
+		return errors.New("an earlier release has written the proposal; plan it again with this one")
+	}
+	if err := r.omitRosters(); err != nil {
+		return err
+	}
 	if len(r.proposal.Rosters) == 0 {
 		return errors.New("the proposal has no rosters")
 	}
 	// The file's checksum would let another encoding of one proposal redraw its committees.
 	_, r.digest, err = enrollmentpb.Encode(r.proposal)
 	return err
+}
+
+// omitRosters removes the omitted neighborhoods from the proposal. It fails if that would turn a move into a
+// retirement.
+func (r *Review) omitRosters() error {
+	omittedByMeter := map[string]string{}
+	r.proposal.Rosters = slices.DeleteFunc(r.proposal.Rosters, func(proposed *enrollmentpb.ProposedRoster) bool {
+		if !slices.Contains(r.decisions.OmittedIDs, proposed.NeighborhoodId) {
+			return false
+		}
+		for _, meter := range proposed.Joining {
+			omittedByMeter[meter.Id] = proposed.NeighborhoodId
+		}
+		return true
+	})
+	for _, proposed := range r.proposal.Rosters {
+		for _, id := range proposed.LeavingIds {
+			if destination, isMoving := omittedByMeter[id]; isMoving {
+				return fmt.Errorf("meter %.128q moves from %.128q to the omitted neighborhood %q; omit both",
+					id, proposed.NeighborhoodId, destination)
+			}
+		}
+	}
+	return nil
 }
 
 func (r *Review) checkDeployment() (err error) {
@@ -131,43 +160,106 @@ func (r *Review) checkRoot() error {
 	return nil
 }
 
-func (r *Review) addChange(proposed *enrollmentpb.ProposedRoster) *change {
-	schedule := r.authority.signed[proposed.Neighborhood]
-	c := &change{review: r, proposed: proposed, schedule: schedule, previous: schedule.GetLatest()}
-	r.changes, r.changeByNumber[proposed.Neighborhood] = append(r.changes, c), c
-	if proposed.IsReset {
-		c.rebaseReset()
+const certificateRemedy = "see fogsum authority request-certificate"
+
+func (r *Review) readCertificate() (err error) {
+	if r.certificate, err = r.authority.readCertificate(); err == nil && r.certificate.Serial == 0 {
+		return errors.New("this authority has no certificate; " + certificateRemedy)
 	}
-	c.compareWithCenter()
-	return c
+	return err
+}
+
+func (r *Review) checkCertificate() error {
+	var lastExpiry uint32
+	for _, c := range r.changes {
+		for _, next := range c.rosters {
+			lastExpiry = max(lastExpiry, next.ExpiryInterval)
+		}
+	}
+	if err := r.certificate.Verify(r.authority.root, r.deployment.Timing.StartTime(lastExpiry)); err != nil {
+		return fmt.Errorf("%w; %s", err, certificateRemedy)
+	}
+	return nil
+}
+
+// buildRosters runs each stage for every neighborhood before the next stage.
+func (r *Review) buildRosters() error {
+	r.authority.migrate(r.deployment.Timing) // An archive of version 1 lacks the timing.
+	if err := runSteps(r.pairRosters, r.findStart); err != nil {
+		return err
+	}
+	if err := r.processChanges(func(c *change) error {
+		return runSteps(c.compareBase, c.compareMembers, c.chooseStart)
+	}); err != nil {
+		return err
+	}
+	if err := cmp.Or(r.checkDestinations(), r.processLinkedChanges((*change).linkMoves)); err != nil {
+		return err
+	}
+	r.alignMoves()
+	r.changes = slices.DeleteFunc(r.changes, (*change).isRedundant)
+	if err := r.processChanges(func(c *change) error {
+		if c.checkRegistry(); len(c.violations) == 0 {
+			c.chooseRosters()
+			c.selectEpochKeys()
+			c.checkRules()
+			c.planBackfill()
+		}
+		return c.checkReopening()
+	}); err != nil {
+		return err
+	}
+	if err := r.processLinkedChanges((*change).finishBackfill); err != nil {
+		return err
+	}
+	return r.processChanges(func(c *change) error {
+		if c.violatesRule(RuleRegistry) {
+			return nil
+		}
+		c.extendRelistedCommittees()
+		return runSteps(c.addPlaceholderKeys, c.buildRosters)
+	})
 }
 
 // pairRosters pairs each proposed roster with the last signed one.
 func (r *Review) pairRosters() error {
-	r.changeByNumber, r.getLeavingMeters = map[uint32]*change{}, r.indexLeavingMeters()
-	r.getPendingRemovals = sync.OnceValue(r.indexPendingRemovals)
+	r.changeByNumber, r.getScheduledRemovals = map[uint32]*change{}, sync.OnceValue(r.indexScheduledRemovals)
 	isProposed := map[string]bool{}
 	for _, proposed := range r.proposal.Rosters {
-		if r.changeByNumber[proposed.Neighborhood] != nil || isProposed[proposed.NeighborhoodId] {
+		number, schedule := proposed.Neighborhood, r.authority.signed[proposed.Neighborhood]
+		if r.changeByNumber[number] != nil || isProposed[proposed.NeighborhoodId] {
 			return fmt.Errorf("the proposal lists neighborhood %.128q or its number %d twice",
-				proposed.NeighborhoodId, proposed.Neighborhood)
+				proposed.NeighborhoodId, number)
 		}
-		isProposed[proposed.NeighborhoodId] = true
-		r.addChange(proposed)
+		c := &change{
+			review: r, proposed: proposed, schedule: schedule, previous: schedule.GetLatest(),
+			history: r.advanceHistory(number),
+		}
+		r.changes, r.changeByNumber[number], isProposed[proposed.NeighborhoodId] = append(r.changes, c), c, true
 	}
-	r.discardNewNeighborhoods()
-	if err := runSteps(r.linkUnappliedMoves, func() error { return r.processChanges((*change).enqueue) },
-		r.alignMoves); err != nil {
-		return err
+	return nil
+}
+
+// indexScheduledRemovals returns, by neighborhood, the keys whose enrollment ends after maxStart.
+func (r *Review) indexScheduledRemovals() map[uint32][]keys.Public {
+	index := map[uint32][]keys.Public{}
+	for _, meter := range r.authority.Identities {
+		for _, enrollment := range []*enrollmentpb.MeterEnrollment{meter.Current, meter.Former} {
+			if enrollment.GetUntilInterval() > r.maxStart {
+				index[enrollment.Neighborhood] = append(index[enrollment.Neighborhood], keys.Public(meter.Key))
+			}
+		}
 	}
-	r.changes = slices.DeleteFunc(r.changes, (*change).isRedundant)
-	r.linkMoves()
+	return index
+}
+
+func (r *Review) checkDestinations() error {
 	destinations := map[keys.Public]*change{}
 	for _, c := range r.changes {
 		for _, member := range c.joining {
 			if other := destinations[member.Key]; other != nil {
 				return fmt.Errorf("the key of meter %q would be in both neighborhood %q and %q",
-					member.ID, other.spec.NeighborhoodID, c.spec.NeighborhoodID)
+					member.ID, other.proposed.NeighborhoodId, c.proposed.NeighborhoodId)
 			}
 			destinations[member.Key] = c
 		}
@@ -175,58 +267,32 @@ func (r *Review) pairRosters() error {
 	return nil
 }
 
-func (r *Review) checkCertificate() (err error) {
-	const remedy = "see fogsum authority request-certificate"
-	if r.certificate, err = r.authority.readCertificate(); err != nil {
+// processChanges calls process for the changes in parallel. Its error is an enrollmentpb.NeighborhoodErrors.
+func (r *Review) processChanges(process func(*change) error) error {
+	var results sync.Map
+	_ = runInParallel(r.changes, func(c *change) error {
+		results.Store(c, process(c))
+		return nil
+	})
+	return r.processLinkedChanges(func(c *change) error {
+		result, _ := results.Load(c)
+		err, _ := result.(error)
 		return err
-	}
-	if r.certificate.Serial == 0 {
-		return errors.New("this authority has no certificate; " + remedy)
-	}
-	var lastExpiry uint32
+	})
+}
+
+// processLinkedChanges is processChanges in order, for a process that also changes the other sides of moves.
+func (r *Review) processLinkedChanges(process func(*change) error) error {
+	failures := enrollmentpb.NeighborhoodErrors{}
 	for _, c := range r.changes {
-		lastExpiry = max(lastExpiry, c.spec.ExpiryInterval)
+		if err := process(c); err != nil {
+			failures[c.proposed.NeighborhoodId] = err
+		}
 	}
-	if err := r.certificate.Verify(r.authority.root, r.deployment.Timing.StartTime(lastExpiry)); err != nil {
-		return fmt.Errorf("%w; %s", err, remedy)
+	if len(failures) > 0 {
+		return failures
 	}
 	return nil
-}
-
-func (r *Review) buildRosters() error {
-	if err := r.processChanges(func(c *change) error {
-		if c.checkRegistry(); len(c.violations) > 0 {
-			return nil
-		}
-		c.selectEpochKeys()
-		c.checkRules()
-		return c.planGapRosters()
-	}); err != nil {
-		return err
-	}
-	return r.processChanges(func(c *change) (err error) {
-		if c.violatesRule(RuleRegistry) {
-			return nil
-		}
-		if err := c.adoptBackfillKeys(); err != nil {
-			return err
-		}
-		c.extendRelistedCommittees()
-		if c.rosters, err = c.buildRosters(); err != nil {
-			return err
-		}
-		c.next = c.rosters.GetLatest()
-		return nil
-	})
-}
-
-func (r *Review) processChanges(process func(*change) error) error {
-	return runInParallel(r.changes, func(c *change) error {
-		if err := process(c); err != nil {
-			return c.wrapError(err)
-		}
-		return nil
-	})
 }
 
 // listViolations returns the violations that have an exception, and the others.

@@ -23,7 +23,7 @@ func (f *fixture) planRenewal(dayCount int) *enrollment.Plan {
 // applyRenewal signs and applies what the shipped timer proposes.
 func (f *fixture) applyRenewal() {
 	f.Helper()
-	f.extraLead = 2 * day
+	f.extraLead = 46 * time.Hour
 	if proposal := f.planRenewal(int(enrollment.RenewalHorizon / day)).Proposal; len(proposal.Rosters) > 0 {
 		f.applyProposal(proposal)
 	}
@@ -121,7 +121,7 @@ func TestRotationWaitsForNinetyPercentOfTheKeys(t *testing.T) {
 	f.darkIDs = f.darkIDs[:20]
 	proposal := f.planRenewal(40).Proposal
 	withheld := proto.CloneOf(proposal)
-	withheld.Rosters[0].EpochKeys[20] = nil
+	withheld.Rosters[0].UploadedKeys = withheld.Rosters[0].UploadedKeys[1:]
 	if _, _, err := f.signProposal(withheld); !errors.Is(err, roster.ErrTooFewKeys) {
 		t.Errorf("the authority's error is %v, expected ErrTooFewKeys", err)
 	}

@@ -19,7 +19,7 @@ const (
 
 func (c *change) report(rule Rule, format string, arguments ...any) {
 	c.violations = append(c.violations, Violation{
-		Exception{rule, c.spec.NeighborhoodID}, fmt.Sprintf(format, arguments...),
+		Exception{rule, c.proposed.NeighborhoodId}, fmt.Sprintf(format, arguments...),
 	})
 }
 
@@ -53,7 +53,6 @@ func (c *change) checkRegistry() {
 // checkRules checks a change whose members are all registered. No result depends on the next committee.
 func (c *change) checkRules() {
 	c.recordReturnedHolders()
-	c.extendAbandonedCommittees()
 	c.checkJoining(RuleRetired, "that were retired", c.isRetired)
 	c.checkJoining(RuleOverlap, "also in a live roster of another neighborhood", c.isOverlapping)
 	c.reportMembers(RuleOverlap, c.listEarlyArrivals(), "whose move is brought forward into another live roster")
@@ -62,30 +61,19 @@ func (c *change) checkRules() {
 		c.checkClosure()
 		return
 	}
-	if c.epochReason != "" || !c.previous.IsClosing() {
-		c.checkPeers()
-		c.checkSize(c.finalMembers)
-		c.checkHolders(c.finalMembers)
-	} else { // The amendment precedes a closure, which has a rule of its own.
-		c.checkHolders(roster.SubtractMembers(c.schedule.ListMembers(c.previous.FirstInterval-1), c.removed))
-	}
-	if c.isPreceding {
-		for index, members := range c.listScheduledMemberships() {
-			if index == 0 || len(members) > 0 {
-				c.checkInterim(members)
-			}
-		}
-	}
-	if c.epochReason != "" && c.hasTooManyDraws() {
+	c.checkPeers()
+	c.checkSize()
+	c.checkHolders()
+	if c.epoch != nil && c.hasTooManyDraws() {
 		c.report(RuleDraws, "%d committee draws in %d days, expected at most %d",
 			len(c.history.Draws)+1, drawWindow/day, maxDrawCount)
 	}
 }
 
-func (c *change) checkSize(members []roster.Member) {
-	if len(members) < minMeterCount &&
-		(c.previous == nil || c.previous.IsClosing() && !c.isPreceding || len(c.removed) > len(c.added)) {
-		c.report(RuleSize, "%d meters, expected at least %d", len(members), minMeterCount)
+func (c *change) checkSize() {
+	if len(c.members) < minMeterCount &&
+		(c.previous == nil || c.previous.IsClosing() || len(c.removed) > len(c.added)) {
+		c.report(RuleSize, "%d meters, expected at least %d", len(c.members), minMeterCount)
 	}
 }
 
@@ -107,7 +95,7 @@ func (c *change) isRetired(meter *enrollmentpb.MeterIdentity) bool {
 // isLiveElsewhere reports whether superseded rosters of another neighborhood list
 // an ended enrollment for an interval of the proposed roster.
 func (c *change) isLiveElsewhere(enrollment *enrollmentpb.MeterEnrollment) bool {
-	return !c.isLocal(enrollment) && enrollment.GetLiveUntilInterval() > c.spec.FirstInterval
+	return !c.isLocal(enrollment) && enrollment.GetLiveUntilInterval() > c.firstInterval
 }
 
 // isMoving reports whether the meter has been enrolled elsewhere. A cancelled move does not make it new.
@@ -126,45 +114,32 @@ func (c *change) isOverlapping(meter *enrollmentpb.MeterIdentity) bool {
 		return false
 	}
 	until := current.UntilInterval
-	if until == 0 { // Even after its expiry, an extension or a backfill can continue that enrollment.
+	if until == 0 { // Even after its expiry, a backfill can continue that enrollment.
 		source := c.review.changeByNumber[current.Neighborhood]
 		if source == nil || !source.isLeaving[keys.Public(meter.Key)] {
 			return true
 		}
-		until = source.spec.FirstInterval
+		until = source.firstInterval
 	}
-	return until > c.spec.FirstInterval || c.isLiveElsewhere(meter.Former)
+	return until > c.firstInterval || c.isLiveElsewhere(meter.Former)
 }
 
-// listEarlyArrivals returns the meters whose signed move the roster brings forward without its other side, or to a
-// time at which a third neighborhood's rosters are live. An overlap at the signed time has had its exception.
+// listEarlyArrivals returns the meters whose scheduled move the change brings forward without its other side, or to a
+// time at which a third neighborhood enrolls them or has live rosters.
 func (c *change) listEarlyArrivals() (members []roster.Member) {
-	for _, member := range c.spec.Members {
+	for _, member := range c.members {
 		meter := c.getIdentity(member)
-		if !c.isLocal(meter.Current) || meter.Current.FromInterval <= c.firstInterval ||
-			meter.Former.GetUntilInterval() <= c.firstInterval || isCancelled(meter.Former) {
+		if !c.isLocal(meter.Current) || meter.Current.FromInterval <= c.firstInterval || meter.Former == nil {
 			continue
 		}
 		source := c.review.changeByNumber[meter.Former.Neighborhood]
-		overlapUntil := meter.Current.OverlapUntilInterval
-		isOneSided := source == nil || source.firstInterval > c.firstInterval || source.listsKey(member.Key)
-		// Before the meter arrives in its source, the third neighborhood still enrolls it.
-		isNewOverlap := overlapUntil <= meter.Current.FromInterval || c.firstInterval < meter.Former.FromInterval
-		if isOneSided && !c.canPrecedeDiscard(meter.Former) || c.firstInterval < overlapUntil && isNewOverlap {
+		isOneSided := meter.Former.UntilInterval > c.firstInterval &&
+			(source == nil || !source.isLeaving[member.Key] || source.firstInterval > c.firstInterval)
+		if isOneSided || c.firstInterval < max(meter.Current.OverlapUntilInterval, meter.Former.FromInterval) {
 			members = append(members, member)
 		}
 	}
 	return members
-}
-
-// listsKey copies no member, because another goroutine may be setting their epoch keys.
-func (c *change) listsKey(key keys.Public) bool {
-	for slot := range c.spec.Members {
-		if c.spec.Members[slot].Key == key {
-			return true
-		}
-	}
-	return false
 }
 
 // checkPeers compares the roster with every recent membership, so that many small
@@ -172,7 +147,7 @@ func (c *change) listsKey(key keys.Public) bool {
 // must be at least half of those that it had, and of those that it will have.
 func (c *change) checkPeers() {
 	var joinVersions []uint32
-	for _, member := range c.finalMembers {
+	for _, member := range c.members {
 		if meter := c.getIdentity(member); c.isContinuing(meter) {
 			joinVersions = append(joinVersions, meter.Current.JoinVersion)
 		}
@@ -180,7 +155,11 @@ func (c *change) checkPeers() {
 	slices.Sort(joinVersions)
 	for _, membership := range c.history.Memberships {
 		commonCount, _ := slices.BinarySearch(joinVersions, membership.Version+1)
-		if c.reportLostPeers(membership, commonCount, len(c.finalMembers)) {
+		if !hasEnoughCommonPeers(membership, commonCount, len(c.members)) {
+			c.report(RulePeers, "only %d of its %d meters were among the %d of version %d",
+				commonCount, len(c.members), membership.MeterCount, membership.Version)
+			// An exception establishes the new membership, or every later roster would need one too.
+			c.history.Memberships = nil
 			return
 		}
 	}
@@ -193,18 +172,6 @@ func hasEnoughCommonPeers(membership *enrollmentpb.Membership, commonCount, mete
 	missingCount := max(meterCount-floor.CountRequired(meterCount), 0)
 	return 2*(commonCount-1) >= max(formerCount, meterCount)-1 &&
 		commonCount-missingCount >= min(floor.MinIncluded, formerCount)
-}
-
-// reportLostPeers reports a violation and returns true, unless hasEnoughCommonPeers holds.
-func (c *change) reportLostPeers(membership *enrollmentpb.Membership, commonCount, meterCount int) bool {
-	if hasEnoughCommonPeers(membership, commonCount, meterCount) {
-		return false
-	}
-	c.report(RulePeers, "only %d of its %d meters were among the %d of version %d",
-		commonCount, meterCount, membership.MeterCount, membership.Version)
-	// An exception establishes the new membership, or every later roster would need one too.
-	c.history.Memberships = nil
-	return true
 }
 
 // isContinuing reports whether a proposed member has been here without interruption.

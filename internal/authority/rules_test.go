@@ -4,13 +4,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"fogsum.example/fogsum/internal/authority"
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/protocol/identity"
 	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 	"fogsum.example/fogsum/internal/protocol/trust"
 )
 
@@ -68,9 +68,10 @@ func TestMeterThatIsMovedAndThenRemovedIsRetired(t *testing.T) {
 // The enrollment at the destination never begins, so the end of the former one retires the meter.
 func TestMeterThatIsRemovedAsItsMoveTakesEffectIsRetired(t *testing.T) {
 	f := newFixture(t)
-	f.applyExceptionally(f.scheduleLater(f.proposeChanges, "move,large-1,small"), "move:small")
-	f.now = f.now.Add(-3 * time.Hour) // Both proposals then take effect in the same interval.
-	f.applyExceptionally(f.scheduleLater(f.proposeChanges, "retire,large-1"), "size:small")
+	f.extraLead = day
+	f.applyExceptionally(f.proposeChanges("move,large-1,small"), "move:small")
+	f.extraLead = 0 // The removal waits for the move.
+	f.applyExceptionally(f.proposeChanges("retire,large-1"), "size:small")
 	f.now = f.now.Add(400 * day)
 	f.applyProposal(f.proposeRotation())
 	f.requireRefusal(f.proposeChanges("add,large-1,large"), "retired:large", "move:large")
@@ -78,11 +79,12 @@ func TestMeterThatIsRemovedAsItsMoveTakesEffectIsRetired(t *testing.T) {
 
 func TestRetirementCanBeUndoneUntilItTakesEffect(t *testing.T) {
 	f := newFixture(t)
-	_, _, err := f.signProposal(f.proposeChanges("swap,new,,large-1"))
-	f.requireSuccess(err)
-	f.now, f.options.CancelsScheduled = f.now.Add(-3*time.Hour), true
-	f.requireText(f.applyProposal(f.proposeRotation("large")), "without an epoch key: 0")
+	f.extraLead = day
+	f.applyChanges("retire,large-1", "add,new,large")
+	f.extraLead = 0
+	f.applyChanges("add,large-1,large", "retire,new")
 	f.requireMembers("large", 200, "large-1")
+	f.now = f.now.Add(day)
 	f.applyChanges("add,new,large")
 }
 
@@ -92,15 +94,20 @@ func TestOverlap(t *testing.T) {
 	withoutSource := f.proposeChanges("move,large-3,third")
 	withoutSource.Rosters = withoutSource.Rosters[1:]
 	f.requireRefusal(withoutSource, "overlap:third", "move:third")
-	lateSource := f.proposeChanges("move,large-3,third")
-	lateSource.Rosters[0].DelayIntervalCount = 1
-	f.requireRefusal(lateSource, "overlap:third", "move:third")
 
 	f.applyExceptionally(f.proposeChanges("move,large-3,third"), "move:third")
 	// Version 1 of "large" is superseded, and still live.
 	f.requireRefusal(f.proposeChanges("move,large-3,small"), "overlap:small", "move:small")
 	f.now = f.now.Add(roster.MaxEpochLength)
 	f.requireRefusal(f.proposeChanges("move,large-3,small"), "move:small")
+}
+
+func TestMeterJoinsNoNeighborhoodBeforeItLeavesAnother(t *testing.T) {
+	f := newFixture(t)
+	f.extraLead = day
+	f.applyChanges("retire,large-3")
+	f.extraLead = 0
+	f.requireRefusal(f.proposeChanges("add,large-3,small"), "overlap:small", "move:small")
 }
 
 func TestSize(t *testing.T) {
@@ -166,7 +173,7 @@ func TestDrawsCountWhetherAppliedOrNot(t *testing.T) {
 	f := newFixture(t)
 	_, _, err := f.signProposal(f.proposeRotation("large"))
 	f.requireSuccess(err)
-	f.applyProposal(f.proposeRotation("large"))
+	f.applyProposal(f.proposeSupersede("large"))
 	f.now = f.now.Add(29 * day)
 	f.requireRefusal(f.proposeRotation("large"), "draws:large")
 	f.requireText(f.applyChanges(f.listSwaps(1, false)...), "amends")
@@ -176,30 +183,47 @@ func TestDrawsCountWhetherAppliedOrNot(t *testing.T) {
 
 func TestStaleEpochKeys(t *testing.T) {
 	f := newFixture(t)
+	claim := f.proposeSupersede("large")
 	first := f.proposeRotation("large")
 	f.applyProposal(first)
 	replayed := f.proposeRotation("large")
-	replayed.Rosters[0].EpochKeys[7] = first.Rosters[0].EpochKeys[7]
+	replayed.Rosters[0].UploadedKeys[7] = first.Rosters[0].UploadedKeys[7]
 	f.requireRefusal(replayed, "stale-key:large")
 
 	// A claim that the keys' roster was never applied holds for 30 days only.
 	f.now = f.now.Add(30 * day)
-	replayed = f.proposeRotation("large")
-	replayed.Rosters[0].EpochKeys, replayed.Rosters[0].BaseVersion = first.Rosters[0].EpochKeys, 1
+	replayed = f.proposeSupersede("large")
+	replayed.Rosters = claim.Rosters
 	f.requireRefusal(replayed, "stale-key:large")
-	replayed.Rosters[0].EpochKeys, replayed.Rosters[0].BaseVersion = make([][]byte, 200), 0
+	replayed.Rosters[0] = &enrollmentpb.ProposedRoster{NeighborhoodId: "large"}
 	f.requireRefusal(replayed, "stale-key:large")
+}
+
+func TestClaimOfAMissedFileProlongsNoKey(t *testing.T) {
+	f := newFixture(t)
+	claim := f.proposeSupersede("large")
+	f.applyProposal(f.proposeRotation("large"))
+	applied := f.findRoster("large")
+	f.now = f.now.Add(29 * day)
+	replayed := f.proposeSupersede("large")
+	replayed.Rosters = claim.Rosters
+	f.applyProposal(replayed)
+	if next := f.findRoster("large"); !slices.Equal(next.ListEpochKeys(), applied.ListEpochKeys()) ||
+		next.Epoch != applied.Epoch+1 || next.ExpiryInterval != applied.ExpiryInterval {
+		t.Errorf("epoch %d expires at %d, expected the keys of epoch %d until %d",
+			next.Epoch, next.ExpiryInterval, applied.Epoch, applied.ExpiryInterval)
+	}
 }
 
 func TestInvalidEpochKeysCountAsNone(t *testing.T) {
 	f := newFixture(t)
 	proposal, members := f.proposeRotation("large"), f.findRoster("large").Members
-	uploaded := proposal.Rosters[0].EpochKeys
-	uploaded[0] = uploaded[1]
-	uploaded[1] = []byte("malformed")
-	uploaded[2] = f.signEpochKey(f.meterKeys[members[2].Key], 99, 2).Append(nil)
-	uploaded[3] = identity.SignEpochKey(f.meterKeys[members[3].Key], f.fleet.Deployment, 0, 2,
-		schemetest.Must(identity.ParseEpochKey(uploaded[4])).Key, keys.SignatureRandomness{}).Append(nil)
+	uploaded := proposal.Rosters[0].UploadedKeys
+	uploaded[0].SignedKey = uploaded[1].SignedKey
+	uploaded[1].SignedKey = []byte("malformed")
+	uploaded[2].SignedKey = f.signEpochKey(f.meterKeys[members[2].Key], 99, 2).Append(nil)
+	uploaded[3].SignedKey = identity.SignEpochKey(f.meterKeys[members[3].Key], f.fleet.Deployment, 0, 2,
+		schemetest.Must(identity.ParseEpochKey(uploaded[4].SignedKey)).Key, keys.SignatureRandomness{}).Append(nil)
 	f.requireText(f.applyProposal(proposal), "without an epoch key: 5")
 	if committee := f.findRoster("large").Committee; slices.Min(committee) < 5 {
 		t.Errorf("committee %v has a slot without a valid key", committee)

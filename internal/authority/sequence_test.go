@@ -1,7 +1,7 @@
 package authority_test
 
-// Random sequences of moves, splits, merges, cancellations and resets against the center's ledger. Each signed file
-// is applied at a random time, or missed.
+// Random sequences of moves, splits, merges, superseding proposals and resets against the center's ledger. Each signed
+// file is applied at a random time, or missed.
 
 import (
 	"cmp"
@@ -28,9 +28,8 @@ const sequenceMeterCount = 60
 
 type sequence struct {
 	*fixture
-	random    *rand.Rand
-	center    *centertest.Center
-	queuePath string
+	random *rand.Rand
+	center *centertest.Center
 	// replacesCertificates means that each reset is signed under a new certificate.
 	replacesCertificates bool
 	// unappliedFiles may be too late.
@@ -39,7 +38,7 @@ type sequence struct {
 
 func newSequence(t *testing.T, seed uint64) *sequence {
 	s, fleet := &sequence{fixture: newEmptyFixture(t), random: rand.New(rand.NewPCG(seed, 2))}, centertest.NewFleet()
-	s.queuePath, fleet.Deployment.Root = t.TempDir(), s.fleet.Deployment.Root
+	fleet.Deployment.Root = s.fleet.Deployment.Root
 	s.fleet.Deployment, s.center = fleet.Deployment, centertest.NewFleetCenter(keyvaluetest.NewMemoryStore(), fleet)
 	for index, node := range centertest.NewFogNodes(3) {
 		node.Name, node.FailureDomain = fmt.Sprint("s", index), fmt.Sprint("s", index)
@@ -55,7 +54,7 @@ func newSequence(t *testing.T, seed uint64) *sequence {
 
 // signWithExceptions grants each exception but overlap, which allows a meter in two neighborhoods.
 func (s *sequence) signWithExceptions(proposal *enrollmentpb.RosterProposal) (*enrollmentpb.SignedRosters, error) {
-	if s.replacesCertificates && proposal.Rosters[0].IsReset {
+	if s.replacesCertificates && proposal.Kind == enrollmentpb.RosterProposal_KIND_RESET {
 		s.requireSuccess(s.installCertificate(s.requestCertificate(nil), "root-1", "root-2"))
 	}
 	signed, _, err := s.signProposal(proposal)
@@ -131,7 +130,7 @@ func (s *sequence) listNeighborhoodIDs() (ids []string) {
 func (s *sequence) planRandomChange(step int) (*enrollment.Plan, error) {
 	ids := s.listNeighborhoodIDs()
 	s.random.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
-	s.extraLead, s.options.CancelsScheduled = time.Duration(s.random.IntN(4))*9*time.Hour, s.random.IntN(4) == 0
+	s.extraLead = time.Duration(s.random.IntN(4)) * 9 * time.Hour
 	planMoves := func(count int, destination string) (*enrollment.Plan, error) {
 		rows, members := []string{}, s.findRoster(ids[0]).ListRemainingMembers()
 		if target := s.findRoster(destination); len(members) < count || target != nil && target.IsClosing() {
@@ -142,9 +141,10 @@ func (s *sequence) planRandomChange(step int) (*enrollment.Plan, error) {
 		}
 		return s.planChanges(rows...)
 	}
-	kinds := []string{"move", "moves", "split", "merge", "rotate", "renew", "cancel", "reset", "reset all"}
+	kinds := []string{"move", "moves", "split", "merge", "rotate", "renew", "supersede", "supersede", "reset",
+		"reset all"}
 	kind := kinds[s.random.IntN(len(kinds))]
-	s.Log("plan", kind, ids[:2], "cancel scheduled:", s.options.CancelsScheduled)
+	s.Log("plan", kind, ids[:2])
 	switch kind {
 	case "move":
 		return planMoves(1, ids[1])
@@ -161,30 +161,21 @@ func (s *sequence) planRandomChange(step int) (*enrollment.Plan, error) {
 		return enrollment.PlanRotation(s.fleet, ids[:2], s.advanceOptions())
 	case "renew":
 		return enrollment.PlanRenewal(s.fleet, nil, 1<<31, s.advanceOptions())
-	case "cancel":
-		return enrollment.PlanCancellation(s.fleet, ids[:1], s.advanceOptions())
+	case "supersede":
+		return enrollment.PlanSupersede(s.fleet, ids[:s.random.IntN(3)], 1<<31, s.advanceOptions())
 	case "reset":
 		return enrollment.PlanReset(s.fleet, ids[:1], s.advanceOptions())
 	}
 	return enrollment.PlanReset(s.fleet, nil, s.advanceOptions())
 }
 
-// enqueuePlan checks and queues a proposal as the commands do.
+// enqueuePlan keeps the queue of plan as the commands do.
 func (s *sequence) enqueuePlan(plan *enrollment.Plan, err error) (*enrollmentpb.RosterProposal, error) {
 	if err != nil || len(plan.Proposal.Rosters) == 0 {
 		return nil, cmp.Or(err, errors.New("the proposal has no rosters"))
 	}
-	proposal := s.getProposal(plan, nil)
-	if proposal.Rosters[0].IsReset || proposal.Rosters[0].IsRenewal {
-		return proposal, nil
-	}
-	queue := schemetest.Must(enrollment.OpenQueue(s.queuePath, s.fleet.Rosters))
-	defer queue.Close()
-	if _, err := s.newCheck(queue.Proposals...).ReviewProposal(proposal); err != nil {
-		return nil, err
-	}
-	_, digest, err := enrollmentpb.Encode(proposal)
-	return proposal, cmp.Or(err, queue.AddProposal(proposal, digest))
+	defer s.keepQueue()
+	return s.getProposal(plan, nil), nil
 }
 
 func (s *sequence) runStep(step int) {
@@ -204,15 +195,23 @@ func (s *sequence) runStep(step int) {
 	}
 }
 
-// requireRotation checks that, once every file is too late, each open neighborhood can start an epoch.
+// requireRotation checks that, once every file is too late, one proposal repairs the chains, and that each open
+// neighborhood can then start an epoch.
 func (s *sequence) requireRotation() {
-	s.now, s.extraLead, s.options.CancelsScheduled = s.now.Add(46*day), 0, false
-	planEpochs := enrollment.PlanRotation
+	s.now, s.extraLead = s.now.Add(46*day), 0
+	repair := s.proposeSupersede(s.listNeighborhoodIDs()...)
+	for _, proposed := range repair.Rosters { // The authority may have refused a waiting move for overlap.
+		proposed.SetOperation(roster.Operation{})
+	}
 	if s.random.IntN(2) == 0 {
 		s.Log("final reset")
-		planEpochs = enrollment.PlanReset
+		repair = s.proposeReset()
 	}
-	signed, err := s.signWithExceptions(s.getProposal(planEpochs(s.fleet, nil, s.advanceOptions())))
+	signed, err := s.signWithExceptions(repair)
+	s.requireSuccess(err)
+	s.requireSuccess(s.applyFile(signed))
+	s.fleet.Queue = nil
+	signed, err = s.signWithExceptions(s.proposeRotation())
 	s.requireSuccess(err)
 	s.requireSuccess(s.applyFile(signed))
 	for _, id := range s.listNeighborhoodIDs() {
@@ -238,7 +237,7 @@ func runSequences(t *testing.T, replacesCertificates bool) {
 			t.Parallel()
 			s := newSequence(t, seed)
 			s.replacesCertificates = replacesCertificates
-			for step := range 2 + int(seed%12) {
+			for step := range 2 + int(seed%24) {
 				s.runStep(step)
 			}
 			s.requireRotation()

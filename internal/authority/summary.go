@@ -30,23 +30,22 @@ var notes = []struct {
 	{"Neighborhoods that gain a meter, whose other meters must still be at homes", func(c *change) bool {
 		return c.previous != nil && len(c.added) > 0
 	}},
-	{"Neighborhoods that close", func(c *change) bool { return c.isClosing() && !c.isDiscarding }},
-	{"New neighborhoods that were never applied, and are discarded with their moves and joins", func(c *change) bool {
-		return c.isDiscarding
-	}},
-	{"Neighborhoods whose last roster the operator did not apply in time", func(c *change) bool {
-		return c.isAbandoning
-	}},
+	{"Neighborhoods that close", (*change).isClosing},
+	{"Neighborhoods whose last signed roster is superseded", func(c *change) bool { return c.isSuperseding }},
 	{"Neighborhoods without valid epoch keys, which have no total until their next rotation", func(c *change) bool {
 		return c.hasPlaceholderKeys
 	}},
-	{"Neighborhoods whose change takes effect later than proposed", (*change).isPostponed},
+	{"Neighborhoods whose change waits for an earlier one", func(c *change) bool {
+		return !c.isRenewal && c.firstInterval > c.review.start
+	}},
 	{"Neighborhoods with another scheme or other limits", func(c *change) bool {
-		return c.previous != nil && (c.spec.Scheme != c.previous.Scheme || c.spec.Limits != c.previous.Limits)
+		id, limits := c.proposed.ApplySettings(c.previous)
+		return c.previous != nil && (id != c.previous.Scheme || limits != c.previous.Limits)
 	}},
 	{"Neighborhoods in which a meter keeps its ID and gets another key", (*change).hasRekeyedMeter},
 	{"Neighborhoods whose total one dropout withholds", func(c *change) bool {
-		return !c.isClosing() && c.proposed.FormatSizeWarning() != ""
+		_, limits := c.proposed.ApplySettings(c.previous)
+		return !c.isClosing() && limits.CountRequired(len(c.members)) >= len(c.members)
 	}},
 }
 
@@ -77,7 +76,7 @@ func (r *Review) WriteSummary(output io.Writer) {
 		var ids []string
 		for _, c := range r.changes {
 			if note.applies(c) {
-				ids = append(ids, strconv.Quote(c.spec.NeighborhoodID))
+				ids = append(ids, strconv.Quote(c.proposed.NeighborhoodId))
 			}
 		}
 		if count := len(ids); count > 0 {
@@ -96,23 +95,25 @@ func (r *Review) writeCounts(output io.Writer) {
 	var meterCount, addedCount, removedCount, keylessCount, epochCount, amendmentCount int
 	firstInterval, lastInterval := uint32(math.MaxUint32), uint32(0)
 	for _, c := range r.changes {
-		meterCount += len(c.spec.Members)
+		meterCount += len(c.members)
 		addedCount += len(c.added)
 		removedCount += len(c.removed)
 		firstInterval, lastInterval = min(firstInterval, c.firstInterval), max(lastInterval, c.firstInterval)
-		if c.epochReason != "" {
-			epochCount++
-			for _, member := range c.spec.Members {
+		if c.amendment != nil {
+			amendmentCount++
+		}
+		if c.epoch != nil {
+			epochCount, lastInterval = epochCount+1, max(lastInterval, c.epoch.FirstInterval)
+			for _, member := range c.epoch.Members {
 				if !member.HasEpochKey() {
 					keylessCount++
 				}
 			}
-		} else if c.next != nil {
-			amendmentCount++
 		}
 	}
-	fmt.Fprintf(output, "Rosters: %d (amendments: %d, new epochs: %d), taking effect from %s to %s\n", len(r.changes),
-		amendmentCount, epochCount, r.formatInterval(firstInterval), r.formatInterval(lastInterval))
+	fmt.Fprintf(output, "Rosters: %d (amendments: %d, new epochs: %d), taking effect from %s to %s\n",
+		amendmentCount+epochCount, amendmentCount, epochCount, r.formatInterval(firstInterval),
+		r.formatInterval(lastInterval))
 	fmt.Fprintf(output, "Meters: %d (joining: %d, leaving: %d, without an epoch key: %d)\n",
 		meterCount, addedCount, removedCount, keylessCount)
 }

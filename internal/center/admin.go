@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -210,6 +211,9 @@ func (s *adminServer) GetStatus(ctx context.Context, request *rpc.GetStatusReque
 	if err != nil {
 		return nil, s.convertError(err)
 	}
+	response.Findings = slices.DeleteFunc(response.Findings, func(finding *rpc.Finding) bool {
+		return request.FindingKind != "" && finding.Kind != request.FindingKind
+	})
 	response.Node, response.Ready = s.config.Node, s.isReady(raftStatus)
 	response.Term, response.AppliedIndex = raftStatus.Term, raftStatus.Applied
 	if raftStatus.Applied > 0 {

@@ -69,6 +69,7 @@ func newSignCommand() *cobra.Command {
 		if _, err := enrollmentpb.WriteFile(*outputPath, signed); err != nil {
 			return fmt.Errorf("%w; the rosters are archived, so signing the proposal again gives the same ones", err)
 		}
-		return cli.Confirmf(command, nil, "Wrote %s (signed rosters: %d).", *outputPath, len(signed.Rosters))
+		return cli.Confirmf(command, nil, "Wrote %s (signed rosters: %d).%s", *outputPath, len(signed.Rosters),
+			review.DescribeDeadline(signed))
 	})
 }

@@ -6,38 +6,30 @@ import (
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
 
-// maxListedChanges bounds the joins and removals in one row of ListProposals.
+// maxListedChanges bounds the joins and removals in one row of ListWaitingChanges.
 const maxListedChanges = 5
 
-// ListProposals has a row for each roster of proposals, which have the same indexes as ids.
-func (c *Client) ListProposals(ids []string, proposals []*enrollmentpb.RosterProposal) *Table {
-	table := &Table{columns: []string{"proposal", "planned", "from", "neighborhood", "changes"}}
-	for index, proposal := range proposals {
-		for _, proposed := range proposal.Rosters {
-			first, _ := proposal.GetPeriod(proposed)
-			table.addRow(ids[index], c.makeIntervalCell(proposal.PlannedInterval), c.makeIntervalCell(first),
-				proposed.NeighborhoodId, describeChanges(proposed))
-		}
+// ListWaitingChanges has a row for each neighborhood of queue.
+func (c *Client) ListWaitingChanges(queue []*enrollmentpb.WaitingChange) *Table {
+	table := &Table{columns: []string{"neighborhood", "changes"}}
+	for _, waiting := range queue {
+		table.addRow(waiting.Operations.NeighborhoodId, describeOperations(waiting.Operations))
 	}
 	return table
 }
 
-func describeChanges(proposed *enrollmentpb.ProposedRoster) (texts []string) {
-	for _, step := range proposed.ListChanges() {
-		if step.LeavingId != "" {
-			texts = append(texts, "-"+step.LeavingId)
-		}
-		if step.JoiningId != "" {
-			texts = append(texts, "+"+step.JoiningId)
-		}
+func describeOperations(operations *enrollmentpb.ProposedRoster) (texts []string) {
+	if operations.Rotate {
+		texts = append(texts, "rotation")
 	}
-	switch {
-	case len(texts) > maxListedChanges:
+	for _, id := range operations.LeavingIds {
+		texts = append(texts, "-"+id)
+	}
+	for _, meter := range operations.Joining {
+		texts = append(texts, "+"+meter.Id)
+	}
+	if len(texts) > maxListedChanges {
 		return append(texts[:maxListedChanges], fmt.Sprintf("and %d more", len(texts)-maxListedChanges))
-	case proposed.CancelsScheduled:
-		return append(texts, "cancellation")
-	case proposed.Rotate:
-		return append(texts, "rotation")
 	}
 	return texts
 }

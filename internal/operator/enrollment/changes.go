@@ -11,14 +11,16 @@ import (
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/operator/inventory"
 	"fogsum.example/fogsum/internal/protocol/roster"
-	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
-// meterEntry locates a meter. neighborhood is nil once a row has retired it.
+// meterEntry locates a meter. neighborhood is nil once an operation has retired it.
 type meterEntry struct {
 	neighborhood *neighborhood
+	key          keys.Public
 	// rowNumber is the last row that changed the meter, or 0.
 	rowNumber int
+	// isWaiting means that the queue had this result before the file.
+	isWaiting bool
 }
 
 // caseFoldedIDs maps the lower-case form of each known ID to the ID.
@@ -54,19 +56,27 @@ type changePlanner struct {
 // PlanChanges proposes the rosters that result from every row of file. If any
 // row is invalid, the error names it and there is no plan.
 func PlanChanges(fleet *Fleet, file *inventory.ChangeFile, options Options) (*Plan, error) {
-	capacity := len(file.Changes)
-	for _, r := range fleet.Rosters {
-		capacity += r.MemberCount
+	base, err := newPlanner(fleet, options)
+	if err != nil {
+		return nil, err
 	}
 	p := &changePlanner{
-		planner: newPlanner(fleet, options), fogByName: fleet.Topology.MapSubstations(),
+		planner: base, fogByName: fleet.Topology.MapSubstations(),
 		neighborhoodSpellings: caseFoldedIDs{}, feederSpellings: caseFoldedIDs{},
-		meters: make(map[string]meterEntry, capacity), meterByKey: make(map[keys.Public]string, capacity),
+		meters: map[string]meterEntry{}, meterByKey: map[keys.Public]string{},
 	}
 	for _, n := range p.neighborhoods {
-		p.neighborhoodSpellings[strings.ToLower(n.Id)], p.feederSpellings[strings.ToLower(n.Feeder)] = n.Id, n.Feeder
-		for _, member := range n.members {
-			p.meters[member.ID], p.meterByKey[member.Key] = meterEntry{neighborhood: n}, member.ID
+		for id := range n.isLeaving {
+			p.meters[id] = meterEntry{isWaiting: true}
+		}
+	}
+	for _, n := range p.neighborhoods {
+		p.neighborhoodSpellings[strings.ToLower(n.id)] = n.id
+		p.feederSpellings[strings.ToLower(n.waiting.Feeder)] = n.waiting.Feeder
+		for _, member := range n.listMembers() {
+			_, isWaiting := n.joining[member.ID]
+			p.meters[member.ID] = meterEntry{neighborhood: n, key: member.Key, isWaiting: isWaiting}
+			p.meterByKey[member.Key] = member.ID
 		}
 	}
 	for _, status := range fleet.Topology.Neighborhoods {
@@ -101,12 +111,31 @@ func PlanChanges(fleet *Fleet, file *inventory.ChangeFile, options Options) (*Pl
 	return plan, nil
 }
 
+// isRepeated reports whether the queue already has the result of change, whose neighborhood has the ID id.
+func (p *changePlanner) isRepeated(change *inventory.Change, id string) bool {
+	entry, replaced := p.meters[change.Meter], p.meters[change.Replaces]
+	switch {
+	case !entry.isWaiting:
+		return false
+	case entry.neighborhood == nil || change.Action == inventory.ActionRetire:
+		return entry.neighborhood == nil && change.Action == inventory.ActionRetire
+	case change.Action == inventory.ActionSwap:
+		return entry.key == change.Key && replaced.isWaiting &&
+			(change.Replaces == change.Meter || entry.neighborhood.isLeaving[change.Replaces])
+	}
+	return entry.neighborhood.id == id && (change.Action == inventory.ActionMove || entry.key == change.Key)
+}
+
 func (p *changePlanner) applyChange(change *inventory.Change) (err error) {
 	site, member := change.Site.Value(), roster.Member{ID: change.Meter, Key: change.Key}
-	site.Neighborhood = p.resolveName(site.Neighborhood)
+	if site.Neighborhood = p.resolveName(site.Neighborhood); p.isRepeated(change, site.Neighborhood) {
+		return nil
+	}
 	switch change.Action {
 	case inventory.ActionRetire:
-		_, _, err = p.removeMeter(change.Meter, site.Neighborhood, change.RowNumber)
+		if _, site.Neighborhood, err = p.removeMeter(change.Meter, site.Neighborhood, change.RowNumber); err == nil {
+			_, err = p.findOrCreateNeighborhood(site)
+		}
 		return err
 	case inventory.ActionSwap:
 		_, site.Neighborhood, err = p.removeMeter(change.Replaces, site.Neighborhood, change.RowNumber)
@@ -123,9 +152,6 @@ func (p *changePlanner) applyChange(change *inventory.Change) (err error) {
 	if err != nil {
 		return err
 	}
-	if change.Action == inventory.ActionSwap && !destination.isNew {
-		destination.replacedIDs[member.ID] = change.Replaces
-	}
 	return p.addMeter(destination, member, change.RowNumber)
 }
 
@@ -138,16 +164,16 @@ func (p *changePlanner) removeMeter(
 	switch {
 	case n == nil && entry.rowNumber != 0:
 		return member, "", fmt.Errorf("meter %q is already removed by row %d", id, entry.rowNumber)
+	case n == nil && entry.isWaiting:
+		return member, "", fmt.Errorf("meter %q is already removed by a waiting change; see fogsum roster queue", id)
 	case n == nil:
 		return member, "", cmp.Or(p.getAlteredMeters().CheckID("meter", id), fmt.Errorf("meter %q is not enrolled", id))
-	case expectedID != "" && n.Id != expectedID:
-		return member, "", fmt.Errorf("meter %q is in neighborhood %q, not %q", id, n.Id, expectedID)
+	case expectedID != "" && n.id != expectedID:
+		return member, "", fmt.Errorf("meter %q is in neighborhood %q, not %q", id, n.id, expectedID)
 	}
-	index := slices.IndexFunc(n.members, func(candidate roster.Member) bool { return candidate.ID == id })
-	member = n.members[index]
-	n.members, n.isChanged = slices.Delete(n.members, index, index+1), true
-	p.meters[id] = meterEntry{rowNumber: rowNumber}
-	return member, n.Id, nil
+	n.removeMeter(id)
+	n.isRequested, p.meters[id] = true, meterEntry{rowNumber: rowNumber}
+	return roster.Member{ID: id, Key: entry.key}, n.id, nil
 }
 
 func (p *changePlanner) addMeter(n *neighborhood, member roster.Member, rowNumber int) error {
@@ -155,19 +181,21 @@ func (p *changePlanner) addMeter(n *neighborhood, member roster.Member, rowNumbe
 	case entry.neighborhood != nil && entry.rowNumber != 0:
 		return fmt.Errorf("meter %q is also in row %d", member.ID, entry.rowNumber)
 	case entry.neighborhood != nil:
-		return fmt.Errorf("meter %q is already enrolled in neighborhood %q", member.ID, entry.neighborhood.Id)
+		return fmt.Errorf("meter %q is already enrolled in neighborhood %q", member.ID, entry.neighborhood.id)
 	}
 	if owner, ok := p.meterByKey[member.Key]; ok && owner != member.ID {
 		return fmt.Errorf("meter %q has the public_key of meter %q", member.ID, owner)
 	}
-	n.members, n.isChanged = append(n.members, member), true
-	p.meters[member.ID], p.meterByKey[member.Key] = meterEntry{n, rowNumber}, member.ID
+	p.joinMeter(n, member)
+	n.isRequested, p.meterByKey[member.Key] = true, member.ID
+	p.meters[member.ID] = meterEntry{neighborhood: n, key: member.Key, rowNumber: rowNumber}
 	return nil
 }
 
+// findOrCreateNeighborhood fails if site contradicts a neighborhood that exists.
 func (p *changePlanner) findOrCreateNeighborhood(site inventory.Site) (*neighborhood, error) {
 	n := p.neighborhoods[site.Neighborhood]
-	primary, hasFogNode := p.fogByName[site.Substation]
+	_, hasFogNode := p.fogByName[site.Substation]
 	switch {
 	case n == nil && (site.Feeder == "" || site.Substation == ""):
 		return nil, fmt.Errorf("neighborhood %q does not exist; to create it, give its feeder and substation",
@@ -180,16 +208,19 @@ func (p *changePlanner) findOrCreateNeighborhood(site inventory.Site) (*neighbor
 			p.feederSpellings.addID("feeder", site.Feeder, p.alteredFeeders)); err != nil {
 			return nil, err
 		}
-		n = &neighborhood{isNew: true, Neighborhood: &rpc.Neighborhood{
-			Number: p.nextNumber, Id: site.Neighborhood, Feeder: site.Feeder, Replicas: []uint32{primary},
-		}}
-		p.neighborhoods[n.Id] = n
-		p.nextNumber++
-	case site.Feeder != "" && site.Feeder != n.Feeder:
-		return nil, fmt.Errorf("neighborhood %q is on feeder %q, not %q", n.Id, n.Feeder, site.Feeder)
-	case n.isNew && site.Substation != "" && primary != n.Replicas[0]:
+		n = p.addNeighborhood(site.Neighborhood, p.nextNumber)
+		n.waiting.Feeder, n.waiting.Substation = site.Feeder, site.Substation
+		n.waiting.ReplicaCount = uint32(p.ReplicaCount)
+		p.applySettings(n)
+	case site.Feeder != "" && site.Feeder != n.waiting.Feeder:
+		return nil, fmt.Errorf("neighborhood %q is on feeder %q, not %q", n.id, n.waiting.Feeder, site.Feeder)
+	case site.Substation == "" || site.Substation == n.waiting.Substation || n.waiting.Substation == "":
+	case n.isNew:
 		return nil, fmt.Errorf("neighborhood %q has substation %q here, and another in an earlier row",
-			n.Id, site.Substation)
+			n.id, site.Substation)
+	default:
+		return nil, fmt.Errorf("neighborhood %q is at substation %q, not %q", n.id, n.waiting.Substation,
+			site.Substation)
 	}
 	return n, nil
 }

@@ -4,28 +4,34 @@ import "fmt"
 
 // PlanClosure proposes to close the named neighborhoods. Their meters move to the
 // neighborhood destinationName, or are retired if that is "".
-func PlanClosure(fleet *Fleet, names []string, destinationName string, options Options) (plan *Plan, err error) {
-	p, destination := newPlanner(fleet, options), &neighborhood{}
+func PlanClosure(fleet *Fleet, names []string, destinationName string, options Options) (*Plan, error) {
+	p, err := newPlanner(fleet, options)
+	if err != nil {
+		return nil, err
+	}
+	var destination *neighborhood
 	if destinationName != "" {
 		if destination, err = p.findEnrolled(destinationName); err != nil {
 			return nil, err
 		}
+		destination.isRequested = true
 	}
 	for _, name := range names {
 		n, err := p.findEnrolled(name)
 		switch {
 		case err != nil:
 			return nil, err
-		case n == destination || n.isChanged:
-			return nil, fmt.Errorf("neighborhood %q is named twice", n.Id)
-		case len(n.members) == 0 && n.nextChange == 0:
+		case n.isRequested:
+			return nil, fmt.Errorf("neighborhood %q is named twice", n.id)
+		case n.latest.IsClosing() && len(n.joining) == 0:
 			return nil, fmt.Errorf("neighborhood %q is already closed", name)
-		case len(n.members) == 0 && destinationName != "":
-			return nil, fmt.Errorf("neighborhood %q has no meters to merge before %s",
-				name, p.formatInterval(n.nextChange))
 		}
-		destination.members, destination.isChanged = append(destination.members, n.members...), true
-		n.members, n.isChanged = nil, true
+		n.isRequested = true
+		for _, member := range n.listMembers() {
+			if n.removeMeter(member.ID); destination != nil {
+				p.joinMeter(destination, member)
+			}
+		}
 	}
 	return p.buildPlan()
 }

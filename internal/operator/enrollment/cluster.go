@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -32,6 +31,15 @@ func FetchFleet(ctx context.Context, client *admin.Client) (fleet *Fleet, err er
 	return fleet, err
 }
 
+// RefreshQueue returns queue without what the center has applied.
+func RefreshQueue(ctx context.Context, client *admin.Client, queue Queue) (Queue, error) {
+	if len(queue) == 0 {
+		return nil, nil
+	}
+	rosters, err := client.FetchSchedules(ctx, nil)
+	return queue.RemoveApplied(rosters), err
+}
+
 // Apply commits all of signed or none of it, and returns the number of rosters
 // that the center did not hold yet.
 func Apply(ctx context.Context, client *admin.Client, signed *enrollmentpb.SignedRosters) (int, error) {
@@ -48,11 +56,7 @@ func Apply(ctx context.Context, client *admin.Client, signed *enrollmentpb.Signe
 	}
 	if err := client.Apply(ctx, request); err != nil {
 		if leadErr := CheckLead(client.Deployment.Timing, signed.EffectiveInterval, time.Now()); leadErr != nil {
-			return 0, fmt.Errorf("%w\n%w; plan it again, which carries every signed change", err, leadErr)
-		}
-		if entries := signed.Rosters; entries[0].IsReset && !entries[len(entries)-1].IsReset {
-			return 0, fmt.Errorf("%w\nthis reset includes the other side of a signed move; if the center refuses that "+
-				"side, reset both neighborhoods", err)
+			return 0, fmt.Errorf("%w\n%w; run fogsum roster supersede", err, leadErr)
 		}
 		return 0, err
 	}
@@ -69,17 +73,15 @@ type signedRoster struct {
 	isBackfill bool
 }
 
-// isNeedlessBackfill reports whether a center whose latest roster expires at expiryInterval has no gap for r. A
-// reset is signed without knowledge of that roster.
-func (r signedRoster) isNeedlessBackfill(expiryInterval uint32) bool {
-	return r.IsReset && r.isBackfill && r.parsed.FirstInterval < expiryInterval
-}
-
-// postponesClosure reports whether r is a reset that repeats, for a later time, a closure that the center has.
-// Final roll-ups would change, and after a merge the meters would be in both neighborhoods until then.
-func (r signedRoster) postponesClosure(currentVersion, closingInterval uint32) bool {
-	return r.parsed.IsClosing() && closingInterval != 0 && closingInterval < r.parsed.FirstInterval &&
-		r.IsReset && r.PlannedVersion < currentVersion && currentVersion < uint32(r.parsed.Version)
+// isObsolete reports whether r is a backfill without a gap, or postpones a closure. The center can then hold
+// rosters that the authority did not know of: those of a superseded file, or of a stolen key.
+func (r signedRoster) isObsolete(status *rpc.NeighborhoodStatus) bool {
+	if !r.IsReset && status.GetRosterVersion() == r.BaseVersion {
+		return false
+	}
+	closing := status.GetClosingInterval()
+	return r.isBackfill && r.parsed.FirstInterval < status.GetExpiryInterval() ||
+		r.parsed.IsClosing() && closing != 0 && closing < r.parsed.FirstInterval
 }
 
 // checkNeeded reports whether a center whose latest roster has currentVersion lacks r. It fails if r cannot follow.
@@ -154,18 +156,17 @@ func decodeSigned(signed *enrollmentpb.SignedRosters) (rosters []signedRoster, p
 	return rosters, placement, err
 }
 
-// BuildRequest returns what a center with topology lacks of signed. Each file has all rosters since
-// its base version, so one that arrives after a later file adds nothing, and undoes no change of placement.
+// BuildRequest returns what a center with topology lacks of signed. A file that arrives again, or after one that
+// supersedes it, adds nothing, and undoes no change of placement.
 func BuildRequest(topology admin.Topology, signed *enrollmentpb.SignedRosters) (*rpc.ApplyRequest, error) {
 	rosters, placement, err := decodeSigned(signed)
 	if err != nil {
 		return nil, err
 	}
 	request := &rpc.ApplyRequest{}
-	statusByNumber, expiryByNumber := map[uint32]*rpc.NeighborhoodStatus{}, map[uint32]uint32{}
+	statusByNumber := map[uint32]*rpc.NeighborhoodStatus{}
 	for _, status := range topology.Neighborhoods {
 		statusByNumber[status.Neighborhood.Number] = status
-		expiryByNumber[status.Neighborhood.Number] = status.ExpiryInterval
 	}
 	if len(statusByNumber) == 0 {
 		request.FogNodes = placement.FogNodes
@@ -180,16 +181,12 @@ func BuildRequest(topology admin.Topology, signed *enrollmentpb.SignedRosters) (
 			isDiscarded[entry.parsed.Neighborhood] = true
 			continue
 		}
-		if entry.postponesClosure(currentVersion, statusByNumber[entry.parsed.Neighborhood].GetClosingInterval()) {
-			continue
-		}
 		isNeeded, err := entry.checkNeeded(currentVersion)
 		if err != nil {
-			return nil, fmt.Errorf("%w; plan the change again", err)
+			return nil, fmt.Errorf("%w; apply the earlier files first, or run fogsum roster supersede", err)
 		}
-		if number := entry.parsed.Neighborhood; isNeeded && !entry.isNeedlessBackfill(expiryByNumber[number]) {
-			request.Rosters, expiryByNumber[number] = append(request.Rosters, entry.Roster), entry.parsed.ExpiryInterval
-			needed = append(needed, entry)
+		if isNeeded && !entry.isObsolete(statusByNumber[entry.parsed.Neighborhood]) {
+			request.Rosters, needed = append(request.Rosters, entry.Roster), append(needed, entry)
 		}
 	}
 	if err := checkClosures(needed, statusByNumber); err != nil {
@@ -200,12 +197,14 @@ func BuildRequest(topology admin.Topology, signed *enrollmentpb.SignedRosters) (
 			topology.AddNeighborhood(request, placement, n)
 		}
 	}
+	for _, entry := range needed {
+		if number := entry.parsed.Neighborhood; statusByNumber[number] == nil &&
+			!slices.ContainsFunc(request.Neighborhoods, func(n *rpc.Neighborhood) bool { return n.Number == number }) {
+			return nil, fmt.Errorf("the center lacks neighborhood %q, and the file has no site for it; plan its rows "+
+				"again with fogsum roster change, and then run fogsum roster supersede", entry.parsed.NeighborhoodID)
+		}
+	}
 	return request, nil
-}
-
-// ComputeApplyDeadline returns the first instant at which CheckLead fails.
-func ComputeApplyDeadline(timing deployment.Timing, effectiveInterval uint32) time.Time {
-	return timing.CloseTime(effectiveInterval - roster.MinLead)
 }
 
 // CheckLead fails if the center would refuse, at the time now, a change that
@@ -221,12 +220,10 @@ func CheckLead(timing deployment.Timing, effectiveInterval uint32, now time.Time
 // ListThinCommittees returns the IDs of the neighborhoods whose committee the
 // center reports as thin, except where a new one would have the same holders.
 func ListThinCommittees(ctx context.Context, client *admin.Client, fleet *Fleet) (ids []string, err error) {
-	status, err := client.FetchStatus(ctx, math.MaxUint32)
+	findings, err := client.FetchFindings(ctx, "thin_committee")
 	isThin := map[string]bool{}
-	for _, finding := range status.GetFindings() {
-		if finding.Kind == "thin_committee" {
-			isThin[finding.NeighborhoodId] = true
-		}
+	for _, finding := range findings {
+		isThin[finding.NeighborhoodId] = true
 	}
 	for _, r := range fleet.Rosters {
 		if isThin[r.NeighborhoodID] && r.CountRemainingHolders() < r.MemberCount {

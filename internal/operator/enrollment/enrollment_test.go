@@ -15,7 +15,6 @@ import (
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/operator/admin"
-	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
@@ -45,7 +44,7 @@ func TestReadFileRejectsDamageAndOtherTypes(t *testing.T) {
 	requireSuccess(t, err)
 	for index := range content {
 		altered := slices.Clone(content)
-		altered[index] ^= 4 // A lower bit turns the version into another that has the same encoding.
+		altered[index] ^= 8 // A lower bit turns the version into another that has the same encoding.
 		for _, damaged := range [][]byte{altered, content[:index]} {
 			requireSuccess(t, os.WriteFile(path, damaged, 0o600))
 			if _, err := enrollmentpb.ReadFile(path, proposal); err == nil {
@@ -81,13 +80,5 @@ func TestBuildRequestRequiresTheBaseVersion(t *testing.T) {
 			t.Errorf("at version %d the request is %v with error %v, expected %+v and no placement",
 				version, request, err, expected)
 		}
-	}
-}
-
-func TestApplyDeadlineMatchesCheckLead(t *testing.T) {
-	timing := deployment.DefaultTiming()
-	deadline := ComputeApplyDeadline(timing, 100)
-	if CheckLead(timing, 100, deadline.Add(-time.Second)) != nil || CheckLead(timing, 100, deadline) == nil {
-		t.Errorf("CheckLead does not start to fail at %s", deadline)
 	}
 }

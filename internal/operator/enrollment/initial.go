@@ -8,15 +8,17 @@ import (
 	"fogsum.example/fogsum/internal/operator/provision"
 	"fogsum.example/fogsum/internal/platform/atomicfile"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
 
 // InitialProposalName is the proposal's file name in a new deployment directory.
 const InitialProposalName = "initial.proposal"
 
 // CreateDeployment writes a deployment directory that also holds the proposal
-// of the first rosters, if check accepts it. After an error, path is unchanged.
+// of the first rosters, unless review fails. After an error, path is unchanged.
 func CreateDeployment(
-	path string, spec provision.Spec, meters *inventory.ChangeFile, options Options, check func(*Plan) error,
+	path string, spec provision.Spec, meters *inventory.ChangeFile, options Options,
+	review func(*enrollmentpb.RosterProposal) ([]string, error),
 ) (plan *Plan, err error) {
 	err = atomicfile.CreateDirectory(path, func(temporaryPath string) error {
 		directory, err := provision.Create(temporaryPath, spec)
@@ -27,14 +29,11 @@ func CreateDeployment(
 		if err != nil {
 			return err
 		}
-		fleet := &Fleet{Deployment: directory.Deployment}
+		fleet := &Fleet{Deployment: directory.Deployment, ReviewProposal: review}
 		for _, definition := range definitions {
 			fleet.Topology.FogNodes = append(fleet.Topology.FogNodes, &rpc.FogNodeStatus{Node: definition})
 		}
 		if plan, err = PlanChanges(fleet, meters, options); err != nil {
-			return err
-		}
-		if err := check(plan); err != nil {
 			return err
 		}
 		plan.Placement.FogNodes = definitions

@@ -6,8 +6,11 @@ package enrollment
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -15,7 +18,6 @@ import (
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/operator/admin"
-	"fogsum.example/fogsum/internal/operator/inventory"
 	"fogsum.example/fogsum/internal/platform/yamlfile"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/identity"
@@ -30,22 +32,25 @@ type Fleet struct {
 	Topology   admin.Topology
 	// Rosters holds the roster.Schedule of one neighborhood after another.
 	Rosters []*roster.Roster
+	// Queue may have operations that Rosters has too.
+	Queue Queue
 	// FetchEpochKeys returns the next epoch keys of the meters of some neighborhoods.
 	FetchEpochKeys func(neighborhoods []uint32) (map[keys.Public]identity.EpochKey, error)
+	// ReviewProposal, unless it is nil, predicts the authority's answer.
+	ReviewProposal func(*enrollmentpb.RosterProposal) (warnings []string, err error)
 }
 
 // Options apply to every roster of a proposal.
 type Options struct {
-	// PlannedInterval is the open interval.
+	// These are as in enrollmentpb.RosterProposal.
 	PlannedInterval, EffectiveInterval, ExpiryInterval uint32
+	IsRelative                                         bool
 	// ReplicaCount is the size of a new neighborhood's replica group.
 	ReplicaCount int
-	// Scheme, MinIncluded and MaxMissingPermille replace a roster's own value
+	// Scheme, MinIncluded and MaxMissingPermille replace the value of each rotated or new neighborhood
 	// unless they are nil.
 	Scheme                          *scheme.ID
 	MinIncluded, MaxMissingPermille *int
-	// CancelsScheduled supersedes the changes from EffectiveInterval on, instead of keeping them.
-	CancelsScheduled bool
 }
 
 // Plan is a proposal, and what the operator should know before sending it.
@@ -53,7 +58,9 @@ type Plan struct {
 	Proposal *enrollmentpb.RosterProposal
 	// Placement holds what else the center lacks for the rosters.
 	Placement *rpc.ApplyRequest
-	Warnings  []string
+	// Queue replaces that of the Fleet.
+	Queue    Queue
+	Warnings []string
 	// NewFeeders lists the feeders that no neighborhood has had, and that may be mistyped.
 	NewFeeders []string
 }
@@ -66,205 +73,281 @@ func (p *Plan) WriteFile(path string) (digest enrollmentpb.Digest, err error) {
 	return enrollmentpb.WriteFile(path, p.Proposal)
 }
 
-// neighborhood is the working copy of one neighborhood's membership.
+// neighborhood is the working copy of one neighborhood.
 type neighborhood struct {
-	*rpc.Neighborhood
-	schedule roster.Schedule
-	// previous is the latest roster, or nil.
-	previous *roster.Roster
-	// members are those at the effective interval.
-	members []roster.Member
-	// replacedIDs maps the ID of each meter that a swap adds to the ID that it removes.
-	replacedIDs map[string]string
-	// nextChange is the interval of the next scheduled join or removal, or 0.
-	nextChange uint32
-	// earliestChange and hasIntervals are as in rpc.NeighborhoodStatus.
-	earliestChange uint32
-	hasIntervals   bool
-	// isNew means that the center does not know the neighborhood.
-	isNew, isChanged, isRotated bool
-	// delayIntervalCount is added to the effective and the expiry interval.
-	delayIntervalCount uint32
+	id     string
+	number uint32
+	// isNew means that the center does not know the neighborhood. latest is its latest roster there, or nil.
+	isNew  bool
+	latest *roster.Roster
+	// waiting has the site and the rotation. joining and isLeaving are its operations, by meter ID.
+	waiting   *enrollmentpb.WaitingChange
+	joining   map[string]joiningMeter
+	isLeaving map[string]bool
+	// isRequested means that the command changes it, and so fails if the authority would refuse that.
+	isRequested bool
+	// isNamed adds it to a proposal that supersedes, with or without operations.
+	isNamed         bool
+	renewalInterval uint32
+}
+
+// joiningMeter has the index that keeps a roster's slots in the order of the rows.
+type joiningMeter struct {
+	roster.Member
+	index int
+}
+
+func (n *neighborhood) getOperation() roster.Operation {
+	operation := roster.Operation{Leave: slices.Sorted(maps.Keys(n.isLeaving))}
+	compareIndexes := func(a, b joiningMeter) int { return a.index - b.index }
+	for _, meter := range slices.SortedFunc(maps.Values(n.joining), compareIndexes) {
+		operation.Join = append(operation.Join, meter.Member)
+	}
+	return operation
+}
+
+// listMembers returns the members after the waiting operations.
+func (n *neighborhood) listMembers() []roster.Member {
+	return n.getOperation().ApplyToMembers(n.latest.ListRemainingMembers())
+}
+
+func (n *neighborhood) hasOperations() bool {
+	return len(n.joining)+len(n.isLeaving) > 0 || n.waiting.Operations.Rotate
 }
 
 type planner struct {
 	*Fleet
 	Options
+	kind          enrollmentpb.RosterProposal_Kind
 	neighborhoods map[string]*neighborhood
 	// idByName maps past, present and scheduled names to IDs.
 	idByName   map[string]string
 	nextNumber uint32
+	joinCount  int
 	epochKeys  map[keys.Public]identity.EpochKey
-	// postponesRotations makes a lack of epoch keys a warning instead of an error.
-	postponesRotations bool
-	isRenewal          bool
 }
 
-func newPlanner(fleet *Fleet, options Options) *planner {
+func newPlanner(fleet *Fleet, options Options) (*planner, error) {
 	p := &planner{
-		Fleet: fleet, Options: options, neighborhoods: map[string]*neighborhood{}, idByName: map[string]string{},
+		Fleet: fleet, Options: options, kind: enrollmentpb.RosterProposal_KIND_CHANGE,
+		neighborhoods: map[string]*neighborhood{}, idByName: map[string]string{},
 	}
-	schedules := map[string]roster.Schedule{}
-	for _, r := range fleet.Rosters {
-		schedules[r.NeighborhoodID] = append(schedules[r.NeighborhoodID], r)
-	}
+	schedules := indexSchedules(fleet.Rosters)
 	for _, status := range fleet.Topology.Neighborhoods {
-		id := status.Neighborhood.Id
-		n := &neighborhood{
-			Neighborhood: status.Neighborhood, schedule: schedules[id], previous: schedules[id].GetLatest(),
-			nextChange: schedules[id].FindNextChange(p.getBaseInterval()), earliestChange: status.EarliestChange,
-			hasIntervals: status.HasIntervals, replacedIDs: map[string]string{},
-		}
-		n.members, p.neighborhoods[id], p.nextNumber = p.listBaseMembers(n), n, max(p.nextNumber, n.Number+1)
+		n := p.addNeighborhood(status.Neighborhood.Id, status.Neighborhood.Number)
+		n.isNew, n.latest, n.waiting.Feeder = false, schedules[n.id].GetLatest(), status.Neighborhood.Feeder
 		for _, s := range site.BuildHistory(status.SiteChanges) {
-			p.idByName[s.Name] = id
+			if p.idByName[s.Name] = n.id; s.FirstInterval <= p.PlannedInterval {
+				n.waiting.Substation = s.Substation
+			}
 		}
 	}
-	return p
-}
-
-// getBaseInterval returns the interval whose members the plan starts from.
-func (p *planner) getBaseInterval() uint32 {
-	if p.CancelsScheduled {
-		return p.EffectiveInterval - 1
+	for _, waiting := range fleet.Queue.RemoveApplied(fleet.Rosters) {
+		operation, err := waiting.Operations.ParseOperation()
+		if err != nil {
+			return nil, fmt.Errorf("the queue: %w", err)
+		}
+		n := p.neighborhoods[waiting.Operations.NeighborhoodId]
+		if n == nil {
+			n = p.addNeighborhood(waiting.Operations.NeighborhoodId, p.nextNumber)
+			n.waiting = waiting
+		}
+		n.waiting.Operations, n.waiting.BaseEpoch = waiting.Operations, waiting.BaseEpoch
+		for _, id := range operation.Leave {
+			n.isLeaving[id] = true
+		}
+		for _, member := range operation.Join {
+			p.joinMeter(n, member)
+		}
 	}
-	return p.EffectiveInterval
+	return p, nil
 }
 
-func (p *planner) listBaseMembers(n *neighborhood) []roster.Member {
-	return n.schedule.ListMembers(p.getBaseInterval())
+func (p *planner) addNeighborhood(id string, number uint32) *neighborhood {
+	n := &neighborhood{
+		id: id, number: number, isNew: true, joining: map[string]joiningMeter{}, isLeaving: map[string]bool{},
+		waiting: &enrollmentpb.WaitingChange{Operations: &enrollmentpb.ProposedRoster{}},
+	}
+	p.neighborhoods[id], p.nextNumber = n, max(p.nextNumber, number+1)
+	return n
+}
+
+func (p *planner) joinMeter(n *neighborhood, member roster.Member) {
+	delete(n.isLeaving, member.ID)
+	n.joining[member.ID], p.joinCount = joiningMeter{member, p.joinCount}, p.joinCount+1
+}
+
+func (n *neighborhood) removeMeter(id string) {
+	delete(n.joining, id)
+	n.isLeaving[id] = true
+}
+
+// applySettings gives n the scheme and limits that the options set.
+func (p *planner) applySettings(n *neighborhood) {
+	operations := n.waiting.Operations
+	if p.Scheme != nil {
+		operations.Scheme = new(uint32(*p.Scheme))
+	}
+	if p.MinIncluded != nil {
+		operations.MinIncluded = new(uint32(*p.MinIncluded))
+	}
+	if p.MaxMissingPermille != nil {
+		operations.MaxMissingPermille = new(uint32(*p.MaxMissingPermille))
+	}
 }
 
 func (p *planner) resolveName(name string) (id string) { return cmp.Or(p.idByName[name], name) }
 
 func (p *planner) findEnrolled(name string) (*neighborhood, error) {
 	n := p.neighborhoods[p.resolveName(name)]
-	if n == nil || n.previous == nil {
+	if n == nil || n.latest == nil {
 		return nil, fmt.Errorf("neighborhood %q has no roster", name)
 	}
 	return n, nil
 }
 
-func (p *planner) newPlan() *Plan {
-	proposal := &enrollmentpb.RosterProposal{
-		Deployment: yamlfile.Encode(p.Deployment), EffectiveInterval: p.EffectiveInterval,
-		ExpiryInterval: p.ExpiryInterval, PlannedInterval: p.PlannedInterval,
-	}
-	for _, status := range p.Topology.Neighborhoods {
-		latest := p.neighborhoods[status.Neighborhood.Id].previous
-		if latest != nil && latest.IsClosing() && latest.FirstInterval < p.PlannedInterval+roster.MinLead {
-			proposal.ClosedNeighborhoods = append(proposal.ClosedNeighborhoods, latest.Neighborhood)
-		}
-	}
-	return &Plan{Placement: &rpc.ApplyRequest{}, Proposal: proposal}
+// listNeighborhoods returns those that satisfy isSelected, in order of their numbers.
+func (p *planner) listNeighborhoods(isSelected func(*neighborhood) bool) []*neighborhood {
+	return slices.DeleteFunc(slices.SortedFunc(maps.Values(p.neighborhoods), func(a, b *neighborhood) int {
+		return cmp.Compare(a.number, b.number)
+	}), func(n *neighborhood) bool { return !isSelected(n) })
 }
 
+// buildPlan proposes the waiting operations and the due renewals. It leaves out what the authority would refuse,
+// unless the command has requested that, so that no waiting operation blocks another neighborhood or a renewal.
 func (p *planner) buildPlan() (*Plan, error) {
-	plan := p.newPlan()
-	if p.CancelsScheduled {
-		plan.Warnings = p.cancelScheduled()
-	}
-	selected, err := p.selectProposed(plan)
-	if err != nil {
-		return nil, err
-	}
-	scheduledJoins := p.indexScheduledJoins()
-	var planErrors inventory.ErrorList
-	var unplaced []admin.Unplaced
+	var queue Queue
+	var numbers []uint32
+	selected := p.listNeighborhoods(func(n *neighborhood) bool {
+		return n.hasOperations() || n.isNamed || n.renewalInterval != 0
+	})
 	for _, n := range selected {
-		proposed := p.proposeRoster(n)
-		if err := p.checkSchedule(n, scheduledJoins); err != nil {
-			planErrors.Add(fmt.Errorf("neighborhood %q: %w", n.Id, err))
+		operations := n.waiting.Operations
+		operations.NeighborhoodId, operations.BaseDigest = n.id, n.latest.ComputeDigest()
+		if operations.SetOperation(n.getOperation()); n.hasOperations() {
+			queue = append(queue, n.waiting)
+		}
+		if n.latest != nil {
+			numbers = append(numbers, n.number)
+		}
+	}
+	if len(numbers) > 0 {
+		var err error
+		if p.epochKeys, err = p.FetchEpochKeys(numbers); err != nil {
+			return nil, err
+		}
+	}
+	var omissions []string
+	for isOmitted := map[string]bool{}; ; {
+		plan, err := p.buildProposal(selected, isOmitted)
+		failures, isLocal := errors.AsType[enrollmentpb.NeighborhoodErrors](err)
+		if !isLocal {
+			plan.Queue, plan.Warnings = queue, append(omissions, plan.Warnings...)
+			return plan, err
+		}
+		failedIDs := slices.Sorted(maps.Keys(failures))
+		for _, id := range failedIDs {
+			n, kind := p.neighborhoods[id], "the waiting change"
+			if isOmitted[id] || !n.hasOperations() {
+				n.renewalInterval, n.isNamed, kind = 0, false, "rotation"
+			}
+			omissions = append(omissions, fmt.Sprintf("%s is postponed: neighborhood %q: %v", kind, id, failures[id]))
+		}
+		maps.Copy(isOmitted, queue.findLinked(failedIDs...))
+		// A requested change may wait for a file to be applied, but for nothing else.
+		maps.DeleteFunc(failures, func(_ string, err error) bool { return errors.Is(err, enrollmentpb.ErrNotApplied) })
+		isRefused := queue.findLinked(slices.Collect(maps.Keys(failures))...)
+		if slices.ContainsFunc(selected, func(n *neighborhood) bool { return n.isRequested && isRefused[n.id] }) {
+			return nil, fmt.Errorf("the authority would refuse this proposal: %w", failures)
+		}
+	}
+}
+
+// buildProposal returns a plan also with an error. It has no operations of the neighborhoods in isOmitted.
+func (p *planner) buildProposal(selected []*neighborhood, isOmitted map[string]bool) (*Plan, error) {
+	plan := &Plan{Placement: &rpc.ApplyRequest{}, Proposal: &enrollmentpb.RosterProposal{
+		Kind: p.kind, Deployment: yamlfile.Encode(p.Deployment), PlannedInterval: p.PlannedInterval,
+		EffectiveInterval: p.EffectiveInterval, ExpiryInterval: p.ExpiryInterval, IsRelative: p.IsRelative,
+	}}
+	var unplaced []admin.Unplaced
+	fogByName, failures := p.Topology.MapSubstations(), enrollmentpb.NeighborhoodErrors{}
+	for _, n := range selected {
+		proposed, members := proto.CloneOf(n.waiting.Operations), n.listMembers()
+		if isOmitted[n.id] || p.kind == enrollmentpb.RosterProposal_KIND_RESET {
+			proposed, members = &enrollmentpb.ProposedRoster{}, n.latest.ListRemainingMembers()
+		}
+		if isOmitted[n.id] && n.renewalInterval == 0 && !n.isNamed {
+			continue
+		}
+		if err := p.completeRoster(proposed, n, members); err != nil {
+			failures[n.id] = err
 		}
 		plan.Proposal.Rosters = append(plan.Proposal.Rosters, proposed)
-		if warning := proposed.FormatSizeWarning(); warning != "" && len(n.members) > 0 {
+		if warning := formatSizeWarning(proposed, n, len(members)); warning != "" {
 			plan.Warnings = append(plan.Warnings, warning)
 		}
-		if len(n.members) == 0 {
-			plan.Warnings = append(plan.Warnings, fmt.Sprintf("neighborhood %q closes", n.Id))
-		} else if n.nextChange != 0 && n.previous.IsClosing() {
-			plan.Warnings = append(plan.Warnings, fmt.Sprintf("neighborhood %q closes at %s; add any meter that joins "+
-				"it now to its next neighborhood from then on", n.Id, p.formatInterval(n.previous.FirstInterval)))
-		}
-		if n.isNew {
-			plan.Placement.Neighborhoods = append(plan.Placement.Neighborhoods, n.Neighborhood)
+		if primary, hasFogNode := fogByName[n.waiting.Substation]; n.isNew && hasFogNode {
+			definition := &rpc.Neighborhood{
+				Number: n.number, Id: n.id, Feeder: n.waiting.Feeder, Replicas: []uint32{primary},
+			}
+			plan.Placement.Neighborhoods = append(plan.Placement.Neighborhoods, definition)
 			unplaced = append(unplaced, admin.Unplaced{
-				Neighborhood: n.Neighborhood, MeterCount: len(n.members), ReplicaCount: p.ReplicaCount,
+				Neighborhood: definition, MeterCount: len(n.joining), ReplicaCount: int(n.waiting.ReplicaCount),
 			})
+		} else if n.isNew && len(proposed.Joining) > 0 {
+			failures[n.id] = fmt.Errorf("substation %q has no fog node", n.waiting.Substation)
 		}
 	}
-	if err := planErrors.Join(); err != nil {
-		return nil, err
+	if len(failures) > 0 {
+		return plan, failures
 	}
 	warnings, err := p.Topology.PlaceReplicas(unplaced)
 	p.Topology.AttachDefinitions(plan.Placement)
-	plan.Warnings = append(plan.Warnings, warnings...)
+	if plan.Warnings = append(plan.Warnings, warnings...); err == nil && p.ReviewProposal != nil {
+		warnings, err = p.ReviewProposal(plan.Proposal)
+		plan.Warnings = append(plan.Warnings, warnings...)
+	}
 	return plan, err
 }
 
-func (p *planner) proposeRoster(n *neighborhood) *enrollmentpb.ProposedRoster {
-	header := roster.Header{Scheme: scheme.Default, Limits: roster.DefaultLimits()}
-	if n.previous != nil {
-		header = n.previous.Header
+// completeRoster adds to proposed, whose result is members, what the center has of n.
+func (p *planner) completeRoster(
+	proposed *enrollmentpb.ProposedRoster, n *neighborhood, members []roster.Member,
+) (err error) {
+	proposed.Neighborhood, proposed.NeighborhoodId, proposed.BaseDigest = n.number, n.id, n.latest.ComputeDigest()
+	proposed.RenewalInterval = n.renewalInterval
+	// A backfill needs the keys of the meters that leave too.
+	for _, member := range slices.Concat(members, roster.SubtractMembers(n.latest.ListRemainingMembers(), members)) {
+		if key, isUploaded := p.epochKeys[member.Key]; isUploaded {
+			proposed.UploadedKeys = append(proposed.UploadedKeys,
+				&enrollmentpb.UploadedKey{MeterKey: member.Key[:], SignedKey: key.Append(nil)})
+		}
 	}
-	proposed := &enrollmentpb.ProposedRoster{
-		Neighborhood: n.Number, NeighborhoodId: n.Id, BaseVersion: uint32(header.Version), Rotate: n.isRotated,
-		Scheme:             uint32(*cmp.Or(p.Scheme, &header.Scheme)),
-		MinIncluded:        uint32(*cmp.Or(p.MinIncluded, &header.Limits.MinIncluded)),
-		MaxMissingPermille: uint32(*cmp.Or(p.MaxMissingPermille, &header.Limits.MaxMissingPermille)),
-		DelayIntervalCount: n.delayIntervalCount, CancelsScheduled: p.CancelsScheduled, IsRenewal: p.isRenewal,
-		KeepsScheme: p.Scheme == nil, KeepsLimits: p.MinIncluded == nil && p.MaxMissingPermille == nil,
-		Changes:   p.listChanges(n),
-		EpochKeys: make([][]byte, len(n.members)),
-		MeterIds:  make([]string, 0, len(n.members)),
-		MeterKeys: make([]byte, 0, len(n.members)*keys.Size),
-	}
-	for index, member := range n.members {
-		proposed.EpochKeys[index] = p.encodeEpochKey(member)
-		proposed.MeterIds = append(proposed.MeterIds, member.ID)
-		proposed.MeterKeys = append(proposed.MeterKeys, member.Key[:]...)
-	}
-	return proposed
-}
-
-// encodeEpochKey returns nil if member has uploaded no key.
-func (p *planner) encodeEpochKey(member roster.Member) []byte {
-	if epochKey, ok := p.epochKeys[member.Key]; ok {
-		return epochKey.Append(make([]byte, 0, identity.EpochKeySize))
-	}
-	return nil
-}
-
-// listChanges returns how the members of n differ from those that the center has.
-func (p *planner) listChanges(n *neighborhood) (changes []*enrollmentpb.MeterChange) {
-	if !n.isChanged || n.previous == nil {
+	if n.latest == nil {
 		return nil
 	}
-	base := p.listBaseMembers(n)
-	leaving, isRemaining := roster.SubtractMembers(base, n.members), map[string]bool{}
-	for _, member := range n.previous.ListRemainingMembers() {
-		isRemaining[member.ID] = true
+	if proposed.BaseVersion = uint32(n.latest.Version); p.kind != enrollmentpb.RosterProposal_KIND_CHANGE {
+		proposed.BaseRoster, err = n.latest.MarshalBinary()
 	}
-	for _, member := range roster.SubtractMembers(n.members, base) {
-		change := &enrollmentpb.MeterChange{JoiningId: member.ID}
-		// An ID that gets another key replaces itself, whatever the rows say.
-		replacedIDs := []string{member.ID}
-		// A meter that is scheduled to leave may be gone when a postponed swap takes effect, which is no conflict.
-		if id := n.replacedIDs[member.ID]; isRemaining[id] {
-			replacedIDs = append(replacedIDs, id)
-		}
-		for _, id := range replacedIDs {
-			index := slices.IndexFunc(leaving, func(other roster.Member) bool { return other.ID == id })
-			if index >= 0 && change.LeavingId == "" {
-				change.LeavingId, change.LeavingEpochKey = id, p.encodeEpochKey(leaving[index])
-				leaving = slices.Delete(leaving, index, index+1)
-			}
-		}
-		changes = append(changes, change)
+	return cmp.Or(err, p.checkEpochKeys(proposed, n))
+}
+
+// formatSizeWarning returns a warning if n closes, or is too small to publish a total with one meter missing.
+func formatSizeWarning(proposed *enrollmentpb.ProposedRoster, n *neighborhood, meterCount int) string {
+	_, limits := proposed.ApplySettings(n.latest)
+	switch required := limits.CountRequired(meterCount); {
+	case meterCount == 0 && len(proposed.LeavingIds) > 0:
+		return fmt.Sprintf("neighborhood %q closes", n.id)
+	case meterCount == 0 || required < meterCount:
+		return ""
+	case required > meterCount:
+		return fmt.Sprintf("neighborhood %q has %d meters and a total needs %d: every total will be withheld",
+			n.id, meterCount, required)
 	}
-	for _, member := range leaving {
-		changes = append(changes,
-			&enrollmentpb.MeterChange{LeavingId: member.ID, LeavingEpochKey: p.encodeEpochKey(member)})
-	}
-	return changes
+	return fmt.Sprintf("neighborhood %q has %d meters and a total needs all of them: one dropout withholds it",
+		n.id, meterCount)
+}
+
+func (p *planner) formatInterval(interval uint32) string {
+	return p.Deployment.Timing.StartTime(interval).Format(time.RFC3339)
 }

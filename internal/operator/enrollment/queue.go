@@ -1,195 +1,150 @@
 package enrollment
 
-// The center learns of a change only when it is applied. Until then the planner keeps a copy of
-// its proposal, so that it can check each later one against it.
+// The center learns of an operation only when its file is applied. Until then the planner keeps it, and adds it to
+// each proposal. It never learns whether one was signed, and need not: an operation states a result.
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 
-	"fogsum.example/fogsum/internal/platform/atomicfile"
+	"google.golang.org/protobuf/proto"
+
 	"fogsum.example/fogsum/internal/platform/filelock"
-	"fogsum.example/fogsum/internal/protocol/identity"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
 
-const (
-	queueFileSuffix = ".proposal"
-	// proposalIDLength is the number of hexadecimal digits of a proposal's digest that identify it.
-	proposalIDLength = 12
-)
+const waitingFileName = "waiting"
 
-// Queue is a directory of the proposals that are not applied yet. Close releases its lock.
-type Queue struct {
-	io.Closer
-	path string
-	// IDs and Proposals have the same indexes, oldest first. A proposal lacks its applied rosters.
-	IDs       []string
-	Proposals []*enrollmentpb.RosterProposal
-}
+// Queue has the waiting operations of each neighborhood that has any. Its methods leave it unchanged.
+type Queue []*enrollmentpb.WaitingChange
 
-// OpenQueue reads the directory at path, which it creates if necessary. It deletes what is
-// applied in rosters, the center's current and scheduled ones.
-func OpenQueue(path string, rosters []*roster.Roster) (*Queue, error) {
-	if err := os.MkdirAll(path, 0o700); err != nil {
+// LockQueue creates directory if necessary, and locks it for ReadQueue and WriteFile. A reader alone needs no lock.
+func LockQueue(directory string) (io.Closer, error) {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
-	lock, err := filelock.LockDirectory(path)
-	if err != nil {
-		return nil, err
-	}
-	q := &Queue{Closer: lock, path: path}
-	if err := q.readProposals(rosters); err != nil {
-		return nil, errors.Join(err, q.Close())
-	}
-	return q, nil
+	return filelock.LockDirectory(directory)
 }
 
-func (q *Queue) readProposals(rosters []*roster.Roster) error {
-	entries, err := os.ReadDir(q.path)
-	if err != nil {
-		return err
+// ReadQueue reads the queue in directory, which is empty if that does not exist.
+func ReadQueue(directory string) (Queue, error) {
+	stored := &enrollmentpb.WaitingChanges{}
+	_, err := enrollmentpb.ReadFile(filepath.Join(directory, waitingFileName), stored)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
 	}
-	schedules, proposalByID := map[string]roster.Schedule{}, map[string]*enrollmentpb.RosterProposal{}
-	for _, r := range rosters {
-		schedules[r.NeighborhoodID] = append(schedules[r.NeighborhoodID], r)
-	}
-	for _, entry := range entries {
-		id, isProposal := strings.CutSuffix(entry.Name(), queueFileSuffix)
-		if !isProposal {
-			continue
-		}
-		proposal, err := q.readOutstanding(id, schedules)
-		if err != nil {
-			return err
-		}
-		if len(proposal.Rosters) > 0 {
-			q.IDs, proposalByID[id] = append(q.IDs, id), proposal
-		}
-	}
-	slices.SortStableFunc(q.IDs, func(a, b string) int {
-		return cmp.Compare(proposalByID[a].PlannedInterval, proposalByID[b].PlannedInterval)
-	})
-	for _, id := range q.IDs {
-		q.Proposals = append(q.Proposals, proposalByID[id])
-	}
-	return nil
+	return stored.Changes, err
 }
 
-// readOutstanding also removes the applied rosters from the file, because a later change may undo their effect.
-func (q *Queue) readOutstanding(id string, schedules map[string]roster.Schedule) (*enrollmentpb.RosterProposal, error) {
-	proposal := &enrollmentpb.RosterProposal{}
-	_, err := enrollmentpb.ReadFile(q.getPath(id), proposal)
-	if err != nil {
-		return nil, err
-	}
-	storedCount := len(proposal.Rosters)
-	isStaying := findMetersOfSpentSplits(proposal, schedules)
-	proposal.Rosters = slices.DeleteFunc(proposal.Rosters, func(proposed *enrollmentpb.ProposedRoster) bool {
-		return isApplied(proposal, proposed, schedules[proposed.NeighborhoodId]) ||
-			slices.ContainsFunc(proposed.ListChanges(), func(step *enrollmentpb.MeterChange) bool {
-				return isStaying[step.JoiningId] || isStaying[step.LeavingId]
-			})
-	})
-	if len(proposal.Rosters) == 0 {
-		err = os.Remove(q.getPath(id))
-	} else if len(proposal.Rosters) < storedCount {
-		_, err = enrollmentpb.WriteFile(q.getPath(id), proposal)
-	}
-	return proposal, err
-}
-
-// findMetersOfSpentSplits returns the IDs of the meters that proposal moves into a neighborhood that it can no longer
-// create, because later epochs of their sources have spent too many of their keys. A cancellation is such an epoch.
-func findMetersOfSpentSplits(
-	proposal *enrollmentpb.RosterProposal, schedules map[string]roster.Schedule,
-) map[string]bool {
-	epochByNumber, isStaying := map[uint32]uint16{}, map[string]bool{}
-	for _, schedule := range schedules {
-		epochByNumber[schedule.GetLatest().Neighborhood] = schedule.GetLatest().Epoch
-	}
-	for _, proposed := range proposal.Rosters {
-		if len(schedules[proposed.NeighborhoodId]) > 0 {
-			continue
-		}
-		unspentCount := len(proposed.MeterIds)
-		for _, encoded := range proposed.EpochKeys {
-			if key, err := identity.ParseEpochKey(encoded); err == nil && key.Epoch <= epochByNumber[key.Neighborhood] {
-				unspentCount--
-			}
-		}
-		for _, id := range proposed.MeterIds {
-			isStaying[id] = unspentCount < roster.CountRequiredKeys(len(proposed.MeterIds))
-		}
-	}
-	return isStaying
-}
-
-// isApplied reports whether schedule is newer than proposed, and has its joins, removals and epoch.
-func isApplied(
-	proposal *enrollmentpb.RosterProposal, proposed *enrollmentpb.ProposedRoster, schedule roster.Schedule,
-) bool {
-	latest := schedule.GetLatest()
-	if latest == nil || uint32(latest.Version) <= proposed.BaseVersion {
-		return false
-	}
-	// A postponed rotation cannot be told from another one, so it stays until a later epoch has begun.
-	first, _ := proposal.GetPeriod(proposed)
-	if proposed.Rotate && !latest.IsClosing() && schedule[0].FirstInterval <= proposal.PlannedInterval &&
-		!slices.ContainsFunc(schedule, func(r *roster.Roster) bool { return r.FirstInterval == first }) {
-		return false
-	}
-	keyByID := map[string]string{}
-	for _, member := range latest.ListRemainingMembers() {
-		keyByID[member.ID] = string(member.Key[:])
-	}
-	proposedKeys := roster.ParseKeys(proposed.MeterKeys)
-	isMissing := func(step *enrollmentpb.MeterChange) bool {
-		if index := slices.Index(proposed.MeterIds, step.JoiningId); index >= 0 {
-			return keyByID[step.JoiningId] != string(proposedKeys[index][:])
-		}
-		return keyByID[step.LeavingId] != ""
-	}
-	return latest.IsClosing() || !slices.ContainsFunc(proposed.ListChanges(), isMissing)
-}
-
-func (q *Queue) getPath(id string) string { return filepath.Join(q.path, id+queueFileSuffix) }
-
-// AddProposal records the proposal whose file has digest.
-func (q *Queue) AddProposal(proposal *enrollmentpb.RosterProposal, digest enrollmentpb.Digest) error {
-	_, err := enrollmentpb.WriteFile(q.getPath(fmt.Sprintf("%x", digest)[:proposalIDLength]), proposal)
+// WriteFile stores q in directory.
+func (q Queue) WriteFile(directory string) error {
+	_, err := enrollmentpb.WriteFile(filepath.Join(directory, waitingFileName),
+		&enrollmentpb.WaitingChanges{Changes: q})
 	return err
 }
 
-// CheckNameUnused fails if an outstanding proposal creates a neighborhood with name. The center never
-// releases a name, so after a rename to it, it would refuse that proposal's file.
-func (q *Queue) CheckNameUnused(name string) error {
-	for index, proposal := range q.Proposals {
-		for _, proposed := range proposal.Rosters {
-			if proposed.BaseVersion == 0 && proposed.NeighborhoodId == name {
-				return fmt.Errorf("the outstanding proposal %s creates a neighborhood %q; choose another name",
-					q.IDs[index], name)
+// RemoveApplied returns q without what rosters, the center's current and scheduled ones, have. An operation that
+// undoes an unapplied one has no effect on them, so it waits until its neighborhood gets another roster.
+func (q Queue) RemoveApplied(rosters []*roster.Roster) (remaining Queue) {
+	schedules := indexSchedules(rosters)
+	for _, waiting := range q {
+		waiting = proto.CloneOf(waiting)
+		operations := waiting.Operations
+		latest := schedules[operations.NeighborhoodId].GetLatest()
+		if digest := latest.ComputeDigest(); latest != nil && !slices.Equal(digest, operations.BaseDigest) {
+			removeApplied(waiting, latest)
+			operations.BaseDigest = digest
+		}
+		if len(operations.Joining)+len(operations.LeavingIds) > 0 || operations.Rotate {
+			remaining = append(remaining, waiting)
+		}
+	}
+	return remaining
+}
+
+func removeApplied(waiting *enrollmentpb.WaitingChange, latest *roster.Roster) {
+	operations, members := waiting.Operations, roster.IndexByID(latest.ListRemainingMembers())
+	operations.Joining = slices.DeleteFunc(operations.Joining, func(meter *enrollmentpb.ProposedMeter) bool {
+		member := members[meter.Id]
+		return slices.Equal(member.Key[:], meter.Key)
+	})
+	operations.LeavingIds = slices.DeleteFunc(operations.LeavingIds,
+		func(id string) bool { return members[id].ID == "" })
+	// A renewal that is scheduled beyond any notice is no rotation.
+	isScheduled := latest.IntervalLength > 0 &&
+		latest.FirstInterval > latest.IssuedInterval+uint32(enrollmentpb.MaxNotice/latest.IntervalLength)+1
+	if id, limits := operations.ApplySettings(latest); latest.IsClosing() ||
+		uint32(latest.Epoch) > waiting.BaseEpoch && !isScheduled && id == latest.Scheme && limits == latest.Limits {
+		operations.Rotate, operations.Scheme = false, nil
+		operations.MinIncluded, operations.MaxMissingPermille = nil, nil
+	}
+}
+
+// findLinked returns ids, and the ID of each neighborhood that a chain of waiting moves connects with one of them.
+func (q Queue) findLinked(ids ...string) map[string]bool {
+	firstByMeter, linked := map[string]string{}, map[string][]string{}
+	for _, waiting := range q {
+		id, meterIDs := waiting.Operations.NeighborhoodId, slices.Clone(waiting.Operations.LeavingIds)
+		for _, meter := range waiting.Operations.Joining {
+			meterIDs = append(meterIDs, meter.Id)
+		}
+		for _, meterID := range meterIDs {
+			if other, isShared := firstByMeter[meterID]; isShared {
+				linked[id], linked[other] = append(linked[id], other), append(linked[other], id)
 			}
+			firstByMeter[meterID] = id
+		}
+	}
+	isFound := map[string]bool{}
+	for pending := slices.Clone(ids); len(pending) > 0; pending = pending[1:] {
+		if id := pending[0]; !isFound[id] {
+			isFound[id], pending = true, append(pending, linked[id]...)
+		}
+	}
+	return isFound
+}
+
+func (q Queue) findChange(id string) *enrollmentpb.WaitingChange {
+	for _, waiting := range q {
+		if waiting.Operations.NeighborhoodId == id {
+			return waiting
 		}
 	}
 	return nil
 }
 
-// WithdrawProposal forgets the proposal whose ID is digestPrefix, or starts it.
-func (q *Queue) WithdrawProposal(digestPrefix string) error {
-	id := digestPrefix[:min(len(digestPrefix), proposalIDLength)]
-	if !slices.Contains(q.IDs, id) {
-		return fmt.Errorf("no outstanding proposal has the ID %q; see fogsum roster queue", id)
+// CheckNameUnused fails if q creates a neighborhood with name. The center never releases a name, so after a rename to
+// it, it would refuse that neighborhood's file.
+func (q Queue) CheckNameUnused(name string) error {
+	if waiting := q.findChange(name); waiting != nil && len(waiting.Operations.BaseDigest) == 0 {
+		return fmt.Errorf("a waiting change creates a neighborhood %q; choose another name", name)
 	}
-	if err := os.Remove(q.getPath(id)); err != nil {
-		return err
+	return nil
+}
+
+// Withdraw returns q without the operations of the neighborhoods with ids, and of the other sides of their moves.
+func (q Queue) Withdraw(ids []string) (Queue, error) {
+	for _, id := range ids {
+		if q.findChange(id) == nil {
+			return nil, fmt.Errorf("neighborhood %q has no waiting change; see fogsum roster queue", id)
+		}
 	}
-	return atomicfile.SyncDirectory(q.path)
+	isWithdrawn := q.findLinked(ids...)
+	return slices.DeleteFunc(slices.Clone(q), func(waiting *enrollmentpb.WaitingChange) bool {
+		return isWithdrawn[waiting.Operations.NeighborhoodId]
+	}), nil
+}
+
+func indexSchedules(rosters []*roster.Roster) map[string]roster.Schedule {
+	schedules := map[string]roster.Schedule{}
+	for _, r := range rosters {
+		schedules[r.NeighborhoodID] = append(schedules[r.NeighborhoodID], r)
+	}
+	return schedules
 }

@@ -1,7 +1,6 @@
 package enrollment
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -9,6 +8,7 @@ import (
 
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
 
 const (
@@ -25,55 +25,68 @@ const (
 	RenewalHorizon = rotationPeriod + renewalReserve
 )
 
-// PlanRotation proposes a new epoch for each neighborhood in ids. If ids is empty it
-// does so for all, except those in which too few meters have uploaded an epoch key.
-func PlanRotation(fleet *Fleet, ids []string, options Options) (*Plan, error) {
-	p := newPlanner(fleet, options)
-	for _, id := range ids {
-		n, err := p.findEnrolled(id)
+// PlanRotation proposes a new epoch for each of the named neighborhoods. If names is empty it does so for all, and
+// those in which too few meters have uploaded an epoch key wait for a later proposal.
+func PlanRotation(fleet *Fleet, names []string, options Options) (*Plan, error) {
+	p, err := newPlanner(fleet, options)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		n, err := p.findEnrolled(name)
 		if err != nil {
 			return nil, err
 		}
-		if n.isRotated = true; len(n.members) == 0 {
-			return nil, fmt.Errorf("neighborhood %q has no meters at %s", id, p.formatInterval(p.EffectiveInterval))
+		if n.isRequested = true; n.latest.IsClosing() {
+			return nil, fmt.Errorf("neighborhood %q is closed from %s", name, p.formatInterval(n.latest.FirstInterval))
 		}
 	}
-	p.postponesRotations = len(ids) == 0
 	for _, n := range p.neighborhoods {
-		if len(ids) == 0 && n.previous != nil {
-			if n.nextChange != 0 {
-				p.delayRotation(n, n.schedule.FindLastChange(options.EffectiveInterval))
-			}
-			// The latest roster selects the center's signing key, so a scheduled closure is signed again.
-			n.isRotated = len(n.members) > 0 ||
-				n.delayIntervalCount > 0 && n.previous.Center.Serial < p.Deployment.GetCenterKeys().Serial
+		if n.isRequested || len(names) == 0 && p.canRotate(n.latest) {
+			n.waiting.Operations.Rotate, n.waiting.BaseEpoch = true, uint32(n.latest.Epoch)
+			p.applySettings(n)
 		}
 	}
 	return p.buildPlan()
 }
 
-// PlanRenewal proposes the routine rotations that are scheduled before dueInterval,
+// canRotate also holds for a closure that is not in force and has the center's previous keys, because the latest
+// roster selects the signing key.
+func (p *planner) canRotate(latest *roster.Roster) bool {
+	if latest == nil || !latest.IsClosing() {
+		return latest != nil
+	}
+	return latest.FirstInterval >= p.EffectiveInterval && latest.Center.Serial < p.Deployment.GetCenterKeys().Serial
+}
+
+// PlanRenewal proposes the waiting operations, the routine rotations that are scheduled before dueInterval,
 // and an immediate one for each neighborhood in urgentIDs. It postpones those for
 // which too few meters have uploaded an epoch key.
 func PlanRenewal(fleet *Fleet, urgentIDs []string, dueInterval uint32, options Options) (*Plan, error) {
-	p := newPlanner(fleet, options)
-	p.postponesRotations, p.isRenewal = true, true
-	timing := fleet.Deployment.Timing
-	reserveEnd := options.PlannedInterval + uint32(renewalReserve/timing.Interval)
+	p, err := newPlanner(fleet, options)
+	if err != nil {
+		return nil, err
+	}
+	p.scheduleRenewals(urgentIDs, dueInterval)
+	return p.buildPlan()
+}
+
+func (p *planner) scheduleRenewals(urgentIDs []string, dueInterval uint32) {
+	timing := p.Deployment.Timing
+	reserveEnd := p.PlannedInterval + uint32(renewalReserve/timing.Interval)
 	for id, n := range p.neighborhoods {
-		if n.previous == nil || n.previous.IsClosing() {
+		if n.latest == nil || n.latest.IsClosing() {
 			continue
 		}
-		first := n.schedule.FindLastChange(options.EffectiveInterval)
-		isUrgent := slices.Contains(urgentIDs, id) || n.previous.Format == roster.LegacyFormat
-		if !isUrgent {
-			first = scheduleRotation(timing, &n.previous.Header,
-				max(first, n.previous.FirstInterval+1, min(reserveEnd, n.previous.ExpiryInterval)))
+		first := p.EffectiveInterval
+		if !slices.Contains(urgentIDs, id) && n.latest.Format != roster.LegacyFormat {
+			first = scheduleRotation(timing, &n.latest.Header,
+				max(first, n.latest.FirstInterval+1, min(reserveEnd, n.latest.ExpiryInterval)))
 		}
-		n.isRotated = isUrgent || first <= max(dueInterval, options.EffectiveInterval)
-		p.delayRotation(n, first)
+		if first <= max(dueInterval, p.EffectiveInterval) {
+			n.renewalInterval = first
+		}
 	}
-	return p.buildPlan()
 }
 
 // scheduleRotation returns the first interval, from earliest on, of the epoch after
@@ -93,60 +106,33 @@ func scheduleRotation(timing deployment.Timing, current *roster.Header, earliest
 	return usualEnd + (scheduled-usualEnd)%(latest-usualEnd+1)
 }
 
-// selectProposed returns the neighborhoods that get a roster, in order of their
-// numbers, with the epoch keys of their members.
-func (p *planner) selectProposed(plan *Plan) ([]*neighborhood, error) {
-	var selected []*neighborhood
-	var numbers []uint32
-	for _, n := range p.neighborhoods {
-		if n.isChanged || n.isRotated {
-			selected = append(selected, n)
-			if n.previous != nil {
-				numbers = append(numbers, n.Number)
-			}
-		}
+// checkEpochKeys requires fresh keys for a rotation or renewal, unless it replaces a scheduled epoch and so gets that
+// one's. The authority would also let it share those of the epoch before it. A renewal that only accompanies other
+// operations is left out instead.
+func (p *planner) checkEpochKeys(proposed *enrollmentpb.ProposedRoster, n *neighborhood) error {
+	first := proposed.RenewalInterval
+	if proposed.Rotate {
+		first = p.EffectiveInterval
 	}
-	slices.SortFunc(selected, func(a, b *neighborhood) int { return cmp.Compare(a.Number, b.Number) })
-	if len(numbers) > 0 {
-		var err error
-		if p.epochKeys, err = p.FetchEpochKeys(numbers); err != nil {
-			return nil, err
-		}
-	}
-	var ready []*neighborhood
-	for _, n := range selected {
-		switch err := p.checkEpochKeys(n); {
-		case err == nil:
-			if ready = append(ready, n); n.delayIntervalCount > 0 && !p.isRenewal {
-				plan.Warnings = append(plan.Warnings, fmt.Sprintf("neighborhood %q rotates only with its last "+
-					"scheduled change, at %s; to rotate it earlier, name it and pass --cancel-scheduled",
-					n.Id, p.formatInterval(p.EffectiveInterval+n.delayIntervalCount)))
-			}
-		case p.postponesRotations:
-			plan.Warnings = append(plan.Warnings, "rotation is postponed: "+err.Error())
-		default:
-			return nil, err
-		}
-	}
-	return ready, nil
-}
-
-// checkEpochKeys requires fresh keys for a rotation, unless it replaces a scheduled epoch and
-// so gets that one's. The authority would also let it share those of the epoch before it.
-func (p *planner) checkEpochKeys(n *neighborhood) error {
-	if !n.isRotated || p.CancelsScheduled || n.previous.Format == roster.CurrentFormat &&
-		n.previous.FirstInterval >= p.EffectiveInterval+n.delayIntervalCount {
+	if first == 0 || n.latest.Format == roster.CurrentFormat && n.latest.FirstInterval >= first {
 		return nil
 	}
-	keyCount := 0
-	for _, member := range n.members {
-		if _, ok := p.epochKeys[member.Key]; ok {
+	operation, _ := proposed.ParseOperation()
+	members, keyCount := operation.ApplyToMembers(n.latest.ListRemainingMembers()), 0
+	for _, member := range members {
+		// A joining meter spends its key on an amendment, if one precedes the epoch.
+		_, isJoining := n.joining[member.ID]
+		if _, isUploaded := p.epochKeys[member.Key]; isJoining && proposed.Rotate || !isJoining && isUploaded {
 			keyCount++
 		}
 	}
-	if keyCount >= roster.CountRequiredKeys(len(n.members)) {
+	if keyCount >= roster.CountRequiredKeys(len(members)) {
 		return nil
 	}
-	return fmt.Errorf("neighborhood %q: %w (%d of %d); wait for the others, or retire them",
-		n.Id, roster.ErrTooFewKeys, keyCount, len(n.members))
+	if !proposed.Rotate && (n.isNamed || len(operation.Join)+len(operation.Leave) > 0) {
+		proposed.RenewalInterval = 0
+		return nil
+	}
+	return fmt.Errorf("%w (%d of %d); wait for the others, or retire them", roster.ErrTooFewKeys, keyCount,
+		len(members))
 }

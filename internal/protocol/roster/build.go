@@ -2,6 +2,7 @@ package roster
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -106,12 +107,14 @@ func (r *Roster) Amend(amendment Amendment) (*Roster, error) {
 	next.Version++
 	next.Signature = nil
 	next.ExpiryInterval = cmp.Or(amendment.ExpiryInterval, r.ExpiryInterval)
-	next.Members = slices.Concat(r.Members, enrollMembers(amendment.Add, amendment.Interval))
-	next.MemberCount = len(next.Members)
 	for _, id := range amendment.Remove {
-		if err := next.removeMember(id, amendment.Interval); err != nil {
+		if err := r.checkRemoval(id, amendment.Interval); err != nil {
 			return nil, next.wrapError(err)
 		}
+	}
+	next.Members = Operation{Join: amendment.Add, Leave: amendment.Remove}.Apply(r.Members, amendment.Interval)
+	if next.MemberCount = len(next.Members); next.MemberCount != len(r.Members)+len(amendment.Add) {
+		return nil, next.wrapError(errors.New("duplicate meter ID: a joining meter is already a member"))
 	}
 	if err := next.finalize(); err != nil {
 		return nil, err
@@ -125,7 +128,7 @@ func (r *Roster) Amend(amendment Amendment) (*Roster, error) {
 	return &next, nil
 }
 
-func (r *Roster) removeMember(id string, until uint32) error {
+func (r *Roster) checkRemoval(id string, until uint32) error {
 	slot := slices.IndexFunc(r.Members, func(member Member) bool { return member.ID == id })
 	switch {
 	case slot < 0:
@@ -135,6 +138,5 @@ func (r *Roster) removeMember(id string, until uint32) error {
 	case until == 0:
 		return fmt.Errorf("remove meter %q: the amendment's interval is 0", id)
 	}
-	r.Members[slot].Until = until
 	return nil
 }

@@ -1,6 +1,11 @@
 package roster
 
-import "fogsum.example/fogsum/internal/crypto/keys"
+import (
+	"crypto/sha256"
+	"slices"
+
+	"fogsum.example/fogsum/internal/crypto/keys"
+)
 
 // MinLead is the number of intervals from the open one to the first that a new
 // roster may change. Meters encrypt that far ahead without checking their epoch.
@@ -22,15 +27,26 @@ func (r *Roster) IsBackfillOf(next *Roster) bool {
 		r.Version < next.Version && r.CountChanges() == 0
 }
 
-// ListRemainingMembers returns the members that no amendment has removed.
+// ListRemainingMembers returns the members that no amendment has removed. r may be nil.
 func (r *Roster) ListRemainingMembers() []Member {
-	members := make([]Member, 0, len(r.Members))
-	for _, member := range r.Members {
-		if member.Until == 0 {
-			members = append(members, member)
-		}
+	if r == nil {
+		return nil
 	}
-	return members
+	return SelectRemaining(r.Members)
+}
+
+// SelectRemaining returns the members whose enrollment has no end.
+func SelectRemaining(members []Member) []Member {
+	return slices.DeleteFunc(slices.Clone(members), func(member Member) bool { return member.Until != 0 })
+}
+
+// ComputeDigest identifies a signed roster, without its late keys. It returns nil if r is nil.
+func (r *Roster) ComputeDigest() []byte {
+	if r == nil {
+		return nil
+	}
+	digest := sha256.Sum256(slices.Concat(r.GetSignedHeader().encodeSignedPart(), r.Signature))
+	return digest[:]
 }
 
 // FindLastChange returns the last interval at which the membership changes.
@@ -71,11 +87,4 @@ func SubtractMembers(members, excluded []Member) (difference []Member) {
 		}
 	}
 	return difference
-}
-
-// CanAnyEpochLose reports whether a new epoch of memberCount meters allows removedCount removals,
-// whichever committee it draws.
-func CanAnyEpochLose(memberCount, removedCount int) bool {
-	return removedCount <= (&Header{InitialMemberCount: memberCount}).GetChangeLimit() &&
-		removedCount < ComputeExposureLimit(computeMinCommitteeSize(memberCount))
 }

@@ -101,14 +101,15 @@ func findFirstChange(previous, next *Roster) (uint32, error) {
 			next.MemberCount, previous.MemberCount)
 	}
 	firstChange := uint32(math.MaxUint32)
-	for slot, expected := range previous.Members {
-		if until := next.Members[slot].Until; until != 0 && (expected.Until == 0 || until < expected.Until) {
-			expected.Until = until
+	for slot, member := range previous.Members {
+		expected := []Member{member}
+		if until := next.Members[slot].Until; until != 0 && until != member.Until {
+			expected = Operation{Leave: []string{member.ID}}.Apply(expected, until)
 			firstChange = min(firstChange, until)
 		}
-		if next.Members[slot] != expected {
+		if next.Members[slot] != expected[0] {
 			return 0, fmt.Errorf("slot %d (meter %q) changed within epoch %d, other than by removal",
-				slot, expected.ID, next.Epoch)
+				slot, member.ID, next.Epoch)
 		}
 	}
 	for _, member := range next.Members[previous.MemberCount:] {

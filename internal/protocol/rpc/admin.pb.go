@@ -2119,7 +2119,9 @@ func (*ConfirmBackupResponse) Descriptor() ([]byte, []int) {
 type GetStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The maximum number of findings of each kind. Zero: counts only.
-	FindingLimit  uint32 `protobuf:"varint,1,opt,name=finding_limit,json=findingLimit,proto3" json:"finding_limit,omitempty"`
+	FindingLimit uint32 `protobuf:"varint,1,opt,name=finding_limit,json=findingLimit,proto3" json:"finding_limit,omitempty"`
+	// Unless it is empty, the response has findings of this kind only. Some kinds list every silent meter.
+	FindingKind   string `protobuf:"bytes,80,opt,name=finding_kind,json=findingKind,proto3" json:"finding_kind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2159,6 +2161,13 @@ func (x *GetStatusRequest) GetFindingLimit() uint32 {
 		return x.FindingLimit
 	}
 	return 0
+}
+
+func (x *GetStatusRequest) GetFindingKind() string {
+	if x != nil {
+		return x.FindingKind
+	}
+	return ""
 }
 
 type GetStatusResponse struct {
@@ -3320,9 +3329,10 @@ const file_admin_proto_rawDesc = "" +
 	"\x0eBackupResponse\x12\x14\n" +
 	"\x05chunk\x18\x01 \x01(\fR\x05chunk\"\x16\n" +
 	"\x14ConfirmBackupRequest\"\x17\n" +
-	"\x15ConfirmBackupResponse\"7\n" +
+	"\x15ConfirmBackupResponse\"Z\n" +
 	"\x10GetStatusRequest\x12#\n" +
-	"\rfinding_limit\x18\x01 \x01(\rR\ffindingLimit\"\xa6\v\n" +
+	"\rfinding_limit\x18\x01 \x01(\rR\ffindingLimit\x12!\n" +
+	"\ffinding_kind\x18P \x01(\tR\vfindingKind\"\xa6\v\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1b\n" +
 	"\x06leader\x18\x02 \x01(\rH\x00R\x06leader\x88\x01\x01\x12\x14\n" +

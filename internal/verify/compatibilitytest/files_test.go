@@ -1,9 +1,11 @@
 package compatibilitytest
 
 import (
-	"bytes"
+	"errors"
+	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,6 +17,7 @@ import (
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/operator/provision"
 	"fogsum.example/fogsum/internal/platform/config"
+	"fogsum.example/fogsum/internal/platform/yamlfile"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
@@ -89,17 +92,30 @@ func TestEnrollmentFiles(t *testing.T) {
 	f := openFixture(t)
 	proposal := &enrollmentpb.RosterProposal{}
 	schemetest.Must(enrollmentpb.ReadFile("deployment/initial.proposal", proposal))
-	checkEqual(t, "proposed meters", proposal.Rosters[0].MeterIds, meterIDs)
 	checkEqual(t, "proposed interval", proposal.EffectiveInterval, f.firstInterval)
 	checkEqual(t, "schemes", []scheme.ID{f.rosters[0].Scheme, f.rosters[1].Scheme},
 		[]scheme.ID{scheme.ElGamal, scheme.Paillier})
 
-	a := schemetest.Must(authority.Open("authority", time.Now()))
+	a := schemetest.Must(authority.Open("authority", f.Deployment.Timing.StartTime(f.rosters[1].FirstInterval)))
 	defer a.Close()
 	checkEqual(t, "root", schemetest.Must(trust.LoadRoot("authority/root.yaml")), f.Deployment.Root)
-	signed := schemetest.Must(schemetest.Must(a.Review("rotation.proposal", authority.Decisions{})).Sign())
-	if !bytes.Equal(signed.Rosters[0].Roster, schemetest.Must(f.rosters[1].MarshalBinary())) {
-		t.Error("the authority signed a new roster for its last proposal, expected the archived one")
+	_, err := a.Review("rotation.proposal", authority.Decisions{})
+	if !strings.Contains(fmt.Sprint(err), "plan it again") {
+		t.Errorf("the review of the stored proposal has the error %v, expected a request to plan it again", err)
+	}
+	// The chain continues from the archived roster, and from no other.
+	proposal.Kind, proposal.PlannedInterval = enrollmentpb.RosterProposal_KIND_CHANGE, f.rosters[1].FirstInterval
+	proposal.Deployment, proposal.ExpiryInterval = yamlfile.Encode(f.Deployment), proposal.EffectiveInterval+1
+	for index, expected := range []error{enrollmentpb.ErrNotApplied, nil} {
+		r := f.rosters[index]
+		proposal.Rosters = []*enrollmentpb.ProposedRoster{{
+			Neighborhood: r.Neighborhood, NeighborhoodId: r.NeighborhoodID, BaseVersion: uint32(r.Version),
+			BaseDigest: r.ComputeDigest(),
+		}}
+		check := authority.Check{ArchivePath: "authority/archive", Now: f.Deployment.Timing.StartTime(r.FirstInterval)}
+		if _, err := check.ReviewProposal(proposal); !errors.Is(err, expected) {
+			t.Errorf("a proposal that follows version %d has the error %v, expected %v", r.Version, err, expected)
+		}
 	}
 }
 

@@ -96,8 +96,7 @@ fogsum neighborhood list
 		}
 	}
 	t.checkGridTotals(
-		membershipChange{"urgent.proposal", map[string][]string{"elm": listMeters("elm", 40, 2)}},
-		membershipChange{"cancel.proposal", nil},
+		membershipChange{"undo.proposal", map[string][]string{"elm": listMeters("elm", 40, 2)}},
 		membershipChange{"merge.proposal", map[string][]string{
 			"ash": nil, "oak": append(listMeters("oak", 10), listMeters("ash", 10)...),
 		}},
@@ -110,11 +109,10 @@ func (t *trial) extractGridSetup() string {
 	return setup
 }
 
-func TestScheduledEpochsCanBePrecededAndCancelled(test *testing.T) {
+func TestRenewalCanBeAmendedAndAMergeUndone(test *testing.T) {
 	t := newTrial(test)
 	t.Log(t.runScript(t.extractGridSetup() + string(t.readFile("testdata/scheduled-epochs.sh")) + exportEpilogue))
 	t.checkGridTotals(
 		membershipChange{"swap.proposal", map[string][]string{"elm": listMeters("elm", 41, 7)}},
-		membershipChange{"rotation.proposal", nil}, membershipChange{"cancel.proposal", nil},
-		membershipChange{"merge.proposal", nil})
+		membershipChange{"undo.proposal", nil}, membershipChange{"merge.proposal", nil})
 }

@@ -52,9 +52,17 @@ func TestManual(test *testing.T) {
 	t.runScript("fogsum-trial stop")
 }
 
+// readEffectiveInterval returns the start of a proposal, which depends on the time of its signing. Without a signed
+// file NAME.signed or NAME.proposal.signed beside it, that is the requested one.
 func (t *trial) readEffectiveInterval(proposalName string) uint32 {
+	path, signed := filepath.Join(t.directory, proposalName), &enrollmentpb.SignedRosters{}
+	for _, stem := range []string{path, strings.TrimSuffix(path, ".proposal")} {
+		if _, err := enrollmentpb.ReadFile(stem+".signed", signed); err == nil {
+			return signed.EffectiveInterval
+		}
+	}
 	proposal := &enrollmentpb.RosterProposal{}
-	if _, err := enrollmentpb.ReadFile(filepath.Join(t.directory, proposalName), proposal); err != nil {
+	if _, err := enrollmentpb.ReadFile(path, proposal); err != nil {
 		t.Fatal(err)
 	}
 	return proposal.EffectiveInterval

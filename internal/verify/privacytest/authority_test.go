@@ -30,8 +30,8 @@ type proposer struct {
 	// exceptedRules lists the rules to which the authority grants every exception. For
 	// RuleRegistry, it registers the keys that the operator has invented.
 	exceptedRules []authority.Rule
-	// appliedVersions is what the operator claims, by neighborhood.
-	appliedVersions map[uint32]uint32
+	// signedRosters has the last roster of each neighborhood, which the operator claims to have applied.
+	signedRosters map[uint32]*roster.Roster
 	// expiryInterval is that of the next proposal.
 	expiryInterval uint32
 	// refusal is the first one. After it, nothing more is proposed.
@@ -40,19 +40,24 @@ type proposer struct {
 
 func newProposer(t *testing.T, exceptedRules []authority.Rule) *proposer {
 	p := &proposer{
-		fixture: newFixture(t, scheme.ElGamal), exceptedRules: exceptedRules, appliedVersions: map[uint32]uint32{},
+		fixture: newFixture(t, scheme.ElGamal), exceptedRules: exceptedRules,
+		signedRosters:  map[uint32]*roster.Roster{},
 		expiryInterval: firstInterval + 100,
 	}
 	p.authorityPath = t.TempDir()
 	p.requireNoError(authority.CreateTrial(p.authorityPath, p.deployment.Timing.StartTime(signingInterval)))
 	p.deployment.Root = schemetest.Must(trust.LoadRoot(filepath.Join(p.authorityPath, authority.RootName)))
-	p.openAuthority()
+	p.openAuthority(signingInterval)
 	t.Cleanup(func() { p.requireNoError(p.authority.Close()) })
 	return p
 }
 
-func (p *proposer) openAuthority() {
-	p.authority = schemetest.Must(authority.Open(p.authorityPath, p.deployment.Timing.StartTime(signingInterval)))
+// openAuthority sets the authority's clock to the start of interval.
+func (p *proposer) openAuthority(interval uint32) {
+	if p.authority != nil {
+		p.requireNoError(p.authority.Close())
+	}
+	p.authority = schemetest.Must(authority.Open(p.authorityPath, p.deployment.Timing.StartTime(interval)))
 }
 
 // registerMeters adds registered meters. The operator has the keys of colludingCount of them.
@@ -79,17 +84,21 @@ func (p *proposer) registerIdleMeters(count int) []roster.Member {
 	return members
 }
 
+// makeRoster returns the operation that gives a neighborhood exactly members.
 func (p *proposer) makeRoster(neighborhood uint32, members ...[]roster.Member) *enrollmentpb.ProposedRoster {
+	base, operation := p.signedRosters[neighborhood], roster.Operation{Join: slices.Concat(members...)}
 	proposed := &enrollmentpb.ProposedRoster{
-		Neighborhood: neighborhood, NeighborhoodId: fmt.Sprint("n", neighborhood),
-		BaseVersion: p.appliedVersions[neighborhood],
-		Scheme:      uint32(p.schemeID), MinIncluded: 5, MaxMissingPermille: 100,
+		Neighborhood: neighborhood, NeighborhoodId: fmt.Sprint("n", neighborhood), BaseDigest: base.ComputeDigest(),
+		Scheme: new(uint32(p.schemeID)),
 	}
-	for _, member := range slices.Concat(members...) {
+	for _, member := range base.ListRemainingMembers() {
+		proposed.BaseVersion, operation.Leave = uint32(base.Version), append(operation.Leave, member.ID)
+	}
+	proposed.SetOperation(operation)
+	for _, member := range operation.Join {
 		index := slices.IndexFunc(p.devices, func(d *device) bool { return d.member.ID == member.ID })
-		proposed.MeterIds = append(proposed.MeterIds, member.ID)
-		proposed.MeterKeys = append(proposed.MeterKeys, member.Key[:]...)
-		proposed.EpochKeys = append(proposed.EpochKeys, p.devices[index].uploadedKey)
+		proposed.UploadedKeys = append(proposed.UploadedKeys,
+			&enrollmentpb.UploadedKey{MeterKey: member.Key[:], SignedKey: p.devices[index].uploadedKey})
 	}
 	return proposed
 }
@@ -103,7 +112,7 @@ func (p *proposer) submitProposal(from uint32, rosters ...*enrollmentpb.Proposed
 	path, decisions := filepath.Join(p.t.TempDir(), "proposal"), authority.Decisions{Reason: "test"}
 	schemetest.Must(enrollmentpb.WriteFile(path, &enrollmentpb.RosterProposal{
 		Deployment: yamlfile.Encode(p.deployment), EffectiveInterval: from, ExpiryInterval: p.expiryInterval,
-		Rosters: rosters, PlannedInterval: signingInterval,
+		Rosters: rosters, PlannedInterval: signingInterval, Kind: enrollmentpb.RosterProposal_KIND_SUPERSEDE,
 	}))
 	for _, proposed := range rosters {
 		for _, rule := range p.exceptedRules {
@@ -120,7 +129,9 @@ func (p *proposer) submitProposal(from uint32, rosters ...*enrollmentpb.Proposed
 	var r *roster.Roster
 	for _, entry := range slices.Backward(signed.Rosters) {
 		r = schemetest.Must(roster.Parse(entry.Roster))
-		p.appliedVersions[r.Neighborhood] = uint32(r.Version)
+		if last := p.signedRosters[r.Neighborhood]; last == nil || last.Version < r.Version {
+			p.signedRosters[r.Neighborhood] = r
+		}
 	}
 	e := p.newEpoch(r)
 	for slot := range r.Members {

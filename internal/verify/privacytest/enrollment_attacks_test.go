@@ -152,13 +152,11 @@ func readAmongRemovedPeers(e *epoch) *int64 {
 func replaceEveryPeer(p *proposer) *int64 {
 	homes, first := p.enrollHomes()
 	for batch := range slices.Chunk(homes[1:], 10) {
-		var swaps []*enrollmentpb.MeterChange
-		for index, member := range p.registerMeters(len(batch), 0) {
-			swaps = append(swaps, &enrollmentpb.MeterChange{JoiningId: member.ID, LeavingId: batch[index].ID})
-			batch[index] = member
-		}
+		copy(batch, p.registerMeters(len(batch), 0))
 		proposed := p.makeRoster(homeNeighborhood, homes)
-		if proposed.BaseVersion, proposed.Changes = 1, swaps; p.submitProposal(firstInterval, proposed) == nil {
+		proposed.BaseVersion, proposed.BaseDigest = 1, first.roster.ComputeDigest()
+		proposed.BaseRoster = schemetest.Must(first.roster.MarshalBinary())
+		if p.submitProposal(firstInterval, proposed) == nil {
 			return nil
 		}
 	}

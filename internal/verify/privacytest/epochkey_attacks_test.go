@@ -107,8 +107,9 @@ func presignKeys(hideSlot func(roster.Roster) map[rostersync.Section]*roster.Ros
 				d.colluderKey = s.listSecrets(slot, listValues(d.storage))[0].Key
 			}
 		}
-		next := p.submitProposal(firstInterval, p.makeRoster(homeNeighborhood, homes))
-		return readSum(next, victimOnly), p.getVictim().wh
+		rotation := p.makeRoster(homeNeighborhood, homes)
+		rotation.Rotate = true
+		return readSum(p.submitProposal(firstInterval, rotation), victimOnly), p.getVictim().wh
 	}
 }
 

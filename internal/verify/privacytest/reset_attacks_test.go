@@ -129,6 +129,7 @@ func (c *cluster) startNextEpoch(buildPlan planFunc, first uint32) bool {
 		ExpiryInterval: first + intervalsPerDay,
 	}))
 	schemetest.Must(enrollmentpb.WriteFile(path, plan.Proposal))
+	c.openAuthority(max(signingInterval, first-intervalsPerDay))
 	signed := schemetest.Must(schemetest.Must(c.authority.Review(path, authority.Decisions{})).Sign())
 	if _, err := c.center.CommitChange(schemetest.Must(enrollment.BuildRequest(fleet.Topology, signed))); err != nil {
 		return false

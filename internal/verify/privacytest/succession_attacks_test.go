@@ -225,7 +225,6 @@ func (p *proposer) loadTrialSigner() trust.Signer {
 func (p *proposer) replaceArchive(r *roster.Roster) {
 	schemetest.Must(enrollmentpb.WriteFile(filepath.Join(p.authorityPath, "archive"),
 		&enrollmentpb.AuthorityArchive{Rosters: [][]byte{schemetest.Must(r.MarshalBinary())}}))
-	p.requireNoError(p.authority.Close())
-	p.openAuthority()
-	p.appliedVersions[r.Neighborhood] = uint32(r.Version)
+	p.openAuthority(signingInterval)
+	p.signedRosters[r.Neighborhood] = r
 }

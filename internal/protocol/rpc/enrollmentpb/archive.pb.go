@@ -190,6 +190,8 @@ type MeterEnrollment struct {
 	// The roster version that added the meter.
 	JoinVersion  uint32 `protobuf:"varint,2,opt,name=join_version,json=joinVersion,proto3" json:"join_version,omitempty"`
 	FromInterval uint32 `protobuf:"varint,3,opt,name=from_interval,json=fromInterval,proto3" json:"from_interval,omitempty"`
+	// The first interval of the epoch that the meter joined, or zero if that is unknown.
+	KeyOriginInterval uint32 `protobuf:"varint,7,opt,name=key_origin_interval,json=keyOriginInterval,proto3" json:"key_origin_interval,omitempty"`
 	// The live_until_interval of a third neighborhood, which the meter had left before its former one, or zero.
 	OverlapUntilInterval uint32 `protobuf:"varint,6,opt,name=overlap_until_interval,json=overlapUntilInterval,proto3" json:"overlap_until_interval,omitempty"`
 	// The remaining fields are zero until a roster removes the meter.
@@ -251,6 +253,13 @@ func (x *MeterEnrollment) GetFromInterval() uint32 {
 	return 0
 }
 
+func (x *MeterEnrollment) GetKeyOriginInterval() uint32 {
+	if x != nil {
+		return x.KeyOriginInterval
+	}
+	return 0
+}
+
 func (x *MeterEnrollment) GetOverlapUntilInterval() uint32 {
 	if x != nil {
 		return x.OverlapUntilInterval
@@ -280,20 +289,26 @@ type NeighborhoodHistory struct {
 	Memberships []*Membership `protobuf:"bytes,2,rep,name=memberships,proto3" json:"memberships,omitempty"`
 	// The latest expiry of any signed roster.
 	LiveUntilInterval uint32 `protobuf:"varint,3,opt,name=live_until_interval,json=liveUntilInterval,proto3" json:"live_until_interval,omitempty"`
-	// The epoch keys in the rosters up to this version and epoch count as used.
-	UsedVersion uint32 `protobuf:"varint,4,opt,name=used_version,json=usedVersion,proto3" json:"used_version,omitempty"`
-	UsedEpoch   uint32 `protobuf:"varint,5,opt,name=used_epoch,json=usedEpoch,proto3" json:"used_epoch,omitempty"`
 	// Of each signed epoch, superseded or not, whose secrets may still be in a meter.
 	Committees []*Committee `protobuf:"bytes,6,rep,name=committees,proto3" json:"committees,omitempty"`
-	// The recent signatures that are not abandoned, oldest first.
+	// The last signatures before version 5. Only the migration reads them.
 	Steps []*SigningStep `protobuf:"bytes,7,rep,name=steps,proto3" json:"steps,omitempty"`
 	// The first interval of the first epoch that has had the last epoch's keys, or zero for that epoch's own.
 	KeyOriginInterval uint32 `protobuf:"varint,8,opt,name=key_origin_interval,json=keyOriginInterval,proto3" json:"key_origin_interval,omitempty"`
-	// The base version and the planned interval of the signed proposal that was planned last.
-	CenterVersion  uint32 `protobuf:"varint,9,opt,name=center_version,json=centerVersion,proto3" json:"center_version,omitempty"`
-	CenterInterval uint32 `protobuf:"varint,10,opt,name=center_interval,json=centerInterval,proto3" json:"center_interval,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The remaining fields are new in version 5.
+	// The first interval of each signed epoch that has members. It is 0 for an epoch whose start is unknown, and for
+	// epoch 0, which every history has.
+	EpochStarts map[uint32]uint32 `protobuf:"bytes,11,rep,name=epoch_starts,json=epochStarts,proto3" json:"epoch_starts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The digest of every signed roster.
+	RosterDigests [][]byte `protobuf:"bytes,12,rep,name=roster_digests,json=rosterDigests,proto3" json:"roster_digests,omitempty"`
+	// The last move to or from each other neighborhood, by its number.
+	Moves map[uint32]*Move `protobuf:"bytes,13,rep,name=moves,proto3" json:"moves,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The start and the last version of the last signing that was more than a scheduled renewal.
+	LastChangeInterval uint32   `protobuf:"varint,14,opt,name=last_change_interval,json=lastChangeInterval,proto3" json:"last_change_interval,omitempty"`
+	LastChangeVersion  uint32   `protobuf:"varint,16,opt,name=last_change_version,json=lastChangeVersion,proto3" json:"last_change_version,omitempty"`
+	LastSigning        *Signing `protobuf:"bytes,15,opt,name=last_signing,json=lastSigning,proto3" json:"last_signing,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *NeighborhoodHistory) Reset() {
@@ -347,20 +362,6 @@ func (x *NeighborhoodHistory) GetLiveUntilInterval() uint32 {
 	return 0
 }
 
-func (x *NeighborhoodHistory) GetUsedVersion() uint32 {
-	if x != nil {
-		return x.UsedVersion
-	}
-	return 0
-}
-
-func (x *NeighborhoodHistory) GetUsedEpoch() uint32 {
-	if x != nil {
-		return x.UsedEpoch
-	}
-	return 0
-}
-
 func (x *NeighborhoodHistory) GetCommittees() []*Committee {
 	if x != nil {
 		return x.Committees
@@ -382,16 +383,159 @@ func (x *NeighborhoodHistory) GetKeyOriginInterval() uint32 {
 	return 0
 }
 
-func (x *NeighborhoodHistory) GetCenterVersion() uint32 {
+func (x *NeighborhoodHistory) GetEpochStarts() map[uint32]uint32 {
 	if x != nil {
-		return x.CenterVersion
+		return x.EpochStarts
+	}
+	return nil
+}
+
+func (x *NeighborhoodHistory) GetRosterDigests() [][]byte {
+	if x != nil {
+		return x.RosterDigests
+	}
+	return nil
+}
+
+func (x *NeighborhoodHistory) GetMoves() map[uint32]*Move {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
+}
+
+func (x *NeighborhoodHistory) GetLastChangeInterval() uint32 {
+	if x != nil {
+		return x.LastChangeInterval
 	}
 	return 0
 }
 
-func (x *NeighborhoodHistory) GetCenterInterval() uint32 {
+func (x *NeighborhoodHistory) GetLastChangeVersion() uint32 {
 	if x != nil {
-		return x.CenterInterval
+		return x.LastChangeVersion
+	}
+	return 0
+}
+
+func (x *NeighborhoodHistory) GetLastSigning() *Signing {
+	if x != nil {
+		return x.LastSigning
+	}
+	return nil
+}
+
+// Move is one side of a move of meters.
+type Move struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first roster version that has the move.
+	Version       uint32 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Interval      uint32 `protobuf:"varint,2,opt,name=interval,proto3" json:"interval,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Move) Reset() {
+	*x = Move{}
+	mi := &file_enrollmentpb_archive_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Move) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Move) ProtoMessage() {}
+
+func (x *Move) ProtoReflect() protoreflect.Message {
+	mi := &file_enrollmentpb_archive_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Move.ProtoReflect.Descriptor instead.
+func (*Move) Descriptor() ([]byte, []int) {
+	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Move) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Move) GetInterval() uint32 {
+	if x != nil {
+		return x.Interval
+	}
+	return 0
+}
+
+// Signing says which rosters of a neighborhood belong in the signed file of a proposal.
+type Signing struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	ProposalDigest []byte                 `protobuf:"bytes,1,opt,name=proposal_digest,json=proposalDigest,proto3" json:"proposal_digest,omitempty"`
+	FirstVersion   uint32                 `protobuf:"varint,2,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`
+	FirstInterval  uint32                 `protobuf:"varint,3,opt,name=first_interval,json=firstInterval,proto3" json:"first_interval,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Signing) Reset() {
+	*x = Signing{}
+	mi := &file_enrollmentpb_archive_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Signing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Signing) ProtoMessage() {}
+
+func (x *Signing) ProtoReflect() protoreflect.Message {
+	mi := &file_enrollmentpb_archive_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Signing.ProtoReflect.Descriptor instead.
+func (*Signing) Descriptor() ([]byte, []int) {
+	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Signing) GetProposalDigest() []byte {
+	if x != nil {
+		return x.ProposalDigest
+	}
+	return nil
+}
+
+func (x *Signing) GetFirstVersion() uint32 {
+	if x != nil {
+		return x.FirstVersion
+	}
+	return 0
+}
+
+func (x *Signing) GetFirstInterval() uint32 {
+	if x != nil {
+		return x.FirstInterval
 	}
 	return 0
 }
@@ -400,7 +544,8 @@ type Committee struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Epoch          uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	ExpiryInterval uint32                 `protobuf:"varint,2,opt,name=expiry_interval,json=expiryInterval,proto3" json:"expiry_interval,omitempty"`
-	// keys.Size bytes for each holder's long-term key.
+	// keys.Size bytes for each holder's long-term key. With epoch 0, it stands for a committee that an archive of
+	// version 3 had deleted, and has every meter that may have been a holder.
 	HolderKeys []byte `protobuf:"bytes,3,opt,name=holder_keys,json=holderKeys,proto3" json:"holder_keys,omitempty"`
 	// Those of holder_keys that have been enrolled again after a time outside the neighborhood.
 	ReturnedKeys []byte `protobuf:"bytes,4,opt,name=returned_keys,json=returnedKeys,proto3" json:"returned_keys,omitempty"`
@@ -412,7 +557,7 @@ type Committee struct {
 
 func (x *Committee) Reset() {
 	*x = Committee{}
-	mi := &file_enrollmentpb_archive_proto_msgTypes[4]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +569,7 @@ func (x *Committee) String() string {
 func (*Committee) ProtoMessage() {}
 
 func (x *Committee) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_archive_proto_msgTypes[4]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +582,7 @@ func (x *Committee) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Committee.ProtoReflect.Descriptor instead.
 func (*Committee) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{4}
+	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Committee) GetEpoch() uint32 {
@@ -475,30 +620,20 @@ func (x *Committee) GetEpochKeys() []byte {
 	return nil
 }
 
-// SigningStep is what one proposal has added to a neighborhood.
+// SigningStep is what one proposal has added to a neighborhood, in an archive of version 3 or 4.
 type SigningStep struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	BaseVersion   uint32                 `protobuf:"varint,1,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
 	Version       uint32                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	FirstInterval uint32                 `protobuf:"varint,3,opt,name=first_interval,json=firstInterval,proto3" json:"first_interval,omitempty"`
-	// The versions between base_version and version are abandoned.
-	IsReplacement bool `protobuf:"varint,4,opt,name=is_replacement,json=isReplacement,proto3" json:"is_replacement,omitempty"`
-	// The other sides of its moves.
-	Links []*StepLink `protobuf:"bytes,5,rep,name=links,proto3" json:"links,omitempty"`
-	// That of the proposal, if the step has links and creates the neighborhood.
-	Placement []byte `protobuf:"bytes,6,opt,name=placement,proto3" json:"placement,omitempty"`
-	// That of the roster with base_version, or 0 if it is unknown.
-	BaseExpiryInterval uint32 `protobuf:"varint,7,opt,name=base_expiry_interval,json=baseExpiryInterval,proto3" json:"base_expiry_interval,omitempty"`
-	// How the remaining members of version differ from those of base_version, unless that is 0.
-	Added         []*StepMember `protobuf:"bytes,8,rep,name=added,proto3" json:"added,omitempty"`
-	Removed       []*StepMember `protobuf:"bytes,9,rep,name=removed,proto3" json:"removed,omitempty"`
+	// The other sides of its moves. Version 3 lacks them.
+	Links         []*StepLink `protobuf:"bytes,5,rep,name=links,proto3" json:"links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SigningStep) Reset() {
 	*x = SigningStep{}
-	mi := &file_enrollmentpb_archive_proto_msgTypes[5]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +645,7 @@ func (x *SigningStep) String() string {
 func (*SigningStep) ProtoMessage() {}
 
 func (x *SigningStep) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_archive_proto_msgTypes[5]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,14 +658,7 @@ func (x *SigningStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SigningStep.ProtoReflect.Descriptor instead.
 func (*SigningStep) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *SigningStep) GetBaseVersion() uint32 {
-	if x != nil {
-		return x.BaseVersion
-	}
-	return 0
+	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SigningStep) GetVersion() uint32 {
@@ -547,96 +675,9 @@ func (x *SigningStep) GetFirstInterval() uint32 {
 	return 0
 }
 
-func (x *SigningStep) GetIsReplacement() bool {
-	if x != nil {
-		return x.IsReplacement
-	}
-	return false
-}
-
 func (x *SigningStep) GetLinks() []*StepLink {
 	if x != nil {
 		return x.Links
-	}
-	return nil
-}
-
-func (x *SigningStep) GetPlacement() []byte {
-	if x != nil {
-		return x.Placement
-	}
-	return nil
-}
-
-func (x *SigningStep) GetBaseExpiryInterval() uint32 {
-	if x != nil {
-		return x.BaseExpiryInterval
-	}
-	return 0
-}
-
-func (x *SigningStep) GetAdded() []*StepMember {
-	if x != nil {
-		return x.Added
-	}
-	return nil
-}
-
-func (x *SigningStep) GetRemoved() []*StepMember {
-	if x != nil {
-		return x.Removed
-	}
-	return nil
-}
-
-type StepMember struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *StepMember) Reset() {
-	*x = StepMember{}
-	mi := &file_enrollmentpb_archive_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *StepMember) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*StepMember) ProtoMessage() {}
-
-func (x *StepMember) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_archive_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use StepMember.ProtoReflect.Descriptor instead.
-func (*StepMember) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *StepMember) GetId() string {
-	if x != nil {
-		return x.Id
-	}
-	return ""
-}
-
-func (x *StepMember) GetKey() []byte {
-	if x != nil {
-		return x.Key
 	}
 	return nil
 }
@@ -652,7 +693,7 @@ type StepLink struct {
 
 func (x *StepLink) Reset() {
 	*x = StepLink{}
-	mi := &file_enrollmentpb_archive_proto_msgTypes[7]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +705,7 @@ func (x *StepLink) String() string {
 func (*StepLink) ProtoMessage() {}
 
 func (x *StepLink) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_archive_proto_msgTypes[7]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +718,7 @@ func (x *StepLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepLink.ProtoReflect.Descriptor instead.
 func (*StepLink) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{7}
+	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StepLink) GetNeighborhood() uint32 {
@@ -705,7 +746,7 @@ type CommitteeDraw struct {
 
 func (x *CommitteeDraw) Reset() {
 	*x = CommitteeDraw{}
-	mi := &file_enrollmentpb_archive_proto_msgTypes[8]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +758,7 @@ func (x *CommitteeDraw) String() string {
 func (*CommitteeDraw) ProtoMessage() {}
 
 func (x *CommitteeDraw) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_archive_proto_msgTypes[8]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +771,7 @@ func (x *CommitteeDraw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitteeDraw.ProtoReflect.Descriptor instead.
 func (*CommitteeDraw) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{8}
+	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CommitteeDraw) GetUnixTime() int64 {
@@ -768,7 +809,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_enrollmentpb_archive_proto_msgTypes[9]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -780,7 +821,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_archive_proto_msgTypes[9]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -793,7 +834,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{9}
+	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Membership) GetVersion() uint32 {
@@ -827,7 +868,7 @@ type AuthorityLogEntry struct {
 
 func (x *AuthorityLogEntry) Reset() {
 	*x = AuthorityLogEntry{}
-	mi := &file_enrollmentpb_archive_proto_msgTypes[10]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +880,7 @@ func (x *AuthorityLogEntry) String() string {
 func (*AuthorityLogEntry) ProtoMessage() {}
 
 func (x *AuthorityLogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_archive_proto_msgTypes[10]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +893,7 @@ func (x *AuthorityLogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthorityLogEntry.ProtoReflect.Descriptor instead.
 func (*AuthorityLogEntry) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{10}
+	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AuthorityLogEntry) GetUnixTime() int64 {
@@ -892,29 +933,46 @@ const file_enrollmentpb_archive_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12&\n" +
 	"\x0ffirst_epoch_key\x18\x02 \x01(\fR\rfirstEpochKey\x124\n" +
 	"\acurrent\x18\x03 \x01(\v2\x1a.fogsum.v1.MeterEnrollmentR\acurrent\x122\n" +
-	"\x06former\x18\x04 \x01(\v2\x1a.fogsum.v1.MeterEnrollmentR\x06former\"\x8a\x02\n" +
+	"\x06former\x18\x04 \x01(\v2\x1a.fogsum.v1.MeterEnrollmentR\x06former\"\xba\x02\n" +
 	"\x0fMeterEnrollment\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12!\n" +
 	"\fjoin_version\x18\x02 \x01(\rR\vjoinVersion\x12#\n" +
-	"\rfrom_interval\x18\x03 \x01(\rR\ffromInterval\x124\n" +
+	"\rfrom_interval\x18\x03 \x01(\rR\ffromInterval\x12.\n" +
+	"\x13key_origin_interval\x18\a \x01(\rR\x11keyOriginInterval\x124\n" +
 	"\x16overlap_until_interval\x18\x06 \x01(\rR\x14overlapUntilInterval\x12%\n" +
 	"\x0euntil_interval\x18\x04 \x01(\rR\runtilInterval\x12.\n" +
-	"\x13live_until_interval\x18\x05 \x01(\rR\x11liveUntilInterval\"\xd4\x03\n" +
+	"\x13live_until_interval\x18\x05 \x01(\rR\x11liveUntilInterval\"\xba\x06\n" +
 	"\x13NeighborhoodHistory\x12.\n" +
 	"\x05draws\x18\x01 \x03(\v2\x18.fogsum.v1.CommitteeDrawR\x05draws\x127\n" +
 	"\vmemberships\x18\x02 \x03(\v2\x15.fogsum.v1.MembershipR\vmemberships\x12.\n" +
-	"\x13live_until_interval\x18\x03 \x01(\rR\x11liveUntilInterval\x12!\n" +
-	"\fused_version\x18\x04 \x01(\rR\vusedVersion\x12\x1d\n" +
-	"\n" +
-	"used_epoch\x18\x05 \x01(\rR\tusedEpoch\x124\n" +
+	"\x13live_until_interval\x18\x03 \x01(\rR\x11liveUntilInterval\x124\n" +
 	"\n" +
 	"committees\x18\x06 \x03(\v2\x14.fogsum.v1.CommitteeR\n" +
 	"committees\x12,\n" +
 	"\x05steps\x18\a \x03(\v2\x16.fogsum.v1.SigningStepR\x05steps\x12.\n" +
-	"\x13key_origin_interval\x18\b \x01(\rR\x11keyOriginInterval\x12%\n" +
-	"\x0ecenter_version\x18\t \x01(\rR\rcenterVersion\x12'\n" +
-	"\x0fcenter_interval\x18\n" +
-	" \x01(\rR\x0ecenterInterval\"\xaf\x01\n" +
+	"\x13key_origin_interval\x18\b \x01(\rR\x11keyOriginInterval\x12R\n" +
+	"\fepoch_starts\x18\v \x03(\v2/.fogsum.v1.NeighborhoodHistory.EpochStartsEntryR\vepochStarts\x12%\n" +
+	"\x0eroster_digests\x18\f \x03(\fR\rrosterDigests\x12?\n" +
+	"\x05moves\x18\r \x03(\v2).fogsum.v1.NeighborhoodHistory.MovesEntryR\x05moves\x120\n" +
+	"\x14last_change_interval\x18\x0e \x01(\rR\x12lastChangeInterval\x12.\n" +
+	"\x13last_change_version\x18\x10 \x01(\rR\x11lastChangeVersion\x125\n" +
+	"\flast_signing\x18\x0f \x01(\v2\x12.fogsum.v1.SigningR\vlastSigning\x1a>\n" +
+	"\x10EpochStartsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aI\n" +
+	"\n" +
+	"MovesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12%\n" +
+	"\x05value\x18\x02 \x01(\v2\x0f.fogsum.v1.MoveR\x05value:\x028\x01J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06J\x04\b\t\x10\n" +
+	"J\x04\b\n" +
+	"\x10\v\"<\n" +
+	"\x04Move\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1a\n" +
+	"\binterval\x18\x02 \x01(\rR\binterval\"~\n" +
+	"\aSigning\x12'\n" +
+	"\x0fproposal_digest\x18\x01 \x01(\fR\x0eproposalDigest\x12#\n" +
+	"\rfirst_version\x18\x02 \x01(\rR\ffirstVersion\x12%\n" +
+	"\x0efirst_interval\x18\x03 \x01(\rR\rfirstInterval\"\xaf\x01\n" +
 	"\tCommittee\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12'\n" +
 	"\x0fexpiry_interval\x18\x02 \x01(\rR\x0eexpiryInterval\x12\x1f\n" +
@@ -922,21 +980,12 @@ const file_enrollmentpb_archive_proto_rawDesc = "" +
 	"holderKeys\x12#\n" +
 	"\rreturned_keys\x18\x04 \x01(\fR\freturnedKeys\x12\x1d\n" +
 	"\n" +
-	"epoch_keys\x18\x05 \x01(\fR\tepochKeys\"\xf1\x02\n" +
-	"\vSigningStep\x12!\n" +
-	"\fbase_version\x18\x01 \x01(\rR\vbaseVersion\x12\x18\n" +
+	"epoch_keys\x18\x05 \x01(\fR\tepochKeys\"\x8b\x01\n" +
+	"\vSigningStep\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12%\n" +
-	"\x0efirst_interval\x18\x03 \x01(\rR\rfirstInterval\x12%\n" +
-	"\x0eis_replacement\x18\x04 \x01(\bR\risReplacement\x12)\n" +
-	"\x05links\x18\x05 \x03(\v2\x13.fogsum.v1.StepLinkR\x05links\x12\x1c\n" +
-	"\tplacement\x18\x06 \x01(\fR\tplacement\x120\n" +
-	"\x14base_expiry_interval\x18\a \x01(\rR\x12baseExpiryInterval\x12+\n" +
-	"\x05added\x18\b \x03(\v2\x15.fogsum.v1.StepMemberR\x05added\x12/\n" +
-	"\aremoved\x18\t \x03(\v2\x15.fogsum.v1.StepMemberR\aremoved\".\n" +
-	"\n" +
-	"StepMember\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\fR\x03key\"H\n" +
+	"\x0efirst_interval\x18\x03 \x01(\rR\rfirstInterval\x12)\n" +
+	"\x05links\x18\x05 \x03(\v2\x13.fogsum.v1.StepLinkR\x05linksJ\x04\b\x01\x10\x02J\x04\b\x04\x10\x05J\x04\b\x06\x10\n" +
+	"\"H\n" +
 	"\bStepLink\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\"\\\n" +
@@ -966,40 +1015,45 @@ func file_enrollmentpb_archive_proto_rawDescGZIP() []byte {
 	return file_enrollmentpb_archive_proto_rawDescData
 }
 
-var file_enrollmentpb_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_enrollmentpb_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_enrollmentpb_archive_proto_goTypes = []any{
 	(*AuthorityArchive)(nil),    // 0: fogsum.v1.AuthorityArchive
 	(*MeterIdentity)(nil),       // 1: fogsum.v1.MeterIdentity
 	(*MeterEnrollment)(nil),     // 2: fogsum.v1.MeterEnrollment
 	(*NeighborhoodHistory)(nil), // 3: fogsum.v1.NeighborhoodHistory
-	(*Committee)(nil),           // 4: fogsum.v1.Committee
-	(*SigningStep)(nil),         // 5: fogsum.v1.SigningStep
-	(*StepMember)(nil),          // 6: fogsum.v1.StepMember
-	(*StepLink)(nil),            // 7: fogsum.v1.StepLink
-	(*CommitteeDraw)(nil),       // 8: fogsum.v1.CommitteeDraw
-	(*Membership)(nil),          // 9: fogsum.v1.Membership
-	(*AuthorityLogEntry)(nil),   // 10: fogsum.v1.AuthorityLogEntry
-	nil,                         // 11: fogsum.v1.AuthorityArchive.HistoriesEntry
+	(*Move)(nil),                // 4: fogsum.v1.Move
+	(*Signing)(nil),             // 5: fogsum.v1.Signing
+	(*Committee)(nil),           // 6: fogsum.v1.Committee
+	(*SigningStep)(nil),         // 7: fogsum.v1.SigningStep
+	(*StepLink)(nil),            // 8: fogsum.v1.StepLink
+	(*CommitteeDraw)(nil),       // 9: fogsum.v1.CommitteeDraw
+	(*Membership)(nil),          // 10: fogsum.v1.Membership
+	(*AuthorityLogEntry)(nil),   // 11: fogsum.v1.AuthorityLogEntry
+	nil,                         // 12: fogsum.v1.AuthorityArchive.HistoriesEntry
+	nil,                         // 13: fogsum.v1.NeighborhoodHistory.EpochStartsEntry
+	nil,                         // 14: fogsum.v1.NeighborhoodHistory.MovesEntry
 }
 var file_enrollmentpb_archive_proto_depIdxs = []int32{
 	1,  // 0: fogsum.v1.AuthorityArchive.identities:type_name -> fogsum.v1.MeterIdentity
-	11, // 1: fogsum.v1.AuthorityArchive.histories:type_name -> fogsum.v1.AuthorityArchive.HistoriesEntry
-	10, // 2: fogsum.v1.AuthorityArchive.log:type_name -> fogsum.v1.AuthorityLogEntry
+	12, // 1: fogsum.v1.AuthorityArchive.histories:type_name -> fogsum.v1.AuthorityArchive.HistoriesEntry
+	11, // 2: fogsum.v1.AuthorityArchive.log:type_name -> fogsum.v1.AuthorityLogEntry
 	2,  // 3: fogsum.v1.MeterIdentity.current:type_name -> fogsum.v1.MeterEnrollment
 	2,  // 4: fogsum.v1.MeterIdentity.former:type_name -> fogsum.v1.MeterEnrollment
-	8,  // 5: fogsum.v1.NeighborhoodHistory.draws:type_name -> fogsum.v1.CommitteeDraw
-	9,  // 6: fogsum.v1.NeighborhoodHistory.memberships:type_name -> fogsum.v1.Membership
-	4,  // 7: fogsum.v1.NeighborhoodHistory.committees:type_name -> fogsum.v1.Committee
-	5,  // 8: fogsum.v1.NeighborhoodHistory.steps:type_name -> fogsum.v1.SigningStep
-	7,  // 9: fogsum.v1.SigningStep.links:type_name -> fogsum.v1.StepLink
-	6,  // 10: fogsum.v1.SigningStep.added:type_name -> fogsum.v1.StepMember
-	6,  // 11: fogsum.v1.SigningStep.removed:type_name -> fogsum.v1.StepMember
-	3,  // 12: fogsum.v1.AuthorityArchive.HistoriesEntry.value:type_name -> fogsum.v1.NeighborhoodHistory
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	9,  // 5: fogsum.v1.NeighborhoodHistory.draws:type_name -> fogsum.v1.CommitteeDraw
+	10, // 6: fogsum.v1.NeighborhoodHistory.memberships:type_name -> fogsum.v1.Membership
+	6,  // 7: fogsum.v1.NeighborhoodHistory.committees:type_name -> fogsum.v1.Committee
+	7,  // 8: fogsum.v1.NeighborhoodHistory.steps:type_name -> fogsum.v1.SigningStep
+	13, // 9: fogsum.v1.NeighborhoodHistory.epoch_starts:type_name -> fogsum.v1.NeighborhoodHistory.EpochStartsEntry
+	14, // 10: fogsum.v1.NeighborhoodHistory.moves:type_name -> fogsum.v1.NeighborhoodHistory.MovesEntry
+	5,  // 11: fogsum.v1.NeighborhoodHistory.last_signing:type_name -> fogsum.v1.Signing
+	8,  // 12: fogsum.v1.SigningStep.links:type_name -> fogsum.v1.StepLink
+	3,  // 13: fogsum.v1.AuthorityArchive.HistoriesEntry.value:type_name -> fogsum.v1.NeighborhoodHistory
+	4,  // 14: fogsum.v1.NeighborhoodHistory.MovesEntry.value:type_name -> fogsum.v1.Move
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_enrollmentpb_archive_proto_init() }
@@ -1013,7 +1067,7 @@ func file_enrollmentpb_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_enrollmentpb_archive_proto_rawDesc), len(file_enrollmentpb_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -24,26 +24,83 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type RosterProposal_Kind int32
+
+const (
+	// A proposal of an earlier release, which must be planned again.
+	RosterProposal_KIND_UNSPECIFIED RosterProposal_Kind = 0
+	// Each base_digest must be that of the last roster that the authority has signed.
+	RosterProposal_KIND_CHANGE RosterProposal_Kind = 1
+	// A neighborhood with another base_digest gets a new epoch, with the last signed members.
+	RosterProposal_KIND_SUPERSEDE RosterProposal_Kind = 2
+	// Every neighborhood gets such an epoch, which the center accepts in place of what a revoked key has signed.
+	RosterProposal_KIND_RESET RosterProposal_Kind = 3
+)
+
+// Enum value maps for RosterProposal_Kind.
+var (
+	RosterProposal_Kind_name = map[int32]string{
+		0: "KIND_UNSPECIFIED",
+		1: "KIND_CHANGE",
+		2: "KIND_SUPERSEDE",
+		3: "KIND_RESET",
+	}
+	RosterProposal_Kind_value = map[string]int32{
+		"KIND_UNSPECIFIED": 0,
+		"KIND_CHANGE":      1,
+		"KIND_SUPERSEDE":   2,
+		"KIND_RESET":       3,
+	}
+)
+
+func (x RosterProposal_Kind) Enum() *RosterProposal_Kind {
+	p := new(RosterProposal_Kind)
+	*p = x
+	return p
+}
+
+func (x RosterProposal_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RosterProposal_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_enrollmentpb_enrollment_proto_enumTypes[0].Descriptor()
+}
+
+func (RosterProposal_Kind) Type() protoreflect.EnumType {
+	return &file_enrollmentpb_enrollment_proto_enumTypes[0]
+}
+
+func (x RosterProposal_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RosterProposal_Kind.Descriptor instead.
+func (RosterProposal_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{0, 0}
+}
+
 // RosterProposal asks the authority for the next rosters. It has no seed,
 // committee, epoch or version: the authority chooses those.
 type RosterProposal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The deployment file.
-	Deployment        []byte            `protobuf:"bytes,1,opt,name=deployment,proto3" json:"deployment,omitempty"`
-	EffectiveInterval uint32            `protobuf:"varint,2,opt,name=effective_interval,json=effectiveInterval,proto3" json:"effective_interval,omitempty"`
-	ExpiryInterval    uint32            `protobuf:"varint,3,opt,name=expiry_interval,json=expiryInterval,proto3" json:"expiry_interval,omitempty"`
-	Rosters           []*ProposedRoster `protobuf:"bytes,4,rep,name=rosters,proto3" json:"rosters,omitempty"`
+	Deployment []byte `protobuf:"bytes,1,opt,name=deployment,proto3" json:"deployment,omitempty"`
+	// The requested start. Its distance from planned_interval is the notice.
+	EffectiveInterval uint32 `protobuf:"varint,2,opt,name=effective_interval,json=effectiveInterval,proto3" json:"effective_interval,omitempty"`
+	// Its distance from effective_interval is the validity of each new epoch.
+	ExpiryInterval uint32            `protobuf:"varint,3,opt,name=expiry_interval,json=expiryInterval,proto3" json:"expiry_interval,omitempty"`
+	Rosters        []*ProposedRoster `protobuf:"bytes,4,rep,name=rosters,proto3" json:"rosters,omitempty"`
 	// An encoded ApplyRequest with what else the center lacks for these rosters.
 	// The authority passes it on, and neither reads nor signs it.
 	Placement []byte `protobuf:"bytes,8,opt,name=placement,proto3" json:"placement,omitempty"`
-	// The open interval when the operator read the center's rosters. Zero before version 3.
-	PlannedInterval uint32 `protobuf:"varint,9,opt,name=planned_interval,json=plannedInterval,proto3" json:"planned_interval,omitempty"`
-	// In a reset, the number of every neighborhood of which the center holds a roster.
-	CenterNeighborhoods []uint32 `protobuf:"varint,10,rep,packed,name=center_neighborhoods,json=centerNeighborhoods,proto3" json:"center_neighborhoods,omitempty"`
-	// The number of every neighborhood whose closure at the center can no longer be cancelled.
-	ClosedNeighborhoods []uint32 `protobuf:"varint,11,rep,packed,name=closed_neighborhoods,json=closedNeighborhoods,proto3" json:"closed_neighborhoods,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The open interval when the operator read the center's rosters.
+	PlannedInterval uint32              `protobuf:"varint,9,opt,name=planned_interval,json=plannedInterval,proto3" json:"planned_interval,omitempty"`
+	Kind            RosterProposal_Kind `protobuf:"varint,12,opt,name=kind,proto3,enum=fogsum.v1.RosterProposal_Kind" json:"kind,omitempty"`
+	// The start is the signing plus the notice, even if effective_interval is still possible.
+	IsRelative    bool `protobuf:"varint,13,opt,name=is_relative,json=isRelative,proto3" json:"is_relative,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RosterProposal) Reset() {
@@ -118,53 +175,43 @@ func (x *RosterProposal) GetPlannedInterval() uint32 {
 	return 0
 }
 
-func (x *RosterProposal) GetCenterNeighborhoods() []uint32 {
+func (x *RosterProposal) GetKind() RosterProposal_Kind {
 	if x != nil {
-		return x.CenterNeighborhoods
+		return x.Kind
 	}
-	return nil
+	return RosterProposal_KIND_UNSPECIFIED
 }
 
-func (x *RosterProposal) GetClosedNeighborhoods() []uint32 {
+func (x *RosterProposal) GetIsRelative() bool {
 	if x != nil {
-		return x.ClosedNeighborhoods
+		return x.IsRelative
 	}
-	return nil
+	return false
 }
 
-// ProposedRoster is the whole membership at the effective interval. Without any
-// meter, it closes the neighborhood.
+// ProposedRoster has the operations on one neighborhood. Removing every meter closes it.
 type ProposedRoster struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Neighborhood   uint32                 `protobuf:"varint,1,opt,name=neighborhood,proto3" json:"neighborhood,omitempty"`
 	NeighborhoodId string                 `protobuf:"bytes,2,opt,name=neighborhood_id,json=neighborhoodId,proto3" json:"neighborhood_id,omitempty"`
-	// The roster version that the center held, or zero.
+	// The version and the digest of the center's latest roster. Both are empty if it has none.
 	BaseVersion uint32 `protobuf:"varint,3,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	BaseDigest  []byte `protobuf:"bytes,18,opt,name=base_digest,json=baseDigest,proto3" json:"base_digest,omitempty"`
+	// That roster, as encoded by package roster, unless the kind is KIND_CHANGE. A backfill continues it.
+	BaseRoster []byte `protobuf:"bytes,19,opt,name=base_roster,json=baseRoster,proto3" json:"base_roster,omitempty"`
+	// As in roster.Operation.
+	Joining    []*ProposedMeter `protobuf:"bytes,20,rep,name=joining,proto3" json:"joining,omitempty"`
+	LeavingIds []string         `protobuf:"bytes,21,rep,name=leaving_ids,json=leavingIds,proto3" json:"leaving_ids,omitempty"`
 	// Start a new epoch even if an amendment would do.
-	Rotate             bool     `protobuf:"varint,4,opt,name=rotate,proto3" json:"rotate,omitempty"`
-	Scheme             uint32   `protobuf:"varint,5,opt,name=scheme,proto3" json:"scheme,omitempty"`
-	MinIncluded        uint32   `protobuf:"varint,6,opt,name=min_included,json=minIncluded,proto3" json:"min_included,omitempty"`
-	MaxMissingPermille uint32   `protobuf:"varint,7,opt,name=max_missing_permille,json=maxMissingPermille,proto3" json:"max_missing_permille,omitempty"`
-	MeterIds           []string `protobuf:"bytes,8,rep,name=meter_ids,json=meterIds,proto3" json:"meter_ids,omitempty"`
-	// keys.Size bytes for each meter.
-	MeterKeys []byte `protobuf:"bytes,9,opt,name=meter_keys,json=meterKeys,proto3" json:"meter_keys,omitempty"`
-	// For each meter, the identity.EpochKey that it has uploaded, or no bytes.
-	EpochKeys [][]byte `protobuf:"bytes,10,rep,name=epoch_keys,json=epochKeys,proto3" json:"epoch_keys,omitempty"`
-	// Added to the proposal's effective_interval and expiry_interval.
-	DelayIntervalCount uint32 `protobuf:"varint,11,opt,name=delay_interval_count,json=delayIntervalCount,proto3" json:"delay_interval_count,omitempty"`
-	// How the meters differ from those of base_version. The authority applies this
-	// instead if it has signed later versions, or has to postpone the roster.
-	Changes []*MeterChange `protobuf:"bytes,12,rep,name=changes,proto3" json:"changes,omitempty"`
-	// Supersede the joins, removals and closures from the effective interval on.
-	CancelsScheduled bool `protobuf:"varint,13,opt,name=cancels_scheduled,json=cancelsScheduled,proto3" json:"cancels_scheduled,omitempty"`
-	// The rotation is routine, so the authority skips it if it has just drawn a committee.
-	IsRenewal bool `protobuf:"varint,14,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
-	// The operator did not ask for these values, so those of a later version take precedence.
-	KeepsScheme bool `protobuf:"varint,15,opt,name=keeps_scheme,json=keepsScheme,proto3" json:"keeps_scheme,omitempty"`
-	KeepsLimits bool `protobuf:"varint,16,opt,name=keeps_limits,json=keepsLimits,proto3" json:"keeps_limits,omitempty"`
-	// A revoked key may have signed the center's rosters. The authority starts an epoch with the meters
-	// in its archive, and uses those listed here only for their epoch keys.
-	IsReset       bool `protobuf:"varint,17,opt,name=is_reset,json=isReset,proto3" json:"is_reset,omitempty"`
+	Rotate bool `protobuf:"varint,4,opt,name=rotate,proto3" json:"rotate,omitempty"`
+	// An absent value stays as it is.
+	Scheme             *uint32 `protobuf:"varint,5,opt,name=scheme,proto3,oneof" json:"scheme,omitempty"`
+	MinIncluded        *uint32 `protobuf:"varint,6,opt,name=min_included,json=minIncluded,proto3,oneof" json:"min_included,omitempty"`
+	MaxMissingPermille *uint32 `protobuf:"varint,7,opt,name=max_missing_permille,json=maxMissingPermille,proto3,oneof" json:"max_missing_permille,omitempty"`
+	// The start of a routine epoch, or zero. It is ignored if the operations start an epoch.
+	RenewalInterval uint32 `protobuf:"varint,22,opt,name=renewal_interval,json=renewalInterval,proto3" json:"renewal_interval,omitempty"`
+	// What the joining meters and those of the center's latest roster have uploaded.
+	UploadedKeys  []*UploadedKey `protobuf:"bytes,23,rep,name=uploaded_keys,json=uploadedKeys,proto3" json:"uploaded_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -220,6 +267,34 @@ func (x *ProposedRoster) GetBaseVersion() uint32 {
 	return 0
 }
 
+func (x *ProposedRoster) GetBaseDigest() []byte {
+	if x != nil {
+		return x.BaseDigest
+	}
+	return nil
+}
+
+func (x *ProposedRoster) GetBaseRoster() []byte {
+	if x != nil {
+		return x.BaseRoster
+	}
+	return nil
+}
+
+func (x *ProposedRoster) GetJoining() []*ProposedMeter {
+	if x != nil {
+		return x.Joining
+	}
+	return nil
+}
+
+func (x *ProposedRoster) GetLeavingIds() []string {
+	if x != nil {
+		return x.LeavingIds
+	}
+	return nil
+}
+
 func (x *ProposedRoster) GetRotate() bool {
 	if x != nil {
 		return x.Rotate
@@ -228,121 +303,62 @@ func (x *ProposedRoster) GetRotate() bool {
 }
 
 func (x *ProposedRoster) GetScheme() uint32 {
-	if x != nil {
-		return x.Scheme
+	if x != nil && x.Scheme != nil {
+		return *x.Scheme
 	}
 	return 0
 }
 
 func (x *ProposedRoster) GetMinIncluded() uint32 {
-	if x != nil {
-		return x.MinIncluded
+	if x != nil && x.MinIncluded != nil {
+		return *x.MinIncluded
 	}
 	return 0
 }
 
 func (x *ProposedRoster) GetMaxMissingPermille() uint32 {
-	if x != nil {
-		return x.MaxMissingPermille
+	if x != nil && x.MaxMissingPermille != nil {
+		return *x.MaxMissingPermille
 	}
 	return 0
 }
 
-func (x *ProposedRoster) GetMeterIds() []string {
+func (x *ProposedRoster) GetRenewalInterval() uint32 {
 	if x != nil {
-		return x.MeterIds
-	}
-	return nil
-}
-
-func (x *ProposedRoster) GetMeterKeys() []byte {
-	if x != nil {
-		return x.MeterKeys
-	}
-	return nil
-}
-
-func (x *ProposedRoster) GetEpochKeys() [][]byte {
-	if x != nil {
-		return x.EpochKeys
-	}
-	return nil
-}
-
-func (x *ProposedRoster) GetDelayIntervalCount() uint32 {
-	if x != nil {
-		return x.DelayIntervalCount
+		return x.RenewalInterval
 	}
 	return 0
 }
 
-func (x *ProposedRoster) GetChanges() []*MeterChange {
+func (x *ProposedRoster) GetUploadedKeys() []*UploadedKey {
 	if x != nil {
-		return x.Changes
+		return x.UploadedKeys
 	}
 	return nil
 }
 
-func (x *ProposedRoster) GetCancelsScheduled() bool {
-	if x != nil {
-		return x.CancelsScheduled
-	}
-	return false
+type ProposedMeter struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ProposedRoster) GetIsRenewal() bool {
-	if x != nil {
-		return x.IsRenewal
-	}
-	return false
-}
-
-func (x *ProposedRoster) GetKeepsScheme() bool {
-	if x != nil {
-		return x.KeepsScheme
-	}
-	return false
-}
-
-func (x *ProposedRoster) GetKeepsLimits() bool {
-	if x != nil {
-		return x.KeepsLimits
-	}
-	return false
-}
-
-func (x *ProposedRoster) GetIsReset() bool {
-	if x != nil {
-		return x.IsReset
-	}
-	return false
-}
-
-// MeterChange is a join, a removal or, with both IDs, a swap.
-type MeterChange struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	JoiningId string                 `protobuf:"bytes,1,opt,name=joining_id,json=joiningId,proto3" json:"joining_id,omitempty"`
-	LeavingId string                 `protobuf:"bytes,2,opt,name=leaving_id,json=leavingId,proto3" json:"leaving_id,omitempty"`
-	// As in ProposedRoster.epoch_keys. Only a backfill epoch uses it.
-	LeavingEpochKey []byte `protobuf:"bytes,3,opt,name=leaving_epoch_key,json=leavingEpochKey,proto3" json:"leaving_epoch_key,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
-}
-
-func (x *MeterChange) Reset() {
-	*x = MeterChange{}
+func (x *ProposedMeter) Reset() {
+	*x = ProposedMeter{}
 	mi := &file_enrollmentpb_enrollment_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *MeterChange) String() string {
+func (x *ProposedMeter) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*MeterChange) ProtoMessage() {}
+func (*ProposedMeter) ProtoMessage() {}
 
-func (x *MeterChange) ProtoReflect() protoreflect.Message {
+func (x *ProposedMeter) ProtoReflect() protoreflect.Message {
 	mi := &file_enrollmentpb_enrollment_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -354,30 +370,200 @@ func (x *MeterChange) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use MeterChange.ProtoReflect.Descriptor instead.
-func (*MeterChange) Descriptor() ([]byte, []int) {
+// Deprecated: Use ProposedMeter.ProtoReflect.Descriptor instead.
+func (*ProposedMeter) Descriptor() ([]byte, []int) {
 	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *MeterChange) GetJoiningId() string {
+func (x *ProposedMeter) GetId() string {
 	if x != nil {
-		return x.JoiningId
+		return x.Id
 	}
 	return ""
 }
 
-func (x *MeterChange) GetLeavingId() string {
+func (x *ProposedMeter) GetKey() []byte {
 	if x != nil {
-		return x.LeavingId
-	}
-	return ""
-}
-
-func (x *MeterChange) GetLeavingEpochKey() []byte {
-	if x != nil {
-		return x.LeavingEpochKey
+		return x.Key
 	}
 	return nil
+}
+
+type UploadedKey struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	MeterKey []byte                 `protobuf:"bytes,1,opt,name=meter_key,json=meterKey,proto3" json:"meter_key,omitempty"`
+	// An identity.EpochKey.
+	SignedKey     []byte `protobuf:"bytes,2,opt,name=signed_key,json=signedKey,proto3" json:"signed_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UploadedKey) Reset() {
+	*x = UploadedKey{}
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UploadedKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UploadedKey) ProtoMessage() {}
+
+func (x *UploadedKey) ProtoReflect() protoreflect.Message {
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UploadedKey.ProtoReflect.Descriptor instead.
+func (*UploadedKey) Descriptor() ([]byte, []int) {
+	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *UploadedKey) GetMeterKey() []byte {
+	if x != nil {
+		return x.MeterKey
+	}
+	return nil
+}
+
+func (x *UploadedKey) GetSignedKey() []byte {
+	if x != nil {
+		return x.SignedKey
+	}
+	return nil
+}
+
+// WaitingChanges is the planner's record of the operations that the center's rosters lack.
+type WaitingChanges struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Changes       []*WaitingChange       `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaitingChanges) Reset() {
+	*x = WaitingChanges{}
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitingChanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitingChanges) ProtoMessage() {}
+
+func (x *WaitingChanges) ProtoReflect() protoreflect.Message {
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitingChanges.ProtoReflect.Descriptor instead.
+func (*WaitingChanges) Descriptor() ([]byte, []int) {
+	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *WaitingChanges) GetChanges() []*WaitingChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+type WaitingChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It has no keys, no base_roster and no renewal.
+	Operations *ProposedRoster `protobuf:"bytes,1,opt,name=operations,proto3" json:"operations,omitempty"`
+	// The epoch of the center's latest roster when the rotation was requested.
+	BaseEpoch uint32 `protobuf:"varint,2,opt,name=base_epoch,json=baseEpoch,proto3" json:"base_epoch,omitempty"`
+	// The site of a neighborhood that the center lacks.
+	Feeder        string `protobuf:"bytes,3,opt,name=feeder,proto3" json:"feeder,omitempty"`
+	Substation    string `protobuf:"bytes,4,opt,name=substation,proto3" json:"substation,omitempty"`
+	ReplicaCount  uint32 `protobuf:"varint,5,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaitingChange) Reset() {
+	*x = WaitingChange{}
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitingChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitingChange) ProtoMessage() {}
+
+func (x *WaitingChange) ProtoReflect() protoreflect.Message {
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitingChange.ProtoReflect.Descriptor instead.
+func (*WaitingChange) Descriptor() ([]byte, []int) {
+	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *WaitingChange) GetOperations() *ProposedRoster {
+	if x != nil {
+		return x.Operations
+	}
+	return nil
+}
+
+func (x *WaitingChange) GetBaseEpoch() uint32 {
+	if x != nil {
+		return x.BaseEpoch
+	}
+	return 0
+}
+
+func (x *WaitingChange) GetFeeder() string {
+	if x != nil {
+		return x.Feeder
+	}
+	return ""
+}
+
+func (x *WaitingChange) GetSubstation() string {
+	if x != nil {
+		return x.Substation
+	}
+	return ""
+}
+
+func (x *WaitingChange) GetReplicaCount() uint32 {
+	if x != nil {
+		return x.ReplicaCount
+	}
+	return 0
 }
 
 // SignedRosters is the authority's answer to a RosterProposal.
@@ -389,17 +575,16 @@ type SignedRosters struct {
 	Neighborhoods [][]byte `protobuf:"bytes,3,rep,name=neighborhoods,proto3" json:"neighborhoods,omitempty"`
 	Placement     []byte   `protobuf:"bytes,5,opt,name=placement,proto3" json:"placement,omitempty"`
 	// The earliest interval that one of the rosters changes.
-	EffectiveInterval uint32   `protobuf:"varint,4,opt,name=effective_interval,json=effectiveInterval,proto3" json:"effective_interval,omitempty"`
-	Splits            []*Split `protobuf:"bytes,6,rep,name=splits,proto3" json:"splits,omitempty"`
-	// Only a reset has these. Any other file names the abandoned versions of the sources.
-	Discarded     []*DiscardedNeighborhood `protobuf:"bytes,7,rep,name=discarded,proto3" json:"discarded,omitempty"`
+	EffectiveInterval uint32 `protobuf:"varint,4,opt,name=effective_interval,json=effectiveInterval,proto3" json:"effective_interval,omitempty"`
+	// Only files of an earlier release have these.
+	Splits        []*Split `protobuf:"bytes,6,rep,name=splits,proto3" json:"splits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SignedRosters) Reset() {
 	*x = SignedRosters{}
-	mi := &file_enrollmentpb_enrollment_proto_msgTypes[3]
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -411,7 +596,7 @@ func (x *SignedRosters) String() string {
 func (*SignedRosters) ProtoMessage() {}
 
 func (x *SignedRosters) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_enrollment_proto_msgTypes[3]
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -424,7 +609,7 @@ func (x *SignedRosters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedRosters.ProtoReflect.Descriptor instead.
 func (*SignedRosters) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{3}
+	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SignedRosters) GetRosters() []*SignedRoster {
@@ -469,66 +654,6 @@ func (x *SignedRosters) GetSplits() []*Split {
 	return nil
 }
 
-func (x *SignedRosters) GetDiscarded() []*DiscardedNeighborhood {
-	if x != nil {
-		return x.Discarded
-	}
-	return nil
-}
-
-// DiscardedNeighborhood is one of which the center has had no roster up to version.
-type DiscardedNeighborhood struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Neighborhood  uint32                 `protobuf:"varint,1,opt,name=neighborhood,proto3" json:"neighborhood,omitempty"`
-	Version       uint32                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *DiscardedNeighborhood) Reset() {
-	*x = DiscardedNeighborhood{}
-	mi := &file_enrollmentpb_enrollment_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DiscardedNeighborhood) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DiscardedNeighborhood) ProtoMessage() {}
-
-func (x *DiscardedNeighborhood) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_enrollment_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DiscardedNeighborhood.ProtoReflect.Descriptor instead.
-func (*DiscardedNeighborhood) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *DiscardedNeighborhood) GetNeighborhood() uint32 {
-	if x != nil {
-		return x.Neighborhood
-	}
-	return 0
-}
-
-func (x *DiscardedNeighborhood) GetVersion() uint32 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
 // Split is a move that creates a neighborhood. A center that has passed source_version
 // without that neighborhood holds a roster that discards it.
 type Split struct {
@@ -543,7 +668,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_enrollmentpb_enrollment_proto_msgTypes[5]
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -555,7 +680,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_enrollment_proto_msgTypes[5]
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -568,7 +693,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{5}
+	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Split) GetNeighborhood() uint32 {
@@ -597,21 +722,17 @@ type SignedRoster struct {
 	// As encoded by package roster.
 	Roster []byte `protobuf:"bytes,1,opt,name=roster,proto3" json:"roster,omitempty"`
 	// The center must hold base_version, or at least resume_version, unless that is zero.
-	// The versions in between were abandoned.
 	BaseVersion   uint32 `protobuf:"varint,2,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
 	ResumeVersion uint32 `protobuf:"varint,3,opt,name=resume_version,json=resumeVersion,proto3" json:"resume_version,omitempty"`
 	// The center may hold any version.
-	IsReset bool `protobuf:"varint,4,opt,name=is_reset,json=isReset,proto3" json:"is_reset,omitempty"`
-	// For a reset, the center's version when it was planned, if a later signed version takes effect before the reset.
-	// The center gets that only if its file is applied first. Otherwise zero.
-	PlannedVersion uint32 `protobuf:"varint,5,opt,name=planned_version,json=plannedVersion,proto3" json:"planned_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	IsReset       bool `protobuf:"varint,4,opt,name=is_reset,json=isReset,proto3" json:"is_reset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SignedRoster) Reset() {
 	*x = SignedRoster{}
-	mi := &file_enrollmentpb_enrollment_proto_msgTypes[6]
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -623,7 +744,7 @@ func (x *SignedRoster) String() string {
 func (*SignedRoster) ProtoMessage() {}
 
 func (x *SignedRoster) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_enrollment_proto_msgTypes[6]
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -636,7 +757,7 @@ func (x *SignedRoster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedRoster.ProtoReflect.Descriptor instead.
 func (*SignedRoster) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{6}
+	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SignedRoster) GetRoster() []byte {
@@ -667,18 +788,11 @@ func (x *SignedRoster) GetIsReset() bool {
 	return false
 }
 
-func (x *SignedRoster) GetPlannedVersion() uint32 {
-	if x != nil {
-		return x.PlannedVersion
-	}
-	return 0
-}
-
 var File_enrollmentpb_enrollment_proto protoreflect.FileDescriptor
 
 const file_enrollmentpb_enrollment_proto_rawDesc = "" +
 	"\n" +
-	"\x1denrollmentpb/enrollment.proto\x12\tfogsum.v1\"\xfe\x02\n" +
+	"\x1denrollmentpb/enrollment.proto\x12\tfogsum.v1\"\xcc\x03\n" +
 	"\x0eRosterProposal\x12\x1e\n" +
 	"\n" +
 	"deployment\x18\x01 \x01(\fR\n" +
@@ -687,59 +801,73 @@ const file_enrollmentpb_enrollment_proto_rawDesc = "" +
 	"\x0fexpiry_interval\x18\x03 \x01(\rR\x0eexpiryInterval\x123\n" +
 	"\arosters\x18\x04 \x03(\v2\x19.fogsum.v1.ProposedRosterR\arosters\x12\x1c\n" +
 	"\tplacement\x18\b \x01(\fR\tplacement\x12)\n" +
-	"\x10planned_interval\x18\t \x01(\rR\x0fplannedInterval\x121\n" +
-	"\x14center_neighborhoods\x18\n" +
-	" \x03(\rR\x13centerNeighborhoods\x121\n" +
-	"\x14closed_neighborhoods\x18\v \x03(\rR\x13closedNeighborhoodsJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xf1\x04\n" +
+	"\x10planned_interval\x18\t \x01(\rR\x0fplannedInterval\x122\n" +
+	"\x04kind\x18\f \x01(\x0e2\x1e.fogsum.v1.RosterProposal.KindR\x04kind\x12\x1f\n" +
+	"\vis_relative\x18\r \x01(\bR\n" +
+	"isRelative\"Q\n" +
+	"\x04Kind\x12\x14\n" +
+	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
+	"\vKIND_CHANGE\x10\x01\x12\x12\n" +
+	"\x0eKIND_SUPERSEDE\x10\x02\x12\x0e\n" +
+	"\n" +
+	"KIND_RESET\x10\x03J\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\n" +
+	"\x10\vJ\x04\b\v\x10\f\"\xce\x04\n" +
 	"\x0eProposedRoster\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12'\n" +
 	"\x0fneighborhood_id\x18\x02 \x01(\tR\x0eneighborhoodId\x12!\n" +
-	"\fbase_version\x18\x03 \x01(\rR\vbaseVersion\x12\x16\n" +
-	"\x06rotate\x18\x04 \x01(\bR\x06rotate\x12\x16\n" +
-	"\x06scheme\x18\x05 \x01(\rR\x06scheme\x12!\n" +
-	"\fmin_included\x18\x06 \x01(\rR\vminIncluded\x120\n" +
-	"\x14max_missing_permille\x18\a \x01(\rR\x12maxMissingPermille\x12\x1b\n" +
-	"\tmeter_ids\x18\b \x03(\tR\bmeterIds\x12\x1d\n" +
+	"\fbase_version\x18\x03 \x01(\rR\vbaseVersion\x12\x1f\n" +
+	"\vbase_digest\x18\x12 \x01(\fR\n" +
+	"baseDigest\x12\x1f\n" +
+	"\vbase_roster\x18\x13 \x01(\fR\n" +
+	"baseRoster\x122\n" +
+	"\ajoining\x18\x14 \x03(\v2\x18.fogsum.v1.ProposedMeterR\ajoining\x12\x1f\n" +
+	"\vleaving_ids\x18\x15 \x03(\tR\n" +
+	"leavingIds\x12\x16\n" +
+	"\x06rotate\x18\x04 \x01(\bR\x06rotate\x12\x1b\n" +
+	"\x06scheme\x18\x05 \x01(\rH\x00R\x06scheme\x88\x01\x01\x12&\n" +
+	"\fmin_included\x18\x06 \x01(\rH\x01R\vminIncluded\x88\x01\x01\x125\n" +
+	"\x14max_missing_permille\x18\a \x01(\rH\x02R\x12maxMissingPermille\x88\x01\x01\x12)\n" +
+	"\x10renewal_interval\x18\x16 \x01(\rR\x0frenewalInterval\x12;\n" +
+	"\ruploaded_keys\x18\x17 \x03(\v2\x16.fogsum.v1.UploadedKeyR\fuploadedKeysB\t\n" +
+	"\a_schemeB\x0f\n" +
+	"\r_min_includedB\x17\n" +
+	"\x15_max_missing_permilleJ\x04\b\b\x10\x12\"1\n" +
+	"\rProposedMeter\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\"I\n" +
+	"\vUploadedKey\x12\x1b\n" +
+	"\tmeter_key\x18\x01 \x01(\fR\bmeterKey\x12\x1d\n" +
 	"\n" +
-	"meter_keys\x18\t \x01(\fR\tmeterKeys\x12\x1d\n" +
+	"signed_key\x18\x02 \x01(\fR\tsignedKey\"D\n" +
+	"\x0eWaitingChanges\x122\n" +
+	"\achanges\x18\x01 \x03(\v2\x18.fogsum.v1.WaitingChangeR\achanges\"\xc6\x01\n" +
+	"\rWaitingChange\x129\n" +
 	"\n" +
-	"epoch_keys\x18\n" +
-	" \x03(\fR\tepochKeys\x120\n" +
-	"\x14delay_interval_count\x18\v \x01(\rR\x12delayIntervalCount\x120\n" +
-	"\achanges\x18\f \x03(\v2\x16.fogsum.v1.MeterChangeR\achanges\x12+\n" +
-	"\x11cancels_scheduled\x18\r \x01(\bR\x10cancelsScheduled\x12\x1d\n" +
+	"operations\x18\x01 \x01(\v2\x19.fogsum.v1.ProposedRosterR\n" +
+	"operations\x12\x1d\n" +
 	"\n" +
-	"is_renewal\x18\x0e \x01(\bR\tisRenewal\x12!\n" +
-	"\fkeeps_scheme\x18\x0f \x01(\bR\vkeepsScheme\x12!\n" +
-	"\fkeeps_limits\x18\x10 \x01(\bR\vkeepsLimits\x12\x19\n" +
-	"\bis_reset\x18\x11 \x01(\bR\aisReset\"w\n" +
-	"\vMeterChange\x12\x1d\n" +
+	"base_epoch\x18\x02 \x01(\rR\tbaseEpoch\x12\x16\n" +
+	"\x06feeder\x18\x03 \x01(\tR\x06feeder\x12\x1e\n" +
 	"\n" +
-	"joining_id\x18\x01 \x01(\tR\tjoiningId\x12\x1d\n" +
-	"\n" +
-	"leaving_id\x18\x02 \x01(\tR\tleavingId\x12*\n" +
-	"\x11leaving_epoch_key\x18\x03 \x01(\fR\x0fleavingEpochKey\"\xbc\x02\n" +
+	"substation\x18\x04 \x01(\tR\n" +
+	"substation\x12#\n" +
+	"\rreplica_count\x18\x05 \x01(\rR\freplicaCount\"\x82\x02\n" +
 	"\rSignedRosters\x121\n" +
 	"\arosters\x18\x01 \x03(\v2\x17.fogsum.v1.SignedRosterR\arosters\x12\x1b\n" +
 	"\tfog_nodes\x18\x02 \x03(\fR\bfogNodes\x12$\n" +
 	"\rneighborhoods\x18\x03 \x03(\fR\rneighborhoods\x12\x1c\n" +
 	"\tplacement\x18\x05 \x01(\fR\tplacement\x12-\n" +
 	"\x12effective_interval\x18\x04 \x01(\rR\x11effectiveInterval\x12(\n" +
-	"\x06splits\x18\x06 \x03(\v2\x10.fogsum.v1.SplitR\x06splits\x12>\n" +
-	"\tdiscarded\x18\a \x03(\v2 .fogsum.v1.DiscardedNeighborhoodR\tdiscarded\"U\n" +
-	"\x15DiscardedNeighborhood\x12\"\n" +
-	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\rR\aversion\"\x83\x01\n" +
+	"\x06splits\x18\x06 \x03(\v2\x10.fogsum.v1.SplitR\x06splitsJ\x04\b\a\x10\b\"\x83\x01\n" +
 	"\x05Split\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12/\n" +
 	"\x13source_neighborhood\x18\x02 \x01(\rR\x12sourceNeighborhood\x12%\n" +
-	"\x0esource_version\x18\x03 \x01(\rR\rsourceVersion\"\xb4\x01\n" +
+	"\x0esource_version\x18\x03 \x01(\rR\rsourceVersion\"\x91\x01\n" +
 	"\fSignedRoster\x12\x16\n" +
 	"\x06roster\x18\x01 \x01(\fR\x06roster\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\rR\vbaseVersion\x12%\n" +
 	"\x0eresume_version\x18\x03 \x01(\rR\rresumeVersion\x12\x19\n" +
-	"\bis_reset\x18\x04 \x01(\bR\aisReset\x12'\n" +
-	"\x0fplanned_version\x18\x05 \x01(\rR\x0eplannedVersionB:Z8fogsum.example/fogsum/internal/protocol/rpc/enrollmentpbb\x06proto3"
+	"\bis_reset\x18\x04 \x01(\bR\aisResetJ\x04\b\x05\x10\x06B:Z8fogsum.example/fogsum/internal/protocol/rpc/enrollmentpbb\x06proto3"
 
 var (
 	file_enrollmentpb_enrollment_proto_rawDescOnce sync.Once
@@ -753,27 +881,34 @@ func file_enrollmentpb_enrollment_proto_rawDescGZIP() []byte {
 	return file_enrollmentpb_enrollment_proto_rawDescData
 }
 
-var file_enrollmentpb_enrollment_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_enrollmentpb_enrollment_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_enrollmentpb_enrollment_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_enrollmentpb_enrollment_proto_goTypes = []any{
-	(*RosterProposal)(nil),        // 0: fogsum.v1.RosterProposal
-	(*ProposedRoster)(nil),        // 1: fogsum.v1.ProposedRoster
-	(*MeterChange)(nil),           // 2: fogsum.v1.MeterChange
-	(*SignedRosters)(nil),         // 3: fogsum.v1.SignedRosters
-	(*DiscardedNeighborhood)(nil), // 4: fogsum.v1.DiscardedNeighborhood
-	(*Split)(nil),                 // 5: fogsum.v1.Split
-	(*SignedRoster)(nil),          // 6: fogsum.v1.SignedRoster
+	(RosterProposal_Kind)(0), // 0: fogsum.v1.RosterProposal.Kind
+	(*RosterProposal)(nil),   // 1: fogsum.v1.RosterProposal
+	(*ProposedRoster)(nil),   // 2: fogsum.v1.ProposedRoster
+	(*ProposedMeter)(nil),    // 3: fogsum.v1.ProposedMeter
+	(*UploadedKey)(nil),      // 4: fogsum.v1.UploadedKey
+	(*WaitingChanges)(nil),   // 5: fogsum.v1.WaitingChanges
+	(*WaitingChange)(nil),    // 6: fogsum.v1.WaitingChange
+	(*SignedRosters)(nil),    // 7: fogsum.v1.SignedRosters
+	(*Split)(nil),            // 8: fogsum.v1.Split
+	(*SignedRoster)(nil),     // 9: fogsum.v1.SignedRoster
 }
 var file_enrollmentpb_enrollment_proto_depIdxs = []int32{
-	1, // 0: fogsum.v1.RosterProposal.rosters:type_name -> fogsum.v1.ProposedRoster
-	2, // 1: fogsum.v1.ProposedRoster.changes:type_name -> fogsum.v1.MeterChange
-	6, // 2: fogsum.v1.SignedRosters.rosters:type_name -> fogsum.v1.SignedRoster
-	5, // 3: fogsum.v1.SignedRosters.splits:type_name -> fogsum.v1.Split
-	4, // 4: fogsum.v1.SignedRosters.discarded:type_name -> fogsum.v1.DiscardedNeighborhood
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	2, // 0: fogsum.v1.RosterProposal.rosters:type_name -> fogsum.v1.ProposedRoster
+	0, // 1: fogsum.v1.RosterProposal.kind:type_name -> fogsum.v1.RosterProposal.Kind
+	3, // 2: fogsum.v1.ProposedRoster.joining:type_name -> fogsum.v1.ProposedMeter
+	4, // 3: fogsum.v1.ProposedRoster.uploaded_keys:type_name -> fogsum.v1.UploadedKey
+	6, // 4: fogsum.v1.WaitingChanges.changes:type_name -> fogsum.v1.WaitingChange
+	2, // 5: fogsum.v1.WaitingChange.operations:type_name -> fogsum.v1.ProposedRoster
+	9, // 6: fogsum.v1.SignedRosters.rosters:type_name -> fogsum.v1.SignedRoster
+	8, // 7: fogsum.v1.SignedRosters.splits:type_name -> fogsum.v1.Split
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_enrollmentpb_enrollment_proto_init() }
@@ -781,18 +916,20 @@ func file_enrollmentpb_enrollment_proto_init() {
 	if File_enrollmentpb_enrollment_proto != nil {
 		return
 	}
+	file_enrollmentpb_enrollment_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_enrollmentpb_enrollment_proto_rawDesc), len(file_enrollmentpb_enrollment_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   7,
+			NumEnums:      1,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_enrollmentpb_enrollment_proto_goTypes,
 		DependencyIndexes: file_enrollmentpb_enrollment_proto_depIdxs,
+		EnumInfos:         file_enrollmentpb_enrollment_proto_enumTypes,
 		MessageInfos:      file_enrollmentpb_enrollment_proto_msgTypes,
 	}.Build()
 	File_enrollmentpb_enrollment_proto = out.File

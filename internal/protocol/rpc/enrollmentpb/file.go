@@ -15,12 +15,8 @@ import (
 	"fogsum.example/fogsum/internal/platform/atomicfile"
 )
 
-const (
-	// maxFileSize is the limit of a protobuf message: four times the archive of 2.4 million meters.
-	maxFileSize = math.MaxInt32
-	// Each formatVersion only adds fields to the one before.
-	formatVersion = 4
-)
+// maxFileSize is the limit of a protobuf message: three times the archive of 2.4 million meters. A test lowers it.
+var maxFileSize = math.MaxInt32
 
 // Digest is the SHA-256 checksum of a file's content. Two people can compare it
 // to confirm that they hold the same proposal.
@@ -29,19 +25,33 @@ type Digest [sha256.Size]byte
 // Content is the content of a file. The file holds a line that names its type
 // and version, the encoded message, and the Digest.
 type Content interface {
-	*RosterProposal | *SignedRosters | *AuthorityArchive
+	*RosterProposal | *SignedRosters | *AuthorityArchive | *WaitingChanges
 	proto.Message
 }
 
-func formatFirstLine(content any, version int) []byte {
-	name := "authority archive"
+// getFormat returns the name and the current version of the format of content. Every earlier version decodes as the
+// same message.
+func getFormat(content any) (name string, version int) {
 	switch content.(type) {
 	case *RosterProposal:
-		name = "roster proposal"
+		return "roster proposal", 5
 	case *SignedRosters:
-		name = "signed rosters"
+		return "signed rosters", 4
+	case *WaitingChanges:
+		return "waiting changes", 1
 	}
+	return "authority archive", 5
+}
+
+func formatFirstLine(name string, version int) []byte {
 	return fmt.Appendf(nil, "fogsum %s v%d\n", name, version)
+}
+
+func checkFileSize(path string, size int64) error {
+	if size > int64(maxFileSize) {
+		return fmt.Errorf("%s: the content has %d bytes, expected at most %d", path, size, maxFileSize)
+	}
+	return nil
 }
 
 // Encode returns the canonical encoding of content, and its digest. Equal contents
@@ -51,33 +61,42 @@ func Encode[C Content](content C) ([]byte, Digest, error) {
 	return encoded, sha256.Sum256(encoded), err
 }
 
-// WriteFile atomically and durably writes content to path.
+// WriteFile atomically and durably writes content to path. It fails, and leaves path unchanged, if ReadFile would
+// refuse the result.
 func WriteFile[C Content](path string, content C) (Digest, error) {
 	encoded, digest, err := Encode(content)
 	if err != nil {
 		return Digest{}, err
 	}
-	return digest, atomicfile.Write(path, slices.Concat(formatFirstLine(content, formatVersion), encoded, digest[:]),
-		0o644)
+	firstLine := formatFirstLine(getFormat(content))
+	if err := checkFileSize(path, int64(len(firstLine)+len(encoded)+len(digest))); err != nil {
+		return Digest{}, err
+	}
+	return digest, atomicfile.Write(path, slices.Concat(firstLine, encoded, digest[:]), 0o644)
 }
 
 // ReadFile reads the file at path into content.
 func ReadFile[C Content](path string, content C) (Digest, error) {
-	if info, err := os.Stat(path); err == nil && info.Size() > maxFileSize {
-		return Digest{}, fmt.Errorf("%s has %d bytes, expected at most %d", path, info.Size(), maxFileSize)
+	info, err := os.Stat(path)
+	if err == nil {
+		err = checkFileSize(path, info.Size())
+	}
+	if err != nil {
+		return Digest{}, err
 	}
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return Digest{}, err
 	}
-	body, ok := bytes.CutPrefix(data, formatFirstLine(content, formatVersion))
-	for version := 1; !ok && version < formatVersion; version++ {
-		body, ok = bytes.CutPrefix(data, formatFirstLine(content, version))
+	name, currentVersion := getFormat(content)
+	body, ok := data, false
+	for version := 1; !ok && version <= currentVersion; version++ {
+		body, ok = bytes.CutPrefix(data, formatFirstLine(name, version))
 	}
 	if !ok {
 		firstLine, _, _ := bytes.Cut(data, []byte("\n"))
 		return Digest{}, fmt.Errorf("%s starts with %.40q, expected %q",
-			path, firstLine, bytes.TrimSpace(formatFirstLine(content, formatVersion)))
+			path, firstLine, bytes.TrimSpace(formatFirstLine(name, currentVersion)))
 	}
 	encoded := body[:max(len(body)-sha256.Size, 0)]
 	digest := sha256.Sum256(encoded)

@@ -1,58 +1,83 @@
 package enrollmentpb
 
 import (
-	fmt "fmt"
+	"errors"
+	"fmt"
+	"maps"
 	"math"
+	"slices"
 	"time"
 
+	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/protocol/roster"
 )
 
-// MaxLead bounds how far ahead a proposed roster may take effect.
-const MaxLead = 90 * 24 * time.Hour
+const (
+	// MaxNotice bounds the time from the signing of a change to its start.
+	MaxNotice = 48 * time.Hour
+	// MaxLead bounds that time for a renewal, and for the first rosters of a deployment.
+	MaxLead = 90 * 24 * time.Hour
+)
 
-// GetPeriod returns the first interval and the expiry interval of one of p's rosters.
-func (p *RosterProposal) GetPeriod(proposed *ProposedRoster) (first, expiry uint32) {
-	return p.EffectiveInterval + proposed.DelayIntervalCount, p.ExpiryInterval + proposed.DelayIntervalCount
-}
+// ErrNotApplied means that the center lacked the last signed roster when a proposal was planned.
+var ErrNotApplied = errors.New("the center lacked the last signed roster when this was planned; apply that file and " +
+	"plan again or, if it is lost or too late, run fogsum roster supersede")
 
-// FindFirstInterval returns the earliest interval at which one of p's rosters takes effect.
-func (p *RosterProposal) FindFirstInterval() uint32 {
-	earliest := uint32(math.MaxUint32)
-	for _, proposed := range p.Rosters {
-		first, _ := p.GetPeriod(proposed)
-		earliest = min(earliest, first)
+// ParseOperation returns the joins and removals of proposed.
+func (proposed *ProposedRoster) ParseOperation() (roster.Operation, error) {
+	operation := roster.Operation{Leave: proposed.GetLeavingIds()}
+	for _, meter := range proposed.GetJoining() {
+		if err := roster.ValidateID(meter.Id); err != nil {
+			return operation, fmt.Errorf("meter %w", err)
+		}
+		if len(meter.Key) != keys.Size {
+			return operation, fmt.Errorf("the key of meter %q has %d bytes, expected %d",
+				meter.Id, len(meter.Key), keys.Size)
+		}
+		operation.Join = append(operation.Join, roster.Member{ID: meter.Id, Key: keys.Public(meter.Key)})
 	}
-	return earliest
+	return operation, nil
 }
 
-// GetLimits returns the privacy limits of a proposed roster.
-func (proposed *ProposedRoster) GetLimits() roster.Limits {
-	return roster.Limits{MinIncluded: int(proposed.MinIncluded), MaxMissingPermille: int(proposed.MaxMissingPermille)}
+// SetOperation is the inverse of ParseOperation.
+func (proposed *ProposedRoster) SetOperation(operation roster.Operation) {
+	proposed.Joining, proposed.LeavingIds = nil, operation.Leave
+	for _, member := range operation.Join {
+		proposed.Joining = append(proposed.Joining, &ProposedMeter{Id: member.ID, Key: member.Key[:]})
+	}
 }
 
-// FormatSizeWarning returns a warning if a proposed roster is too small to
-// publish a total with one meter missing, or else "".
-func (proposed *ProposedRoster) FormatSizeWarning() string {
-	count := len(proposed.MeterIds)
-	switch required := proposed.GetLimits().CountRequired(count); {
-	case required > count:
-		return fmt.Sprintf("neighborhood %q has %d meters and a total needs %d: every total will be withheld",
-			proposed.NeighborhoodId, count, required)
-	case required == count:
-		return fmt.Sprintf("neighborhood %q has %d meters and a total needs all of them: one dropout withholds it",
-			proposed.NeighborhoodId, count)
+// ApplySettings returns the scheme and the limits of previous, or the defaults if that is nil, with those that
+// proposed sets.
+func (proposed *ProposedRoster) ApplySettings(previous *roster.Roster) (scheme.ID, roster.Limits) {
+	id, limits := scheme.Default, roster.DefaultLimits()
+	if previous != nil {
+		id, limits = previous.Scheme, previous.Limits
 	}
-	return ""
+	if proposed.Scheme != nil {
+		id = scheme.ID(min(*proposed.Scheme, math.MaxUint8))
+	}
+	if proposed.MinIncluded != nil {
+		limits.MinIncluded = int(*proposed.MinIncluded)
+	}
+	if proposed.MaxMissingPermille != nil {
+		limits.MaxMissingPermille = int(*proposed.MaxMissingPermille)
+	}
+	return id, limits
 }
 
-// ListChanges returns Changes, which a first roster omits because each of its meters joins.
-func (proposed *ProposedRoster) ListChanges() (changes []*MeterChange) {
-	if proposed.BaseVersion > 0 {
-		return proposed.Changes
+// NeighborhoodErrors is the error for a proposal that only some of its neighborhoods make invalid. It maps their IDs
+// to the causes, and is not empty.
+type NeighborhoodErrors map[string]error
+
+func (e NeighborhoodErrors) Error() string {
+	id := slices.Min(slices.Collect(maps.Keys(e)))
+	text := fmt.Sprintf("neighborhood %.128q: %v", id, e[id])
+	if len(e) > 1 {
+		text += fmt.Sprintf(" (other neighborhoods with an error: %d)", len(e)-1)
 	}
-	for _, id := range proposed.MeterIds {
-		changes = append(changes, &MeterChange{JoiningId: id})
-	}
-	return changes
+	return text
 }
+
+func (e NeighborhoodErrors) Unwrap() []error { return slices.Collect(maps.Values(e)) }

@@ -53,13 +53,15 @@ expect_result 1 'needs a reason' "${sign[@]}" --yes --except 'size:../a b'
 expect_result 1 'not confirmed' "${sign[@]}" --except 'size:../a b' --reason trial
 sign_proposal deployment/initial.proposal late.signed
 sleep 9
-expect_result 1 'plan it again' roster apply late.signed
+expect_result 1 'run fogsum roster supersede' roster apply late.signed
 fogsum node add substations.csv
 wait_until_output 'fog-0 *up' node list
 wait_until_output 'fog-1 *up' node list
 wait_until_output 'fog-2 *up' node list
 expect_result 1 'earliest possible time' roster change meters.csv --keys keys.csv --from 1s --output first.proposal
 fogsum roster change meters.csv --keys keys.csv --from 20s --output first.proposal
+expect_result 1 'run fogsum roster supersede' authority sign authority first.proposal --output first.signed --yes
+fogsum roster supersede --from 20s --output first.proposal
 expect_result 1 'expected "fogsum signed rosters' roster apply first.proposal
 sign_proposal first.proposal first.signed
 fogsum roster apply first.signed
@@ -118,7 +120,7 @@ echo '# A restore keeps a scheduled roster.'
 printf '%s\n' action,meter retire,m-11 >retire.csv
 fogsum roster change retire.csv --from 1h --output retire.proposal
 sign_proposal retire.proposal unapplied.signed
-fogsum roster change retire.csv --from 30m --cancel-scheduled --output retire.proposal
+fogsum roster supersede --from 30m --output retire.proposal
 sign_proposal retire.proposal retire.signed
 fogsum roster apply retire.signed
 expect_result 0 'applied: 0, already present: 1' roster apply unapplied.signed

@@ -1,11 +1,18 @@
 # shellcheck shell=bash
-# Follows the set-up of docs/grid.md. It precedes a scheduled rotation with a swap, and
-# cancels a scheduled merge once the meters have installed it.
-until fogsum roster rotate elm --from 66s --output rotation.proposal; do sleep 1; done
-sign_and_apply rotation.proposal
+# Follows the set-up of docs/grid.md. It precedes a scheduled renewal with a swap, and
+# undoes a merge once the meters have installed it.
 fogsum neighborhood merge ash --into oak --from 90s --output merge.proposal
 sign_and_apply merge.proposal --except={move,peers}:oak --except closure:ash
+until [[ $(cat run/{oak,ash}-*.log | grep -c set_up) -ge 40 ]]; do sleep 1; done
+{
+  echo action,meter,neighborhood
+  printf 'move,%s,ash\n' ash-{1..10}
+} >undo.csv
+until fogsum roster change undo.csv --from 18s --output undo.proposal; do sleep 1; done
+sign_and_apply undo.proposal --except={move,peers,size,holders}:{oak,ash}
 
+fogsum roster renew --from 1h --output renewal.proposal
+sign_and_apply renewal.proposal
 fogsum-trial keygen elm-41 >keys.csv
 fogsum authority register authority keys.csv --manufacturer trial
 printf '%s\n' action,meter,replaces swap,elm-41,elm-7 >swap.csv
@@ -13,8 +20,4 @@ fogsum roster change swap.csv --keys keys.csv --from 24s --output swap.proposal
 sign_and_apply swap.proposal
 fogsum roster apply swap.proposal.signed | grep 'applied: 0, already present: 2'
 fogsum-trial meters routes/elm.route elm-41
-
-until [[ $(cat run/{oak,ash}-*.log | grep -c set_up) -ge 40 ]] &&
-  fogsum roster cancel oak --from 24s --output cancel.proposal; do sleep 1; done
-sign_and_apply cancel.proposal --except={move,peers,size,holders}:{oak,ash}
 sleep 60

@@ -5,32 +5,22 @@ import (
 	"slices"
 	"testing"
 
-	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/operator/enrollment"
 	"fogsum.example/fogsum/internal/protocol/deployment"
-	"fogsum.example/fogsum/internal/protocol/identity"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
-	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
-func TestNewEpochExtendsAnExpiredRosterWithinTheLifetimeOfItsKeys(t *testing.T) {
+func TestRenewalAfterAShortValidityLeavesNoIntervalWithoutARoster(t *testing.T) {
 	f := newFixture(t)
-	for _, c := range []struct{ validDayCount, absentDayCount, maxDayCount uint32 }{
-		{10, 12, 45}, {40, 46, 45},
-		{10, 50, 10}, // The meters have erased the keys.
-	} {
+	for _, c := range []struct{ validDayCount, absentDayCount uint32 }{{10, 12}, {40, 46}, {10, 50}} {
 		options := f.advanceOptions()
 		options.ExpiryInterval = options.EffectiveInterval + c.validDayCount*96
 		f.applyProposal(f.getProposal(enrollment.PlanRotation(f.fleet, []string{"small"}, options)))
+		expired := f.findRoster("small")
 		f.now = f.now.AddDate(0, 0, int(c.absentDayCount))
 		f.applyRenewal()
-		expected := min(f.findRoster("small").FirstInterval, options.EffectiveInterval+c.maxDayCount*96)
-		if r := f.findSchedule("small").FindRoster(options.EffectiveInterval); r.ExpiryInterval != expected {
-			t.Errorf("%+v: the roster expires at %d, expected %d", c, r.ExpiryInterval, expected)
-		} else if c.absentDayCount > c.maxDayCount {
-			f.requireBackfill(r)
-		}
+		f.requireBackfill(expired)
 	}
 }
 
@@ -49,8 +39,8 @@ func (f *fixture) requireBackfill(expired *roster.Roster) {
 		f.Errorf("epoch %d has other members than the expired one", backfill.Epoch)
 	case backfill.Seed != latest.Seed:
 		f.Errorf("epoch %d has a committee draw of its own", backfill.Epoch)
-	case latest.ExpiryInterval != first+45*96:
-		f.Errorf("the keys expire at interval %d, expected %d", latest.ExpiryInterval, first+45*96)
+	case latest.ExpiryInterval > first+45*96 || latest.ExpiryInterval < latest.FirstInterval+15*96:
+		f.Errorf("the keys expire at interval %d, expected at most %d", latest.ExpiryInterval, first+45*96)
 	}
 }
 
@@ -95,8 +85,7 @@ func TestBackfillFollowsAMissedFile(t *testing.T) {
 			missed, _ := f.requireSignature(f.proposeRotation("small"))
 			f.now = start.Add(48 * day)
 			f.requireText(f.tryApply(missed), "the earliest interval that can change")
-			f.applyProposal(f.proposeRotation("large"))
-			f.applyRenewal()
+			f.applyProposal(f.proposeSupersede("small"))
 			f.requireBackfill(expired)
 		})
 	}
@@ -108,20 +97,27 @@ func TestBackfillFollowsMissedAmendmentsAndReplacements(t *testing.T) {
 	for name, c := range map[string]struct {
 		validDayCount uint32
 		missedDays    []int
-	}{"amendment": {45, []int{30}}, "extension": {10, []int{11}}, "two files": {45, []int{30, 46}}} {
+	}{"amendment": {45, []int{30}}, "epoch": {10, []int{11}}, "two files": {45, []int{30, 46}}} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			options := f.advanceOptions()
 			options.ExpiryInterval = options.EffectiveInterval + c.validDayCount*96
 			f.applyProposal(f.getProposal(enrollment.PlanRotation(f.fleet, []string{"large"}, options)))
 			start, retirement := f.now, "retire,large-1"
-			for _, dayCount := range c.missedDays {
-				f.now = start.AddDate(0, 0, dayCount)
-				f.requireSignature(f.proposeChanges(retirement))
+			for index, dayCount := range c.missedDays {
+				if f.now = start.AddDate(0, 0, dayCount); index == 0 {
+					f.requireSignature(f.proposeChanges(retirement))
+				} else {
+					f.requireSignature(f.proposeSupersede("large"))
+				}
 			}
 			f.now, f.standingExceptions = start.AddDate(0, 0, int(c.validDayCount)+3), []string{"draws:large"}
-			f.applyRenewal()
+			f.applyProposal(f.proposeSupersede("large"))
 			f.requireCoverage("large", options.ExpiryInterval)
+			backfill := f.findSchedule("large").FindRoster(options.ExpiryInterval)
+			if _, isListed := roster.IndexByID(backfill.Members)["large-1"]; isListed {
+				t.Error("the backfill lists a retired meter, whose key the operator may have")
+			}
 		})
 	}
 }
@@ -134,7 +130,7 @@ func TestBackfillListsNoMeterOfAMissedMove(t *testing.T) {
 	f.now = f.now.Add(3 * day)
 	f.requireSignature(f.proposeChanges("move,third-1,large"))
 	f.now = f.now.Add(10 * day)
-	f.applyProposal(f.proposeRotation("large", "third"))
+	f.applyProposal(f.proposeSupersede("large", "third"))
 	if r := f.findSchedule("large").FindRoster(options.ExpiryInterval); !r.Covers(options.ExpiryInterval) {
 		t.Fatal("the expired roster has no backfill")
 	}
@@ -150,10 +146,10 @@ func TestBackfillKeepsTheMeterOfAMissedMoveInItsSource(t *testing.T) {
 			f.requireSignature(f.proposeChanges("move,third-1,large"))
 			for _, dayCount := range missedDays {
 				f.now = start.AddDate(0, 0, dayCount)
-				f.requireSignature(f.proposeRotation())
+				f.requireSignature(f.proposeSupersede("large", "third"))
 			}
 			f.now = start.Add(48 * day)
-			f.applyProposal(f.proposeRotation())
+			f.applyProposal(f.proposeSupersede("large", "third"), "draws:third")
 			f.requireBackfill(source)
 			f.requireBackfill(destination)
 			f.requireOneNeighborhood("third-1", "large")
@@ -169,7 +165,6 @@ func TestEveryChangeBackfillsAnExpiredRoster(t *testing.T) {
 	}{
 		"reset":              {(*fixture).proposeReset, []string{"third"}},
 		"closure":            {(*fixture).proposeMerge, []string{"", "third"}},
-		"missed merge":       {(*fixture).proposeAfterMissedMerge, []string{"large", "third"}},
 		"removal of a tenth": {(*fixture).proposeChanges, repeatRow(6, "retire,third-%d")},
 		"larger removal":     {(*fixture).proposeChanges, repeatRow(10, "retire,third-%d")},
 		"moves that amend":   {(*fixture).proposeChanges, repeatRow(7, "move,third-%d,large")},
@@ -185,9 +180,8 @@ func TestEveryChangeBackfillsAnExpiredRoster(t *testing.T) {
 			f.requireBackfill(expired)
 			backfill, destination := f.findSchedule("third").FindRoster(expired.ExpiryInterval), f.findRoster("large")
 			if mover := backfill.Members[0]; mover.HasEpochKey() &&
-				slices.Contains(destination.ListEpochKeys(), mover.EpochKey) &&
-				destination.ExpiryInterval != backfill.FirstInterval+45*96 {
-				t.Errorf("the destination uses a key of the backfill until interval %d", destination.ExpiryInterval)
+				slices.Contains(destination.ListEpochKeys(), mover.EpochKey) {
+				t.Error("the destination lists a key of the backfill")
 			}
 		})
 	}
@@ -214,6 +208,7 @@ func TestBackfillExposesNoCommitteeWithoutAnException(t *testing.T) {
 	f.requireBackfill(third)
 }
 
+// No default keeps both the totals and privacy: see journal/bug-late-closure-lacks-backfill.md.
 func TestLateClosureLosesNoTotalWithoutADecision(t *testing.T) {
 	f := newFixture(t)
 	expired := f.findRoster("small")
@@ -226,21 +221,6 @@ func TestLateClosureLosesNoTotalWithoutADecision(t *testing.T) {
 	signed, _ := f.requireSignature(closure, "closure:small")
 	f.applySigned(signed)
 	f.requireBackfill(expired)
-}
-
-// See journal/bug-late-closure-lacks-backfill.md.
-func TestClosureWithoutAnExceptionBackfillsTheExpiredRoster(t *testing.T) {
-	f := newFixture(t)
-	expired := f.findRoster("small")
-	f.now = f.now.Add(53 * day)
-	knownbug.Expect(t, "late-closure-lacks-backfill", "gap:small", func() error {
-		signed, _, err := f.signProposal(f.proposeMerge("", "small"))
-		if err == nil {
-			f.applySigned(signed)
-			f.requireBackfill(expired)
-		}
-		return err
-	})
 }
 
 func TestResetSkipsItsBackfillWhileAForgedRosterIsValid(t *testing.T) {
@@ -256,47 +236,58 @@ func TestResetSkipsItsBackfillWhileAForgedRosterIsValid(t *testing.T) {
 	}
 }
 
-func TestNewEpochLeavesNoFutureIntervalWithoutARoster(t *testing.T) {
+func TestRenewalLeavesNoFutureIntervalWithoutARoster(t *testing.T) {
 	f := newFixture(t)
-	f.extraLead = 65 * day
-	proposal := f.proposeRotation("small")
-	_, _, err := f.signProposal(proposal)
-	f.requireText(err, "choose an earlier time")
-	_, err = f.newCheck().ReviewProposal(proposal)
-	f.requireText(err, "choose an earlier time")
+	expiry := f.findRoster("large").ExpiryInterval
+	renewal := f.planRenewal(40).Proposal
+	renewal.Rosters[0].RenewalInterval = expiry + 20*96
+	f.applyProposal(renewal)
+	if first := f.findRoster("large").FirstInterval; first != expiry {
+		t.Errorf("the renewal starts at interval %d, expected %d", first, expiry)
+	}
 }
 
-// A meter that returns after the expiry signs the key of the expired roster for the next epoch.
-func TestExtensionSpendsNoKeyThatTheNextEpochOutlasts(t *testing.T) {
+// Some firmware refuses a key that another neighborhood lists, so both cannot be kept at once.
+func TestMissedMergeOfAnExpiredNeighborhoodSharesNoKey(t *testing.T) {
 	t.Parallel()
-	for _, validDayCount := range []uint32{2, 40} {
-		t.Run(fmt.Sprint("valid days=", validDayCount), func(t *testing.T) {
-			f := newFixture(t)
-			options := f.advanceOptions()
-			options.ExpiryInterval = options.EffectiveInterval + validDayCount*96
-			f.applyProposal(f.getProposal(enrollment.PlanRotation(f.fleet, []string{"small"}, options)))
-			expired := f.findRoster("small")
-			f.now = f.now.AddDate(0, 0, int(validDayCount)+1)
-			rotation, member := f.proposeRotation("small"), expired.Members[0]
-			rotation.Rosters[0].EpochKeys[0] = identity.SignEpochKey(f.meterKeys[member.Key], f.fleet.Deployment,
-				expired.Neighborhood, expired.Epoch+1, member.EpochKey, keys.SignatureRandomness{}).Append(nil)
-			f.applyProposal(rotation)
-			gapRoster := f.findSchedule("small").FindRoster(options.ExpiryInterval)
-			if expiry := f.findRoster("small").ExpiryInterval; !gapRoster.Covers(options.ExpiryInterval) ||
-				expiry != gapRoster.FirstInterval+45*96 {
-				t.Errorf("the key of %+v is in use until interval %d", gapRoster.Header, expiry)
+	for _, keepsTotals := range []bool{false, true} {
+		t.Run(fmt.Sprint("keeps totals=", keepsTotals), func(t *testing.T) {
+			f := newMoveFixture(t)
+			expired := f.findRoster("third")
+			f.now = f.now.Add(43 * day)
+			f.applyProposal(f.proposeRotation("large"))
+			f.requireSignature(f.proposeMerge("large", "third"))
+			f.keepQueue()
+			f.now = f.now.Add(4 * day)
+			f.requireRefusal(f.proposeSupersede(), "gap:third")
+			if keepsTotals {
+				f.proposeChanges(repeatRow(60, "move,third-%d,third")...)
+				f.keepQueue()
+				f.applyProposal(f.proposeSupersede(), "peers:third", "holders:large", "holders:third")
+				f.requireBackfill(expired)
+				f.requireOneNeighborhood("third-1", "third")
+				return
+			}
+			f.applyProposal(f.proposeSupersede(), "gap:third")
+			f.requireOneNeighborhood("third-1", "large")
+			if r := f.findSchedule("third").FindRoster(f.options.PlannedInterval); r != expired {
+				t.Errorf("epoch %d has the keys that the destination needs", r.Epoch)
 			}
 		})
 	}
 }
 
-// proposeAfterMissedMerge signs a merge, lets its time pass, and proposes the rotation that carries it.
-func (f *fixture) proposeAfterMissedMerge(names ...string) *enrollmentpb.RosterProposal {
-	now := f.now
-	f.now, f.extraLead = now.Add(-3*day), 0
-	f.requireSignature(f.proposeMerge(names...))
-	f.now = now
-	return f.proposeRotation(names...)
+// The operator has had the meters retired, and calls that file missed.
+func TestBackfillListsRetiredMetersOnlyWithAnException(t *testing.T) {
+	f := newFixture(t)
+	expired := f.findRoster("large")
+	f.now = f.now.Add(44 * day)
+	f.requireSignature(f.proposeChanges(repeatRow(120, "retire,large-%d")...), "holders:large", "peers:large")
+	f.now = f.now.Add(3 * day)
+	f.requireRefusal(f.proposeSupersede("large"), "gap:large")
+	f.applyProposal(f.proposeSupersede("large"), "holders:large")
+	f.requireBackfill(expired)
+	f.requireMembers("large", 80)
 }
 
 func TestMergeOrSplitOfAnExpiredNeighborhoodFollowsItsRotation(t *testing.T) {
@@ -317,7 +308,7 @@ func TestMergeOrSplitOfAnExpiredNeighborhoodFollowsItsRotation(t *testing.T) {
 	f.requireOneNeighborhood("third-1", "large")
 }
 
-func TestExtensionPostponesNoErasureOnWhichARemovalRelies(t *testing.T) {
+func TestBackfillPostponesNoErasureOnWhichARemovalRelies(t *testing.T) {
 	t.Parallel()
 	for name, retiredCount := range map[string]int{"closure": 200, "holders": 90} {
 		t.Run(name, func(t *testing.T) {
@@ -326,11 +317,11 @@ func TestExtensionPostponesNoErasureOnWhichARemovalRelies(t *testing.T) {
 			options := f.advanceOptions()
 			options.ExpiryInterval = options.EffectiveInterval + 10*96
 			f.applyProposal(f.getProposal(enrollment.PlanRotation(f.fleet, []string{"large"}, options)))
+			f.now = f.now.Add(18 * day)
 			proposal, exception := f.proposeMerge("", "large"), "gap:large"
 			if retiredCount < 200 {
 				proposal, exception = f.proposeChanges(repeatRow(retiredCount, "retire,large-%d")...), "holders:large"
 			}
-			proposal.EffectiveInterval = options.ExpiryInterval + 8*96
 			f.requireRefusal(proposal, exception)
 			f.applyProposal(proposal, exception)
 			if r := f.findSchedule("large").FindRoster(options.EffectiveInterval); r.ExpiryInterval !=
@@ -341,48 +332,14 @@ func TestExtensionPostponesNoErasureOnWhichARemovalRelies(t *testing.T) {
 	}
 }
 
-func TestResetLeavesNoFutureIntervalWithoutARoster(t *testing.T) {
-	f := newFixture(t)
-	f.extraLead = 65 * day
-	_, _, err := f.signProposal(f.proposeReset("small"))
-	f.requireText(err, "choose an earlier time")
-}
-
-func TestCancellationOfAClosureBackfillsTheExpiredRoster(t *testing.T) {
+func TestUndoingAClosureBackfillsTheExpiredRoster(t *testing.T) {
 	f := newFixture(t)
 	expired := f.findRoster("large")
-	f.now, f.extraLead = f.now.Add(46*day), 7*day
+	f.now, f.extraLead = f.now.Add(52*day), day
 	f.applyProposal(f.proposeMerge("", "large"), "gap:large")
 	f.extraLead = 0
-	cancellation := f.proposeCancellation("large")
-	for index, member := range expired.Members {
-		key := f.signEpochKey(f.meterKeys[member.Key], expired.Neighborhood, expired.Epoch+1)
-		cancellation.Rosters[0].EpochKeys[index] = key.Append(nil)
-	}
-	f.applyProposal(cancellation, "peers:large")
+	f.applyProposal(f.proposeChanges(repeatRow(200, "add,large-%d,large")...))
 	f.requireBackfill(expired)
-}
-
-func TestResetBackfillsTheSourceOfAMissedMerge(t *testing.T) {
-	t.Parallel()
-	for _, mergeDay := range []int{44, 47} {
-		t.Run(fmt.Sprint("day=", mergeDay), func(t *testing.T) {
-			f := newMoveFixture(t)
-			expired, start := f.findRoster("small"), f.now
-			f.now, f.extraLead = start.Add(40*day), 0
-			f.applyProposal(f.proposeRotation("large"))
-			f.now = start.AddDate(0, 0, mergeDay)
-			f.requireSignature(f.proposeMerge("large", "small"), "closure:small")
-			f.now = start.Add(48 * day)
-			signed, _ := f.requireSignature(f.proposeReset(), "closure:small")
-			f.applySigned(signed)
-			if r := f.findSchedule("small").FindRoster(expired.ExpiryInterval); r.MemberCount != expired.MemberCount ||
-				!r.Covers(f.options.EffectiveInterval-1) {
-				t.Errorf("epoch %d is no backfill", r.Epoch)
-			}
-			f.requireOneNeighborhood("small-1", "large")
-		})
-	}
 }
 
 func TestResetBackfillsBeforeAnUnappliedRemoval(t *testing.T) {
@@ -395,23 +352,6 @@ func TestResetBackfillsBeforeAnUnappliedRemoval(t *testing.T) {
 	f.requireBackfill(expired)
 }
 
-func TestRepeatedResetKeepsItsBackfill(t *testing.T) {
-	t.Parallel()
-	for name, retiredCount := range map[string]int{"amendment": 1, "epoch": 30} {
-		t.Run(name, func(t *testing.T) {
-			f := newFixture(t)
-			expired := f.findRoster("large")
-			f.now, f.extraLead = f.now.Add(46*day), day
-			reset := f.proposeReset("large")
-			f.requireSignature(reset)
-			f.requireSignature(f.proposeChanges(repeatRow(retiredCount, "retire,large-%d")...), "holders:large")
-			signed, _ := f.requireSignature(reset)
-			f.applySigned(signed)
-			f.requireCoverage("large", expired.ExpiryInterval)
-		})
-	}
-}
-
 // requireCoverage checks that a roster covers each interval from first to that of the last proposal.
 func (f *fixture) requireCoverage(neighborhoodID string, first uint32) {
 	f.Helper()
@@ -422,46 +362,13 @@ func (f *fixture) requireCoverage(neighborhoodID string, first uint32) {
 	}
 }
 
-// The holders of a backfill keep its keys for as long as the epoch that shares them, here or in their destination.
+// The holders of a backfill keep its keys for as long as the epoch that shares them.
 func TestBackfillHoldersCountForTheLifetimeOfTheirKeys(t *testing.T) {
-	t.Parallel()
-	for neighborhoodID, expected := range map[string]string{
-		"third": "share holders of another neighborhood's backfill would have left",
-		"large": "share holders of epoch 2 would have left",
-	} {
-		t.Run(neighborhoodID, func(t *testing.T) {
-			f := newMoveFixture(t)
-			f.now = f.now.Add(47 * day)
-			propose := (*fixture).proposeRotation
-			if neighborhoodID == "third" {
-				propose = (*fixture).proposeAfterMissedMerge
-			}
-			signed, _ := f.requireSignature(propose(f, "large", "third"))
-			f.applySigned(signed)
-			backfill, r := f.findSchedule(neighborhoodID).FindRoster(f.options.PlannedInterval), f.findRoster("large")
-			var rows []string
-			for _, slot := range backfill.Committee {
-				id := backfill.Members[slot].ID
-				if neighborhoodID == "large" ||
-					!slices.ContainsFunc(r.Committee, func(slot int) bool { return r.Members[slot].ID == id }) {
-					rows = append(rows, "retire,"+id)
-				}
-			}
-			f.now = f.now.Add(20 * day)
-			_, diff, _ := f.signProposal(f.proposeChanges(rows[:7]...))
-			f.requireText(diff, expected)
-		})
-	}
-}
-
-func TestLaterFileHasAnUnappliedExtensionThatABackfillFollows(t *testing.T) {
 	f := newFixture(t)
-	rotation := f.proposeRotation("large")
-	rotation.ExpiryInterval = rotation.EffectiveInterval + 42*96
-	f.applyProposal(rotation)
-	f.now, f.extraLead = f.now.Add(46*day), day
-	f.requireSignature(f.proposeRotation("large"))
-	later, _ := f.requireSignature(f.proposeChanges("add,later,large"))
-	f.applySigned(later)
-	f.requireCoverage("large", rotation.ExpiryInterval)
+	f.now = f.now.Add(47 * day)
+	f.applyProposal(f.proposeRotation("large"))
+	rows := f.listRetirements(f.findRoster("large"), 7)
+	f.now = f.now.Add(20 * day)
+	_, diff, _ := f.signProposal(f.proposeChanges(rows...))
+	f.requireText(diff, "share holders of epoch 2 would have left")
 }

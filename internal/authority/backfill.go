@@ -1,0 +1,169 @@
+package authority
+
+// A new epoch may begin after the center's roster has expired. Meters keep the readings in between unencrypted, so a
+// backfill epoch can still cover them. It has the expired roster's members and the new epoch's keys.
+//
+// Invariant: no proposal lists one key in two neighborhoods. Some firmware refuses the second, and an upload does not
+// show the firmware.
+
+import (
+	"fmt"
+	"slices"
+
+	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
+	"fogsum.example/fogsum/internal/protocol/slotset"
+)
+
+// getRetention returns the number of intervals for which meters keep a reading.
+func (r *Review) getRetention() uint32 {
+	return min(deployment.RetainedIntervals, uint32(erasureDelay/r.deployment.Timing.Interval))
+}
+
+// planBackfill sets c.backfill, unless there is no gap, or too few members have a key or may have a seat. It follows
+// selectEpochKeys and checkRules.
+func (c *change) planBackfill() {
+	r, expired := c.review, c.center
+	// A closure that c undoes, and a forged roster, stand in place of the last open one.
+	if c.proposed.BaseVersion > 0 && (expired == nil || expired == c.previous) {
+		expired = c.findLastOpenRoster()
+	}
+	if c.epoch == nil || expired == nil || expired.IsClosing() {
+		return
+	}
+	spec := *c.epoch
+	spec.FirstInterval = max(expired.ExpiryInterval, r.currentInterval-min(r.currentInterval, r.getRetention()))
+	if spec.FirstInterval >= c.epoch.FirstInterval {
+		return
+	}
+	spec.Scheme, spec.Limits, spec.Members = expired.Scheme, expired.Limits, expired.ListRemainingMembers()
+	// The operator may have the keys of retired meters. Without them, over half of the members must remain.
+	present := slices.DeleteFunc(slices.Clone(spec.Members), c.hasLeft)
+	listsRetired := 2*len(present) <= len(spec.Members)
+	if !listsRetired {
+		spec.Members = present
+	}
+	leaving := c.selectBackfillKeys(spec.Members)
+	if !hasEnoughKeys(spec.Members) {
+		return
+	}
+	// The operator may collect the meters that leave, so they get as few seats as newcomers, unless that is excepted.
+	spec.Newcomers = c.findBackfillNewcomers(spec.Members)
+	restricted := slotset.New(slices.Concat(leaving, slices.Collect(spec.Newcomers.All()))...)
+	if !listsRetired && roster.CanFormCommittee(spec.Members, restricted) {
+		spec.Newcomers = restricted
+	} else if !c.checkLeavingHolders(len(leaving), spec.FirstInterval) {
+		return
+	}
+	c.backfill = &spec
+}
+
+// hasLeft reports whether a member of an earlier roster is retired, or has moved away for longer than a file waits.
+func (c *change) hasLeft(member roster.Member) bool {
+	r, local := c.review, c.findLocalEnrollment(member.Key)
+	if local == nil {
+		return true
+	}
+	if until := c.getIdentity(member).Current.UntilInterval; until != 0 && until <= r.currentInterval {
+		return true
+	}
+	return local.UntilInterval != 0 && r.addDuration(local.UntilInterval, enrollmentpb.MaxLead) < r.currentInterval
+}
+
+// selectBackfillKeys gives members their keys of the new epoch, and moving meters their uploaded ones. Only if those
+// are too few does it add the keys of meters that retire. It returns the slots that have a key and leave.
+func (c *change) selectBackfillKeys(members []roster.Member) (leavingSlots []int) {
+	staying := roster.IndexByID(c.epoch.Members)
+	for slot, member := range members {
+		if members[slot].EpochKey = (keys.Public{}); staying[member.ID].Key == member.Key {
+			members[slot].EpochKey = staying[member.ID].EpochKey
+		}
+	}
+	needsAllKeys, isMoving := !hasEnoughKeys(members), map[keys.Public]bool{}
+	for _, destination := range c.linked {
+		for _, member := range destination.members {
+			isMoving[member.Key] = true
+		}
+	}
+	for slot, offered := range c.listOfferedKeys(members) {
+		if member := members[slot]; staying[member.ID].Key != member.Key && (needsAllKeys || isMoving[member.Key]) &&
+			offered.key != (keys.Public{}) && c.acceptKey(offered) {
+			members[slot].EpochKey, leavingSlots = offered.key, append(leavingSlots, slot)
+		}
+	}
+	clearRepeatedKeys(members)
+	return leavingSlots
+}
+
+// finishBackfill takes the keys that c.backfill lists from the destinations of its meters, which sign late keys there.
+// If a destination cannot do without them, there is no backfill. It changes the linked changes.
+func (c *change) finishBackfill() error {
+	if c.backfill == nil {
+		return nil
+	}
+	listed := roster.IndexByID(c.backfill.Members)
+	removeKeys := func(members []roster.Member) []roster.Member {
+		members = slices.Clone(members)
+		for slot, member := range members {
+			if listed[member.ID].EpochKey == member.EpochKey {
+				members[slot].EpochKey = keys.Public{}
+			}
+		}
+		return members
+	}
+	for _, other := range c.linked {
+		if other.epoch == nil || !hasEnoughKeys(other.epoch.Members) || hasEnoughKeys(removeKeys(other.epoch.Members)) {
+			continue
+		}
+		conflict := fmt.Sprintf("the meters that move to %q need their epoch keys for the totals from %s",
+			other.proposed.NeighborhoodId, c.review.formatInterval(c.backfill.FirstInterval))
+		if c.backfill = nil; !c.isSuperseding {
+			return fmt.Errorf("%s; rotate %q first", conflict, c.proposed.NeighborhoodId)
+		}
+		c.report(RuleGap, "%s; to keep those, move the meters back in this proposal and away in the next", conflict)
+		return nil
+	}
+	for _, other := range c.linked {
+		if other.amendment != nil {
+			other.amendment.Add = removeKeys(other.amendment.Add)
+		}
+		if other.epoch != nil {
+			other.epoch.Members = removeKeys(other.epoch.Members)
+		}
+	}
+	c.limitKeyLifetime(c.backfill.FirstInterval)
+	// The new epoch supersedes it, but a dark meter that still has its readings would refuse an expired roster.
+	c.backfill.ExpiryInterval = min(c.epoch.ExpiryInterval, c.epoch.FirstInterval+c.review.getRetention())
+	return nil
+}
+
+// checkLeavingHolders reports whether leavingCount meters may hold any seats of a backfill epoch from firstInterval.
+// That needs the exception for losing a committee. Without it the totals are lost, which violates RuleGap.
+func (c *change) checkLeavingHolders(leavingCount int, firstInterval uint32) bool {
+	rule := RuleHolders
+	if c.isClosing() {
+		rule = RuleClosure
+	}
+	switch {
+	case c.violatesRule(rule):
+	case slices.Contains(c.review.decisions.Exceptions, Exception{rule, c.proposed.NeighborhoodId}):
+		c.report(rule, "meters that leave, and may hold seats in the backfill epoch: %d", leavingCount)
+	default:
+		c.report(RuleGap, "loses the totals from %s to %s; the exception %s keeps them, but leaves their keys in "+
+			"meters that leave", c.review.formatInterval(firstInterval), c.review.formatInterval(c.firstInterval), rule)
+	}
+	return c.violatesRule(rule)
+}
+
+// findBackfillNewcomers is findNewcomers for the members of an earlier roster, which may have left since.
+func (c *change) findBackfillNewcomers(members []roster.Member) (newcomers slotset.Set) {
+	for slot, member := range members {
+		if local := c.findLocalEnrollment(member.Key); len(c.history.Memberships) > 0 &&
+			(local == nil || local.JoinVersion > c.history.Memberships[0].Version) {
+			newcomers.Add(slot)
+		}
+	}
+	return newcomers
+}
