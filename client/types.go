@@ -137,6 +137,14 @@ type Neighborhood struct {
 	LastIntervalEnd time.Time `json:"last_interval_end,omitzero"`
 	// Sites lists the past, current and scheduled sites, in order of time.
 	Sites []Site `json:"sites"`
+	// Closures lists the times for which the neighborhood was closed, before it opened again.
+	Closures []Closure `json:"closures,omitempty"`
+}
+
+// Closure is a time in which a neighborhood has no rows.
+type Closure struct {
+	Start time.Time `json:"start"`
+	End   time.Time `json:"end"`
 }
 
 // Site is a neighborhood's name, feeder and substation from Start on.

@@ -43,11 +43,15 @@ func (s *apiStore) ListNeighborhoods() []api.Neighborhood {
 	}
 	current := &directory{revision: state.Metadata.DirectoryRevision}
 	for number, group := range state.Groups() {
+		var closures []api.Closure
+		for _, closure := range group.Closures {
+			closures = append(closures, api.Closure{From: closure.From, Until: closure.Until})
+		}
 		current.neighborhoods = append(current.neighborhoods, api.Neighborhood{
 			Number: number, ID: group.Id, FirstInterval: group.FirstInterval,
-			ClosingInterval: group.GetClosingInterval(),
-			Sites:           site.BuildHistory(state.ListSiteChanges(group)),
-			Replicas:        group.Replicas,
+			ClosingInterval: group.GetClosingInterval(), Closures: closures,
+			Sites:    site.BuildHistory(state.ListSiteChanges(group)),
+			Replicas: group.Replicas,
 		})
 	}
 	s.directory.Store(current)

@@ -25,6 +25,7 @@ type accumulator struct {
 	omitMissing bool
 	// earliestChange is the first interval from which a neighborhood can still join a group.
 	earliestChange uint32
+	openInterval   uint32
 	// An import can also move one in [heldFrom, heldBefore).
 	heldFrom, heldBefore uint32
 }
@@ -126,11 +127,13 @@ func (a *accumulator) addUnenrolled(m *membership) {
 			Status: client.StatusUnenrolled, Reason: outcome.ReasonNoRoster.String(), Final: true,
 		})
 	}
-	if m.from == m.neighborhood.FirstInterval && a.from < m.from {
+	// If a closure begins within the period, the span before it adds the gap.
+	isOwn := a.groupBy == "neighborhood"
+	if m.from == m.before.Until && a.from < m.from && (m.before.From == 0 || isOwn && m.before.From <= a.from) {
 		addGap(a.from, m.from)
 	}
-	if m.to == m.neighborhood.ClosingInterval && m.to < a.to && a.groupBy == "neighborhood" {
-		addGap(m.to, a.to)
+	if m.to == m.after.From && m.to < a.to && isOwn {
+		addGap(m.to, min(a.to, m.after.Until))
 	}
 }
 
@@ -192,7 +195,8 @@ func hasSameCause(a, b *client.Gap) bool {
 // emitPeriod emits each group that has an interval in the current period.
 func (a *accumulator) emitPeriod(emit func(*client.Rollup) error) error {
 	// A group whose neighborhoods have all left has no gap, but others can join it.
-	isMembershipFinal := a.groupBy == "neighborhood" ||
+	// A closed neighborhood can open again until the period ends.
+	isMembershipFinal := a.groupBy == "neighborhood" && a.to <= a.openInterval ||
 		a.to <= a.earliestChange && (a.to <= a.heldFrom || a.from >= a.heldBefore)
 	for _, g := range a.groups {
 		rollup := &g.rollup

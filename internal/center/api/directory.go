@@ -41,6 +41,10 @@ func (s *server) serveNeighborhoods(c *call) error {
 			FirstIntervalStart: s.getOptionalStart(neighborhood.FirstInterval),
 			LastIntervalEnd:    s.getOptionalStart(neighborhood.ClosingInterval),
 		}
+		for _, closure := range neighborhood.Closures {
+			row.Closures = append(row.Closures,
+				client.Closure{Start: s.timing.StartTime(closure.From), End: s.timing.StartTime(closure.Until)})
+		}
 		for _, entry := range neighborhood.Sites {
 			row.Sites = append(row.Sites, client.Site{
 				Start: s.getOptionalStart(entry.FirstInterval),

@@ -18,6 +18,8 @@ type span struct {
 	neighborhood *Neighborhood
 	site         *site.Site
 	from, to     uint32
+	// before and after are the times without rows around the neighborhood's open period that has the span.
+	before, after Closure
 	// index is the span's own in the result of selectSpans.
 	index int
 	// isNamed means that the filter names the span, and not only another one of its neighborhood.
@@ -40,8 +42,7 @@ func selectSpans(directory []Neighborhood, parameters url.Values, withAllSites b
 			isNamed = names.markMatch(s.Name) || isNamed
 		}
 		firstIndex := len(spans)
-		for siteIndex := range neighborhood.Sites {
-			s := newSpan(neighborhood, siteIndex)
+		for _, s := range listSpans(neighborhood) {
 			hasFeeder, hasSubstation := feeders.markMatch(s.site.Feeder), substations.markMatch(s.site.Substation)
 			s.isNamed = isNamed || hasFeeder || hasSubstation
 			if (s.isNamed || withAllSites) && neighborhood.FirstInterval != 0 && s.from < s.to {
@@ -57,14 +58,21 @@ func selectSpans(directory []Neighborhood, parameters url.Values, withAllSites b
 		substations.requireMatches("substation"))
 }
 
-func newSpan(neighborhood *Neighborhood, siteIndex int) span {
-	s := span{neighborhood: neighborhood, site: &neighborhood.Sites[siteIndex]}
-	s.from = max(s.site.FirstInterval, neighborhood.FirstInterval)
-	s.to = cmp.Or(neighborhood.ClosingInterval, math.MaxUint32)
-	if siteIndex+1 < len(neighborhood.Sites) {
-		s.to = min(s.to, neighborhood.Sites[siteIndex+1].FirstInterval)
+// listSpans returns a span for each site in each open period, in order of time. Some may be empty.
+func listSpans(neighborhood *Neighborhood) (spans []span) {
+	last := Closure{cmp.Or(neighborhood.ClosingInterval, math.MaxUint32), math.MaxUint32}
+	before := Closure{0, neighborhood.FirstInterval}
+	for _, after := range append(slices.Clip(neighborhood.Closures), last) {
+		for index := range neighborhood.Sites {
+			s := span{neighborhood: neighborhood, site: &neighborhood.Sites[index], before: before, after: after}
+			if s.from, s.to = max(s.site.FirstInterval, before.Until), after.From; index+1 < len(neighborhood.Sites) {
+				s.to = min(s.to, neighborhood.Sites[index+1].FirstInterval)
+			}
+			spans = append(spans, s)
+		}
+		before = after
 	}
-	return s
+	return spans
 }
 
 // nameFilter maps each requested name to whether it has matched.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/client"
+	"fogsum.example/fogsum/internal/center/api"
 	"fogsum.example/fogsum/internal/center/api/apitest"
 	"fogsum.example/fogsum/internal/center/site"
 )
@@ -34,4 +35,34 @@ func TestRollupIsNotFinalWhileANeighborhoodCanJoinItsGroup(t *testing.T) {
 		state.HeldFrom, state.HeldBefore = firstInterval+4, firstInterval+5
 		checkFirstHour("true true 7")
 	}
+}
+
+func TestReopeningChangesNoFinalRollupOrRow(t *testing.T) {
+	state := apitest.NewState(2, 5, firstInterval)
+	state.Neighborhoods[0].ClosingInterval = firstInterval + 1
+	state.Publish(0, firstInterval, 7)
+	for offset := range uint32(9) {
+		state.Publish(1, firstInterval+offset, 1)
+	}
+	readFinal := func() (rollups []client.Rollup, totals []client.Total) {
+		reader := apitest.StartCluster(t, 1, state).Client
+		for _, groupBy := range []string{"neighborhood", "fleet"} {
+			for _, period := range []string{"hour", "day"} {
+				query := client.Query{From: firstStart, Period: period, GroupBy: groupBy}
+				for _, rollup := range apitest.CollectRows(t, reader.ListRollups(t.Context(), query)) {
+					if rollup.Final {
+						rollups = append(rollups, rollup)
+					}
+				}
+			}
+		}
+		return rollups, apitest.CollectRows(t, reader.ListTotals(t.Context(), client.Query{From: firstStart}))
+	}
+	expectedRollups, expectedTotals := readFinal()
+	checkEqual(t, "final roll-ups and rows", "5 10", fmt.Sprint(len(expectedRollups), len(expectedTotals)))
+	state.Neighborhoods[0].ClosingInterval = 0
+	state.Neighborhoods[0].Closures = []api.Closure{{From: firstInterval + 1, Until: firstInterval + 12}}
+	rollups, totals := readFinal()
+	checkEqual(t, "final roll-ups", expectedRollups, rollups)
+	checkEqual(t, "rows", expectedTotals, totals)
 }

@@ -394,6 +394,13 @@ components:
         sites: {type: array, items: {$ref: "#/components/schemas/Site"}, description: "Past, current and scheduled."}
         last_interval_end: {type: string, format: date-time, description: Absent unless a closure is applied.}
         first_interval_start: {type: string, format: date-time, description: Absent without a roster.}
+        closures: {type: array, items: {$ref: "#/components/schemas/Closure"}, description: Absent unless it has opened again.}
+    Closure:
+      type: object
+      required: [start, end]
+      properties:
+        start: {type: string, format: date-time}
+        end: {type: string, format: date-time}
     Site:
       type: object
       required: [name, feeder, substation]

@@ -29,6 +29,7 @@ func (s *server) serveRollups(c *call) error {
 	}
 	// The range is read first, so that the directory has the site changes of a completed import.
 	heldFrom, heldBefore := s.Store.FindHeldRange()
+	openInterval := s.getOpenInterval()
 	selected, err := s.parseSelection(c, groupBy == "neighborhood")
 	if err != nil {
 		return err
@@ -42,7 +43,7 @@ func (s *server) serveRollups(c *call) error {
 	}
 	sums := newAccumulator(selected.spans, groupBy, periods)
 	sums.omitMissing, sums.earliestChange = withMissing == "false", selected.earliestChange
-	sums.heldFrom, sums.heldBefore = heldFrom, heldBefore
+	sums.heldFrom, sums.heldBefore, sums.openInterval = heldFrom, heldBefore, openInterval
 	emitRollups := func(emit func(*client.Rollup) error) (string, error) {
 		return s.scanRollups(c, selected, sums, limit, emit)
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/client"
+	"fogsum.example/fogsum/internal/center/api"
 	"fogsum.example/fogsum/internal/center/api/apitest"
 	"fogsum.example/fogsum/internal/center/site"
 	"fogsum.example/fogsum/internal/protocol/outcome"
@@ -48,12 +49,16 @@ func TestLocalDaysFollowClockChanges(t *testing.T) {
 }
 
 // newRandomState has 250 closed intervals with runs of each status. n4 starts late,
-// n3 closes early, and n1 is renamed, switched to another feeder and switched back.
+// n3 closes early, n1 and n2 close and open again, and n1 is renamed, switched to another feeder and switched back.
 func newRandomState(seed uint64) (state apitest.State, publishedWh int64) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	state = apitest.NewState(5, 2, firstInterval)
 	state.Neighborhoods[4].FirstInterval += 101
 	state.Neighborhoods[3].ClosingInterval = firstInterval + 150
+	state.Neighborhoods[1].Closures = []api.Closure{{From: firstInterval + 58, Until: firstInterval + 63}}
+	state.Neighborhoods[2].Closures = []api.Closure{
+		{From: firstInterval + 5, Until: firstInterval + 7}, {From: firstInterval + 8, Until: firstInterval + 215},
+	}
 	state.Neighborhoods[1].Sites = append(state.Neighborhoods[1].Sites,
 		site.Site{FirstInterval: firstInterval + 33, Name: "Elm", Feeder: "f0", Substation: "s0"},
 		site.Site{FirstInterval: firstInterval + 61, Name: "Elm", Feeder: "f2", Substation: "s1"},
@@ -64,6 +69,9 @@ func newRandomState(seed uint64) (state apitest.State, publishedWh int64) {
 		for interval, kind := neighborhood.FirstInterval, 3; interval < end; interval++ {
 			if random.IntN(3) == 0 {
 				kind = random.IntN(12)
+			}
+			if isInClosure(neighborhood, interval) {
+				continue
 			}
 			switch kind {
 			case 0:
@@ -79,6 +87,12 @@ func newRandomState(seed uint64) (state apitest.State, publishedWh int64) {
 		}
 	}
 	return state, publishedWh
+}
+
+func isInClosure(neighborhood api.Neighborhood, interval uint32) bool {
+	return slices.ContainsFunc(neighborhood.Closures, func(closure api.Closure) bool {
+		return closure.From <= interval && interval < closure.Until
+	})
 }
 
 func TestRollupsAccountForEveryTotal(t *testing.T) {
@@ -125,6 +139,7 @@ func checkRollup(t *testing.T, state *apitest.State, actual client.Rollup, withP
 		}
 		for key := (cell{n.ID, from}); key.Interval < to; key.Interval++ {
 			s, isClosed := n.Sites.FindSite(key.Interval), n.ClosingInterval != 0 && key.Interval >= n.ClosingInterval
+			isClosed = isClosed || isInClosure(n, key.Interval)
 			isElsewhere := cmp.Or(actual.Feeder, s.Feeder) != s.Feeder ||
 				cmp.Or(actual.Substation, s.Substation) != s.Substation
 			switch o := outcomes[key]; {

@@ -1,6 +1,6 @@
 package api
 
-// Every selected interval has a row, from the neighborhood's first to its last.
+// Every selected interval has a row, from the neighborhood's first to its last, except within a Closure.
 // The Store is read one tile at a time into a dense array, whose empty cells are
 // the pending totals. So memory is constant, the order of rows does not depend on
 // the Store's keys, and no iterator stays open while a client reads slowly.
@@ -136,7 +136,7 @@ func (s *server) newTotalVisitor(c *call, emit func(*client.Total) error) visito
 			Name:         rowSpan.site.Name, Feeder: rowSpan.site.Feeder, Substation: rowSpan.site.Substation,
 			Interval: row.Interval, Start: s.timing.StartTime(row.Interval), End: s.timing.CloseTime(row.Interval),
 			Status: row.Status.String(), Reason: row.Reason.String(), Final: row.IsFinal(),
-			Closing:       row.Interval+1 == rowSpan.neighborhood.ClosingInterval,
+			Closing:       row.Interval+1 == rowSpan.after.From,
 			IncludedCount: int(row.IncludedCount()), EnrolledCount: int(row.EnrolledCount),
 			CoveragePercent: outcome.ComputeCoveragePercent(int64(row.IncludedCount()), int64(row.EnrolledCount)),
 		}

@@ -86,9 +86,14 @@ type Neighborhood struct {
 	FirstInterval uint32
 	// ClosingInterval is the interval after the last, or zero if no closure is scheduled.
 	ClosingInterval uint32
+	// Closures lists the earlier closures, which a later epoch has ended, in ascending order.
+	Closures []Closure
 	// Replicas lists the neighborhood's fog nodes.
 	Replicas []uint32
 }
+
+// Closure has the intervals From <= t < Until, in which a neighborhood has no rows.
+type Closure struct{ From, Until uint32 }
 
 // FeedHead is the end of the feed of outcomes.
 type FeedHead struct {

@@ -20,12 +20,16 @@ func (u *update) putRoster(next, following *roster.Roster, findEarliestChange fu
 		return err
 	}
 	earliestChange, isFirst := findEarliestChange(group), len(group.Rosters) == 0
-	if group.Rosters.IsBackfill(next, following) {
+	closure := u.findReopening(group, next)
+	if closure == nil && group.Rosters.IsBackfill(next, following) {
 		earliestChange = min(earliestChange, next.FirstInterval)
 	}
 	group = group.clone()
 	if err := u.revokeEpochs(group, next); err != nil {
 		return err
+	}
+	if closure != nil {
+		group.addClosure(closure)
 	}
 	u.recordCenterKey(next)
 	return u.commitRoster(group, next, earliestChange, isFirst)
@@ -65,7 +69,8 @@ func (u *update) commitRoster(group *Group, next *roster.Roster, earliestChange 
 func (u *update) checkRoster(group *Group, next *roster.Roster, earliestChange uint32) error {
 	latest, closing := group.GetLatestRoster(), group.GetClosingInterval()
 	switch isNewEpoch := latest != nil && next.Epoch > latest.Epoch; {
-	case isNewEpoch && group.FirstInterval < closing && closing < next.FirstInterval:
+	case isNewEpoch && group.FirstInterval < closing && closing < next.FirstInterval &&
+		group.FindClosure(closing) == nil:
 		return fmt.Errorf("neighborhood %q is closed from interval %d, and its intervals can have no gap",
 			group.Id, closing)
 	case isNewEpoch && next.IsClosing() && earliestChange <= group.FirstInterval:

@@ -166,7 +166,7 @@ func (s *Service) Explain(
 	return response, nil
 }
 
-// explainAbsence returns nil unless interval precedes the first of group, or follows its last.
+// explainAbsence returns nil unless interval precedes the first of group, or lies in a closure.
 // The answer is final once the change that could alter it lies in the past.
 func (s *Service) explainAbsence(group *ledger.Group, interval uint32, now time.Time) *rpc.ExplainResponse {
 	timing := s.config.Deployment.Timing
@@ -176,6 +176,13 @@ func (s *Service) explainAbsence(group *ledger.Group, interval uint32, now time.
 			Status: statusAbsent, Reason: "not_started", Final: interval < timing.IntervalAt(now),
 			Detail: fmt.Sprintf("The neighborhood's first interval starts at %s.",
 				formatTime(timing.StartTime(group.FirstInterval))),
+		}
+	case group.FindClosure(interval) != nil:
+		closure := group.FindClosure(interval)
+		return &rpc.ExplainResponse{
+			Status: statusAbsent, Reason: "closed", Final: true,
+			Detail: fmt.Sprintf("The neighborhood is closed from %s to %s.",
+				formatTime(timing.StartTime(closure.From)), formatTime(timing.StartTime(closure.Until))),
 		}
 	case closing != 0 && interval >= closing:
 		return &rpc.ExplainResponse{

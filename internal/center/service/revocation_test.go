@@ -2,7 +2,6 @@ package service_test
 
 import (
 	"crypto/ed25519"
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -15,7 +14,6 @@ import (
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 	"fogsum.example/fogsum/internal/protocol/trust"
-	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 // commitEpoch applies an epoch of neighborhood 0, whose meters are those of NewSpec(meterSource, 10).
@@ -78,20 +76,49 @@ func TestSecondSuccessorRootRevokesNoEpoch(t *testing.T) {
 }
 
 // A roll-up is final once each neighborhood that is open in its period has an outcome.
-func TestResetAfterAForgedClosureReopensNoPastInterval(t *testing.T) {
+func TestEpochAfterAClosureReopensNoPastInterval(t *testing.T) {
+	const first = centertest.FirstInterval
+	for _, isReset := range []bool{true, false} {
+		c, closure := centertest.NewProvisionedCenter(centertest.NewSpec(0, 10)), centertest.NewSpec(0, 0)
+		c.LeadMesh(0, 0, 1)
+		closure.Epoch, closure.Version, closure.FirstInterval = 2, 2, first+3
+		schemetest.Must(c.CommitChange(&rpc.ApplyRequest{Rosters: [][]byte{c.SignRoster(closure)}}))
+		c.SetClock(first+5, 0)
+		epoch := uint16(3)
+		if isReset {
+			c.ReplaceCertificate()
+			epoch = 2
+		}
+		schemetest.Must(0, commitEpoch(c, epoch, first+9, 0))
+		schemetest.Must(0, c.Ledger().Reload(c.Store))
+		if count := c.GetGroup(0).CountUnsettled(first + 10); count != 4 {
+			t.Errorf("%d intervals lack an outcome, expected the 3 before the closure and the first after it", count)
+		}
+		c.SetClock(first+9, 0)
+		for _, offset := range []uint32{0, 1, 2, 9} {
+			c.PublishInterval(0, 0, first+offset, slotset.NewFull(10))
+		}
+		freeze, _ := c.BuildInterval(0, 0, first+9, slotset.NewFull(10))
+		freeze.Interval, freeze.Epoch = first+4, 1
+		c.RunOperation(0, 0, freeze)
+		if state := c.GetGroup(0).State; state.SettledBefore != first+10 || len(state.Frozen) > 0 {
+			t.Errorf("the state is %v, expected every interval below %d to be settled", state, first+10)
+		}
+		answer := schemetest.Must(c.Explain(c.Store, c.GetGroup(0).Id, first+4, c.Now))
+		if answer.Reason != "closed" || !answer.Final {
+			t.Errorf("the explanation of an interval in the closure is %v", answer)
+		}
+	}
+}
+
+func TestResetRevokesAClosureThatHasNotBegun(t *testing.T) {
 	const first = centertest.FirstInterval
 	c, closure := centertest.NewProvisionedCenter(centertest.NewSpec(0, 10)), centertest.NewSpec(0, 0)
-	closure.Epoch, closure.Version, closure.FirstInterval = 2, 2, first+3
+	closure.Epoch, closure.Version, closure.FirstInterval = 2, 2, first+4
 	schemetest.Must(c.CommitChange(&rpc.ApplyRequest{Rosters: [][]byte{c.SignRoster(closure)}}))
-	c.SetClock(first+5, 0)
-	countUnsettled := func() uint32 { return c.GetGroup(0).CountUnsettled(first + 5) }
-	expected := countUnsettled()
 	c.ReplaceCertificate()
 	schemetest.Must(0, commitEpoch(c, 2, first+9, 0))
-	knownbug.Expect(t, "reset-changes-final-rollups", "5 past intervals .* expected 3", func() error {
-		if count := countUnsettled(); count != expected {
-			return fmt.Errorf("%d past intervals lack an outcome, expected %d", count, expected)
-		}
-		return nil
-	})
+	if count := c.GetGroup(0).CountUnsettled(first + 10); count != 10 {
+		t.Errorf("%d intervals lack an outcome, expected all 10", count)
+	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/operator/admin"
+	"fogsum.example/fogsum/internal/protocol/clusterversion"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/identity"
 	"fogsum.example/fogsum/internal/protocol/roster"
@@ -51,7 +52,8 @@ func Apply(ctx context.Context, client *admin.Client, signed *enrollmentpb.Signe
 	if err != nil || len(request.Rosters) == 0 {
 		return 0, err
 	}
-	if err := client.CheckCenterKeys(ctx, request.Rosters); err != nil {
+	if err := cmp.Or(checkReopenings(ctx, client, topology, request.Rosters),
+		client.CheckCenterKeys(ctx, request.Rosters)); err != nil {
 		return 0, err
 	}
 	if err := client.Apply(ctx, request); err != nil {
@@ -63,25 +65,49 @@ func Apply(ctx context.Context, client *admin.Client, signed *enrollmentpb.Signe
 	return len(request.Rosters), nil
 }
 
+// checkReopenings fails if one of rosters follows a closure at a center of cluster version 4, which would change final
+// roll-ups for it.
+func checkReopenings(ctx context.Context, client *admin.Client, topology admin.Topology, rosters [][]byte) error {
+	closingByNumber := map[uint32]uint32{}
+	for _, status := range topology.Neighborhoods {
+		if status.HasIntervals {
+			closingByNumber[status.Neighborhood.Number] = status.ClosingInterval
+		}
+	}
+	for _, encoded := range rosters {
+		r, err := roster.Parse(encoded)
+		if err != nil {
+			return err
+		}
+		if closing := closingByNumber[r.Neighborhood]; closing != 0 && closing < r.FirstInterval {
+			version, err := client.GetClusterVersion(ctx)
+			return cmp.Or(err, version.Require(clusterversion.V5, fmt.Sprintf("reopening %q", r.NeighborhoodID)))
+		}
+	}
+	return nil
+}
+
 // signedRoster is an entry of a signed file.
 type signedRoster struct {
 	*enrollmentpb.SignedRoster
 	parsed *roster.Roster
 	// splits has the moves that create its neighborhood.
 	splits []*enrollmentpb.Split
-	// isBackfill means that the epoch only covers the time from an expiry to the next entry.
-	isBackfill bool
+	// backfillEnd is the start of the next entry if this one only covers the time from an expiry to that, or else 0.
+	backfillEnd uint32
 }
 
-// isObsolete reports whether r is a backfill without a gap, or postpones a closure. The center can then hold
-// rosters that the authority did not know of: those of a superseded file, or of a stolen key.
+// isObsolete reports whether r is a backfill without a gap or within a closure, or postpones a closure. The center
+// can then hold rosters that the authority did not know of: those of a superseded file, or of a stolen key.
 func (r signedRoster) isObsolete(status *rpc.NeighborhoodStatus) bool {
 	if !r.IsReset && status.GetRosterVersion() == r.BaseVersion {
 		return false
 	}
 	closing := status.GetClosingInterval()
-	return r.isBackfill && r.parsed.FirstInterval < status.GetExpiryInterval() ||
-		r.parsed.IsClosing() && closing != 0 && closing < r.parsed.FirstInterval
+	if r.backfillEnd != 0 {
+		return r.parsed.FirstInterval < status.GetExpiryInterval() || closing != 0 && closing < r.backfillEnd
+	}
+	return r.parsed.IsClosing() && closing != 0 && closing < r.parsed.FirstInterval
 }
 
 // checkNeeded reports whether a center whose latest roster has currentVersion lacks r. It fails if r cannot follow.
@@ -96,29 +122,6 @@ func (r signedRoster) checkNeeded(currentVersion uint32) (bool, error) {
 		"holds version %d", r.parsed.Version, r.parsed.NeighborhoodID, r.BaseVersion, currentVersion)
 }
 
-// checkClosures refuses an entry that starts after the closure of its neighborhood, unless entries reset that one.
-// The center does so only under one certificate, because it cannot tell a roster under the next from a reset.
-func checkClosures(entries []signedRoster, statusByNumber map[uint32]*rpc.NeighborhoodStatus) error {
-	isReset, closingByNumber := map[uint32]bool{}, map[uint32]uint32{}
-	for _, entry := range entries {
-		number := entry.parsed.Neighborhood
-		isReset[number] = isReset[number] || entry.IsReset
-		closingByNumber[number] = statusByNumber[number].GetClosingInterval()
-	}
-	for _, entry := range entries {
-		r, number := entry.parsed, entry.parsed.Neighborhood
-		if closing := closingByNumber[number]; closing != 0 && closing < r.FirstInterval && !isReset[number] &&
-			statusByNumber[number].GetHasIntervals() {
-			return fmt.Errorf("neighborhood %q is closed from interval %d, and its intervals can have no gap",
-				r.NeighborhoodID, closing)
-		}
-		if delete(closingByNumber, number); r.IsClosing() {
-			closingByNumber[number] = r.FirstInterval
-		}
-	}
-	return nil
-}
-
 // decodeSigned returns the rosters of signed, and the Plan.Placement that the authority passed on.
 // The authority may have omitted a new neighborhood, or given it another number.
 func decodeSigned(signed *enrollmentpb.SignedRosters) (rosters []signedRoster, placement *rpc.ApplyRequest, err error) {
@@ -131,8 +134,8 @@ func decodeSigned(signed *enrollmentpb.SignedRosters) (rosters []signedRoster, p
 		if err != nil {
 			return nil, nil, err
 		}
-		if last := len(rosters) - 1; last >= 0 {
-			rosters[last].isBackfill = rosters[last].parsed.IsBackfillOf(parsed)
+		if last := len(rosters) - 1; last >= 0 && rosters[last].parsed.IsBackfillOf(parsed) {
+			rosters[last].backfillEnd = parsed.FirstInterval
 		}
 		rosters = append(rosters,
 			signedRoster{SignedRoster: entry, parsed: parsed, splits: splits[parsed.Neighborhood]})
@@ -188,9 +191,6 @@ func BuildRequest(topology admin.Topology, signed *enrollmentpb.SignedRosters) (
 		if isNeeded && !entry.isObsolete(statusByNumber[entry.parsed.Neighborhood]) {
 			request.Rosters, needed = append(request.Rosters, entry.Roster), append(needed, entry)
 		}
-	}
-	if err := checkClosures(needed, statusByNumber); err != nil {
-		return nil, err
 	}
 	for _, n := range placement.Neighborhoods {
 		if statusByNumber[n.Number] == nil && !isDiscarded[n.Number] {

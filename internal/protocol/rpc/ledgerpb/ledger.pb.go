@@ -1312,8 +1312,10 @@ type Group struct {
 	// They are dropped once every interval up to former_through is settled.
 	FormerReplicas []uint32 `protobuf:"varint,50,rep,packed,name=former_replicas,json=formerReplicas,proto3" json:"former_replicas,omitempty"`
 	FormerThrough  uint32   `protobuf:"varint,51,opt,name=former_through,json=formerThrough,proto3" json:"former_through,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Ascending: the closures that a later epoch has ended. Cluster version 5 adds them.
+	Closures      []*Closure `protobuf:"bytes,80,rep,name=closures,proto3" json:"closures,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Group) Reset() {
@@ -1542,6 +1544,66 @@ func (x *Group) GetFormerThrough() uint32 {
 	return 0
 }
 
+func (x *Group) GetClosures() []*Closure {
+	if x != nil {
+		return x.Closures
+	}
+	return nil
+}
+
+// Closure has the intervals from <= t < until, in which a neighborhood does not exist.
+type Closure struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          uint32                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	Until         uint32                 `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Closure) Reset() {
+	*x = Closure{}
+	mi := &file_ledgerpb_ledger_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Closure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Closure) ProtoMessage() {}
+
+func (x *Closure) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerpb_ledger_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Closure.ProtoReflect.Descriptor instead.
+func (*Closure) Descriptor() ([]byte, []int) {
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Closure) GetFrom() uint32 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Closure) GetUntil() uint32 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
 // Count is the leader's latest count of an interval, while that is below the privacy floor.
 type Count struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1555,7 +1617,7 @@ type Count struct {
 
 func (x *Count) Reset() {
 	*x = Count{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1567,7 +1629,7 @@ func (x *Count) String() string {
 func (*Count) ProtoMessage() {}
 
 func (x *Count) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1580,7 +1642,7 @@ func (x *Count) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Count.ProtoReflect.Descriptor instead.
 func (*Count) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Count) GetEpoch() uint32 {
@@ -1615,7 +1677,7 @@ type Withheld struct {
 
 func (x *Withheld) Reset() {
 	*x = Withheld{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1627,7 +1689,7 @@ func (x *Withheld) String() string {
 func (*Withheld) ProtoMessage() {}
 
 func (x *Withheld) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1640,7 +1702,7 @@ func (x *Withheld) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withheld.ProtoReflect.Descriptor instead.
 func (*Withheld) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Withheld) GetInterval() uint32 {
@@ -1676,7 +1738,7 @@ type RosterVersion struct {
 
 func (x *RosterVersion) Reset() {
 	*x = RosterVersion{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1688,7 +1750,7 @@ func (x *RosterVersion) String() string {
 func (*RosterVersion) ProtoMessage() {}
 
 func (x *RosterVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1701,7 +1763,7 @@ func (x *RosterVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterVersion.ProtoReflect.Descriptor instead.
 func (*RosterVersion) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RosterVersion) GetEpoch() uint32 {
@@ -1748,7 +1810,7 @@ type OutcomeDetail struct {
 
 func (x *OutcomeDetail) Reset() {
 	*x = OutcomeDetail{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1760,7 +1822,7 @@ func (x *OutcomeDetail) String() string {
 func (*OutcomeDetail) ProtoMessage() {}
 
 func (x *OutcomeDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1773,7 +1835,7 @@ func (x *OutcomeDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeDetail.ProtoReflect.Descriptor instead.
 func (*OutcomeDetail) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *OutcomeDetail) GetEpoch() uint32 {
@@ -1943,7 +2005,7 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"definition\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12+\n" +
 	"\amembers\x18\x03 \x03(\v2\x11.fogsum.v1.MemberR\amembers\x12?\n" +
-	"\x1cformat2_contention_window_ms\x18\x04 \x01(\rR\x19format2ContentionWindowMs\"\xf6\b\n" +
+	"\x1cformat2_contention_window_ms\x18\x04 \x01(\rR\x19format2ContentionWindowMs\"\xad\t\n" +
 	"\x05Group\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -1975,7 +2037,11 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x17minority_counted_before\x18< \x01(\rR\x15minorityCountedBefore\x124\n" +
 	"\x16minority_passed_before\x18= \x01(\rR\x14minorityPassedBefore\x12'\n" +
 	"\x0fformer_replicas\x182 \x03(\rR\x0eformerReplicas\x12%\n" +
-	"\x0eformer_through\x183 \x01(\rR\rformerThrough\"R\n" +
+	"\x0eformer_through\x183 \x01(\rR\rformerThrough\x125\n" +
+	"\bclosures\x18P \x03(\v2\x19.fogsum.ledger.v1.ClosureR\bclosures\"3\n" +
+	"\aClosure\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\rR\x04from\x12\x14\n" +
+	"\x05until\x18\x02 \x01(\rR\x05until\"R\n" +
 	"\x05Count\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x1a\n" +
 	"\breported\x18\x02 \x01(\fR\breported\x12\x17\n" +
@@ -2012,7 +2078,7 @@ func file_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 	return file_ledgerpb_ledger_proto_rawDescData
 }
 
-var file_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_ledgerpb_ledger_proto_goTypes = []any{
 	(*Command)(nil),               // 0: fogsum.ledger.v1.Command
 	(*Timing)(nil),                // 1: fogsum.ledger.v1.Timing
@@ -2028,27 +2094,28 @@ var file_ledgerpb_ledger_proto_goTypes = []any{
 	(*FogNode)(nil),               // 11: fogsum.ledger.v1.FogNode
 	(*Mesh)(nil),                  // 12: fogsum.ledger.v1.Mesh
 	(*Group)(nil),                 // 13: fogsum.ledger.v1.Group
-	(*Count)(nil),                 // 14: fogsum.ledger.v1.Count
-	(*Withheld)(nil),              // 15: fogsum.ledger.v1.Withheld
-	(*RosterVersion)(nil),         // 16: fogsum.ledger.v1.RosterVersion
-	(*OutcomeDetail)(nil),         // 17: fogsum.ledger.v1.OutcomeDetail
-	(*rpc.Freeze)(nil),            // 18: fogsum.v1.Freeze
-	(*Format2_Withhold)(nil),      // 19: fogsum.ledger.v1.Format2.Withhold
-	(*rpc.Lead)(nil),              // 20: fogsum.v1.Lead
-	(*rpc.Count)(nil),             // 21: fogsum.v1.Count
-	(*rpc.SetDiagnosis)(nil),      // 22: fogsum.v1.SetDiagnosis
-	(*rpc.StoreEpochKey)(nil),     // 23: fogsum.v1.StoreEpochKey
-	(*rpc.AddressBackup)(nil),     // 24: fogsum.v1.AddressBackup
-	(*rpc.StoreCapabilities)(nil), // 25: fogsum.v1.StoreCapabilities
-	(*Format1_Clock)(nil),         // 26: fogsum.ledger.v1.Format1.Clock
-	(*rpc.Recovery)(nil),          // 27: fogsum.v1.Recovery
-	(*rpc.FogNode)(nil),           // 28: fogsum.v1.FogNode
-	(*rpc.Mesh)(nil),              // 29: fogsum.v1.Mesh
-	(*rpc.Member)(nil),            // 30: fogsum.v1.Member
-	(*rpc.GroupState)(nil),        // 31: fogsum.v1.GroupState
-	(*Format1_GroupState)(nil),    // 32: fogsum.ledger.v1.Format1.GroupState
-	(*rpc.SiteChange)(nil),        // 33: fogsum.v1.SiteChange
-	(*rpc.SuppliedReports)(nil),   // 34: fogsum.v1.SuppliedReports
+	(*Closure)(nil),               // 14: fogsum.ledger.v1.Closure
+	(*Count)(nil),                 // 15: fogsum.ledger.v1.Count
+	(*Withheld)(nil),              // 16: fogsum.ledger.v1.Withheld
+	(*RosterVersion)(nil),         // 17: fogsum.ledger.v1.RosterVersion
+	(*OutcomeDetail)(nil),         // 18: fogsum.ledger.v1.OutcomeDetail
+	(*rpc.Freeze)(nil),            // 19: fogsum.v1.Freeze
+	(*Format2_Withhold)(nil),      // 20: fogsum.ledger.v1.Format2.Withhold
+	(*rpc.Lead)(nil),              // 21: fogsum.v1.Lead
+	(*rpc.Count)(nil),             // 22: fogsum.v1.Count
+	(*rpc.SetDiagnosis)(nil),      // 23: fogsum.v1.SetDiagnosis
+	(*rpc.StoreEpochKey)(nil),     // 24: fogsum.v1.StoreEpochKey
+	(*rpc.AddressBackup)(nil),     // 25: fogsum.v1.AddressBackup
+	(*rpc.StoreCapabilities)(nil), // 26: fogsum.v1.StoreCapabilities
+	(*Format1_Clock)(nil),         // 27: fogsum.ledger.v1.Format1.Clock
+	(*rpc.Recovery)(nil),          // 28: fogsum.v1.Recovery
+	(*rpc.FogNode)(nil),           // 29: fogsum.v1.FogNode
+	(*rpc.Mesh)(nil),              // 30: fogsum.v1.Mesh
+	(*rpc.Member)(nil),            // 31: fogsum.v1.Member
+	(*rpc.GroupState)(nil),        // 32: fogsum.v1.GroupState
+	(*Format1_GroupState)(nil),    // 33: fogsum.ledger.v1.Format1.GroupState
+	(*rpc.SiteChange)(nil),        // 34: fogsum.v1.SiteChange
+	(*rpc.SuppliedReports)(nil),   // 35: fogsum.v1.SuppliedReports
 }
 var file_ledgerpb_ledger_proto_depIdxs = []int32{
 	2,  // 0: fogsum.ledger.v1.Command.exchange:type_name -> fogsum.ledger.v1.Exchange
@@ -2059,33 +2126,34 @@ var file_ledgerpb_ledger_proto_depIdxs = []int32{
 	7,  // 5: fogsum.ledger.v1.Command.finalize:type_name -> fogsum.ledger.v1.Finalize
 	1,  // 6: fogsum.ledger.v1.Command.timing:type_name -> fogsum.ledger.v1.Timing
 	3,  // 7: fogsum.ledger.v1.Exchange.writes:type_name -> fogsum.ledger.v1.Write
-	18, // 8: fogsum.ledger.v1.Write.freeze:type_name -> fogsum.v1.Freeze
-	19, // 9: fogsum.ledger.v1.Write.format2_withhold:type_name -> fogsum.ledger.v1.Format2.Withhold
+	19, // 8: fogsum.ledger.v1.Write.freeze:type_name -> fogsum.v1.Freeze
+	20, // 9: fogsum.ledger.v1.Write.format2_withhold:type_name -> fogsum.ledger.v1.Format2.Withhold
 	4,  // 10: fogsum.ledger.v1.Write.settle:type_name -> fogsum.ledger.v1.Settle
-	20, // 11: fogsum.ledger.v1.Write.lead:type_name -> fogsum.v1.Lead
-	21, // 12: fogsum.ledger.v1.Write.count:type_name -> fogsum.v1.Count
-	22, // 13: fogsum.ledger.v1.Write.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
-	23, // 14: fogsum.ledger.v1.Write.store_epoch_key:type_name -> fogsum.v1.StoreEpochKey
-	24, // 15: fogsum.ledger.v1.Write.store_addresses:type_name -> fogsum.v1.AddressBackup
-	25, // 16: fogsum.ledger.v1.Write.store_capabilities:type_name -> fogsum.v1.StoreCapabilities
+	21, // 11: fogsum.ledger.v1.Write.lead:type_name -> fogsum.v1.Lead
+	22, // 12: fogsum.ledger.v1.Write.count:type_name -> fogsum.v1.Count
+	23, // 13: fogsum.ledger.v1.Write.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
+	24, // 14: fogsum.ledger.v1.Write.store_epoch_key:type_name -> fogsum.v1.StoreEpochKey
+	25, // 15: fogsum.ledger.v1.Write.store_addresses:type_name -> fogsum.v1.AddressBackup
+	26, // 16: fogsum.ledger.v1.Write.store_capabilities:type_name -> fogsum.v1.StoreCapabilities
 	9,  // 17: fogsum.ledger.v1.ImportOutcomes.outcomes:type_name -> fogsum.ledger.v1.ImportedOutcome
-	26, // 18: fogsum.ledger.v1.Metadata.format1_clocks:type_name -> fogsum.ledger.v1.Format1.Clock
-	27, // 19: fogsum.ledger.v1.Metadata.recovery:type_name -> fogsum.v1.Recovery
+	27, // 18: fogsum.ledger.v1.Metadata.format1_clocks:type_name -> fogsum.ledger.v1.Format1.Clock
+	28, // 19: fogsum.ledger.v1.Metadata.recovery:type_name -> fogsum.v1.Recovery
 	1,  // 20: fogsum.ledger.v1.Metadata.timing:type_name -> fogsum.ledger.v1.Timing
-	28, // 21: fogsum.ledger.v1.FogNode.definition:type_name -> fogsum.v1.FogNode
-	29, // 22: fogsum.ledger.v1.Mesh.definition:type_name -> fogsum.v1.Mesh
-	30, // 23: fogsum.ledger.v1.Mesh.members:type_name -> fogsum.v1.Member
-	31, // 24: fogsum.ledger.v1.Group.state:type_name -> fogsum.v1.GroupState
-	16, // 25: fogsum.ledger.v1.Group.roster_versions:type_name -> fogsum.ledger.v1.RosterVersion
-	32, // 26: fogsum.ledger.v1.Group.format1:type_name -> fogsum.ledger.v1.Format1.GroupState
-	33, // 27: fogsum.ledger.v1.Group.site_changes:type_name -> fogsum.v1.SiteChange
-	15, // 28: fogsum.ledger.v1.Group.last_withheld:type_name -> fogsum.ledger.v1.Withheld
-	34, // 29: fogsum.ledger.v1.OutcomeDetail.unconfirmed_reports:type_name -> fogsum.v1.SuppliedReports
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	29, // 21: fogsum.ledger.v1.FogNode.definition:type_name -> fogsum.v1.FogNode
+	30, // 22: fogsum.ledger.v1.Mesh.definition:type_name -> fogsum.v1.Mesh
+	31, // 23: fogsum.ledger.v1.Mesh.members:type_name -> fogsum.v1.Member
+	32, // 24: fogsum.ledger.v1.Group.state:type_name -> fogsum.v1.GroupState
+	17, // 25: fogsum.ledger.v1.Group.roster_versions:type_name -> fogsum.ledger.v1.RosterVersion
+	33, // 26: fogsum.ledger.v1.Group.format1:type_name -> fogsum.ledger.v1.Format1.GroupState
+	34, // 27: fogsum.ledger.v1.Group.site_changes:type_name -> fogsum.v1.SiteChange
+	16, // 28: fogsum.ledger.v1.Group.last_withheld:type_name -> fogsum.ledger.v1.Withheld
+	14, // 29: fogsum.ledger.v1.Group.closures:type_name -> fogsum.ledger.v1.Closure
+	35, // 30: fogsum.ledger.v1.OutcomeDetail.unconfirmed_reports:type_name -> fogsum.v1.SuppliedReports
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_ledgerpb_ledger_proto_init() }
@@ -2120,7 +2188,7 @@ func file_ledgerpb_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerpb_ledger_proto_rawDesc), len(file_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
