@@ -109,3 +109,30 @@ The conversion now goes one format at a time. Going from 1 to 3 in one step gave
 Each release's source generated random logs: 4 for each release of format 1, and 5 for `511d4af`, of which one continues a log of `cd17f01`. Those of `511d4af` have
 registrations, valid and invalid link settings, rosters, site changes, tokens, diagnoses, epoch keys, imports and expiries. From an empty store and from each
 stored prefix, with a restart every 50 entries, the records equal byte for byte those that the release's own result converts to.
+
+# Taking the replay out of the live rules
+
+## Problem
+
+Format 4 left 16 comparisons of `FormatVersion` in 11 files of live rules. Whoever changed how a roster, a count or a token is stored had to understand three dead formats first.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| A package `ledger/migrate` with a frozen copy of the rules | Formats 1 to 3 use nearly every rule, so I estimated 2,500 copied lines. They would equal the rules of version 4, which the live code must keep for rolling upgrades anyway. |
+| That package, calling into the ledger | It needs some 30 exported steps of a transaction that nothing else may touch. |
+| Replay at open, before the state machine starts | The unapplied end of a log may be uncommitted, so it cannot be applied before Raft has decided. |
+| **Files `migrate*.go` in the package, each composing its format's commands from the shared steps** | The compiler does not enforce the boundary, and a shared step can still change a replay. The stored histories catch that. |
+
+Only the last was built. `Ledger.Apply` chooses between the live path and `replayEntry`. Three live functions were split into the steps that a replay needs, and a count of format 3 is applied by the live rule and then corrected.
+Two hooks remain, in `storeGroup` and `storeMesh`, because those steps advance the shared counter. When the oldest supported version becomes 5, the rules of version 4 stop being live, and the frozen package becomes the better choice.
+
+## Evidence
+
+The stored histories of format 3 had no roster, token or site change, so they could not have shown a mistake in most of this. I first generated six more with `f674837`'s own source, with rotations, backfills, closures, resets, tokens, site changes,
+expiries and a restore. They gave the release's records before the change, and after it.
+
+## What stays
+
+Rosters of formats 1 and 2 stay usable, with the meter's upgrade key. They look like support for old programs, but a stored cluster of `cd17f01` has pending totals and an epoch in force in that format, and its data must open whole.

@@ -76,7 +76,7 @@ func TestUpgradeFromThePreviousRelease(t *testing.T) { checkUpgrade(t, previousR
 // with four closed intervals, of which at least two have no outcome. compatibilitytest/testdata/generate.sh made them.
 func checkUpgrade(test *testing.T, release string, expectedEpoch int, sections ...string) {
 	t := newTrialWithProgram(test, buildWithClockLag(test))
-	schemetest.Must(0, os.CopyFS(t.directory, os.DirFS("testdata/"+release)))
+	schemetest.Must(0, os.CopyFS(t.directory, os.DirFS("../compatibilitytest/testdata/"+release)))
 	stored := slices.DeleteFunc(t.readExport("outcomes.jsonl"), func(total client.Total) bool {
 		return total.Signature == ""
 	})

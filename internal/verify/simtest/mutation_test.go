@@ -146,6 +146,18 @@ var mutations = []mutation{
 		"outcome.Published, max(totalWh, 0)",
 		Exactness,
 	},
+	{
+		"propose_the_latest_version", "center/ledger/version.go",
+		"if command.GetFinalize() != nil {",
+		"if command.GetFinalize() != nil || command.GetExchange() != nil {",
+		NoFailure,
+	},
+	{
+		"finalize_without_a_center_node", "center/service/versions.go",
+		"if member.Latest == 0 {",
+		"if member.Latest == 0 { continue } else if false {",
+		NoFailure,
+	},
 }
 
 // writeOverlay returns the path of a file for the -overlay flag of go test.

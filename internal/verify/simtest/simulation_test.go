@@ -22,6 +22,7 @@ var (
 	seedCount      = flag.Uint64("seeds", 200, "number of seeds of TestSeeds")
 	isTraceEnabled = flag.Bool("print-trace", false, "run only the first seed, and print its trace")
 	linkPattern    = flag.String("link", ".*", "regular expression for the links of TestSeeds, such as channel_nat")
+	isUpgradeOnly  = flag.Bool("upgrades", false, "run only the seeds of TestSeeds that have an upgrade")
 	stopProperty   = flag.String("stop-at", "", "stop TestSeeds at the first violation of this property")
 )
 
@@ -54,7 +55,7 @@ func TestSeeds(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount && ctx.Err() == nil; seed++ {
 		workers.Go(func() error {
 			plan := DrawPlan(seed)
-			if !kinds.MatchString(plan.Mesh.getKind()) {
+			if !kinds.MatchString(plan.Mesh.getKind()) || *isUpgradeOnly && !plan.HasUpgrade {
 				return nil
 			}
 			result := Run(plan, getTraceOutput())

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # generate.sh COMMIT OUTPUT_DIRECTORY runs a trial of five meters with the program of COMMIT,
-# and keeps the files that it stores. ../../operationstest/testdata/20d2da5b is the output for
+# and keeps the files that it stores. The directory 20d2da5b is the output for
 # 20d2da5b. Earlier versions of this script made the directories beside it, and v1 for 48555e2. Never
 # generate them again: add a directory for a later release, with other addresses. Their keys protect nothing.
 #
