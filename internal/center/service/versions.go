@@ -47,7 +47,7 @@ func (s *Service) RaiseVersion(ctx context.Context, propose ProposeFunc, members
 	}
 	for node, record := range state.FogNodes() {
 		// A node that has never registered has no program yet, and checkFogSupport refuses an outdated one.
-		if _, latest := clusterversion.ParseProgram(record.Version); record.RegisteredUnixMs != 0 &&
+		if _, latest := clusterversion.ParseProgram(record.Version); record.Version != "" &&
 			latest < clusterversion.Latest {
 			obstacles = append(obstacles, fmt.Sprintf("fog-%d supports only version %d", node, latest))
 		}

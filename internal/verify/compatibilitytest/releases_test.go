@@ -36,7 +36,7 @@ func TestFilesOfEveryLaterRelease(t *testing.T) {
 			}
 			f.firstInterval = f.rosters[0].FirstInterval
 			schemetest.Must(config.LoadOperator(f.GetOperatorConfigPath()))
-			schemetest.Must(authority.Open("authority", time.Now())).Close()
+			schemetest.Must(0, schemetest.Must(authority.Open("authority", time.Now())).Close())
 			for _, format := range []string{"jsonl", "csv", "parquet"} {
 				report := schemetest.Must(export.VerifyFile(t.Context(), f.Deployment, "outcomes."+format, format))
 				checkEqual(t, "published totals in "+format, report.PublishedCount, 1)

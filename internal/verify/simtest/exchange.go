@@ -36,7 +36,7 @@ func (f *fogNode) startExchange(exchange centerclient.Exchange) {
 	if exchange.Request.Incarnation == 0 {
 		exchange.Request.RegistrationNonce = s.random.Uint64()
 		if f.isOutdated {
-			exchange.Request.Version = ""
+			exchange.Request.Version = "previous"
 		}
 	}
 	for _, operation := range exchange.Request.Operations {
