@@ -45,7 +45,7 @@ func TestRollingUpgrade(test *testing.T) {
 	t := newTrialWithProgram(test, programDirectory)
 	t.timeout = 15 * time.Minute
 
-	metersByNeighborhood := map[string][]string{"elm": listMeters("elm", 10), "oak": listMeters("oak", 10)}
+	metersByNeighborhood := map[string][]string{"elm": listMeters("elm", 20), "oak": listMeters("oak", 10)}
 	nodes := []string{"center-0", "center-1", "center-2", "fog-0", "fog-1", "fog-2"}
 	random := rand.New(rand.NewPCG(*upgradeSeed, 0))
 	shuffleWithNodes := func(meters ...[]string) string {
@@ -53,9 +53,9 @@ func TestRollingUpgrade(test *testing.T) {
 		random.Shuffle(len(names), func(a, b int) { names[a], names[b] = names[b], names[a] })
 		return strings.Join(names, " ")
 	}
-	// oak-1 to oak-3 end on the previous release.
+	// Half of elm, and oak-1 to oak-3, end on the previous release.
 	t.Log(t.runScript(fmt.Sprintf("previous=%q\nupgrade_order=(%s)\nrollback_order=(%s)\nfinal_order=(%s)\n%s",
-		previousDirectory, shuffleWithNodes(metersByNeighborhood["elm"], listMeters("oak", 4)),
+		previousDirectory, shuffleWithNodes(listMeters("elm", 10), listMeters("oak", 4)),
 		shuffleWithNodes(listMeters("oak", 4)), shuffleWithNodes(listMeters("oak", 10, 1, 2, 3)),
 		t.readFile("testdata/rolling.sh"))))
 
@@ -84,9 +84,13 @@ func TestRollingUpgrade(test *testing.T) {
 			if maxLatency = max(maxLatency, latency); latency > deadline {
 				t.Errorf("%v was published %s after its close, expected at most %s", key, latency, deadline)
 			}
-			missingCount += len(meters) - len(total.Included)
+			for _, meter := range meters {
+				if meter != "elm-20" && !slices.Contains(total.Included, meter) {
+					missingCount++
+				}
+			}
 		}
 	}
-	t.Logf("elm and oak have %d totals, the slowest after %s, with %d readings missing",
+	t.Logf("elm and oak have %d totals, the slowest after %s; they lack %d readings besides those of elm-20",
 		2*(lastInterval-firstInterval+1), maxLatency, missingCount)
 }

@@ -31,9 +31,9 @@ restart_with() {
     elm-* | oak-*)
       fogsum-trial stop "$name"
       run_release "$1" fogsum-trial meters "routes/${name%-*}.route" "$name"
-      sleep 1
       ;;
     esac
+    sleep 1
   done
 }
 
@@ -51,9 +51,9 @@ generate_load() {
 echo '# The previous release sets up the deployment.'
 PATH=$previous:$PATH
 fogsum authority init authority --trial
-fogsum-trial keygen {elm,oak,ash}-{1..10} >keys.csv
+fogsum-trial keygen elm-{1..20} {oak,ash}-{1..10} >keys.csv
 fogsum authority register authority keys.csv --manufacturer trial
-printf '%s\n' meter,neighborhood,feeder,substation elm-{1..10},elm,f1,north oak-{1..10},oak,f2,south \
+printf '%s\n' meter,neighborhood,feeder,substation elm-{1..20},elm,f1,north oak-{1..10},oak,f2,south \
   ash-{1..10},ash,f1,north >meters.csv
 printf '%s\n' substation,ip_address north,127.0.74.20 south,127.0.74.21 east,127.0.74.22 >substations.csv
 fogsum init deployment --meters meters.csv --keys keys.csv --substations substations.csv --root authority/root.yaml \
@@ -68,11 +68,13 @@ fogsum authority sign authority deployment/initial.proposal --output initial.sig
 fogsum roster apply initial.signed
 fogsum neighborhood routes routes
 for name in elm oak ash; do fogsum-trial meters "routes/$name.route" "$name"-{1..10}; done
+fogsum-trial meters routes/elm.route elm-{11..20}
 FOGSUM_TOKEN=$(fogsum token create reader --scopes totals,meters)
 for name in elm oak ash; do
   until fogsum explain "$name" latest 2>&1 | grep -q 'Status: *published'; do sleep 0.5; done
 done
 format_start 0 >first-start
+fogsum-trial stop elm-20 # Each total of elm now stays open until the cutoff, so restarts interrupt it.
 
 echo '# The totals of ash stay provisional throughout. Only the fog nodes keep the last report of ash-3.'
 fogsum-trial stop ash-{1,2}
