@@ -37,10 +37,10 @@ restart_with() {
   done
 }
 
-# generate_load DIRECTORY reads and writes with the commands of one release, until the file named done exists.
+# generate_load DIRECTORY reads and writes with the commands of one release, until the file load-stop exists.
 generate_load() {
   local name=load-${1##*/} round=0
-  while [[ ! -e done ]]; do
+  while [[ ! -e load-stop ]]; do
     run_release "$1" fogsum token create "$name-$((++round))" --scopes totals --timeout 3m
     run_release "$1" fogsum token revoke "$name-$round" --timeout 3m
     run_release "$1" fogsum totals --from "$(<first-start)"
@@ -147,7 +147,7 @@ fogsum upgrade status --neighborhood oak | tee status.txt
 grep -E '^- +3 +oak-1 oak-2 oak-3$' status.txt
 grep -E '^base +7 ' status.txt
 fogsum verify final.jsonl --deployment deployment/deployment.yaml
-touch 'done'
+touch load-stop
 wait "$previous_load"
 wait "$current_load"
 fogsum-trial stop
