@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -92,10 +93,19 @@ func TestReportIsStoredUntilItsFinalEventIsDelivered(t *testing.T) {
 			storage, sizeAtEvent = observed, sumStoredBytes(observed)
 		}
 	})
-	events, err := runProcess("", fmt.Sprintf("%s,7,900,0\n", listRecentStarts()[2]))
+	events, err := runProcess("", addStamps(fmt.Sprintf("%s,7,900,0\n", listRecentStarts()[2])))
 	if err != nil || storage == nil || sumStoredBytes(storage) >= sizeAtEvent {
 		t.Errorf("error is %v, expected the state to shrink only after the ack in:\n%s", err, events)
 	}
+}
+
+// addStamps adds closed_at_s to each line that has the other four fields.
+func addStamps(lines string) string {
+	return regexp.MustCompile(`(?m)^[^,\n]+Z(,[^,\s]+){3}`).ReplaceAllStringFunc(lines, func(line string) string {
+		field, _, _ := strings.Cut(line, ",")
+		age := time.Since(requireValue(time.Parse(time.RFC3339, field)).Add(15 * time.Minute))
+		return fmt.Sprintf("%s,%f", line, (meter.ReadRawTimer() - age).Seconds())
+	})
 }
 
 // listRecentStarts returns the start times of the last three closed intervals.
@@ -110,9 +120,9 @@ func listRecentStarts() (starts [3]any) {
 func TestProcessReportsValidLinesAndRefusesTheOthers(t *testing.T) {
 	runProcess, starts := startSocketGroup(t), listRecentStarts()
 	events, err := runProcess("",
-		fmt.Sprintf(
+		addStamps(fmt.Sprintf(
 			"interval_start,wh\n%[1]s,54321,900,0\n%[1]s,54322,900,0\n%[2]s,8388609,900,0\n%[2]s,100,2.5,0\n\n"+
-				"%[3]s,-7,900,0\r\nx\n%[2]s,100\n", starts[:]...))
+				"%[3]s,-7,900,0\r\nx\n%[2]s,100\n", starts[:]...)))
 	if err == nil || strings.Count(events, `"acked"`) != 2 || strings.Contains(events, "5432") {
 		t.Errorf("error is %v, expected a refusal, two acks and no reading in:\n%s", err, events)
 	}

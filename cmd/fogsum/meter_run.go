@@ -57,7 +57,8 @@ are recorded as their intervals close.
 Otherwise standard input takes one line per closed interval: interval_start,wh,duration_s,outage_s,
 for example 2027-01-08T10:15:00Z,412,900.02,0. Measure the duration, and the time without supply,
 on a timer that time synchronization cannot adjust. An interval with an outage of
-over half its length is not reported.
+over half its length is not reported. A line that is over half an interval late needs a fifth
+field, closed_at_s: the seconds on CLOCK_MONOTONIC_RAW at its close.
 
 Events are printed as JSON lines.`,
 		Args: cobra.NoArgs,

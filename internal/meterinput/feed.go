@@ -15,6 +15,9 @@ const pollPeriod = 50 * time.Millisecond
 type Recorder interface {
 	CheckReading(meter.Reading) error
 	Record(meter.Reading) error
+	HasReading(interval uint32) bool
+	PendingCount() int
+	ObserveSourceClock(meter.SourceClock) error
 }
 
 // feeder passes readings to a client.

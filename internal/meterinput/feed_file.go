@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"fogsum.example/fogsum/meter"
 )
@@ -83,18 +84,31 @@ func listRefusals(path string, steps []fileStep, rowErrors []error) (refusals []
 	return append(rowErrors, refusals...), nil
 }
 
+// performSteps records each reading at its close, and returns once all are settled. The meter stamps a row by the wall
+// clock, and would hold it for ever if that was wrong. So after a step of that clock, every row is recorded again.
 func (f *feeder) performSteps(ctx context.Context, steps []fileStep) error {
-	for _, step := range steps {
-		if step.err != nil {
+	steps = slices.DeleteFunc(steps, func(step fileStep) bool { return step.err != nil })
+	origin, nextIndex, visitedCount := f.readClocks(), 0, 0
+	for ctx.Err() == nil {
+		now := f.readClocks()
+		clockStep := now.Wall.Sub(origin.Wall) - (now.Monotonic - origin.Monotonic)
+		if clockStep.Abs() > minStampTolerance/2 {
+			origin, nextIndex = now, 0
+		}
+		if nextIndex == len(steps) && f.client.PendingCount() == 0 {
+			return nil
+		} else if nextIndex == len(steps) || now.Wall.Before(f.timing.CloseTime(steps[nextIndex].reading.Interval)) {
+			time.Sleep(pollPeriod)
 			continue
 		}
-		closeTime := f.timing.CloseTime(step.reading.Interval)
-		if err := waitUntil(ctx, func() bool { return !f.readClocks().Wall.Before(closeTime) }); err != nil {
-			return err
+		err := f.client.Record(steps[nextIndex].reading)
+		if nextIndex >= visitedCount || isStopped(err) { // A repeated row needs no second refusal.
+			if err := f.reportError(steps[nextIndex].position, err); err != nil {
+				return err
+			}
 		}
-		if err := f.reportError(step.position, f.client.Record(step.reading)); err != nil {
-			return err
-		}
+		nextIndex++
+		visitedCount = max(visitedCount, nextIndex)
 	}
-	return nil
+	return ctx.Err()
 }

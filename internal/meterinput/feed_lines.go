@@ -12,11 +12,16 @@ import (
 	"fogsum.example/fogsum/meter"
 )
 
-const maxLineSize = 4096
+const (
+	maxLineSize = 4096
+	// minStampTolerance is the meter's tolerance in deployments with short intervals.
+	minStampTolerance = 10 * time.Second
+)
 
 var (
 	errLongLine     = fmt.Errorf("longer than %d bytes", maxLineSize)
 	errUnterminated = errors.New("the input ends without a line break, so its last value may be cut off")
+	errNoStamp      = errors.New("the line has no closed_at_s, the seconds on CLOCK_MONOTONIC_RAW at the close")
 	errTornLine     = errors.New("the header follows a line that was cut off")
 )
 
@@ -47,15 +52,27 @@ func (f *feeder) feedLines(ctx context.Context, input io.Reader) error {
 	}
 }
 
-// recordLine refuses the reading of an interval that has only begun, by the clock that its source shares.
+// recordLine records the reading of line. Without closed_at_s its arrival is its stamp, so it must be near its close.
 func (f *feeder) recordLine(line string) error {
 	reading, err := f.parseLine(line)
 	if err != nil {
 		return err
 	}
-	if remaining := f.timing.CloseTime(reading.Interval).Sub(f.readClocks().Wall); remaining > f.timing.Interval/2 {
+	now := f.readClocks()
+	age, tolerance := now.Wall.Sub(f.timing.CloseTime(reading.Interval)), max(f.timing.Interval/2, minStampTolerance)
+	hasCurrentStamp := reading.ClosedAt != 0 && (now.Monotonic-reading.ClosedAt-age).Abs() <= tolerance
+	switch isLate := age > tolerance; {
+	case isLate && !hasCurrentStamp && f.client.HasReading(reading.Interval):
+		// A line that is resent after a reboot has the stamp of another timer. It must not replace a held reading.
+		return addRemedy(f.client.CheckReading(reading))
+	case reading.ClosedAt != 0:
+	case isLate:
+		return fmt.Errorf("%w, and it arrives %s after its close", errNoStamp, age.Round(time.Second))
+	case -age > f.timing.Interval/2:
 		return fmt.Errorf("%w: it closes in %s; interval_start must be that of an interval that has closed",
-			meter.ErrFuture, remaining.Round(time.Second))
+			meter.ErrFuture, -age.Round(time.Second))
+	default:
+		reading.ClosedAt = now.Monotonic
 	}
 	return addRemedy(f.client.Record(reading))
 }

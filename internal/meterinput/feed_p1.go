@@ -18,8 +18,6 @@ import (
 const (
 	p1BaudRate  = 115_200
 	reopenDelay = time.Second
-	// maxClockOffset exceeds the error of a meter's clock, and exposes a wrong DST flag or time zone.
-	maxClockOffset = 5 * time.Minute
 	// telegramQueueSize keeps arrival times exact while a commit blocks the consumer.
 	telegramQueueSize = 64
 )
@@ -143,11 +141,12 @@ func (p *p1Feeder) readTelegrams(ctx context.Context, input io.Reader, results c
 }
 
 func (p *p1Feeder) addTelegram(telegram dsmr.Telegram, now meter.Time) error {
-	if offset := telegram.Time.Sub(now.Wall); offset.Abs() > maxClockOffset {
-		p.reportFault(now, fmt.Errorf(
-			"the telegram's time differs from the system clock by %s, expected at most %s; check --time-zone (%s)",
-			offset.Round(time.Second), maxClockOffset, p.location))
-		return nil
+	// The meter holds the readings of a wrong clock, DST flag or time zone, so the system clock is not consulted.
+	clock := meter.SourceClock{
+		ID: telegram.Model + " " + telegram.EquipmentID, Time: telegram.Time, ReadAt: now.Monotonic,
+	}
+	if err := p.reportError("P1", p.client.ObserveSourceClock(clock)); err != nil {
+		return err
 	}
 	reading, err := p.sampler.addTelegram(&arrival{Telegram: telegram, readAt: now.Monotonic})
 	if reading == nil {

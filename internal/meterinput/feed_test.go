@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,12 +12,27 @@ import (
 	"testing"
 	"time"
 
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/meterinput/dsmr/dsmrtest"
 	"fogsum.example/fogsum/meter"
 )
 
 // fakeRecorder has the meter's rules on range, duration, supply and conflicts.
-type fakeRecorder struct{ readings []meter.Reading }
+type fakeRecorder struct {
+	readings     []meter.Reading
+	sourceClocks []meter.SourceClock
+}
+
+func (r *fakeRecorder) HasReading(interval uint32) bool {
+	return slices.ContainsFunc(r.readings, func(reading meter.Reading) bool { return reading.Interval == interval })
+}
+
+func (*fakeRecorder) PendingCount() int { return 0 }
+
+func (r *fakeRecorder) ObserveSourceClock(clock meter.SourceClock) error {
+	r.sourceClocks = append(r.sourceClocks, clock)
+	return nil
+}
 
 func (r *fakeRecorder) CheckReading(reading meter.Reading) error {
 	if max(reading.Wh, -reading.Wh) > meter.DefaultMaxReadingWh {
@@ -38,7 +54,7 @@ func (r *fakeRecorder) CheckReading(reading meter.Reading) error {
 
 func (r *fakeRecorder) Record(reading meter.Reading) error {
 	err := r.CheckReading(reading)
-	if err == nil && !slices.Contains(r.readings, reading) {
+	if err == nil && !r.HasReading(reading.Interval) {
 		r.readings = append(r.readings, reading)
 	}
 	return err
@@ -62,12 +78,34 @@ func formatRows(header string, values ...string) string {
 	return header
 }
 
+// streamLines delivers each line that starts with a time one second after the close of that interval.
+func streamLines(text []byte) *dsmrtest.Stream {
+	stream := &dsmrtest.Stream{}
+	for line := range strings.Lines(string(text)) {
+		field, _, _ := strings.Cut(line, ",")
+		start, _ := time.Parse(time.RFC3339, field)
+		for chunk := range slices.Chunk([]byte(line), maxLineSize/2) {
+			stream.Add(makeClocks(start.Sub(testStart)+timing.Interval+time.Second), string(chunk))
+		}
+	}
+	return stream
+}
+
+// makeClocks returns the clocks at elapsed after testStart, on a host that booted an hour before that.
+func makeClocks(elapsed time.Duration) meter.Time {
+	return meter.Time{Wall: testStart.Add(elapsed), Monotonic: time.Hour + elapsed}
+}
+
 // feedInput runs the source of p.
 func feedInput(t *testing.T, p Process, client Recorder) (refusals []error, err error) {
 	t.Helper()
 	p.Config.Deployment, p.Location = &meter.Deployment{Timing: timing}, cmp.Or(p.Location, dsmrtest.Location)
 	if p.ReadClocks == nil {
 		p.ReadClocks = ReadSystemClocks
+		if p.ReadingsPath == "" && p.P1Path == "" {
+			stream := streamLines(schemetest.Must(io.ReadAll(p.Input)))
+			p.Input, p.ReadClocks = stream, stream.ReadClocks
+		}
 	}
 	err = p.Feed(t.Context(), client, func(err error) { refusals = append(refusals, err) })
 	return refusals, err
@@ -105,6 +143,10 @@ func TestSources(t *testing.T) {
 		},
 		"header with a scale": {
 			text: formatRows("interval_start,energy 10 Wh,duration_s,outage_s", "41,900,0"), expectedError: "header is",
+		},
+		"header with a stamp": {
+			text:     formatRows("interval_start,wh,duration_s,outage_s,closed_at_s", "41,900,0,4500.2", "42,900,0,"),
+			readings: "0:41 1:42",
 		},
 		"header with another unit": {text: formatRows("interval_start,kwh", "2,900"), expectedError: "header is"},
 		"fractions": {

@@ -13,8 +13,10 @@ import (
 	"fogsum.example/fogsum/meter"
 )
 
-// lineFields are the fields of a line.
-var lineFields = []string{"interval_start", "wh", "duration_s", "outage_s"}
+// lineFields are the fields of a line. The last is optional.
+var lineFields = []string{"interval_start", "wh", "duration_s", "outage_s", "closed_at_s"}
+
+const requiredFieldCount = 4
 
 // wordsPattern matches a line with several fields, each of which starts with a letter.
 var wordsPattern = regexp.MustCompile(`^\W*\pL[^,;\t]*([,;\t]["' ]*(\pL[^,;\t]*)?)+$`)
@@ -37,8 +39,8 @@ var namesPattern = regexp.MustCompile(`^"?\pL[^\s,=:]*(,[^\s,=:]*\pL[^\s,=:]*)+$
 // isHeader reports whether line names columns, and is no log message.
 func isHeader(line string) bool {
 	distinctCount := len(slices.Compact(slices.Sorted(slices.Values(splitLine(line)))))
-	namesTime, hasAllFields := timeFieldPattern.MatchString(line), len(splitLine(line)) >= len(lineFields)
-	hasOnlyNames := namesPattern.MatchString(line) && distinctCount >= len(lineFields)
+	namesTime, hasAllFields := timeFieldPattern.MatchString(line), len(splitLine(line)) >= requiredFieldCount
+	hasOnlyNames := namesPattern.MatchString(line) && distinctCount >= requiredFieldCount
 	if hasAllFields && (namesTime || outageFieldPattern.MatchString(line) || hasOnlyNames) {
 		return true
 	}
@@ -48,7 +50,8 @@ func isHeader(line string) bool {
 
 // isTornLine reports whether the header of a restarted source follows the start of another line.
 func isTornLine(line string) bool {
-	fragment, hasHeader := strings.CutSuffix(normalizeHeader(line), strings.Join(lineFields, ","))
+	fragment, hasHeader := strings.CutSuffix(strings.TrimSuffix(normalizeHeader(line), ",closed_at_s"),
+		strings.Join(lineFields[:requiredFieldCount], ","))
 	return hasHeader && fragment != ""
 }
 
@@ -111,6 +114,8 @@ func (f format) parseLine(line string) (reading meter.Reading, err error) {
 		return reading, errNoDuration
 	} else if len(fields) <= outageIndex {
 		return reading, errors.New("outage_s is missing; state the seconds without supply, or 0")
+	} else if len(fields) > requiredFieldCount && reading.ClosedAt == 0 {
+		return reading, errors.New("closed_at_s is 0, expected the seconds on CLOCK_MONOTONIC_RAW at the close")
 	}
 	return reading, nil
 }

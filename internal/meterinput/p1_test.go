@@ -68,12 +68,12 @@ func TestTelegrams(t *testing.T) {
 			e.Failures = []dsmr.PowerFailure{{End: testStart.Add(25 * time.Minute), Duration: 8 * time.Minute}}
 		}, withoutSecond, "outage"},
 		"bad checksums":  {16, 18, func(e *p1Event) { e.text = "/XMX5\r\n\r\n!0000\r\n" }, all, "checksum"},
-		"wrong DST flag": {16, 46, func(e *p1Event) { e.Time = e.Time.Add(-time.Hour) }, "0:1800", "system clock"},
+		"wrong DST flag": {16, 46, func(e *p1Event) { e.Time = e.Time.Add(-time.Hour) }, "0:1800", "at its start"},
 		"clock step forward": {
 			20, 99, func(e *p1Event) { e.stepClocks(5 * time.Minute) }, withoutSecond, "duration is 10m",
 		},
 		"clock step back": {
-			29, 99, func(e *p1Event) { e.stepClocks(-timing.Interval) }, "0:1800 2:1800", "duration is 30m",
+			29, 99, func(e *p1Event) { e.stepClocks(-timing.Interval) }, "0:1800", "duration is 30m",
 		},
 		"replaced meter": {20, 99, func(e *p1Event) {
 			e.EquipmentID, e.ImportWh[0] = "4531", e.ImportWh[0]+500
@@ -138,6 +138,11 @@ func feedEvents(t *testing.T, events []p1Event) (readings string, refusals []err
 	if err != nil {
 		t.Fatal(err)
 	}
+	// The meter holds a reading whose stamp contradicts its interval.
+	client.readings = slices.DeleteFunc(client.readings, func(reading meter.Reading) bool {
+		expected := makeClocks(timing.CloseTime(reading.Interval).Sub(testStart)).Monotonic
+		return (reading.ClosedAt - expected).Abs() > timing.Interval/2
+	})
 	return client.formatReadings(), refusals
 }
 

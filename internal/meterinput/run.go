@@ -46,6 +46,7 @@ func (p *Process) Run(ctx context.Context) (err error) {
 	if err := purgeRegisterCheckpoint(p.Config.Storage); err != nil {
 		return err
 	}
+	p.Config.Timeline.HasSourceClock = p.P1Path != ""
 	client, err := meter.NewClient(p.Config, p.Socket, log.writeEvent)
 	if err != nil {
 		return err

@@ -4,6 +4,7 @@
 // Invariants:
 //   - A live source gives no reading whose length was not measured on a timer. This
 //     process never derives a length from a wall clock, which the operator sets.
+//   - Each reading of a live source has a stamp on the raw timer, by which the meter verifies its interval.
 //   - A check can refuse a value, and none corrects one or chooses between two.
 //   - No error contains a reading or a register, because errors reach logs.
 package meterinput
@@ -38,10 +39,16 @@ func (f format) newReading(instant time.Time) (meter.Reading, error) {
 
 // setSeconds sets the field of reading that the column name states.
 func setSeconds(reading *meter.Reading, name string, seconds float64) error {
-	if isInRange := seconds >= 0 && seconds <= maxSeconds; !isInRange {
-		return fmt.Errorf("%s is not between 0 and %v", name, maxSeconds)
+	minSeconds := 0.0
+	if name == "closed_at_s" {
+		minSeconds = -maxSeconds // A source with a timer of its own can state a close before this host's boot.
 	}
-	fields := map[string]*time.Duration{"duration_s": &reading.Duration, "outage_s": &reading.Outage}
+	if isInRange := seconds >= minSeconds && seconds <= maxSeconds; !isInRange {
+		return fmt.Errorf("%s is not between %v and %v", name, minSeconds, maxSeconds)
+	}
+	fields := map[string]*time.Duration{
+		"duration_s": &reading.Duration, "outage_s": &reading.Outage, "closed_at_s": &reading.ClosedAt,
+	}
 	*fields[name] = time.Duration(seconds * float64(time.Second))
 	return nil
 }

@@ -106,6 +106,6 @@ func (t *telegramSampler) closeInterval(end *arrival) (*meter.Reading, error) {
 		return reading, errNoStart
 	}
 	reading.Wh, reading.Duration = end.ComputeNetWh()-start.ComputeNetWh(), end.readAt-start.readAt
-	reading.Outage = min(end.totalOutage-start.totalOutage, reading.Duration)
+	reading.Outage, reading.ClosedAt = min(end.totalOutage-start.totalOutage, reading.Duration), end.readAt
 	return reading, nil
 }

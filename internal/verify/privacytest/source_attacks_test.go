@@ -20,6 +20,12 @@ func (r measurementRecorder) CheckReading(reading meter.Reading) error {
 	return r.meter.CheckReading(reading)
 }
 
+func (r measurementRecorder) HasReading(interval uint32) bool { return r.meter.HasReading(interval) }
+
+func (measurementRecorder) PendingCount() int { return 0 }
+
+func (measurementRecorder) ObserveSourceClock(meter.SourceClock) error { return nil }
+
 func (r measurementRecorder) Record(reading meter.Reading) error {
 	if reading.Interval != targetInterval {
 		return errors.New("the attack needs no other interval")

@@ -1,0 +1,116 @@
+package meterinput
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"fogsum.example/fogsum/internal/meterinput/dsmr/dsmrtest"
+	"fogsum.example/fogsum/meter"
+)
+
+// stampRecorder keeps the stamp of each call of Record.
+type stampRecorder struct {
+	fakeRecorder
+	stamps []time.Duration
+}
+
+func (r *stampRecorder) Record(reading meter.Reading) error {
+	r.stamps = append(r.stamps, reading.ClosedAt)
+	return r.fakeRecorder.Record(reading)
+}
+
+func TestLineIsStampedByItsArrivalOrItsField(t *testing.T) {
+	const closedAt = 4500 * time.Second
+	type line struct {
+		delay  time.Duration
+		fields string
+	}
+	for name, test := range map[string]struct {
+		lines   []line
+		stamps  []time.Duration
+		refusal string
+	}{
+		"timely":             {[]line{{time.Minute, "7,900,0"}}, []time.Duration{closedAt + time.Minute}, ""},
+		"late":               {[]line{{8 * time.Minute, "7,900,0"}}, nil, "no closed_at_s"},
+		"late with a stamp":  {[]line{{time.Hour, "7,900,0,4500"}}, []time.Duration{closedAt}, ""},
+		"early with a stamp": {[]line{{-time.Hour, "7,900,0,900"}}, []time.Duration{900 * time.Second}, ""},
+		"stamp of 0":         {[]line{{0, "7,900,0,0"}}, nil, "closed_at_s is 0"},
+		"Unix time as stamp": {[]line{{0, "7,900,0,1610964900"}}, nil, "closed_at_s is not between"},
+		"resent": {
+			[]line{{0, "7,900,0"}, {time.Hour, "7,900,0"}, {time.Hour, "7,900,0,12"}}, []time.Duration{closedAt}, "",
+		},
+		"resent with another value": {
+			[]line{{0, "7,900,0"}, {time.Hour, "8,900,0"}}, []time.Duration{closedAt}, "conflicts",
+		},
+	} {
+		stream, client := &dsmrtest.Stream{}, &stampRecorder{}
+		for _, l := range test.lines {
+			stream.Add(makeClocks(timing.Interval+l.delay), testStart.Format(time.RFC3339)+","+l.fields+"\n")
+		}
+		refusals, err := feedInput(t, Process{Input: stream, ReadClocks: stream.ReadClocks}, client)
+		if err != nil || !slices.Equal(client.stamps, test.stamps) || (refusals == nil) != (test.refusal == "") ||
+			!strings.Contains(fmt.Sprint(refusals), test.refusal) {
+			t.Errorf("%s: stamps are %v with refusals %v and error %v, expected %v and %q",
+				name, client.stamps, refusals, err, test.stamps, test.refusal)
+		}
+	}
+}
+
+func TestTelegramsGiveTheirClockAndIgnoreTheSystemClock(t *testing.T) {
+	stream, client, events := &dsmrtest.Stream{}, &fakeRecorder{}, makeP1Events(10*time.Second)
+	for _, event := range events {
+		stream.Add(meter.Time{Monotonic: time.Hour + event.elapsed}, dsmrtest.Encode(42, event.Telegram))
+	}
+	_, err := feedInput(t, Process{P1Path: StandardInputPath, Input: stream, ReadClocks: stream.ReadClocks}, client)
+	expected := meter.SourceClock{
+		ID: dsmrtest.Model + " 4530", Time: events[0].Time, ReadAt: time.Hour + events[0].elapsed,
+	}
+	if err != nil || len(client.readings) != 4 || len(client.sourceClocks) != len(events) ||
+		client.sourceClocks[0] != expected || client.readings[0].ClosedAt != 4503*time.Second {
+		t.Errorf("readings are %v and the first clock %v with error %v, expected 4 and %v",
+			client.readings, client.sourceClocks[0], err, expected)
+	}
+}
+
+// heldRowRecorder holds each row until it is recorded under the right wall clock. That clock is
+// corrected at the given call of readClocks.
+type heldRowRecorder struct {
+	fakeRecorder
+	clockError     time.Duration
+	remainingReads int
+	isHeld         map[uint32]bool
+}
+
+func (r *heldRowRecorder) readClocks() meter.Time {
+	if r.remainingReads--; r.remainingReads == 0 {
+		r.clockError = 0
+	}
+	now := makeClocks(3 * timing.Interval)
+	now.Wall = now.Wall.Add(r.clockError)
+	return now
+}
+
+func (r *heldRowRecorder) Record(reading meter.Reading) error {
+	if r.isHeld[reading.Interval] = true; r.clockError != 0 {
+		return nil
+	}
+	delete(r.isHeld, reading.Interval)
+	return r.fakeRecorder.Record(reading)
+}
+
+func (r *heldRowRecorder) PendingCount() int { return len(r.isHeld) }
+
+func TestRowsAreRecordedAgainAfterAStepOfTheWallClock(t *testing.T) {
+	for _, clockError := range []time.Duration{-20 * time.Minute, time.Hour} {
+		client := &heldRowRecorder{clockError: clockError, remainingReads: 6, isHeld: map[uint32]bool{}}
+		refusals, err := feedText(t, Process{ReadClocks: client.readClocks}, client, true,
+			formatRows("interval_start,wh", "1", "2", "3"))
+		if actual := client.formatReadings(); actual != "0:1 1:2 2:3" || refusals != nil || err != nil {
+			t.Errorf("with a clock error of %s, readings are %q with refusals %v and error %v, expected all",
+				clockError, actual, refusals, err)
+		}
+	}
+}
