@@ -97,6 +97,8 @@ Events are printed as JSON lines.`,
 	flags.StringVar(&process.ReadingsPath, "readings", "", "CSV file of readings (default: lines on standard input)")
 	flags.StringVar(&process.P1Path, "p1", "", "serial `port` or named pipe with DSMR telegrams; - is standard input")
 	command.MarkFlagsMutuallyExclusive("readings", "p1")
+	flags.BoolVar(&process.AcceptsRegisters, "accept-registers", false,
+		"with --p1, take the first telegram's registers as right, even if they contradict the stored ones")
 	flags.Int64Var(&process.Config.MaxReadingWh, "max-reading-wh", meter.DefaultMaxReadingWh,
 		fmt.Sprintf("refuse a reading of a larger magnitude; at most %d", meter.MaxReadingWh))
 	flags.StringVar(&timeZone, "time-zone", "", "time zone of the P1 meter's clock (default "+dsmr.DefaultTimeZone+

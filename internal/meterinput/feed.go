@@ -24,7 +24,6 @@ type Recorder interface {
 type feeder struct {
 	format
 	client        Recorder
-	maxReadingWh  int64
 	readClocks    func() meter.Time
 	handleRefusal func(error)
 }
@@ -33,18 +32,24 @@ type feeder struct {
 // source or the storage fails. It calls handleRefusal for each reading that it leaves out.
 func (p *Process) Feed(ctx context.Context, client Recorder, handleRefusal func(error)) error {
 	f := &feeder{
-		format: format{p.Config.Deployment.Timing, p.Location}, client: client, maxReadingWh: p.Config.MaxReadingWh,
+		format: format{p.Config.Deployment.Timing, p.Location}, client: client,
 		readClocks: p.ReadClocks, handleRefusal: handleRefusal,
 	}
-	switch {
-	case p.ReadingsPath != "":
+	if p.ReadingsPath != "" {
 		return f.feedFile(ctx, p.ReadingsPath)
-	case p.P1Path == StandardInputPath:
-		return f.feedTelegrams(ctx, p.Input)
-	case p.P1Path != "":
-		return f.feedPort(ctx, p.P1Path)
+	} else if p.P1Path == "" {
+		return f.feedLines(ctx, p.Input)
 	}
-	return f.feedLines(ctx, p.Input)
+	p1 := newP1Feeder(f, p.Config)
+	if !p.AcceptsRegisters {
+		if err := p1.store.loadRegisters(); err != nil {
+			return err
+		}
+	}
+	if p.P1Path == StandardInputPath {
+		return p1.feedTelegrams(ctx, p.Input)
+	}
+	return p1.feedPort(ctx, p.P1Path)
 }
 
 // reportError returns err if the meter has stopped, and otherwise reports it as a refusal at position.

@@ -20,9 +20,10 @@ const (
 
 var (
 	errLongLine     = fmt.Errorf("longer than %d bytes", maxLineSize)
-	errUnterminated = errors.New("the input ends without a line break, so its last value may be cut off")
-	errNoStamp      = errors.New("the line has no closed_at_s, the seconds on CLOCK_MONOTONIC_RAW at the close")
-	errTornLine     = errors.New("the header follows a line that was cut off")
+	errUnterminated = errors.New("the input ends without a line break, so its last value may be cut off; " +
+		"add one if it is complete")
+	errNoStamp  = errors.New("the line has no closed_at_s, the seconds on CLOCK_MONOTONIC_RAW at the close")
+	errTornLine = errors.New("the header follows a line that was cut off")
 )
 
 // feedLines records one reading per line of input, until its end. It continues after a bad line.

@@ -33,20 +33,23 @@ type p1Result struct {
 type p1Feeder struct {
 	*feeder
 	sampler telegramSampler
+	store   registerStore
 	// quietUntil limits the refusals of telegrams, which arrive every second, to one per interval.
 	quietUntil time.Duration
 }
 
-func (f *feeder) newP1Feeder() *p1Feeder {
-	// A lower maxReadingWh bounds an interval's energy, and says nothing about a short peak within it.
-	maxWhPerSecond := float64(max(f.maxReadingWh, meter.DefaultMaxReadingWh)) / f.timing.Interval.Seconds()
-	return &p1Feeder{
-		feeder: f, sampler: telegramSampler{timing: f.timing, checker: registerChecker{maxWhPerSecond: maxWhPerSecond}},
+func newP1Feeder(f *feeder, config meter.Config) *p1Feeder {
+	// A lower MaxReadingWh bounds an interval's energy, and says nothing about a short peak within it.
+	maxWhPerSecond := float64(max(config.MaxReadingWh, meter.DefaultMaxReadingWh)) / f.timing.Interval.Seconds()
+	p := &p1Feeder{feeder: f, store: registerStore{storage: config.Storage}}
+	p.sampler = telegramSampler{
+		timing: f.timing, checker: registerChecker{maxWhPerSecond: maxWhPerSecond, saved: &p.store.saved},
 	}
+	return p
 }
 
-func (f *feeder) feedTelegrams(ctx context.Context, input io.Reader) error {
-	err := f.newP1Feeder().feedStream(ctx, input)
+func (p *p1Feeder) feedTelegrams(ctx context.Context, input io.Reader) error {
+	err := p.feedStream(ctx, input)
 	if errors.Is(err, io.EOF) {
 		return nil
 	}
@@ -55,8 +58,7 @@ func (f *feeder) feedTelegrams(ctx context.Context, input io.Reader) error {
 
 // feedPort reads the port at path until ctx is done. It reopens a port that fails, as when
 // its cable is unplugged, because the meter must keep answering share requests.
-func (f *feeder) feedPort(ctx context.Context, path string) error {
-	p := f.newP1Feeder()
+func (p *p1Feeder) feedPort(ctx context.Context, path string) error {
 	port, opened, err := openPort(path)
 	if err != nil {
 		return fmt.Errorf("P1 port: %w", err)
@@ -148,7 +150,11 @@ func (p *p1Feeder) addTelegram(telegram dsmr.Telegram, now meter.Time) error {
 	if err := p.reportError("P1", p.client.ObserveSourceClock(clock)); err != nil {
 		return err
 	}
-	reading, err := p.sampler.addTelegram(&arrival{Telegram: telegram, readAt: now.Monotonic})
+	next := &arrival{Telegram: telegram, readAt: now.Monotonic}
+	reading, err := p.sampler.addTelegram(next)
+	if err := p.store.saveRegisters(next, p.sampler.checker.registers); err != nil {
+		return err
+	}
 	if reading == nil {
 		if err != nil {
 			p.reportFault(now, err)

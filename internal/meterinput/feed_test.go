@@ -96,7 +96,7 @@ func makeClocks(elapsed time.Duration) meter.Time {
 	return meter.Time{Wall: testStart.Add(elapsed), Monotonic: time.Hour + elapsed}
 }
 
-// feedInput runs the source of p.
+// feedInput runs the source of p, on an empty storage unless p has one.
 func feedInput(t *testing.T, p Process, client Recorder) (refusals []error, err error) {
 	t.Helper()
 	p.Config.Deployment, p.Location = &meter.Deployment{Timing: timing}, cmp.Or(p.Location, dsmrtest.Location)
@@ -106,6 +106,9 @@ func feedInput(t *testing.T, p Process, client Recorder) (refusals []error, err 
 			stream := streamLines(schemetest.Must(io.ReadAll(p.Input)))
 			p.Input, p.ReadClocks = stream, stream.ReadClocks
 		}
+	}
+	if p.Config.Storage == nil {
+		p.Config.Storage = meter.NewMemoryStorage()
 	}
 	err = p.Feed(t.Context(), client, func(err error) { refusals = append(refusals, err) })
 	return refusals, err

@@ -2,7 +2,9 @@ package meterinput
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"regexp"
 	"slices"
@@ -127,14 +129,18 @@ func TestTelegrams(t *testing.T) {
 
 func feedEvents(t *testing.T, events []p1Event) (readings string, refusals []error) {
 	t.Helper()
+	return feedEventsTo(t, Process{}, events)
+}
+
+func feedEventsTo(t *testing.T, p Process, events []p1Event) (readings string, refusals []error) {
+	t.Helper()
 	stream, client := &dsmrtest.Stream{}, &fakeRecorder{}
 	for _, event := range events {
 		stream.Add(meter.Time{Wall: event.wall, Monotonic: time.Hour + event.elapsed},
 			cmp.Or(event.text, dsmrtest.Encode(42, event.Telegram)))
 	}
-	refusals, err := feedInput(t, Process{
-		P1Path: StandardInputPath, Input: stream, ReadClocks: stream.ReadClocks,
-	}, client)
+	p.P1Path, p.Input, p.ReadClocks = StandardInputPath, stream, stream.ReadClocks
+	refusals, err := feedInput(t, p, client)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -162,13 +168,73 @@ func TestBadTelegramAtACloseOnlyDelaysIt(t *testing.T) {
 	}
 }
 
-func TestRestartCostsItsInterval(t *testing.T) {
-	events := makeP1Events(10 * time.Second)
-	index := slices.IndexFunc(events, func(e p1Event) bool { return e.elapsed >= 20*time.Minute })
-	before, _ := feedEvents(t, events[:index])
-	after, refusals := feedEvents(t, events[index:])
-	if before != "0:1800" || after != "2:1800 3:1800" {
-		t.Errorf("readings are %q and %q with refusals %q, expected all but the second", before, after, refusals)
+// The process restarts at minute 20.
+func TestRestart(t *testing.T) {
+	const afterRestart = "2:1800 3:1800"
+	for name, test := range map[string]struct {
+		fromMinute       float64
+		changeEvent      func(*p1Event)
+		acceptsRegisters bool
+		expected         string
+	}{
+		"no fault":             {0, func(*p1Event) {}, false, afterRestart},
+		"stuck low before it":  {19, func(e *p1Event) { e.ExportWh[1] = 9500 }, false, ""},
+		"stuck high before it": {19, func(e *p1Event) { e.ExportWh[1] = 50_000 }, false, ""},
+		"stuck at 0 within it": {20, func(e *p1Event) { e.ExportWh[1] = 0 }, false, ""},
+		"rollover within it":   {20, func(e *p1Event) { e.ExportWh[1] -= 10_000 }, false, afterRestart},
+		"swap within it":       {20, func(e *p1Event) { e.EquipmentID, e.ImportWh[0] = "7", 0 }, false, afterRestart},
+		"idle register reset":  {20, func(e *p1Event) { e.ImportWh[0] = 0 }, false, ""},
+		"accepted reset":       {20, func(e *p1Event) { e.ImportWh[0] = 0 }, true, afterRestart},
+	} {
+		events := makeP1Events(10 * time.Second)
+		process := Process{Config: meter.Config{Storage: meter.NewMemoryStorage()}}
+		for index := range events {
+			if events[index].isBetween(test.fromMinute, 99) {
+				test.changeEvent(&events[index])
+			}
+		}
+		index := slices.IndexFunc(events, func(e p1Event) bool { return e.elapsed >= 20*time.Minute })
+		before, _ := feedEventsTo(t, process, events[:index])
+		process.AcceptsRegisters = test.acceptsRegisters
+		if after, refusals := feedEventsTo(t, process, events[index:]); before != "0:1800" || after != test.expected {
+			t.Errorf("%s: readings are %q and %q with refusals %q, expected 0:1800 and %q",
+				name, before, after, refusals, test.expected)
+		}
+	}
+}
+
+// countingStorage counts its commits, and fails them with err.
+type countingStorage struct {
+	meter.MemoryStorage
+	commitCount int
+	err         error
+}
+
+func (s *countingStorage) Commit(changes ...meter.Entry) error {
+	s.commitCount++
+	return cmp.Or(s.err, s.MemoryStorage.Commit(changes...))
+}
+
+func TestRegistersAreRarelySaved(t *testing.T) {
+	for isFailing, maxCommitCount := range map[bool]int{false: 1, true: 63} {
+		events, storage := makeP1Events(10*time.Second), &countingStorage{}
+		for index := 1; index < len(events) && isFailing; index += 2 {
+			events[index].ExportWh[1] = int64(index)
+		}
+		feedEventsTo(t, Process{Config: meter.Config{Storage: storage}}, events)
+		if storage.commitCount > maxCommitCount {
+			t.Errorf("%d commits in 62 minutes, expected at most %d", storage.commitCount, maxCommitCount)
+		}
+	}
+}
+
+func TestFailedSaveOfTheRegistersStopsTheMeter(t *testing.T) {
+	_, err := feedInput(t, Process{
+		Config: meter.Config{Storage: &countingStorage{err: io.ErrShortWrite}}, P1Path: StandardInputPath,
+		Input: strings.NewReader(dsmrtest.Encode(42, makeP1Events(time.Minute)[0].Telegram)),
+	}, &fakeRecorder{})
+	if !errors.Is(err, meter.ErrStorage) {
+		t.Errorf("error is %v, expected ErrStorage", err)
 	}
 }
 

@@ -14,8 +14,8 @@ import (
 const registerLag = 10 * time.Second
 
 var (
-	errFaultyRegister = errors.New("a register has decreased or jumped, and has not counted since; restart the " +
-		"meter if its value is right")
+	errFaultyRegister = errors.New("a register has decreased or jumped, and has not counted since; if its value " +
+		"is right, start once with --accept-registers")
 	errNewBaseline = errors.New("a register decreased or jumped within it")
 	errOtherMeter  = errors.New("the telegrams at its start and its close may be of different meters")
 	errNoStart     = errors.New("no telegram was accepted at its start")
@@ -36,6 +36,8 @@ type registerChecker struct {
 	// maxWhPerSecond is the largest load.
 	maxWhPerSecond float64
 	registers      []register
+	// saved is what an earlier process, or this one, has stored.
+	saved *savedRegisters
 }
 
 func listRegisters(a *arrival) []int64 { return slices.Concat(a.ImportWh, a.ExportWh) }
@@ -57,10 +59,10 @@ func (c *registerChecker) checkTelegram(previous, next *arrival) (isAccepted boo
 	registersWh := listRegisters(next)
 	if previous == nil || !isSameMeter(previous, next) {
 		c.registers = nil
-		for _, wh := range registersWh {
-			c.registers = append(c.registers, register{acceptedWh: wh, priorWh: wh})
+		for index, wh := range registersWh {
+			c.registers = append(c.registers, c.saved.restoreRegister(next, index, wh))
 		}
-		return true, errOtherMeter
+		return !c.hasFaultyRegister(), errOtherMeter
 	}
 	elapsed := next.readAt - previous.readAt
 	for index, previousWh := range listRegisters(previous) {
@@ -76,7 +78,11 @@ func (c *registerChecker) checkTelegram(previous, next *arrival) (isAccepted boo
 		}
 		c.registers[index] = updated
 	}
-	return !slices.ContainsFunc(c.registers, func(r register) bool { return r.isFaulty }), discontinuity
+	return !c.hasFaultyRegister(), discontinuity
+}
+
+func (c *registerChecker) hasFaultyRegister() bool {
+	return slices.ContainsFunc(c.registers, func(r register) bool { return r.isFaulty })
 }
 
 // isConfirmed reports whether next follows from candidate, so that a spike at a close is in no reading.

@@ -25,6 +25,8 @@ type Process struct {
 	// Location applies to the times of telegrams, and to a file's times that have no UTC offset.
 	Location *time.Location
 	Input    io.Reader
+	// AcceptsRegisters ignores the stored registers of the P1 meter.
+	AcceptsRegisters bool
 	// ReadClocks is ReadSystemClocks, except in tests.
 	ReadClocks func() meter.Time
 	// Output receives one JSON object per event.
@@ -46,6 +48,7 @@ func (p *Process) Run(ctx context.Context) (err error) {
 	if err := purgeRegisterCheckpoint(p.Config.Storage); err != nil {
 		return err
 	}
+	p.Config.Storage = &lockedStorage{storage: p.Config.Storage}
 	p.Config.Timeline.HasSourceClock = p.P1Path != ""
 	client, err := meter.NewClient(p.Config, p.Socket, log.writeEvent)
 	if err != nil {
