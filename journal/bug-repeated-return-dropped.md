@@ -8,3 +8,5 @@
 - **What remains.** A return at the time of a withdrawn change, entered before its switch, equals a repeated withdrawal, and is dropped. `f674837` kept both, which was
   [withdrawn-rewiring-returns](bug-withdrawn-rewiring-returns.md) and needed no repetition. Telling them apart takes a separate command for withdrawals.
 - **Tests,** in `internal/center/ledger`. `TestRepeatedReturnBeforeItsTemporarySiteChangeIsKept` fails without the fix, and `TestReturnAtTheTimeOfAWithdrawnSiteChangeIsKept` is expected to fail.
+
+[A separate command](site-withdrawals.md) has since removed what remained.
