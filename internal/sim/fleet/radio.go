@@ -66,6 +66,9 @@ func (s *shard) routeInbound(source netip.AddrPort, datagram []byte) {
 
 // findMeter returns the meter that header names, or nil if it is not running in s.
 func (s *shard) findMeter(header wire.Header) *simulatedMeter {
+	if header.Type == wire.TypeSyncReply {
+		header.Epoch = 0 // The field has capabilities, and header.Slot is a syncID.
+	}
 	if n := s.fleet.neighborhoods[header.Neighborhood]; n != nil {
 		if slots := (*n.slots.Load())[header.Epoch]; int(header.Slot) < len(slots) {
 			if m := slots[header.Slot]; m.shard == s && m.linkNumber >= 0 {
