@@ -133,5 +133,5 @@ func (s *exchangeServer) importCopies(
 		s.logger.Warn("skipped invalid outcome copies", "fog_node", fogNode, "copy_count", len(result.Failures),
 			"first_error", result.Failures[0])
 	}
-	return &rpc.ExchangeResponse{HeldRange: s.getState().FindImportableRange()}, nil
+	return &rpc.ExchangeResponse{HeldRange: s.getState().FindImportableRange(s.now())}, nil
 }

@@ -143,7 +143,7 @@ func TestRestoreAsksForTheCopiesOfADismissedHold(t *testing.T) {
 		original.PublishInterval(0, 0, 100, schemetest.NewSlotRange(0, 5))
 		original.SetClock(stoppedInterval, time.Minute)
 		c := restoreCenter(backup, original.Now)
-		if held := c.Ledger().GetState().FindImportableRange(); held.From > 100 || held.To <= 100 {
+		if held := c.Ledger().GetState().FindImportableRange(c.Now); held.From > 100 || held.To <= 100 {
 			t.Errorf("after a stop at %d, the importable range is %v, expected one with 100", stoppedInterval, held)
 		}
 		if result := importCopies(t, c, fetchCopies(original, 0)...); result.NewCount != 1 {
@@ -190,5 +190,18 @@ func TestRestoreAcrossAResetImportsTheCopiesOfTheRevokedEpoch(t *testing.T) {
 	}
 	if actual, expected := exportOutcomes(c), exportOutcomes(original); !reflect.DeepEqual(actual, expected) {
 		t.Errorf("the outcomes are %+v, expected %+v", actual, expected)
+	}
+}
+
+func TestCopyIsImportedBeyondTheHoldOfACenterWithSlowClocks(t *testing.T) {
+	original, backup := newBackedUpCenter()
+	publishAtClose(original, 105)
+	c := restoreCenter(backup, backup.Now)
+	if held := c.Ledger().GetState().FindImportableRange(c.Now); c.GetGroup(0).IsHeld(105) || held.From > 105 ||
+		held.To <= 105 {
+		t.Errorf("the importable range is %v, expected one with 105, which is not held", held)
+	}
+	if result := importCopies(t, c, fetchCopies(original, 0)...); result.NewCount != 1 {
+		t.Errorf("the import gives %+v, expected 1 new outcome", result)
 	}
 }

@@ -10,6 +10,7 @@ package ledger
 import (
 	"math"
 	"slices"
+	"time"
 
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
@@ -49,14 +50,21 @@ func (s *State) FindHeldRange() (from, to uint32) {
 }
 
 // FindImportableRange returns a range that has every held interval. Those of a hold that was
-// dismissed before the latest restore lie below HeldFrom.
-func (s *State) FindImportableRange() *rpc.HeldRange {
+// dismissed before the latest restore lie below HeldFrom. Before PhaseServing it has no end, because the
+// holds end too early if the clocks of the restored center were behind.
+func (s *State) FindImportableRange(now time.Time) *rpc.HeldRange {
 	from, to := s.findHeldRange(func(group *Group) (uint32, bool) {
 		if group.HeldCount > 0 {
 			return group.FirstInterval, true // A group does not list its abandoned intervals.
 		}
 		return group.State.SettledBefore, group.CountHeld() > 0
 	})
+	if s.GetRestorePhase(now) != PhaseServing {
+		if from == to || from > s.Metadata.StoppedBefore {
+			from = s.Metadata.StoppedBefore
+		}
+		to = math.MaxUint32
+	}
 	return &rpc.HeldRange{From: from, To: to}
 }
 

@@ -25,9 +25,13 @@ import (
 const (
 	// historyShift converts a history to its 32-bit route version, and a Unix time in seconds to a history.
 	historyShift = 20
+	// generationCount is the modulus under which meters see a route version.
+	generationCount = 256
 	// historyStep is the least distance from the highest known counter to the next history. It leaves room for
-	// 64 route versions, and 2^26 values of each other counter, that the source of a restore lacks.
-	historyStep = 1 << 26
+	// keepGenerations, and for 64 route versions that the source of a restore lacks.
+	historyStep = (generationCount + 64) << historyShift
+	// maxHistorySeconds, in 2097, keeps a wrong clock from using up the route versions.
+	maxHistorySeconds = 1<<32 - 1<<28
 )
 
 // RestorePhase is the state of a center with respect to its latest restore.
@@ -71,7 +75,7 @@ func (s *State) FindNextHistory(previous uint64, now time.Time) uint64 {
 	for _, group := range s.Groups() {
 		highest = max(highest, group.State.Revision, group.ConfigVersion, uint64(group.RouteVersion)<<historyShift)
 	}
-	return addClock(highest+historyStep, now)
+	return addClock(highest+historyStep, time.UnixMilli(min(max(now.UnixMilli(), 0), 1000*maxHistorySeconds)))
 }
 
 // addClock raises history to the time now. The milliseconds also separate two restores of a history from the future.
@@ -88,6 +92,8 @@ type Restoration struct {
 	// LaterChanges are those that the previous center accepted after the restored state, in order. Restore
 	// takes their rosters and their new definitions, because meters never return to an earlier roster.
 	LaterChanges []*rpc.ApplyRequest
+	// HasEveryChange means that the state has the rosters and routes that the meters hold.
+	HasEveryChange bool
 	// HasArchive is false if the archive may be lost, so that changes must not wait for it until it reports.
 	HasArchive  bool
 	KeepsTokens bool
@@ -121,7 +127,10 @@ func (u *update) finishRestore(restoration Restoration) error {
 	case heldBefore <= u.Metadata.LatestInterval:
 		return Rejectf("the stop time %s is before the backup's latest outcome", text)
 	}
-	u.raiseHistory(restoration.History)
+	previous := u.clone()
+	if u.raiseHistory(restoration.History); restoration.HasEveryChange {
+		u.keepGenerations(previous)
+	}
 	u.Metadata.IsRestorePending, u.Metadata.StoppedBefore = true, heldBefore
 	u.holdIntervals(heldBefore) // A reset in a later change would withhold the frozen totals.
 	var fogNodes []*rpc.FogNode // A new mesh can have the replicas of any earlier change.
@@ -157,11 +166,16 @@ func (u *update) findHeldBefore(stopped time.Time) uint32 {
 // activateRestore enters PhaseImporting, before the first command after a restore. The time of that command,
 // unlike the arguments of the restore, is from a majority of the clocks.
 func (u *update) activateRestore() {
+	deadlineUnixMs := u.now.Add(importDelayIntervals * u.timing.Interval).UnixMilli()
 	if u.GetRestorePhase(u.now) != PhaseRestored {
+		// If those clocks were far ahead, the phase would otherwise last until their time.
+		if u.HasVersion(clusterversion.V5) &&
+			u.Metadata.ImportDeadlineUnixMs > deadlineUnixMs+u.timing.Interval.Milliseconds() {
+			u.Metadata.ImportDeadlineUnixMs = deadlineUnixMs
+		}
 		return
 	}
-	u.Metadata.IsRestorePending = false
-	u.Metadata.ImportDeadlineUnixMs = u.now.Add(importDelayIntervals * u.timing.Interval).UnixMilli()
+	u.Metadata.IsRestorePending, u.Metadata.ImportDeadlineUnixMs = false, deadlineUnixMs
 	if !u.HasVersion(clusterversion.V5) {
 		u.raiseHistory(addClock(u.Metadata.History, u.now))
 	}
@@ -186,6 +200,16 @@ func (u *update) raiseHistory(history uint64) {
 		group = group.clone()
 		raiseCounters(group, history)
 		group.ResyncCountdown = resyncTotalCount
+		u.storeGroup(group)
+	}
+}
+
+// keepGenerations lowers each route version to one with the same generation as in previous. A meter that sees
+// a distant generation reports nothing until it has synced, and a whole mesh that does so misses its deadline.
+func (u *update) keepGenerations(previous *State) {
+	for number, group := range u.clone().Groups() {
+		group = group.clone()
+		group.RouteVersion -= (group.RouteVersion - previous.GetGroup(number).RouteVersion) % generationCount
 		u.storeGroup(group)
 	}
 }

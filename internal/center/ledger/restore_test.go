@@ -1,11 +1,13 @@
 package ledger_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"fogsum.example/fogsum/internal/center/centertest"
+	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/verify/knownbug"
@@ -81,6 +83,36 @@ func TestTotalThatIsPublishedBeforeItsImportKeepsItsFeeder(t *testing.T) {
 	knownbug.Expect(t, "late-import-keeps-backup-feeder", `expected "F1"`, func() error {
 		if actual, expected := findSite(c, 100).Feeder, findSite(original, 100).Feeder; actual != expected {
 			return fmt.Errorf("the feeder is %q, expected %q", actual, expected)
+		}
+		return nil
+	})
+}
+
+// restoreUnderFastClocks returns a restored center whose clocks were 1,000 intervals ahead at its first command only.
+func restoreUnderFastClocks() *centertest.Center {
+	c := centertest.NewProvisionedCenter(centertest.NewSpec(0, 5))
+	c.SetClock(100, time.Minute)
+	schemetest.Must(c.Restore(c.Store, &rpc.ApplyRequest{}, c.Now, c.Now))
+	c.SetClock(1100, 0)
+	c.RegisterNodes(0)
+	c.SetClock(101, 0)
+	c.LeadMesh(0, 0)
+	return c
+}
+
+func TestImportPhaseEndsAfterFastClocksAreCorrected(t *testing.T) {
+	c := restoreUnderFastClocks()
+	c.SetClock(105, time.Minute)
+	c.PublishInterval(0, 0, 100, schemetest.NewSlotRange(0, 5))
+	if phase := c.Ledger().GetState().GetRestorePhase(c.Now); phase != ledger.PhaseServing {
+		t.Errorf("the phase is %s, expected serving", phase)
+	}
+}
+
+func TestHoldEndsAfterFastClocksAreCorrected(t *testing.T) {
+	knownbug.Expect(t, "restore-holds-future-intervals", "interval 200 is held", func() error {
+		if restoreUnderFastClocks().GetGroup(0).IsHeld(200) {
+			return errors.New("interval 200 is held")
 		}
 		return nil
 	})

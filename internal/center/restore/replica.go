@@ -53,7 +53,7 @@ type Result struct {
 type Replica struct {
 	service *service.Service
 	tx      keyvalue.Transaction
-	// lastIndex is that of the last entry applied, and lastTime the highest time of a replayed command.
+	// lastIndex is that of the last entry applied, and lastTime the time of the last accepted command.
 	lastIndex uint64
 	lastTime  time.Time
 	// changes has the operator's accepted changes after the index changesAfter, unless that is 0.
@@ -102,9 +102,7 @@ func (r *Replica) applyCommand(entry archive.Entry) error {
 	if result.Rejection != nil {
 		return nil
 	}
-	if now := time.UnixMilli(parseCommand(entry).GetNowUnixMs()); now.After(r.lastTime) {
-		r.lastTime = now
-	}
+	r.lastTime = time.UnixMilli(parseCommand(entry).GetNowUnixMs())
 	if result.Additions != nil && r.changesAfter != 0 && entry.Index > r.changesAfter {
 		r.changes = append(r.changes, result.Additions)
 	}
@@ -120,14 +118,12 @@ func parseCommand(entry archive.Entry) *ledgerpb.Command {
 	return command
 }
 
-// findStopTime returns the latest time at which the previous center is known to have run.
+// findStopTime returns the time of the last command, within the interval after the latest outcome. The clocks of
+// the previous center may have been far ahead, and a restore abandons the intervals that expired before its stop.
 func (r *Replica) findStopTime() time.Time {
 	timing := r.service.Signer().Deployment.Timing
-	latestInterval := r.service.Ledger().GetState().Metadata.LatestInterval
-	if closeTime := timing.CloseTime(latestInterval); closeTime.After(r.lastTime) {
-		return closeTime
-	}
-	return r.lastTime
+	closeTime := timing.CloseTime(r.service.Ledger().GetState().Metadata.LatestInterval)
+	return closeTime.Add(min(max(r.lastTime.Sub(closeTime), 0), timing.Interval))
 }
 
 // HistoryIssuer is the restore counter of an archive. See archive.Catalog.IssueHistory.
@@ -139,11 +135,12 @@ func (r *Replica) Finish(options Options, later *Replica, issueHistory HistoryIs
 	latest := cmp.Or(later, r)
 	restoration := ledger.Restoration{
 		Stopped: options.Stopped, Now: now, LaterChanges: latest.changes, KeepsTokens: options.KeepsTokens,
-		HasArchive: issueHistory != nil && latest.service.Ledger().GetState().Metadata.Recovery.GetHasArchive(),
+		HasEveryChange: issueHistory != nil && later == nil,
+		HasArchive:     issueHistory != nil && latest.service.Ledger().GetState().Metadata.Recovery.GetHasArchive(),
 	}
 	if options.Stopped.IsZero() {
 		if restoration.Stopped = latest.findStopTime(); restoration.Stopped.After(now) {
-			restoration.Now = restoration.Stopped // Only the clock of this machine can be wrong.
+			restoration.Now = restoration.Stopped // The clock of this machine is behind.
 		}
 	}
 	findNext := func(previous uint64) uint64 {

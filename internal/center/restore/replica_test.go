@@ -132,6 +132,11 @@ func TestReplayReturnsEveryKindOfState(t *testing.T) {
 		t.Errorf("the roster has version %d and CanReport(19) is %t, expected 2 and the late key", r.Version,
 			r.CanReport(19))
 	}
+	if before := f.GetGroup(0).RouteVersion; group.RouteVersion <= before ||
+		uint8(group.RouteVersion) != uint8(before) {
+		t.Errorf("the route version is %d, expected a higher one than %d with its generation", group.RouteVersion,
+			before)
+	}
 	if !group.State.FindDiagnosis(1).ListSlots().Contains(0) {
 		t.Errorf("the diagnoses are %v, expected the quarantine of slot 0", group.State.Diagnoses)
 	}

@@ -3,7 +3,8 @@ package service
 // Fog nodes store a copy of each outcome of their neighborhoods, and return it after a restore.
 // Invariants:
 //   - Only the center can read or create a copy, because a fog node may not learn a total.
-//   - A returned copy is verified against its signature, and fills only a held interval.
+//   - A returned copy is verified against its signature, and fills only a held interval, unless it is a
+//     published total after a restore. That is exact whichever center has signed it.
 
 import (
 	"cmp"
@@ -158,7 +159,7 @@ type CopyImportResult struct {
 	Failures []error
 }
 
-// ImportCopies passes the valid copies of held intervals to ImportOutcomes.
+// ImportCopies passes the valid copies that the ledger may take to ImportOutcomes.
 func (s *Service) ImportCopies(
 	ctx context.Context, propose ProposeFunc, reader keyvalue.Reader, copies []*rpc.OutcomeCopy,
 ) (result CopyImportResult, err error) {
@@ -177,7 +178,7 @@ func (s *Service) ImportCopies(
 		}
 		key := ledger.FeedEntry{Neighborhood: item.Neighborhood, Interval: item.Interval}
 		group := state.GetGroup(item.Neighborhood)
-		if group == nil || !group.IsHeld(item.Interval) || item.Interval < group.FirstInterval || isSelected[key] {
+		if group == nil || state.Metadata.History == 0 || item.Interval < group.FirstInterval || isSelected[key] {
 			continue
 		}
 		if stored, err := ledger.ReadRecord(reader, item.Neighborhood, item.Interval); err != nil {
@@ -191,7 +192,9 @@ func (s *Service) ImportCopies(
 				fmt.Errorf("neighborhood %q, interval %d: %w", group.Id, item.Interval, err))
 			continue
 		}
-		exported, isSelected[key] = append(exported, verified), true
+		if group.IsHeld(item.Interval) || verified.Outcome.Status == outcome.Published {
+			exported, isSelected[key] = append(exported, verified), true
+		}
 	}
 	if len(exported) > 0 {
 		result.NewCount, err = s.ImportOutcomes(ctx, propose, reader, exported)

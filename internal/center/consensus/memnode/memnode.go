@@ -24,15 +24,21 @@ type Disk struct {
 func NewDisk() *Disk { return &Disk{store: keyvaluetest.NewMemoryStore()} }
 
 // Bootstrap returns the disk of a founding member of a cluster of nodes.
-func Bootstrap(nodes []uint32) *Disk {
+func Bootstrap(nodes []uint32) *Disk { return Restore(keyvaluetest.NewMemoryStore(), 1, 1, nodes) }
+
+// Restore returns the disk of the first member of a new cluster of nodes, whose state machine is store at index.
+func Restore(store *keyvaluetest.MemoryStore, cluster, index uint64, nodes []uint32) *Disk {
 	addresses := map[uint32]string{}
 	for _, node := range nodes {
 		addresses[node] = ""
 	}
-	d := NewDisk()
-	d.resetLog(core.NewInitialCheckpoint(1, 1, addresses))
+	d := &Disk{store: store}
+	d.resetLog(core.NewInitialCheckpoint(cluster, index, addresses))
 	return d
 }
+
+// IsEmpty reports whether the disk has no state machine.
+func (d *Disk) IsEmpty() bool { return d.state.Applied.GetIndex() == 0 }
 
 // Clone returns an independent copy, which can later be opened as an old disk.
 func (d *Disk) Clone() *Disk {
@@ -99,6 +105,11 @@ func (n *Node) GetMembership() *rpc.RaftMembership { return n.core.GetMembership
 
 // Reader returns the local state machine.
 func (n *Node) Reader() consensus.Reader { return n.store }
+
+// CopyState returns a snapshot of the local state machine, and the index of its last entry.
+func (n *Node) CopyState() (*keyvaluetest.MemoryStore, uint64) {
+	return n.store.Clone(), n.applied.GetIndex()
+}
 
 // Propose submits command. Unless it returns an error, a later Flush calls done
 // at most once. It never does if the proposal is lost on its way to the leader.
