@@ -108,7 +108,9 @@ func (c *centerNode) completeSync() {
 }
 
 // canLoseDisk holds for a minority, so that every quorum has an undamaged disk.
-func (c *centerNode) canLoseDisk() bool { return int(c.number) < (c.sim.CenterCount-1)/2 }
+func (c *centerNode) canLoseDisk() bool {
+	return int(c.number) < (c.sim.CenterCount-1)/2 && c.sim.recovery.phase != recoveryCopying
+}
 
 func (c *centerNode) isReady() bool {
 	if !c.isRunning || c.sim.now < c.resumeAt {
@@ -130,7 +132,8 @@ func (c *centerNode) serveExchange(
 		response, err := c.service.Respond(c.raft.Reader(), fog, request, applied)
 		if ledger.AsRejection(err) == nil {
 			requireNoError(err)
-			response.NowUnixMs = c.clock.Now().UnixMilli()
+			response.NowUnixMs, response.History = c.clock.Now().UnixMilli(),
+				c.service.Ledger().GetState().Metadata.History
 		}
 		respond(response, err)
 	}

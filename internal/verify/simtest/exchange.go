@@ -1,6 +1,8 @@
 package simtest
 
 import (
+	"cmp"
+	"math"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -32,6 +34,9 @@ func (f *fogNode) startExchange(exchange centerclient.Exchange) {
 	call := &exchangeCall{
 		Exchange: exchange, caller: f, startCount: f.startCount,
 		hedgeDelay: tuning.GetFailureTimeout(s.Timing) + 10*s.Backhaul.BaseDelay, firstCenter: f.preferredCenter,
+	}
+	if s.RestoreCount > 0 {
+		exchange.Request.CopyCursor = cmp.Or(f.copies.cursor, &rpc.CopyCursor{History: math.MaxUint64})
 	}
 	if exchange.Request.Incarnation == 0 {
 		exchange.Request.RegistrationNonce = s.random.Uint64()
@@ -70,6 +75,10 @@ func (c *exchangeCall) sendToNextCenter() {
 			return
 		}
 		sendProto(&center.process, &f.process, response, func(received *rpc.ExchangeResponse) {
+			if !f.receiveCopies(received) {
+				c.handleRefusal()
+				return
+			}
 			if c.isPending() {
 				f.preferredCenter = int(center.number)
 			}

@@ -34,6 +34,7 @@ type fogNode struct {
 	// pendingWrite has been issued, and has not reached the disk.
 	pendingWrite    *store.Write
 	preferredCenter int
+	copies          outcomeCopies
 	// unread delivers the datagrams in the socket, which stay there while canDatagramsWait.
 	unread           []func()
 	canDatagramsWait bool

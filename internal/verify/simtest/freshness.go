@@ -38,7 +38,7 @@ func (s *simulation) checkDeadline(id totalID) {
 		s.counts["deadlines_checked"]++
 	case s.canMeetFloor(id, func(m *meterNode, id totalID) bool { return s.isHealthyWithReading(m, id, midpoint) }):
 		s.failf(Freshness, "at its deadline, %s", s.describeLostTotal(id))
-	case s.history.withholdings[id] == nil:
+	case s.history.withholdings[id] == nil && !s.isHeld(id):
 		s.failf(Freshness, "%s has been neither published nor withheld by its deadline; frozen is %t",
 			id, s.history.totals[id] != nil)
 	default:

@@ -56,6 +56,8 @@ type total struct {
 	// record is nil until the interval is settled.
 	record    *ledger.Record
 	settledAt time.Duration
+	// isLost means that a restored center lacks the record or, if there is none, the frozen set.
+	isLost bool
 }
 
 func newHistory() history {
@@ -109,6 +111,7 @@ func (s *simulation) observeLogEntry(
 	}
 	s.mixBytes(entry)
 	h.entries[index], h.lastIndex = entry, index
+	s.archiveEntry(index, entry)
 	if result.State == nil {
 		return
 	}
@@ -127,7 +130,7 @@ func (s *simulation) observeLogEntry(
 		}
 	}
 	for number, mesh := range result.State.Meshes() {
-		if h.state != nil && mesh.Fence != h.state.GetMesh(number).Fence {
+		if h.state != nil && mesh.Fence != h.state.GetMesh(number).Fence && len(mesh.Members) > 0 {
 			s.checkNewLeader(mesh, h.state.GetMesh(number))
 		}
 	}
@@ -161,7 +164,12 @@ func (s *simulation) observeGroup(group *ledger.Group) {
 
 func (s *simulation) observeTotal(reader consensus.Reader, state *ledger.State, group *ledger.Group, interval uint32) {
 	h, id := &s.history, totalID{group.Number, interval}
-	if h.isSettled(id) {
+	if t := h.totals[id]; t != nil && t.isLost {
+		if !s.observeLostTotal(reader, t) {
+			return
+		}
+		delete(h.totals, id)
+	} else if h.isSettled(id) {
 		return
 	}
 	current := &total{totalID: id, isFrozen: true}

@@ -43,6 +43,9 @@ func (s *simulation) checkNewLeader(mesh, previous *ledgerpb.Mesh) {
 func (s *simulation) checkLiveness() {
 	end := firstInterval + uint32((s.now+s.Timing.Deadline)/s.Timing.Interval) + 1
 	timeout := s.now + time.Duration(maxRecoveryIntervals+s.IntervalCount)*s.Timing.Interval
+	if s.RestoreCount > 0 {
+		timeout += maxImportIntervals * s.Timing.Interval
+	}
 	s.runUntil(s.getCloseTime(end - 1))
 	for property, work := s.findOutstandingWork(end); work != ""; property, work = s.findOutstandingWork(end) {
 		if s.now >= timeout {
@@ -56,6 +59,16 @@ func (s *simulation) checkLiveness() {
 // returns "".
 func (s *simulation) findOutstandingWork(end uint32) (Property, string) {
 	for _, id := range s.listTotalIDs(end) {
+		switch t := s.history.totals[id]; {
+		case t != nil && t.isLost && t.record != nil && s.isOutcomeUnrecoverable(id):
+			continue
+		case t != nil && t.isLost && t.record != nil:
+			return NoLostTotal, fmt.Sprintf("%s is still missing from the restored center", id)
+		case t != nil && s.hasSecondFrozenSet(t):
+			continue
+		case t == nil && s.isHeld(id) && !s.canMeetFloor(id, s.canDeliver):
+			continue
+		}
 		if !s.history.isSettled(id) {
 			if s.history.totals[id] == nil && s.history.withholdings[id] == nil {
 				return Liveness, fmt.Sprintf("%s is neither frozen nor withheld", id)

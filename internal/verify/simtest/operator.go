@@ -219,7 +219,7 @@ func (s *simulation) submitChange(request *rpc.ApplyRequest, done func(rejection
 		}
 		s.scheduleAfter(250*time.Millisecond, attempt)
 		c := drawElement(s.random, s.centers...)
-		if !c.isReady() {
+		if !c.isReady() || s.recovery.phase != recoveryArchived {
 			return
 		}
 		// The request fits one log entry, so ApplyChange proposes once, and its

@@ -70,7 +70,9 @@ type Plan struct {
 	SkipsReceiptChecks bool
 	// HasUpgrade starts the servers with the previous release, and upgrades them among the other faults.
 	HasUpgrade bool
-	Changes    []Change
+	// RestoreCount is the number of times that every center disk is destroyed. It needs HasScriptedOutage.
+	RestoreCount int
+	Changes      []Change
 }
 
 // Link describes a class of network links.

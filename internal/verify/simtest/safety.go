@@ -97,7 +97,7 @@ func (s *simulation) scheduleReads() {
 func (s *simulation) readOutcomes(c *centerNode, done func()) {
 	var expected []*ledger.Record
 	for _, id := range s.listTotalIDs(s.getOpenInterval()) {
-		if s.history.isSettled(id) {
+		if s.history.isSettled(id) && !s.history.totals[id].isLost {
 			expected = append(expected, s.history.totals[id].record)
 		}
 	}

@@ -82,6 +82,7 @@ type simulation struct {
 	fogs          []*fogNode
 	meters        []*meterNode
 	operator      operator
+	recovery      recovery
 	history       history
 	upgrade       upgrade
 	// armedEpisodes holds the number of fault episodes that wait for each trigger.
@@ -112,6 +113,7 @@ func (s *simulation) runToEnd() Result {
 		s.scheduleChanges(s.Changes)
 		s.scheduleEpisodes()
 		s.scheduleUpgrade()
+		s.scheduleRestores()
 		s.scheduleChecks()
 		s.runUntil(s.getHealTime())
 		s.tracef("all faults have healed")

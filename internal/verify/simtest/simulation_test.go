@@ -43,18 +43,21 @@ func getTraceOutput() io.Writer {
 	return nil
 }
 
-func TestSeeds(t *testing.T) {
+func TestSeeds(t *testing.T) { runSeeds(t, *seedCount, DrawPlan) }
+
+// runSeeds runs the plans of count seeds from -seed on, and returns the sums of their counts.
+func runSeeds(t *testing.T, count uint64, drawPlan func(seed uint64) Plan) map[string]int {
 	if *isTraceEnabled {
-		*seedCount = 1
+		count = 1
 	}
 	kinds := regexp.MustCompile("^(" + *linkPattern + ")$")
 	var mutex sync.Mutex
 	counts := map[string]int{}
 	workers, ctx := errgroup.WithContext(t.Context())
 	workers.SetLimit(runtime.GOMAXPROCS(0))
-	for seed := *firstSeed; seed < *firstSeed+*seedCount && ctx.Err() == nil; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+count && ctx.Err() == nil; seed++ {
 		workers.Go(func() error {
-			plan := DrawPlan(seed)
+			plan := drawPlan(seed)
 			if !kinds.MatchString(plan.Mesh.getKind()) || *isUpgradeOnly && !plan.HasUpgrade {
 				return nil
 			}
@@ -76,11 +79,12 @@ func TestSeeds(t *testing.T) {
 		})
 	}
 	if err := workers.Wait(); err != nil {
-		return
+		return counts
 	}
 	var summary strings.Builder
 	for _, name := range slices.Sorted(maps.Keys(counts)) {
 		fmt.Fprintf(&summary, "\n%12d %s", counts[name], name)
 	}
 	t.Log(summary.String())
+	return counts
 }

@@ -66,7 +66,7 @@ func (s *simulation) scheduleFinalization() {
 	}
 	s.scheduleAfter(s.Timing.Cutoff/4, s.scheduleFinalization)
 	c := drawElement(s.random, s.centers...)
-	if !c.isReady() || c.isOutdated {
+	if !c.isReady() || c.isOutdated || s.recovery.phase != recoveryArchived {
 		return
 	}
 	members := make([]service.CenterSupport, len(s.centers))

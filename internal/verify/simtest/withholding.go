@@ -25,6 +25,9 @@ type withholding struct {
 // observeProvisional checks the provisional outcomes of group, after a log entry has changed it.
 func (s *simulation) observeProvisional(reader consensus.Reader, group *ledger.Group) {
 	for _, interval := range group.Provisional {
+		if group.IsHeld(interval) {
+			continue // The API shows it as pending.
+		}
 		id, record := totalID{group.Number, interval}, requireValue(group.ReadProvisional(reader, interval))
 		w := s.history.withholdings[id]
 		if w == nil {

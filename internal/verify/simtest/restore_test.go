@@ -1,0 +1,114 @@
+package simtest
+
+import (
+	"flag"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/verify/knownbug"
+)
+
+var restoreSeedCount = flag.Uint64("restore-seeds", 40, "number of seeds of TestRestoreSeeds")
+
+// drawRestorePlan adds one to three losses of the whole center to the plan of seed, with all its other faults.
+func drawRestorePlan(seed uint64) Plan {
+	plan, random := DrawPlan(seed), rand.New(rand.NewPCG(seed, 1))
+	plan.RestoreCount, plan.IntervalCount = drawElement(random, 1, 1, 2, 3), plan.IntervalCount+1
+	plan.HasScriptedOutage, plan.HasHealthyMajority, plan.MaxAddedLatency = true, false, 0
+	return plan
+}
+
+func TestRestoreSeeds(t *testing.T) {
+	counts := runSeeds(t, *restoreSeedCount, drawRestorePlan)
+	for _, name := range []string{"restore/count", "restore/lost_entries", "restore/imported"} {
+		if counts[name] == 0 && *restoreSeedCount >= 40 && !*isTraceEnabled {
+			t.Errorf("no seed has counted %s", name)
+		}
+	}
+}
+
+// newRestoreRun returns a run of plan whose test destroys the center.
+func newRestoreRun(plan Plan) *simulation {
+	plan.RestoreCount, plan.HasScriptedOutage = 1, true
+	s := newTestSimulation(plan)
+	s.recovery.isScripted = true
+	return s
+}
+
+// The center is lost for over an interval, and is restored just before a close. The total of the outage
+// has its deadline from the restore.
+func TestCurrentTotalsMeetTheirDeadlineAfterARestore(t *testing.T) {
+	if testing.Short() {
+		t.Skip("simulates 1,000 meters")
+	}
+	runForSeeds(t, "relays", 1, func(t *testing.T, seeded Plan) {
+		const setupCount, firstRestored = 1, firstInterval + 5
+		plan := newMultihopPlan(150, 1000, useRelays)
+		plan.Timing.Interval, plan.SkipsReceiptChecks = 15*time.Minute, true
+		plan.Seed, plan.SetupIntervalCount, plan.IntervalCount = seeded.Seed, setupCount, 9
+		plan.LinkLimitTime = plan.Timing.Interval
+		s := newRestoreRun(plan)
+		restoreTime := s.getCloseTime(firstRestored) - 10*time.Second
+		if violation := s.catchViolation(func() {
+			s.provisionCluster()
+			s.scheduleRestores()
+			s.runUntil(s.getCloseTime(firstRestored-2) + s.Timing.Interval/2)
+			s.destroyCenter(time.Second, restoreTime-s.now)
+			s.runUntil(s.getHealTime())
+		}).Violation; violation != nil {
+			t.Fatal(violation)
+		}
+		for _, id := range s.listTotalIDs(firstInterval + uint32(s.IntervalCount)) {
+			if id.interval < firstRestored-1 {
+				continue
+			} else if !s.history.isSettled(id) {
+				t.Fatalf("%s is not published", id)
+			}
+			total := s.history.totals[id]
+			delay := total.settledAt - max(s.getCloseTime(id.interval), restoreTime)
+			if t.Logf("%s: %d meters after %s", id, len(total.meters), delay); delay > s.Timing.Deadline ||
+				len(total.meters) < 498 {
+				t.Errorf("%s has %d meters after %s, expected 99.5%% by the deadline", id, len(total.meters), delay)
+			}
+		}
+	})
+}
+
+// The center is lost with its last freeze, while a meter is dark. That meter returns before the restore.
+func newRunWithLostFreeze(seed uint64, fogFault Fault) *simulation {
+	plan := NewFaultFreePlan(seed)
+	plan.MeterCounts, plan.IntervalCount = []int{20}, 3
+	s := newRestoreRun(plan)
+	s.recovery.requiresEveryTotal = true
+	cutoffTime := s.getCloseTime(firstInterval) + s.Timing.Cutoff
+	s.scheduleFault(MeterDark, s.getCloseTime(firstInterval)-time.Second, cutoffTime+5*time.Second, 0)
+	s.network.interceptExchange = func(request *rpc.ExchangeRequest) {
+		if slices.ContainsFunc(request.Operations, func(o *rpc.Operation) bool { return o.GetPublish() != nil }) {
+			s.network.interceptExchange = nil
+			s.scheduleAfter(0, func() { s.destroyCenter(s.Timing.Cutoff, 20*time.Second) })
+			s.scheduleFault(fogFault, s.now+5*time.Second, s.now+6*time.Second, 0, 1, 2)
+		}
+	}
+	return s
+}
+
+func TestFrozenSetThatTheArchiveLacksOutlivesAFogRestart(t *testing.T) {
+	for _, seed := range listSeeds(3) {
+		s := newRunWithLostFreeze(seed, FogCrash)
+		if requireAllPublished(t, s); s.counts["restore/lost_totals"] == 0 {
+			t.Error("the restore has lost no frozen set")
+		}
+	}
+}
+
+func TestFrozenSetThatTheArchiveLacksOutlivesTheFogDisks(t *testing.T) {
+	knownbug.Expect(t, "restore-loses-frozen-set", "^no_lost_total .* frozen and not published", func() error {
+		return findFirstViolation(listSeeds(3), func(seed uint64) *simulation {
+			return newRunWithLostFreeze(seed,
+				FogEmptyDisk)
+		})
+	})
+}
