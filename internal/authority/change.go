@@ -3,7 +3,6 @@ package authority
 import (
 	"bytes"
 	"cmp"
-	"crypto/rand"
 	"fmt"
 	"slices"
 	"time"
@@ -23,6 +22,8 @@ type change struct {
 	previous *roster.Roster
 	// history is a copy of the archive's, brought up to the present.
 	history *enrollmentpb.NeighborhoodHistory
+	// seed selects the committee of a new epoch. Only buildRosters reads it.
+	seed roster.Seed
 
 	// center is the center's latest roster. It is nil if the center has none, or a forged one.
 	center *roster.Roster
@@ -203,15 +204,13 @@ func (c *change) buildRosters() (err error) {
 	if c.epoch != nil {
 		c.epoch.Newcomers = c.findNewcomers(c.epoch.Members)
 	}
-	var seed roster.Seed
-	rand.Read(seed[:])
 	c.next = cmp.Or(c.rosters.GetLatest(), c.previous, &roster.Roster{})
 	for _, spec := range []*roster.Spec{c.backfill, c.epoch} {
 		if spec == nil {
 			continue
 		}
 		spec.Epoch, spec.Version = c.next.Epoch+1, c.next.Version+1
-		if c.next, err = roster.New(*spec, bytes.NewReader(seed[:])); err != nil {
+		if c.next, err = roster.New(*spec, bytes.NewReader(c.seed[:])); err != nil {
 			return err
 		}
 		c.rosters = append(c.rosters, c.next)

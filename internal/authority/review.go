@@ -3,6 +3,7 @@ package authority
 import (
 	"bytes"
 	"cmp"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -235,6 +236,7 @@ func (r *Review) pairRosters() error {
 			review: r, proposed: proposed, schedule: schedule, previous: schedule.GetLatest(),
 			history: r.advanceHistory(number),
 		}
+		rand.Read(c.seed[:]) // Not in a parallel stage, so that a seeded source repeats a run.
 		r.changes, r.changeByNumber[number], isProposed[proposed.NeighborhoodId] = append(r.changes, c), c, true
 	}
 	return nil
