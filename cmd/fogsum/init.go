@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"fogsum.example/fogsum/cmd/internal/cli"
 	"fogsum.example/fogsum/internal/authority"
 	"fogsum.example/fogsum/internal/operator/admin"
 	"fogsum.example/fogsum/internal/operator/enrollment"
@@ -26,6 +27,7 @@ type initFlags struct {
 	centerAddresses                       []string
 	centerCount                           int
 	timing                                deployment.Timing
+	askConfirmation                       func(question string) error
 }
 
 func newInitCommand() *cobra.Command {
@@ -37,6 +39,7 @@ of the first rosters for the enrollment authority.`,
 		Args: cobra.ExactArgs(1),
 	}
 	f := &initFlags{proposalFlags: addProposalFlags(command, enrollmentpb.MaxLead), timing: deployment.DefaultTiming()}
+	f.askConfirmation = cli.AddConfirmation(command)
 	f.addMeterFlags()
 	f.addEpochFlags()
 	flags := command.Flags()
@@ -86,8 +89,9 @@ func (f *initFlags) createDeployment(path string) error {
 	if err != nil {
 		return err
 	}
-	plan, err := enrollment.CreateDeployment(path, spec, meters, options,
-		authority.Check{Now: f.plannedAt}.ReviewProposal)
+	plan, err := enrollment.CreateDeployment(path, spec, meters, options, enrollment.Fleet{
+		ReviewProposal: authority.Check{Now: f.plannedAt}.ReviewProposal, AskConfirmation: f.askConfirmation,
+	})
 	if err != nil {
 		return err
 	}

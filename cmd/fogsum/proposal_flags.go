@@ -22,6 +22,8 @@ type proposalFlags struct {
 	from, schemeName, keysPath                    string
 	replicaCount, minIncluded, maxMissingPermille int
 	plannedAt                                     time.Time
+	// outputPath is nil for init.
+	outputPath *string
 	// maxNotice bounds --from.
 	maxNotice time.Duration
 	// keepsQueue means that the command adds no operation, and only reads the queue.

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"fmt"
 	"os"
 	"time"
 
@@ -18,7 +17,8 @@ import (
 func init() {
 	rootCommand.AddCommand(cli.NewParentCommand("roster", "Propose and apply changes of meters, epochs and expiry",
 		newRosterChangeCommand(), newRosterRotateCommand(), newRosterResetCommand(), newRosterRenewCommand(),
-		newRosterApplyCommand(), newRosterSupersedeCommand(), newRosterQueueCommand(), newRosterWithdrawCommand(),
+		newRosterSyncCommand(), newRosterApplyCommand(), newRosterSupersedeCommand(), newRosterQueueCommand(),
+		newRosterWithdrawCommand(),
 		newShowCommand("NEIGHBORHOOD",
 			"List the meters of a neighborhood's current and scheduled rosters", (*admin.Client).DescribeRosters)))
 }
@@ -28,7 +28,7 @@ type planFunc func(operatorCall, *enrollment.Fleet, enrollment.Options) (*enroll
 // addPlanner makes command write the proposal that buildPlan returns, and keep its operations in the queue.
 func addPlanner(command *cobra.Command, buildPlan planFunc) *proposalFlags {
 	flags, queue := addProposalFlags(command, enrollmentpb.MaxNotice), addQueueFlag(command)
-	outputPath := cli.AddOutputFlag(command, "the proposal")
+	flags.outputPath = cli.AddOutputFlag(command, "the proposal")
 	archivePath := command.Flags().String("archive", os.Getenv("FOGSUM_ARCHIVE"),
 		"a copy of the authority's archive `file`, to also check its registry and history (or set FOGSUM_ARCHIVE)")
 	addOperatorFlags(command, func(call operatorCall) error {
@@ -64,7 +64,7 @@ func addPlanner(command *cobra.Command, buildPlan planFunc) *proposalFlags {
 		if err != nil {
 			return err
 		}
-		return writeProposal(call, plan, *outputPath)
+		return writeProposal(call, plan, *flags.outputPath)
 	})
 	return flags
 }
@@ -100,12 +100,8 @@ meter, and also:
 			if err != nil {
 				return nil, err
 			}
-			plan, err := enrollment.PlanChanges(fleet, changes, options)
-			if err == nil && len(plan.NewFeeders) > 0 && len(fleet.Rosters) > 0 {
-				err = askConfirmation(fmt.Sprintf("No neighborhood has been on the feeders %q, so this creates them.",
-					plan.NewFeeders))
-			}
-			return plan, err
+			fleet.AskConfirmation = askConfirmation
+			return enrollment.PlanChanges(fleet, changes, options)
 		})
 	flags.addMeterFlags()
 	return command

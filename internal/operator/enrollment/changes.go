@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"slices"
 	"strings"
 	"sync"
 
@@ -51,11 +50,12 @@ type changePlanner struct {
 	// These index the IDs that existed before the file. Meters are indexed only after an error.
 	alteredNeighborhoods, alteredFeeders, alteredSubstations inventory.AlteredIDs
 	getAlteredMeters                                         func() inventory.AlteredIDs
+	knownFeeders                                             map[string]bool
+	// isCreated has the neighborhoods that the file adds.
+	isCreated map[*neighborhood]bool
 }
 
-// PlanChanges proposes the rosters that result from every row of file. If any
-// row is invalid, the error names it and there is no plan.
-func PlanChanges(fleet *Fleet, file *inventory.ChangeFile, options Options) (*Plan, error) {
+func newChangePlanner(fleet *Fleet, options Options) (*changePlanner, error) {
 	base, err := newPlanner(fleet, options)
 	if err != nil {
 		return nil, err
@@ -64,10 +64,15 @@ func PlanChanges(fleet *Fleet, file *inventory.ChangeFile, options Options) (*Pl
 		planner: base, fogByName: fleet.Topology.MapSubstations(),
 		neighborhoodSpellings: caseFoldedIDs{}, feederSpellings: caseFoldedIDs{},
 		meters: map[string]meterEntry{}, meterByKey: map[keys.Public]string{},
+		knownFeeders: map[string]bool{}, isCreated: map[*neighborhood]bool{},
 	}
 	for _, n := range p.neighborhoods {
+		if len(n.isLeaving) == 0 {
+			continue
+		}
+		enrolled := roster.IndexByID(n.latest.ListRemainingMembers())
 		for id := range n.isLeaving {
-			p.meters[id] = meterEntry{isWaiting: true}
+			p.meters[id] = meterEntry{key: cmp.Or(enrolled[id].Key, p.meters[id].key), isWaiting: true}
 		}
 	}
 	for _, n := range p.neighborhoods {
@@ -91,7 +96,19 @@ func PlanChanges(fleet *Fleet, file *inventory.ChangeFile, options Options) (*Pl
 		return inventory.NewAlteredIDs(maps.Keys(p.meters))
 	})
 	p.alteredSubstations = inventory.NewAlteredIDs(maps.Keys(p.fogByName))
-	knownFeeders := maps.Clone(p.feederSpellings)
+	for _, feeder := range p.feederSpellings {
+		p.knownFeeders[feeder] = true
+	}
+	return p, nil
+}
+
+// PlanChanges proposes the waiting operations, and those that result from every row of file. If any
+// row is invalid, the error names it and there is no plan.
+func PlanChanges(fleet *Fleet, file *inventory.ChangeFile, options Options) (*Plan, error) {
+	p, err := newChangePlanner(fleet, options)
+	if err != nil {
+		return nil, err
+	}
 	var rowErrors inventory.ErrorList
 	for index := range file.Changes {
 		change := &file.Changes[index]
@@ -102,13 +119,19 @@ func PlanChanges(fleet *Fleet, file *inventory.ChangeFile, options Options) (*Pl
 	if err := rowErrors.Join(); err != nil {
 		return nil, err
 	}
-	plan, err := p.buildPlan()
-	if err != nil {
+	return p.finishPlan()
+}
+
+func (p *changePlanner) finishPlan() (*Plan, error) {
+	if err := p.confirmFeeders(); err != nil {
 		return nil, err
 	}
-	maps.DeleteFunc(p.feederSpellings, func(key, feeder string) bool { return knownFeeders[key] == feeder })
-	plan.NewFeeders = slices.Sorted(maps.Values(p.feederSpellings))
-	return plan, nil
+	return p.buildPlan()
+}
+
+// describeUnknownMeter returns the error for an ID that is not enrolled, which a spreadsheet may have altered.
+func (p *changePlanner) describeUnknownMeter(id, problem string) error {
+	return cmp.Or(p.getAlteredMeters().CheckID("meter", id), fmt.Errorf("meter %q %s", id, problem))
 }
 
 // isRepeated reports whether the queue already has the result of change, whose neighborhood has the ID id.
@@ -167,7 +190,7 @@ func (p *changePlanner) removeMeter(
 	case n == nil && entry.isWaiting:
 		return member, "", fmt.Errorf("meter %q is already removed by a waiting change; see fogsum roster queue", id)
 	case n == nil:
-		return member, "", cmp.Or(p.getAlteredMeters().CheckID("meter", id), fmt.Errorf("meter %q is not enrolled", id))
+		return member, "", p.describeUnknownMeter(id, "is not enrolled")
 	case expectedID != "" && n.id != expectedID:
 		return member, "", fmt.Errorf("meter %q is in neighborhood %q, not %q", id, n.id, expectedID)
 	}
@@ -210,7 +233,7 @@ func (p *changePlanner) findOrCreateNeighborhood(site inventory.Site) (*neighbor
 		}
 		n = p.addNeighborhood(site.Neighborhood, p.nextNumber)
 		n.waiting.Feeder, n.waiting.Substation = site.Feeder, site.Substation
-		n.waiting.ReplicaCount = uint32(p.ReplicaCount)
+		n.waiting.ReplicaCount, p.isCreated[n] = uint32(p.ReplicaCount), true
 		p.applySettings(n)
 	case site.Feeder != "" && site.Feeder != n.waiting.Feeder:
 		return nil, fmt.Errorf("neighborhood %q is on feeder %q, not %q", n.id, n.waiting.Feeder, site.Feeder)

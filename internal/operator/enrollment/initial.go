@@ -8,17 +8,15 @@ import (
 	"fogsum.example/fogsum/internal/operator/provision"
 	"fogsum.example/fogsum/internal/platform/atomicfile"
 	"fogsum.example/fogsum/internal/protocol/rpc"
-	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
 
 // InitialProposalName is the proposal's file name in a new deployment directory.
 const InitialProposalName = "initial.proposal"
 
 // CreateDeployment writes a deployment directory that also holds the proposal
-// of the first rosters, unless review fails. After an error, path is unchanged.
+// of the first rosters. checks has only ReviewProposal and AskConfirmation. After an error, path is unchanged.
 func CreateDeployment(
-	path string, spec provision.Spec, meters *inventory.ChangeFile, options Options,
-	review func(*enrollmentpb.RosterProposal) ([]string, error),
+	path string, spec provision.Spec, meters *inventory.ChangeFile, options Options, checks Fleet,
 ) (plan *Plan, err error) {
 	err = atomicfile.CreateDirectory(path, func(temporaryPath string) error {
 		directory, err := provision.Create(temporaryPath, spec)
@@ -29,7 +27,8 @@ func CreateDeployment(
 		if err != nil {
 			return err
 		}
-		fleet := &Fleet{Deployment: directory.Deployment, ReviewProposal: review}
+		fleet := &checks
+		fleet.Deployment = directory.Deployment
 		for _, definition := range definitions {
 			fleet.Topology.FogNodes = append(fleet.Topology.FogNodes, &rpc.FogNodeStatus{Node: definition})
 		}

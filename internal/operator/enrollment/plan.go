@@ -38,6 +38,8 @@ type Fleet struct {
 	FetchEpochKeys func(neighborhoods []uint32) (map[keys.Public]identity.EpochKey, error)
 	// ReviewProposal, unless it is nil, predicts the authority's answer.
 	ReviewProposal func(*enrollmentpb.RosterProposal) (warnings []string, err error)
+	// AskConfirmation, unless it is nil, fails if the operator rejects what may be a mistake in a file.
+	AskConfirmation func(question string) error
 }
 
 // Options apply to every roster of a proposal.
@@ -61,8 +63,6 @@ type Plan struct {
 	// Queue replaces that of the Fleet.
 	Queue    Queue
 	Warnings []string
-	// NewFeeders lists the feeders that no neighborhood has had, and that may be mistyped.
-	NewFeeders []string
 }
 
 // WriteFile writes the proposal, with Placement attached, to path.

@@ -42,6 +42,8 @@ type Change struct {
 	// Replaces is the meter that ActionSwap retires.
 	Replaces string
 	Site     unique.Handle[Site]
+	// Problem is why ReadExport sets the row aside, or nil.
+	Problem error
 }
 
 // ChangeFile is the content of a meters file.
@@ -125,7 +127,7 @@ func parseKey(row table.Row, keyByMeter map[string]keys.Public) (key keys.Public
 	if text == "" && isListed {
 		return listedKey, nil
 	} else if text == "" {
-		return key, fmt.Errorf("meter %q has no public_key", getID(row, "meter"))
+		return key, missingKeyError(getID(row, "meter"))
 	}
 	// The authority has verified the manufacturer's copy of an enrollment record.
 	var record identity.Record

@@ -23,7 +23,7 @@ cp deployment/deployment.yaml before.yaml
 fogsum-trial keygen ash-1 >ash-keys.csv
 fogsum authority register authority ash-keys.csv --manufacturer trial
 printf '%s\n' meter,neighborhood,feeder,substation ash-1,ash,f,s2 >ash.csv
-fogsum roster change ash.csv --keys ash-keys.csv --from 1h --queue other-queue --output ash.proposal
+fogsum roster change ash.csv --keys ash-keys.csv --from 1h --queue other --yes --output ash.proposal
 fogsum authority sign authority ash.proposal --output ash.signed --yes --except size:ash --reason trial
 ` + t.extractCommands("key-rotation.md") + `
 fogsum roster apply ash.signed 2>&1 | grep 'revoked center keys of serial 0'

@@ -19,8 +19,8 @@ fogsum authority sign deputy first.proposal --output first.signed --yes --except
 if fogsum authority sign deputy second.proposal --output second.signed --yes; then exit 1; fi
 fogsum roster apply first.signed
 fogsum roster apply first.signed
-printf '%s\n' action,meter,replaces swap,elm-43,elm-9 >first.csv
-printf '%s\n' action,meter,replaces swap,elm-44,elm-9 >second.csv
+printf '%s\n' action,meter,replaces swap,elm-43,elm-10 >first.csv
+printf '%s\n' action,meter,replaces swap,elm-44,elm-10 >second.csv
 fogsum-trial keygen elm-{43,44} >keys.csv
 fogsum roster change first.csv --keys keys.csv --from 48h --output first.proposal
 if fogsum roster change second.csv --keys keys.csv --from 48h --output second.proposal; then exit 1; fi
@@ -32,6 +32,7 @@ sleep 30
 	for _, expected := range []string{
 		"Rosters applied: 0, already present: 1", "only with the exception size:ash", "within the next 2 days",
 		"-elm-7 -elm-8 +elm-41 +elm-42", "already removed by a waiting change", "run fogsum roster supersede",
+		"to add: 0, to move: 0, to retire: 1", `row 62: meter "ash-99" is new, and has no public_key`,
 		`last signed roster is superseded: 1 ("oak")`,
 	} {
 		if !strings.Contains(output, expected) {
@@ -42,6 +43,7 @@ sleep 30
 		membershipChange{"week.proposal", map[string][]string{
 			"elm": listMeters("elm", 42, 7, 8), "oak": listMeters("oak", 11),
 		}},
+		membershipChange{"today.proposal", map[string][]string{"elm": listMeters("elm", 42, 7, 8, 9)}},
 		membershipChange{"supersede.proposal", map[string][]string{"oak": listMeters("oak", 12)}},
 		membershipChange{"deputy.proposal", nil})
 }

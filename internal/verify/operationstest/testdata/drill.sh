@@ -4,7 +4,7 @@
 fogsum authority init authority --trial
 fogsum-trial keygen elm-{1..20} oak-{1..20} ash-{1..20} >keys.csv
 fogsum authority register authority keys.csv --manufacturer trial
-printf '%s\n' meter,neighborhood,feeder,substation elm-{1..20},elm,f,s0 oak-{1..20},oak,f,s1 ash-{1..20},ash,f,s2 >meters.csv
+printf '%s\n' meter,neighborhood,feeder,substation elm-{1..20},elm,f0,s0 oak-{1..20},oak,f1,s1 ash-{1..20},ash,f2,s2 >meters.csv
 printf '%s\n' substation,ip_address s0,127.0.74.20 s1,127.0.74.21 s2,127.0.74.22 >substations.csv
 date -u +%FT%TZ >start-time
 fogsum init deployment --meters meters.csv --keys keys.csv --substations substations.csv --root authority/root.yaml \

@@ -8,7 +8,7 @@ fogsum() {
   case "$1 ${2:-}" in
   'init deployment') command fogsum "$@" --interval 6s --cutoff 2s --deadline 5s --from 20s ;;
   'authority sign') command fogsum "$@" --yes "${exceptions[@]}" ;;
-  'roster change') command fogsum "$@" --from 18s ;;
+  'roster change') command fogsum "$@" --from 18s --yes ;;
   'roster rotate') until command fogsum "$@" --from 18s; do sleep 1; done ;;
   'mesh set') command fogsum "$@" --cutoff 3s --deadline 5500ms ;;
   'node restart') command fogsum "$@" --command 'fogsum-trial restart $FOGSUM_NODE' ;;

@@ -15,7 +15,7 @@ fogsum-trial start center-{0..2} fog-{0..2}
 fogsum authority sign authority deployment/initial.proposal --output elm.signed --yes --except size:elm --reason trial
 fogsum roster apply elm.signed
 fogsum status --wait
-fogsum roster change oak.csv --keys keys.csv --from 20s --output oak.proposal
+fogsum roster change --yes oak.csv --keys keys.csv --from 20s --output oak.proposal
 fogsum authority sign authority oak.proposal --output oak.signed --yes --except size:oak --reason trial
 fogsum roster apply oak.signed
 fogsum neighborhood routes routes

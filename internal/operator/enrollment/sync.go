@@ -1,0 +1,165 @@
+package enrollment
+
+// An export of the customer system states where every meter is, so the changes are its difference from the rosters and
+// the queue.
+//
+// Invariant: a row that is set aside changes nothing, and causes no retirement. If its meter is unknown, it may be an
+// enrolled one with a mistyped ID, so its neighborhood retires no meter.
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/operator/inventory"
+	"fogsum.example/fogsum/internal/protocol/roster"
+)
+
+// An export is implausible if it retires over maxFleetPercent of the meters, or takes over maxNeighborhoodPercent from
+// one neighborhood. A month of swaps is 0.6%. minImplausibleCount meters are plausible in any fleet.
+const (
+	maxFleetPercent        = 1
+	maxNeighborhoodPercent = 10
+	minImplausibleCount    = 5
+)
+
+// SyncResult says how an export differs from the rosters and the queue.
+type SyncResult struct {
+	AddedCount, MovedCount, RetiredCount int
+	// Problems has a line for each row that is set aside, and for each retirement that waits for such a row.
+	Problems []string
+}
+
+type syncPlanner struct {
+	*changePlanner
+	SyncResult
+	// isListed has every meter ID of the export, also of the rows that are set aside.
+	isListed map[string]bool
+	// doubtfulRows maps a neighborhood's ID to a row that may stand for any of its meters.
+	doubtfulRows map[string]int
+	lostCounts   map[*neighborhood]int
+}
+
+// PlanSync proposes what PlanRenewal does, after the changes that make the rosters agree with export. What the
+// authority would refuse waits in the queue, with a warning.
+func PlanSync(
+	fleet *Fleet, export *inventory.ChangeFile, urgentIDs []string, dueInterval uint32, options Options,
+) (*Plan, SyncResult, error) {
+	base, err := newChangePlanner(fleet, options)
+	if err != nil {
+		return nil, SyncResult{}, err
+	}
+	p := &syncPlanner{
+		changePlanner: base, isListed: map[string]bool{}, doubtfulRows: map[string]int{},
+		lostCounts: map[*neighborhood]int{},
+	}
+	sizes := map[*neighborhood]int{}
+	for _, entry := range p.meters {
+		sizes[entry.neighborhood]++
+	}
+	delete(sizes, nil)
+	for index := range export.Changes {
+		row := &export.Changes[index]
+		p.isListed[row.Meter] = true
+		if err := p.applyRow(row); err != nil {
+			p.Problems = append(p.Problems, fmt.Sprintf("%s row %d: %v", export.Path, row.RowNumber, err))
+			if p.meters[row.Meter].neighborhood == nil {
+				p.doubtfulRows[p.resolveName(row.Site.Value().Neighborhood)] = row.RowNumber
+			}
+		}
+	}
+	p.retireUnlisted()
+	if err := p.confirmLosses(sizes); err != nil {
+		return nil, p.SyncResult, err
+	}
+	for _, n := range p.neighborhoods {
+		n.isRequested = false
+	}
+	p.scheduleRenewals(urgentIDs, dueInterval)
+	plan, err := p.finishPlan()
+	return plan, p.SyncResult, err
+}
+
+// applyRow changes nothing if it fails.
+func (p *syncPlanner) applyRow(row *inventory.Change) error {
+	entry, site := p.meters[row.Meter], row.Site.Value()
+	member := roster.Member{ID: row.Meter, Key: row.Key}
+	if member.Key == (keys.Public{}) {
+		member.Key = entry.key
+	}
+	owner, isTaken := p.meterByKey[member.Key]
+	switch {
+	case row.Problem != nil:
+		return row.Problem
+	case member.Key == keys.Public{}:
+		return p.describeUnknownMeter(row.Meter, "is new, and has no public_key")
+	case isTaken && owner != member.ID:
+		return fmt.Errorf("meter %q has the public_key of meter %q", member.ID, owner)
+	}
+	site.Neighborhood = p.resolveName(site.Neighborhood)
+	destination, err := p.findOrCreateNeighborhood(site)
+	switch {
+	case err != nil || destination == entry.neighborhood && member.Key == entry.key:
+		return err
+	case destination.latest != nil && destination.latest.IsClosing() &&
+		destination.latest.FirstInterval < p.EffectiveInterval:
+		return fmt.Errorf("neighborhood %q is closed", destination.id)
+	case entry.neighborhood == nil:
+		p.AddedCount++
+	case member.Key == entry.key:
+		p.MovedCount++
+	default:
+		p.AddedCount, p.RetiredCount = p.AddedCount+1, p.RetiredCount+1
+	}
+	if entry.neighborhood != nil {
+		p.lostCounts[entry.neighborhood]++
+		entry.neighborhood.removeMeter(member.ID)
+		delete(p.meters, member.ID)
+	}
+	return p.addMeter(destination, member, row.RowNumber)
+}
+
+func (p *syncPlanner) retireUnlisted() {
+	var unlistedIDs []string
+	for id, entry := range p.meters {
+		if entry.neighborhood != nil && !p.isListed[id] {
+			unlistedIDs = append(unlistedIDs, id)
+		}
+	}
+	slices.Sort(unlistedIDs)
+	for _, id := range unlistedIDs {
+		n := p.meters[id].neighborhood
+		if rowNumber, isDoubtful := p.doubtfulRows[n.id]; isDoubtful {
+			p.Problems = append(p.Problems, fmt.Sprintf(
+				"meter %q has no row, but stays in neighborhood %q until row %d is corrected", id, n.id, rowNumber))
+			continue
+		}
+		n.removeMeter(id)
+		p.RetiredCount++
+		p.lostCounts[n]++
+	}
+}
+
+// confirmLosses asks before a truncated or filtered export removes meters. sizes has the counts from before it.
+func (p *syncPlanner) confirmLosses(sizes map[*neighborhood]int) error {
+	meterCount := 0
+	for size := range maps.Values(sizes) {
+		meterCount += size
+	}
+	isImplausible := func(count, size, percent int) bool {
+		return count >= minImplausibleCount &&
+			100*count > percent*size
+	}
+	shrinking := p.listNeighborhoods(func(n *neighborhood) bool {
+		return isImplausible(p.lostCounts[n], sizes[n], maxNeighborhoodPercent)
+	})
+	question := fmt.Sprintf("The export retires %d of %d meters", p.RetiredCount, meterCount)
+	if len(shrinking) > 0 {
+		question += fmt.Sprintf(". Neighborhoods that lose over %d%% of theirs: %d, such as %q with %d of %d",
+			maxNeighborhoodPercent, len(shrinking), shrinking[0].id, p.lostCounts[shrinking[0]], sizes[shrinking[0]])
+	} else if !isImplausible(p.RetiredCount, meterCount, maxFleetPercent) {
+		return nil
+	}
+	return p.confirm(question + ". Check that it is complete.")
+}
