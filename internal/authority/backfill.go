@@ -40,7 +40,7 @@ func (c *change) planBackfill() {
 	}
 	spec.Scheme, spec.Limits, spec.Members = expired.Scheme, expired.Limits, expired.ListRemainingMembers()
 	// The operator may have the keys of retired meters. Without them, over half of the members must remain.
-	present := slices.DeleteFunc(slices.Clone(spec.Members), c.hasLeft)
+	present := slices.DeleteFunc(slices.Clone(spec.Members), c.hasRetired)
 	listsRetired := 2*len(present) <= len(spec.Members)
 	if !listsRetired {
 		spec.Members = present
@@ -57,19 +57,26 @@ func (c *change) planBackfill() {
 	} else if !c.checkLeavingHolders(len(leaving), spec.FirstInterval) {
 		return
 	}
+	c.checkOldMoves(spec.Members)
 	c.backfill = &spec
 }
 
-// hasLeft reports whether a member of an earlier roster is retired, or has moved away for longer than a file waits.
-func (c *change) hasLeft(member roster.Member) bool {
-	r, local := c.review, c.findLocalEnrollment(member.Key)
-	if local == nil {
+// hasRetired reports whether a member of an earlier roster is neither here nor in the neighborhood that it moved to.
+func (c *change) hasRetired(member roster.Member) bool {
+	if c.findLocalEnrollment(member.Key) == nil {
 		return true
 	}
-	if until := c.getIdentity(member).Current.UntilInterval; until != 0 && until <= r.currentInterval {
-		return true
-	}
-	return local.UntilInterval != 0 && r.addDuration(local.UntilInterval, enrollmentpb.MaxLead) < r.currentInterval
+	until := c.getIdentity(member).Current.UntilInterval
+	return until != 0 && until <= c.review.currentInterval
+}
+
+// checkOldMoves keeps the operator from returning moved meters for ever, by naming the same old roster again.
+func (c *change) checkOldMoves(members []roster.Member) {
+	r := c.review
+	c.reportMembers(RuleMove, slices.DeleteFunc(slices.Clone(members), func(member roster.Member) bool {
+		until := c.findLocalEnrollment(member.Key).GetUntilInterval()
+		return until == 0 || r.addDuration(until, enrollmentpb.MaxLead) >= r.currentInterval
+	}), "that left over 90 days ago, and that the backfill lists")
 }
 
 // selectBackfillKeys gives members their keys of the new epoch, and moving meters their uploaded ones. Only if those

@@ -277,6 +277,15 @@ func TestMissedMergeOfAnExpiredNeighborhoodSharesNoKey(t *testing.T) {
 	}
 }
 
+func TestBackfillListsAMeterOfAnOldMoveOnlyWithAnException(t *testing.T) {
+	f := newMoveFixture(t)
+	expired := f.findRoster("third")
+	f.missChange("move,third-1,large")
+	f.now, f.standingExceptions = f.now.Add(90*day), []string{"stale-key:large"}
+	f.applyExceptionally(f.proposeSupersede(), "move:third")
+	f.requireBackfill(expired)
+}
+
 // The operator has had the meters retired, and calls that file missed.
 func TestBackfillListsRetiredMetersOnlyWithAnException(t *testing.T) {
 	f := newFixture(t)
