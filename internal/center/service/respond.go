@@ -205,6 +205,11 @@ func (s *Service) buildConfig(
 // addSettled sets the slots from which a fog node derives final acks: those of the
 // published total, or none for a withheld one.
 func addSettled(reader keyvalue.Reader, group *ledger.Group, interval uint32, result *rpc.Result) error {
+	if r := group.FindRoster(interval); r != nil && group.FindClosure(interval) != nil {
+		// No total includes its reports, so the meters can stop sending them, as for a withheld one.
+		result.Frozen = &rpc.Frozen{Interval: interval, Epoch: uint32(r.Epoch), RosterVersion: uint32(r.Version)}
+		return nil
+	}
 	record, err := ledger.ReadRecord(reader, group.Number, interval)
 	if record == nil || len(record.IncludedIDs) > 0 {
 		result.Code, result.Detail = rpc.Code_CODE_NOT_FOUND, "the ledger does not have the slots of the interval"

@@ -48,6 +48,8 @@ func (s *simulation) observeMeterEvent(m *meterNode, event meter.Event) {
 func (s *simulation) checkFinalAck(m *meterNode, id totalID, status wire.Status) {
 	expected := wire.StatusExcluded
 	switch t := s.history.totals[id]; {
+	case s.history.state.GetGroup(id.neighborhood).FindClosure(id.interval) != nil:
+		expected = wire.StatusWithheld // The interval has no total, for good.
 	case !s.history.isSettled(id):
 		expected = wire.StatusPending
 	case t.record.Status != outcome.Published:

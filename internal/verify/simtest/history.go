@@ -172,6 +172,12 @@ func (s *simulation) observeTotal(reader consensus.Reader, state *ledger.State, 
 	} else if h.isSettled(id) {
 		return
 	}
+	if group.FindClosure(interval) != nil {
+		if requireValue(ledger.ReadRecord(reader, group.Number, interval)) != nil {
+			s.failf(Finality, "%s has an outcome, although the neighborhood was closed", id)
+		}
+		return
+	}
 	current := &total{totalID: id, isFrozen: true}
 	if group.State.IsSettled(interval) {
 		current.record, current.settledAt = requireValue(ledger.ReadRecord(reader, group.Number, interval)), s.now

@@ -107,6 +107,11 @@ func (s *simulation) replaceForgedRoster(t *testing.T, forgeRoster func(*simulat
 				id.interval != revocationInterval {
 				t.Errorf("%s is not published; the genuine epoch starts at %d", id, genuine.FirstInterval)
 			}
+			for _, m := range s.meters {
+				if r := m.readings[id.interval]; forged.IsClosing() && r != nil && !r.isFinished {
+					t.Errorf("%s: %s still sends its reading, although the neighborhood was closed", id, m.name)
+				}
+			}
 			continue
 		}
 		var expected []string
