@@ -277,6 +277,9 @@ func (o *chainOperator) requirePlannedMembers() {
 }
 
 func runChainScript(t *testing.T, seed uint64) Result {
+	if testing.Short() {
+		t.Skip("a seed takes 2 s, and seeds cannot run in parallel")
+	}
 	cryptotest.SetGlobalRandom(t, seed) // The authority draws its committees from it.
 	plan := NewFaultFreePlan(seed)
 	plan.MeterCounts, plan.ValidIntervalCount = [][]int{{40, 12}, {20, 20}}[seed%2], 12
@@ -308,8 +311,8 @@ func TestRosterChainLosesNoTotalOrChangeWithUnreliableFiles(t *testing.T) {
 	counts, seedCount, runCount := map[string]int{}, 4**seedFactor, 0
 	for seed := *firstSeed; seed < *firstSeed+seedCount; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			runCount++
 			result := runChainScript(t, seed)
+			runCount++
 			if result.Violation != nil {
 				t.Error(result.Violation)
 			}
