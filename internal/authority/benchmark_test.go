@@ -29,9 +29,9 @@ var benchmarkNeighborhoodCount = flag.Int("neighborhoods", 20,
 	"neighborhoods of 500 meters in BenchmarkFleet; the whole fleet has 4800")
 
 // BenchmarkFleet times the authority's program from the registration of a fleet to
-// one rotation of every neighborhood, and verifies each signed roster.
+// one rotation of every neighborhood and a day of swaps, and verifies each signed roster.
 func BenchmarkFleet(b *testing.B) {
-	const neighborhoodSize = 500
+	const neighborhoodSize, header = 500, "meter,neighborhood,feeder,substation,public_key\n"
 	f, program := newEmptyFixture(b), filepath.Join(b.TempDir(), "fogsum-authority")
 	f.requireSuccess(exec.Command("go", "build", "-o", program, "../../cmd/fogsum-authority").Run())
 	b.Chdir(b.TempDir())
@@ -51,10 +51,10 @@ func BenchmarkFleet(b *testing.B) {
 		runStep(name, "sign", "authority", "proposal", "--output", "signed", "--yes")
 		signed := &enrollmentpb.SignedRosters{}
 		schemetest.Must(enrollmentpb.ReadFile("signed", signed))
-		f.fleet.Rosters = mapInParallel(len(plan.Proposal.Rosters), func(index int) *roster.Roster {
+		f.fleet.Rosters = append(f.fleet.Rosters, mapInParallel(len(signed.Rosters), func(index int) *roster.Roster {
 			r := schemetest.Must(roster.Parse(signed.Rosters[index].Roster))
 			return schemetest.Must(r, r.Verify(f.fleet.Deployment))
-		})
+		})...)
 	}
 	runStep("init", "init", "authority", "--trial")
 	f.now, f.fleet.Deployment.Root = time.Now(), schemetest.Must(trust.LoadRoot("authority/root.yaml"))
@@ -66,7 +66,7 @@ func BenchmarkFleet(b *testing.B) {
 		return fmt.Sprintf("meter-%07d,n%d,f,s0,%s\n",
 			index, index/neighborhoodSize, makeRecord(meterKeys[index], f.fleet.Deployment.Root.ComputeID()))
 	})
-	metersPath := f.writeFile("meter,neighborhood,feeder,substation,public_key\n" + strings.Join(rows, ""))
+	metersPath := f.writeFile(header + strings.Join(rows, ""))
 	runStep("register", "register", "authority", metersPath, "--manufacturer", "benchmark")
 	initial := schemetest.Must(enrollment.PlanChanges(f.fleet, schemetest.Must(inventory.ReadChanges(metersPath, "")),
 		f.advanceOptions()))
@@ -87,6 +87,22 @@ func BenchmarkFleet(b *testing.B) {
 	for _, path := range []string{"proposal", "signed", "authority/archive"} {
 		fmt.Printf("%s: %d MB\n", path, schemetest.Must(os.Stat(path)).Size()/1e6)
 	}
+
+	// A day has one swap in every tenth neighborhood.
+	var newRows []string
+	for index := 0; index < len(rows); index += 10 * neighborhoodSize {
+		rows[index] = fmt.Sprintf("new-%07d,n%d,f,s0,%s\n",
+			index, index/neighborhoodSize, makeRecord(deriveKey("new", index), f.fleet.Deployment.Root.ComputeID()))
+		newRows = append(newRows, rows[index])
+	}
+	runStep("register a day's meters", "register", "authority", f.writeFile(header+strings.Join(newRows, "")),
+		"--manufacturer", "benchmark")
+	exportPath, start := f.writeFile(header+strings.Join(rows, "")), time.Now()
+	daily, _, err := enrollment.PlanSync(f.fleet, schemetest.Must(inventory.ReadExport(exportPath, "")), nil, 0,
+		f.advanceOptions())
+	f.requireSuccess(err)
+	fmt.Printf("sync of %d swaps, without the check: %.1f s\n", len(newRows), time.Since(start).Seconds())
+	signPlan("a day's swaps", daily)
 }
 
 func mapInParallel[Result any](count int, compute func(index int) Result) []Result {

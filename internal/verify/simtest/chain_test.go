@@ -174,7 +174,7 @@ func (o *chainOperator) sendFile(receive func()) {
 		return
 	}
 	for range drawElement(o.random, 0, 1, 1, 1, 1, 2) {
-		limit := drawElement[time.Duration](o.random, 1, 1, 1, 5) * o.Timing.Interval
+		limit := time.Duration(drawElement(o.random, 1, 1, 1, 5)) * o.Timing.Interval
 		o.scheduleAfter(drawDuration(o.random, limit), receive)
 	}
 }
