@@ -67,8 +67,8 @@ func New(host *replica.Host, assignment *replica.Assignment) *Gateway {
 // HandleAssignment discards the state of the neighborhoods that the new assignment lacks.
 func (w *Gateway) HandleAssignment() {
 	clear(w.relayNeighborhoods)
-	maps.DeleteFunc(w.leaderKeys, func(g *replica.Neighborhood, _ leaderKeys) bool {
-		return w.assignment.FindNeighborhood(g.Number) != g
+	maps.DeleteFunc(w.leaderKeys, func(n *replica.Neighborhood, _ leaderKeys) bool {
+		return w.assignment.FindNeighborhood(n.Number) != n
 	})
 }
 
@@ -82,15 +82,15 @@ func (w *Gateway) Authenticate(source netip.AddrPort, datagram []byte) (Uplink, 
 	} else if err != nil || !header.Type.IsFromMeter() {
 		return Uplink{}, Malformed
 	}
-	g := w.assignment.FindNeighborhood(header.Neighborhood)
-	sender, found := g.FindSender(header, body)
+	n := w.assignment.FindNeighborhood(header.Neighborhood)
+	sender, found := n.FindSender(header, body)
 	u := Uplink{sender, Message{Path{source, w.host.Node}, header, body}}
 	if !found {
-		if relaying := cmp.Or(g, w.findRelayNeighborhood(header.Neighborhood)); relaying != nil &&
+		if relaying := cmp.Or(n, w.findRelayNeighborhood(header.Neighborhood)); relaying != nil &&
 			w.relayWithLeaderKeys(relaying, u.Message, datagram) {
 			return Uplink{}, Relayed
 		}
-		return Uplink{replica.Meter{Neighborhood: g}, u.Message}, UnknownMeter
+		return Uplink{replica.Meter{Neighborhood: n}, u.Message}, UnknownMeter
 	}
 	if !w.verifyTag(sender, datagram) {
 		return u, Forged

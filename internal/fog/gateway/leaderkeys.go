@@ -21,45 +21,45 @@ type leaderKeys struct {
 	requestDueAt time.Duration
 }
 
-// selectConfig returns the config with the leader's keys if it is newer than g.Config, and otherwise g.Config.
-func (w *Gateway) selectConfig(g *replica.Neighborhood) *rostercache.Config {
-	if k := w.leaderKeys[g]; k.config.GetVersion() > g.Config.GetVersion() && k.sender == g.FindUplinkPeer() {
+// selectConfig returns the config with the leader's keys if it is newer than n.Config, and otherwise n.Config.
+func (w *Gateway) selectConfig(n *replica.Neighborhood) *rostercache.Config {
+	if k := w.leaderKeys[n]; k.config.GetVersion() > n.Config.GetVersion() && k.sender == n.FindUplinkPeer() {
 		return k.config
 	}
-	return g.Config
+	return n.Config
 }
 
 // requestMemberKeys follows a datagram from or to an unknown meter.
-func (w *Gateway) requestMemberKeys(g *replica.Neighborhood) {
-	p, k, now := g.FindUplinkPeer(), w.leaderKeys[g], w.host.Timer.Now
+func (w *Gateway) requestMemberKeys(n *replica.Neighborhood) {
+	p, k, now := n.FindUplinkPeer(), w.leaderKeys[n], w.host.Timer.Now
 	isUseful := w.host.Center.IsUnreachable() && p.IsReachable() && !p.Heartbeat.CenterUnreachable
 	if !isUseful || now < k.requestDueAt {
 		return
 	}
-	k.requestDueAt = now + g.Mesh.Timing.MaxBackoff()
-	w.leaderKeys[g] = k
-	request := &rpc.MemberKeysRequest{ConfigVersion: w.selectConfig(g).GetVersion()}
-	sendMessage(g, p, &rpc.GroupMessage{Kind: &rpc.GroupMessage_MemberKeysRequest{MemberKeysRequest: request}})
+	k.requestDueAt = now + n.Mesh.Timing.MaxBackoff()
+	w.leaderKeys[n] = k
+	request := &rpc.MemberKeysRequest{ConfigVersion: w.selectConfig(n).GetVersion()}
+	sendMessage(n, p, &rpc.GroupMessage{Kind: &rpc.GroupMessage_MemberKeysRequest{MemberKeysRequest: request}})
 }
 
-func sendMemberKeys(g *replica.Neighborhood, p *peer.Peer, request *rpc.MemberKeysRequest) {
-	if g.Config.GetVersion() > request.GetConfigVersion() {
-		sendMessage(g, p,
-			&rpc.GroupMessage{Kind: &rpc.GroupMessage_MemberKeys{MemberKeys: g.Config.EncodeMemberKeys()}})
+func sendMemberKeys(n *replica.Neighborhood, p *peer.Peer, request *rpc.MemberKeysRequest) {
+	if n.Config.GetVersion() > request.GetConfigVersion() {
+		sendMessage(n, p,
+			&rpc.GroupMessage{Kind: &rpc.GroupMessage_MemberKeys{MemberKeys: n.Config.EncodeMemberKeys()}})
 	}
 }
 
-func (w *Gateway) handleMemberKeys(g *replica.Neighborhood, p *peer.Peer, message *rpc.MemberKeys) {
-	if p == g.FindUplinkPeer() {
-		w.leaderKeys[g] = leaderKeys{p, rostercache.ParseMemberKeys(message), w.leaderKeys[g].requestDueAt}
+func (w *Gateway) handleMemberKeys(n *replica.Neighborhood, p *peer.Peer, message *rpc.MemberKeys) {
+	if p == n.FindUplinkPeer() {
+		w.leaderKeys[n] = leaderKeys{p, rostercache.ParseMemberKeys(message), w.leaderKeys[n].requestDueAt}
 	}
 }
 
 // relayWithLeaderKeys reports whether it has passed on an authentic datagram whose sender only the leader lists.
-func (w *Gateway) relayWithLeaderKeys(g *replica.Neighborhood, message Message, datagram []byte) bool {
-	sender, found := g.FindSenderIn(w.selectConfig(g), message.Header, message.Body)
+func (w *Gateway) relayWithLeaderKeys(n *replica.Neighborhood, message Message, datagram []byte) bool {
+	sender, found := n.FindSenderIn(w.selectConfig(n), message.Header, message.Body)
 	if !found {
-		w.requestMemberKeys(g)
+		w.requestMemberKeys(n)
 		return false
 	}
 	return w.verifyTag(sender, datagram) && RelayUplink(Uplink{sender, message})
@@ -76,15 +76,15 @@ func (w *Gateway) findRelayNeighborhood(neighborhood uint32) *replica.Neighborho
 // HandleUnassigned reports whether it has accepted message, whose neighborhood the assignment lacks. It learns of that
 // neighborhood from the leader's certified Sync, which the caller must still refuse.
 func (w *Gateway) HandleUnassigned(p *peer.Peer, message *rpc.GroupMessage) (isAccepted bool) {
-	switch g := w.findRelayNeighborhood(message.Neighborhood); {
+	switch n := w.findRelayNeighborhood(message.Neighborhood); {
 	case message.GetSync() != nil:
 		w.updateRelayNeighborhood(p, message)
-	case g == nil:
-	case message.GetUplink() != nil && g.Mesh.HasReplica(p.Node):
-		ForwardUplink(g, p, message.GetUplink())
+	case n == nil:
+	case message.GetUplink() != nil && n.Mesh.HasReplica(p.Node):
+		ForwardUplink(n, p, message.GetUplink())
 		return true
-	case p == g.FindLeader() && message.GetMemberKeysRequest() == nil:
-		return w.HandleMessage(g, p, message)
+	case p == n.FindLeader() && message.GetMemberKeysRequest() == nil:
+		return w.HandleMessage(n, p, message)
 	}
 	return false
 }
@@ -95,9 +95,9 @@ func (w *Gateway) updateRelayNeighborhood(p *peer.Peer, message *rpc.GroupMessag
 	if known != nil && !known.IsOlderThan(certificate) || !w.assignment.IsSyncCertified(p, message) {
 		return
 	}
-	g := w.assignment.NewRelayNeighborhood(p, certificate)
-	w.relayNeighborhoods[g.Number] = g
-	w.leaderKeys[g] = leaderKeys{sender: w.leaderKeys[known].sender, config: w.leaderKeys[known].config}
+	n := w.assignment.NewRelayNeighborhood(p, certificate)
+	w.relayNeighborhoods[n.Number] = n
+	w.leaderKeys[n] = leaderKeys{sender: w.leaderKeys[known].sender, config: w.leaderKeys[known].config}
 	delete(w.leaderKeys, known)
-	w.requestMemberKeys(g)
+	w.requestMemberKeys(n)
 }

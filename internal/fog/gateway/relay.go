@@ -23,9 +23,9 @@ func parseRelay(relay *rpc.Relay) (address netip.AddrPort, header wire.Header, b
 	return address, header, body, ok
 }
 
-// sendMessage sends message about g to p in this step.
-func sendMessage(g *replica.Neighborhood, p *peer.Peer, message *rpc.GroupMessage) {
-	message.Neighborhood = g.Number
+// sendMessage sends message about n to p in this step.
+func sendMessage(n *replica.Neighborhood, p *peer.Peer, message *rpc.GroupMessage) {
+	message.Neighborhood = n.Number
 	p.Send(message)
 	p.Expedite()
 }
@@ -53,14 +53,14 @@ func RelayWithHeartbeat(u Uplink) {
 	}
 }
 
-// ParseUplink returns the datagram that the replica sender has relayed to the leader of g.
-func ParseUplink(g *replica.Neighborhood, sender *peer.Peer, relay *rpc.Relay) (_ Uplink, isValid bool) {
+// ParseUplink returns the datagram that the replica sender has relayed to the leader of n.
+func ParseUplink(n *replica.Neighborhood, sender *peer.Peer, relay *rpc.Relay) (_ Uplink, isValid bool) {
 	address, header, body, ok := parseRelay(relay)
 	if !ok {
 		return Uplink{}, false
 	}
-	m, found := g.FindSender(header, body)
-	return Uplink{m, Message{Path{address, getUplinkGateway(g.Mesh, sender, relay)}, header, body}}, found
+	m, found := n.FindSender(header, body)
+	return Uplink{m, Message{Path{address, getUplinkGateway(n.Mesh, sender, relay)}, header, body}}, found
 }
 
 // getUplinkGateway returns the replica that has checked the tag of relay. That is never this node, or a follower could
@@ -73,52 +73,52 @@ func getUplinkGateway(m *replica.Mesh, sender *peer.Peer, relay *rpc.Relay) uint
 }
 
 // ForwardUplink passes on an uplink that this follower has received from its gateway sender.
-func ForwardUplink(g *replica.Neighborhood, sender *peer.Peer, relay *rpc.Relay) {
+func ForwardUplink(n *replica.Neighborhood, sender *peer.Peer, relay *rpc.Relay) {
 	_, _, _, isValid := parseRelay(relay)
-	if p := g.FindLeader(); isValid && relay.Gateway == nil && p != sender && p.IsReachable() {
+	if p := n.FindLeader(); isValid && relay.Gateway == nil && p != sender && p.IsReachable() {
 		relay.Gateway = new(sender.Node)
-		sendMessage(g, p, &rpc.GroupMessage{Kind: &rpc.GroupMessage_Uplink{Uplink: relay}})
+		sendMessage(n, p, &rpc.GroupMessage{Kind: &rpc.GroupMessage_Uplink{Uplink: relay}})
 	}
 }
 
 // HandleMessage reports whether message from p is a downlink or about member keys, and then handles it.
-func (w *Gateway) HandleMessage(g *replica.Neighborhood, p *peer.Peer, message *rpc.GroupMessage) (isHandled bool) {
+func (w *Gateway) HandleMessage(n *replica.Neighborhood, p *peer.Peer, message *rpc.GroupMessage) (isHandled bool) {
 	switch kind := message.Kind.(type) {
 	case *rpc.GroupMessage_Downlink:
-		w.handleDownlink(g, kind.Downlink)
+		w.handleDownlink(n, kind.Downlink)
 	case *rpc.GroupMessage_MemberKeysRequest:
-		sendMemberKeys(g, p, kind.MemberKeysRequest)
+		sendMemberKeys(n, p, kind.MemberKeysRequest)
 	case *rpc.GroupMessage_MemberKeys:
-		w.handleMemberKeys(g, p, kind.MemberKeys)
+		w.handleMemberKeys(n, p, kind.MemberKeys)
 	default:
 		return false
 	}
 	return true
 }
 
-func (w *Gateway) handleDownlink(g *replica.Neighborhood, relay *rpc.Relay) {
+func (w *Gateway) handleDownlink(n *replica.Neighborhood, relay *rpc.Relay) {
 	address, header, body, ok := parseRelay(relay)
-	if !ok || header.Type.IsFromMeter() || header.Neighborhood != g.Number {
+	if !ok || header.Type.IsFromMeter() || header.Neighborhood != n.Number {
 		return
 	}
 	if relay.Gateway != nil {
-		w.forwardDownlink(g, relay)
+		w.forwardDownlink(n, relay)
 		return
 	}
 	if header.Type != wire.TypeAck && header.Type != wire.TypeSyncReply { // The others are timed requests.
-		w.relaysUntil = w.host.Timer.Now + 3*g.Mesh.Timing.RadioTimeout()
+		w.relaysUntil = w.host.Timer.Now + 3*n.Mesh.Timing.RadioTimeout()
 	}
-	if receiver, found := g.FindSlotIn(w.selectConfig(g), uint16(relay.Epoch), int(uint16(relay.Slot))); found {
+	if receiver, found := n.FindSlotIn(w.selectConfig(n), uint16(relay.Epoch), int(uint16(relay.Slot))); found {
 		w.Send(receiver, Path{address, w.host.Node}, header, body)
 	} else {
-		w.requestMemberKeys(g)
+		w.requestMemberKeys(n)
 	}
 }
 
 // forwardDownlink passes a downlink on to relay.Gateway.
-func (w *Gateway) forwardDownlink(g *replica.Neighborhood, relay *rpc.Relay) {
-	if p := w.host.Peers.Find(relay.GetGateway()); p.IsReachable() && g.Mesh.HasReplica(p.Node) {
+func (w *Gateway) forwardDownlink(n *replica.Neighborhood, relay *rpc.Relay) {
+	if p := w.host.Peers.Find(relay.GetGateway()); p.IsReachable() && n.Mesh.HasReplica(p.Node) {
 		relay.Gateway = nil
-		sendMessage(g, p, &rpc.GroupMessage{Kind: &rpc.GroupMessage_Downlink{Downlink: relay}})
+		sendMessage(n, p, &rpc.GroupMessage{Kind: &rpc.GroupMessage_Downlink{Downlink: relay}})
 	}
 }

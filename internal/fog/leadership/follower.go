@@ -114,10 +114,10 @@ func (f *Follower) isLeaderUnmonitored() bool {
 // leader only by what the center has received. It reports whether a state was read after a deadline, and lacks that
 // outcome for a reason that a takeover may remove.
 func (f *Follower) pollOverdueTotals() (found bool) {
-	for _, g := range f.mesh.Neighborhoods {
-		g.RefreshState(f.mesh.Timing.Cutoff / 4)
-		overdue := f.mesh.Timing.IntervalAt(f.mesh.Center.GetOrigin().Add(g.StateReadAt-f.mesh.Timing.Deadline)) - 1
-		found = found || g.Config != nil && !g.State.IsSettled(overdue) && !f.isLoneLeaderWaiting(overdue)
+	for _, n := range f.mesh.Neighborhoods {
+		n.RefreshState(f.mesh.Timing.Cutoff / 4)
+		overdue := f.mesh.Timing.IntervalAt(f.mesh.Center.GetOrigin().Add(n.StateReadAt-f.mesh.Timing.Deadline)) - 1
+		found = found || n.Config != nil && !n.State.IsSettled(overdue) && !f.isLoneLeaderWaiting(overdue)
 	}
 	return found
 }

@@ -20,9 +20,9 @@ func NewIncumbent(mesh *replica.Mesh) *Incumbent { return &Incumbent{mesh: mesh}
 
 // Advance brings the followers, the neighborhoods' states and the center's list of members up to date.
 func (i *Incumbent) Advance() {
-	for _, g := range i.mesh.Neighborhoods {
-		if g.SyncFollowers(i.mesh.Timer.Now); i.mesh.GetTerm().HasOldState(g) {
-			g.RefreshState(0)
+	for _, n := range i.mesh.Neighborhoods {
+		if n.SyncFollowers(i.mesh.Timer.Now); i.mesh.GetTerm().HasOldState(n) {
+			n.RefreshState(0)
 		}
 	}
 	i.pollInformedMajority()
@@ -57,9 +57,9 @@ func (i *Incumbent) pollInformedMajority() {
 	if !i.mesh.HasNAT() || i.mesh.InformedAt != wakeup.Never {
 		return
 	}
-	for _, g := range i.mesh.Neighborhoods {
-		if !g.HasFencedMajority() {
-			g.RefreshState(i.mesh.Timing.MaxBackoff())
+	for _, n := range i.mesh.Neighborhoods {
+		if !n.HasFencedMajority() {
+			n.RefreshState(i.mesh.Timing.MaxBackoff())
 			return
 		}
 	}
@@ -71,7 +71,7 @@ func (i *Incumbent) reportSynced() {
 	count := 0
 	for _, p := range i.mesh.Replicas {
 		if !p.IsReachable() ||
-			slices.ContainsFunc(i.mesh.Neighborhoods, func(g *replica.Neighborhood) bool { return !g.HasCaughtUp(p) }) {
+			slices.ContainsFunc(i.mesh.Neighborhoods, func(n *replica.Neighborhood) bool { return !n.HasCaughtUp(p) }) {
 			continue
 		}
 		if count == len(i.synced) || i.synced[count].Node != p.Node ||

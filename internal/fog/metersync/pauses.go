@@ -16,16 +16,16 @@ import (
 
 // RecordPause stores that record if this node will withhold the manifest that u requests.
 func RecordPause(u gateway.Uplink) {
-	g, h, timing := u.Neighborhood, u.Neighborhood.Host, u.Neighborhood.Mesh.Timing
-	if u.Header.Type != wire.TypeSyncRequest || !g.Mesh.HasNAT() ||
-		!rostersync.IsManifestRequest(u.Body) || g.CanConfirmRoster() {
+	n, h, timing := u.Neighborhood, u.Neighborhood.Host, u.Neighborhood.Mesh.Timing
+	if u.Header.Type != wire.TypeSyncRequest || !n.Mesh.HasNAT() ||
+		!rostersync.IsManifestRequest(u.Body) || n.CanConfirmRoster() {
 		return
 	}
 	// A meter whose clock is ahead may already have the reading of the open interval.
 	interval := timing.IntervalAt(h.Center.GetOrigin().Add(h.Timer.Now + timing.SkewTolerance()))
 	for alias := range u.IterateAliases {
 		if alias.Epoch.Roster.FirstInterval <= interval {
-			g.StoreRecord(store.Record{TableKey: alias.Epoch.GetPauseKey(interval), Slot: alias.Slot, Value: []byte{1}})
+			n.StoreRecord(store.Record{TableKey: alias.Epoch.GetPauseKey(interval), Slot: alias.Slot, Value: []byte{1}})
 		}
 	}
 }

@@ -23,8 +23,8 @@ type Sender func(header wire.Header, body []byte)
 
 // Serve passes the reply to the sync request u to send, now or after a call to the center.
 func Serve(u gateway.Uplink, send Sender) gateway.Disposition {
-	g := u.Neighborhood
-	key, config := u.GetKey(), g.Config
+	n := u.Neighborhood
+	key, config := u.GetKey(), n.Config
 	e, slot := config.FindMeter(key)
 	if e == nil {
 		return gateway.UnknownMeter
@@ -34,18 +34,18 @@ func Serve(u gateway.Uplink, send Sender) gateway.Disposition {
 		uploadEpochKey(u, send)
 		return gateway.Accepted
 	}
-	if needsLookup(g, key, u.Body) {
+	if needsLookup(n, key, u.Body) {
 		u.Body = slices.Clone(u.Body)
-		g.Request(centerclient.Key{Kind: centerclient.LocateMeter, Subject: uint32(slot)}, func() *rpc.Operation {
+		n.Request(centerclient.Key{Kind: centerclient.LocateMeter, Subject: uint32(slot)}, func() *rpc.Operation {
 			return &rpc.Operation{Kind: &rpc.Operation_LocateMeter{LocateMeter: &rpc.LocateMeter{MeterKey: key[:]}}}
 		}, func(result *rpc.Result) {
-			config.LocatedUntil[key] = g.Host.Timer.Now + g.Mesh.Timing.Interval/2
+			config.LocatedUntil[key] = n.Host.Timer.Now + n.Mesh.Timing.Interval/2
 			config.SyncServer.SetForward(key, result.Route)
 			Serve(u, send)
 		})
 		return gateway.Unavailable
 	}
-	reply, err := respondToSync(g, key, u.Body)
+	reply, err := respondToSync(n, key, u.Body)
 	if err != nil {
 		return gateway.Malformed
 	}
@@ -55,52 +55,52 @@ func Serve(u gateway.Uplink, send Sender) gateway.Disposition {
 }
 
 // needsLookup reports whether the reply to body must wait until the center has said where else the meter is enrolled.
-func needsLookup(g *replica.Neighborhood, key keys.Public, body []byte) bool {
-	expiry, isLocated := g.Config.LocatedUntil[key]
+func needsLookup(n *replica.Neighborhood, key keys.Public, body []byte) bool {
+	expiry, isLocated := n.Config.LocatedUntil[key]
 	isManifest := rostersync.IsManifestRequest(body)
-	if g.Host.Center.IsUnreachable() {
+	if n.Host.Center.IsUnreachable() {
 		// A manifest that lacks a forward route would make the meter drop readings. No other reply can.
-		return !isLocated && isManifest && g.CanConfirmRoster() && mayBeEnrolledElsewhere(g, key)
+		return !isLocated && isManifest && n.CanConfirmRoster() && mayBeEnrolledElsewhere(n, key)
 	}
-	return (!isLocated || isManifest && g.Host.Timer.Now >= expiry) && mayBeEnrolledElsewhere(g, key)
+	return (!isLocated || isManifest && n.Host.Timer.Now >= expiry) && mayBeEnrolledElsewhere(n, key)
 }
 
-// mayBeEnrolledElsewhere reports whether the meter with key lacks an enrollment for any interval of the epochs of g,
+// mayBeEnrolledElsewhere reports whether the meter with key lacks an enrollment for any interval of the epochs of n,
 // or may keep readings from the time of an epoch that the center has dropped.
-func mayBeEnrolledElsewhere(g *replica.Neighborhood, key keys.Public) bool {
-	first, openInterval := g.Config.Epochs[0].Roster, g.Mesh.Timing.IntervalAt(g.Host.Center.GetTime())
+func mayBeEnrolledElsewhere(n *replica.Neighborhood, key keys.Public) bool {
+	first, openInterval := n.Config.Epochs[0].Roster, n.Mesh.Timing.IntervalAt(n.Host.Center.GetTime())
 	if first.Epoch > 1 && openInterval < first.FirstInterval+deployment.RetainedIntervals {
 		return true
 	}
-	return slices.ContainsFunc(g.Config.Epochs, func(e *rostercache.Epoch) bool {
+	return slices.ContainsFunc(n.Config.Epochs, func(e *rostercache.Epoch) bool {
 		slot := e.FindSlot(key)
 		return slot < 0 || e.Roster.Members[slot].Until != 0 || e.Roster.Members[slot].From > e.Roster.FirstInterval
 	})
 }
 
 // respondToSync withholds a manifest that may be outdated, so that the meter asks the next replica.
-func respondToSync(g *replica.Neighborhood, key keys.Public, body []byte) ([]byte, error) {
-	if rostersync.IsManifestRequest(body) && !g.CanConfirmRoster() {
+func respondToSync(n *replica.Neighborhood, key keys.Public, body []byte) ([]byte, error) {
+	if rostersync.IsManifestRequest(body) && !n.CanConfirmRoster() {
 		return rostersync.MakeEmptyReply(body), nil
 	}
 	if rostersync.IsTimeRequest(body) {
-		return makeTimeReply(g, body), nil
+		return makeTimeReply(n, body), nil
 	}
-	return g.Config.SyncServer.Respond(key, body)
+	return n.Config.SyncServer.Respond(key, body)
 }
 
 // makeTimeReply adds the meters' time if its sample is complete and recent. While the first samples of a new leader
 // contradict the center's time, the reply is empty, so that the meter asks again.
-func makeTimeReply(g *replica.Neighborhood, body []byte) []byte {
-	now := g.Host.Timer.Now
-	times := rostersync.Times{Center: g.Host.Center.GetOrigin().Add(now)}
-	if term := g.Mesh.GetTerm(); term != nil {
+func makeTimeReply(n *replica.Neighborhood, body []byte) []byte {
+	now := n.Host.Timer.Now
+	times := rostersync.Times{Center: n.Host.Center.GetOrigin().Add(now)}
+	if term := n.Mesh.GetTerm(); term != nil {
 		clock := term.MeterClock
 		switch median, found := clock.GetTime(now); {
-		case clock.HasAllSamplesSince(now - g.Mesh.Timing.Interval):
+		case clock.HasAllSamplesSince(now - n.Mesh.Timing.Interval):
 			times.Meters = median
-		case found && !clock.HasAllSamples() && now < term.StartedAt+g.Mesh.Timing.Deadline &&
-			median.Sub(times.Center).Abs() > g.Mesh.GetClockTolerance():
+		case found && !clock.HasAllSamples() && now < term.StartedAt+n.Mesh.Timing.Deadline &&
+			median.Sub(times.Center).Abs() > n.Mesh.GetClockTolerance():
 			return rostersync.MakeEmptyReply(body)
 		}
 	}
@@ -110,35 +110,35 @@ func makeTimeReply(g *replica.Neighborhood, body []byte) []byte {
 // uploadEpochKey passes the key in the sync request u to the center, and the result to send.
 // The meter repeats its request until then, so the fog stores nothing.
 func uploadEpochKey(u gateway.Uplink, send Sender) {
-	g := u.Neighborhood
+	n := u.Neighborhood
 	key, body := u.GetKey(), slices.Clone(u.Body)
-	g.Request(centerclient.Key{Kind: centerclient.StoreEpochKey, Subject: uint32(u.Slot)}, func() *rpc.Operation {
+	n.Request(centerclient.Key{Kind: centerclient.StoreEpochKey, Subject: uint32(u.Slot)}, func() *rpc.Operation {
 		upload := &rpc.StoreEpochKey{MeterKey: key[:], SignedKey: rostersync.GetUploadedKey(body)}
 		return &rpc.Operation{Kind: &rpc.Operation_StoreEpochKey{StoreEpochKey: upload}}
 	}, func(result *rpc.Result) {
 		u.Header.Type = wire.TypeSyncReply
-		send(u.Header, g.Config.SyncServer.RespondToUpload(key, body, result.Code == rpc.Code_CODE_OK))
+		send(u.Header, n.Config.SyncServer.RespondToUpload(key, body, result.Code == rpc.Code_CODE_OK))
 	})
 }
 
 // storeCapabilities passes the capabilities in a sync request to the center, if they are new. It returns send with
 // the confirmation added. No reply waits for the center, because the meter syncs again until it has a confirmation.
 func storeCapabilities(u gateway.Uplink, send Sender) Sender {
-	g := u.Neighborhood
+	n := u.Neighborhood
 	stated, _ := u.Header.GetCapabilities()
 	key := u.GetKey()
 	// A key upload that is still to come needs a log entry anyway, which the capabilities then share.
 	awaitsUpload := func() bool {
-		return rostersync.GetUploadedKey(u.Body) == nil && g.Config.SyncServer.FindNextKeyEpoch(key) != 0
+		return rostersync.GetUploadedKey(u.Body) == nil && n.Config.SyncServer.FindNextKeyEpoch(key) != 0
 	}
-	if stated != u.Epoch.GetCapabilities(u.Slot) && g.Host.Center.GetClusterVersion() >= clusterversion.V5 &&
+	if stated != u.Epoch.GetCapabilities(u.Slot) && n.Host.Center.GetClusterVersion() >= clusterversion.V5 &&
 		!awaitsUpload() {
 		operationKey := centerclient.Key{Kind: centerclient.StoreCapabilities, Subject: uint32(u.Slot)}
-		g.Request(operationKey, func() *rpc.Operation {
+		n.Request(operationKey, func() *rpc.Operation {
 			request := &rpc.StoreCapabilities{MeterKey: key[:], Capabilities: uint32(stated)}
 			return &rpc.Operation{Kind: &rpc.Operation_StoreCapabilities{StoreCapabilities: request}}
 		}, func(result *rpc.Result) {
-			for _, e := range g.Config.Epochs {
+			for _, e := range n.Config.Epochs {
 				if slot := e.FindSlot(key); slot >= 0 && result.Code == rpc.Code_CODE_OK {
 					e.SetCapabilities(slot, stated)
 				}
@@ -146,7 +146,7 @@ func storeCapabilities(u gateway.Uplink, send Sender) Sender {
 		})
 	}
 	return func(header wire.Header, body []byte) {
-		if e, slot := g.Config.FindMeter(key); e != nil && e.GetCapabilities(slot) == stated {
+		if e, slot := n.Config.FindMeter(key); e != nil && e.GetCapabilities(slot) == stated {
 			header = header.ConfirmCapabilities()
 		}
 		send(header, body)

@@ -50,12 +50,12 @@ func (s *UnlistedServer) RemoveMesh(m *replica.Mesh) { delete(s.limits, m) }
 
 // AnswerUnknown handles a datagram for which gateway.Gateway.Authenticate has returned u and gateway.UnknownMeter.
 func (s *UnlistedServer) AnswerUnknown(u gateway.Uplink, datagram []byte) {
-	switch g := u.Neighborhood; {
+	switch n := u.Neighborhood; {
 	case u.Header.Type != wire.TypeSyncRequest:
-	case g == nil:
+	case n == nil:
 		s.redirectMeter(u.From.Address, u.Body, datagram)
-	case g.Config != nil && g.Mesh.IsLeading(), g.HasCurrentConfig() && !s.host.Center.IsUnreachable():
-		s.serveUnlisted(g, u.From.Address, datagram)
+	case n.Config != nil && n.Mesh.IsLeading(), n.HasCurrentConfig() && !s.host.Center.IsUnreachable():
+		s.serveUnlisted(n, u.From.Address, datagram)
 	}
 }
 
@@ -116,15 +116,15 @@ func (s *UnlistedServer) locateUnlisted(r *unlistedRequest, handle func(*rpc.Res
 	}, handle)
 }
 
-func (s *UnlistedServer) serveUnlisted(g *replica.Neighborhood, source netip.AddrPort, datagram []byte) {
-	limits := cmp.Or(s.limits[g.Mesh], &meshLimits{})
-	s.limits[g.Mesh] = limits
+func (s *UnlistedServer) serveUnlisted(n *replica.Neighborhood, source netip.AddrPort, datagram []byte) {
+	limits := cmp.Or(s.limits[n.Mesh], &meshLimits{})
+	s.limits[n.Mesh] = limits
 	r := s.admitUnlisted(&limits.requestDueAt, source, datagram)
 	if r == nil {
 		return
 	}
 	respond := func() {
-		if reply, err := respondToSync(g, r.key, r.body); err == nil {
+		if reply, err := respondToSync(n, r.key, r.body); err == nil {
 			s.replyToUnlisted(r, reply)
 		}
 	}
@@ -133,10 +133,10 @@ func (s *UnlistedServer) serveUnlisted(g *replica.Neighborhood, source netip.Add
 		respond()
 		return
 	}
-	limits.lookupDueAt = s.host.Timer.Now + g.Mesh.Timing.RadioTimeout()
+	limits.lookupDueAt = s.host.Timer.Now + n.Mesh.Timing.RadioTimeout()
 	s.locateUnlisted(r, func(result *rpc.Result) {
 		if result.GetCode() == rpc.Code_CODE_OK && len(result.GetRoute()) > 0 {
-			g.Config.SyncServer.SetForward(r.key, result.Route)
+			n.Config.SyncServer.SetForward(r.key, result.Route)
 		}
 		respond()
 	})

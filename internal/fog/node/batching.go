@@ -7,15 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"fogsum.example/fogsum/internal/fog/total"
 	"fogsum.example/fogsum/internal/fog/wakeup"
 )
 
-const (
-	// readsPerTimeout makes the batching of urgent datagrams add about 1% to a round trip.
-	readsPerTimeout = 64
-	minReadDelay    = 2 * time.Millisecond
-)
+const minReadDelay = 2 * time.Millisecond
 
 // scheduleRead reports whether datagrams can wait for the next Step, and makes that early enough. While they
 // are rare, each is read as it arrives.
@@ -36,7 +31,7 @@ func (n *Node) getReadDelay() time.Duration {
 	delay := wakeup.Never
 	for _, m := range n.meshes {
 		if l := m.leader; l != nil {
-			delay = min(delay, max(l.collection.GetTimeout()/readsPerTimeout, l.getTolerance(), minReadDelay))
+			delay = min(delay, max(l.mesh.GetReadDelay(), minReadDelay))
 		}
 	}
 	if delay == wakeup.Never {
@@ -45,22 +40,11 @@ func (n *Node) getReadDelay() time.Duration {
 	return delay
 }
 
-// getTolerance returns how late the link may be served. A total waits for each delay of its recovery.
-func (l *leader) getTolerance() time.Duration {
-	tolerance := l.collection.GetTolerance()
-	if slices.ContainsFunc(l.totals.GetAll(), (*total.Total).IsRecovering) {
-		return min(tolerance, 2*l.collection.GetTimeout()/readsPerTimeout)
-	}
-	return tolerance
-}
-
 // canDatagramsWait reports whether no total would be delayed by leaving datagrams
 // unread until the next heartbeat.
 func (n *Node) canDatagramsWait() bool {
 	return n.isCollecting() && !n.hasLeader((*leader).awaitsDatagram) && !n.gateway.AwaitsAnswers()
 }
-
-func (m *mesh) isCollecting() bool { return m.leader != nil && m.leader.isCollecting() }
 
 // deriveLinkKeys derives one batch of link keys ahead of their first use, and
 // reports whether it found any. It starts with the neighborhoods that this node
@@ -71,9 +55,9 @@ func (n *Node) deriveLinkKeys() bool {
 	}
 	for _, isLed := range []bool{true, false} {
 		for _, m := range n.meshes {
-			for _, g := range m.Neighborhoods {
-				if g.Config != nil && (m.leader != nil) == isLed &&
-					slices.ContainsFunc(g.Config.Epochs, n.host.Keys.DeriveBatch) {
+			for _, neighborhood := range m.Neighborhoods {
+				if neighborhood.Config != nil && (m.leader != nil) == isLed &&
+					slices.ContainsFunc(neighborhood.Config.Epochs, n.host.Keys.DeriveBatch) {
 					return true
 				}
 			}

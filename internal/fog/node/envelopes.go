@@ -119,11 +119,11 @@ func (n *Node) handleMessage(p *peer.Peer, message *rpc.GroupMessage) {
 		n.assignment.FindNeighborhood(message.Neighborhood) == nil && n.gateway.HandleUnassigned(p, message) {
 		return
 	}
-	switch g := n.assignment.AdmitMessage(p, message); {
-	case g == nil:
+	switch neighborhood := n.assignment.AdmitMessage(p, message); {
+	case neighborhood == nil:
 	case message.GetUplink() != nil:
-		n.handleRelayedUplink(g, p, message.GetUplink())
-	case !n.gateway.HandleMessage(g, p, message):
-		g.HandleReplication(p, message)
+		n.handleRelayedUplink(neighborhood, p, message.GetUplink())
+	case !n.gateway.HandleMessage(neighborhood, p, message):
+		neighborhood.HandleReplication(p, message)
 	}
 }

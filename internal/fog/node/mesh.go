@@ -3,6 +3,8 @@ package node
 import (
 	"time"
 
+	"fogsum.example/fogsum/internal/fog/address"
+	"fogsum.example/fogsum/internal/fog/gateway"
 	"fogsum.example/fogsum/internal/fog/leadership"
 	"fogsum.example/fogsum/internal/fog/replica"
 	"fogsum.example/fogsum/internal/protocol/rpc"
@@ -10,10 +12,9 @@ import (
 
 // advance does whatever the mesh's state calls for.
 func (m *mesh) advance() {
-	n := m.node
-	openInterval := m.Timing.IntervalAt(n.host.Center.GetTime())
+	openInterval := m.Timing.IntervalAt(m.Center.GetTime())
 	m.Advance(openInterval)
-	closeAt := m.Timing.CloseTime(openInterval).Sub(n.host.Center.GetOrigin())
+	closeAt := m.Timing.CloseTime(openInterval).Sub(m.Center.GetOrigin())
 	if m.leader != nil {
 		m.leader.advance()
 	} else {
@@ -22,29 +23,29 @@ func (m *mesh) advance() {
 	// A total waits for the detection of a failed leader, and hardly ever for a follower's.
 	switch {
 	case m.isCollecting():
-		m.heartbeatPeriod = n.host.Delays.Heartbeat
-		n.host.ScheduleFlush(n.host.Delays.Heartbeat)
+		m.heartbeatPeriod = m.Delays.Heartbeat
+		m.ScheduleFlush(m.Delays.Heartbeat)
 	case m.leader == nil && !m.LeaderStatus.GetIdle():
-		m.heartbeatPeriod = 2 * n.host.Delays.StallTimeout
+		m.heartbeatPeriod = 2 * m.Delays.StallTimeout
 	default:
-		m.heartbeatPeriod = min(max(closeAt-n.host.Timer.Now, 0), n.host.Center.AlignDelay(n.host.Delays.IdlePeriod)) +
-			n.host.Delays.Heartbeat
+		m.heartbeatPeriod = min(max(closeAt-m.Timer.Now, 0), m.Center.AlignDelay(m.Delays.IdlePeriod)) +
+			m.Delays.Heartbeat
 	}
 }
 
 // mesh connects this node's replica of a mesh to its role in that mesh.
 type mesh struct {
 	*replica.Mesh
-	node     *Node
-	follower *leadership.Follower
+	follower   *leadership.Follower
+	keepalives address.Keepalives
 	// leader is nil unless the mesh has a term.
 	leader *leader
 	// heartbeatPeriod is what the mesh needs of this node's envelopes, as of the last advance.
 	heartbeatPeriod time.Duration
 }
 
-// applyState starts a new leader after every change, because a leader's state depends on the mesh's settings.
-func (m *mesh) applyState(state *rpc.MeshState, neighborhoods []*replica.Neighborhood) {
+// applyMeshState starts a new leader after every change, because a leader's state depends on the mesh's settings.
+func (n *Node) applyMeshState(m *mesh, state *rpc.MeshState, neighborhoods []*replica.Neighborhood) {
 	change := m.SetState(state, neighborhoods)
 	if change == replica.Unchanged {
 		return
@@ -61,7 +62,7 @@ func (m *mesh) applyState(state *rpc.MeshState, neighborhoods []*replica.Neighbo
 		m.Counters.Leaderships++
 		m.Logger.Info("leading", "mesh", m.Number, "fence", state.Fence)
 	}
-	m.leader = newLeader(m)
+	m.leader = n.newLeader(m)
 }
 
 // resign ends this node's collection, and its replication of all neighborhoods but retained.
@@ -69,5 +70,17 @@ func (m *mesh) resign(retained []*replica.Neighborhood) {
 	if m.leader != nil {
 		m.EndTerm(m.leader.getStatus(), retained)
 		m.leader = nil
+	}
+}
+
+func (m *mesh) isCollecting() bool { return m.leader != nil && m.leader.mesh.IsCollecting() }
+
+// handleKeepalive records u, and passes it to the leader.
+func (m *mesh) handleKeepalive(u gateway.Uplink) {
+	m.keepalives.Add(u)
+	if l := m.leader; l == nil {
+		gateway.RelayWithHeartbeat(u)
+	} else if !l.mesh.Term.IsStale { // Otherwise leader.applyTermEvents applies it.
+		l.router.ApplyKeepalive(l.mesh.GetMeter(u.Meter))
 	}
 }

@@ -2,14 +2,14 @@
 // the time, passes in what has arrived, calls Step, and carries out the Output. Equal
 // inputs give equal outputs.
 //
-// For each of its meshes the node authenticates meter datagrams, and is either the leader
-// or a follower. This package encodes messages and connects the packages that hold the
-// rules: collection, recovery, diagnosis, replication, peer and leadership.
+// For each of its meshes the node is either the leader or a follower. This package only connects the packages that
+// hold the state and the rules, and runs them in order. docs/architecture.md lists them.
 package node
 
 import (
 	"cmp"
 	"log/slog"
+	"slices"
 	"time"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
@@ -147,7 +147,7 @@ func (n *Node) flush() {
 	n.host.ScheduleWrite(n.hasLeader((*leader).awaitsDisks))
 	for _, m := range n.meshes {
 		if m.leader != nil {
-			m.leader.expediteReceipts()
+			m.leader.acks.HandleFlush()
 		}
 	}
 }
@@ -165,7 +165,7 @@ func (n *Node) hasLeader(isCounted func(*leader) bool) bool {
 	return false
 }
 
-func (n *Node) isCollecting() bool { return n.hasLeader((*leader).isCollecting) }
+func (n *Node) isCollecting() bool { return slices.ContainsFunc(n.meshes, (*mesh).isCollecting) }
 
 // CheckInvariants returns an error if the state after a Step is inconsistent. Tests call it after every Step.
 func (n *Node) CheckInvariants() error {
@@ -173,7 +173,7 @@ func (n *Node) CheckInvariants() error {
 		if m.leader == nil {
 			continue
 		}
-		for t := range m.leader.iterateTotals {
+		for t := range m.leader.mesh.IterateTotals {
 			if err := t.CheckInvariants(); err != nil {
 				return err
 			}

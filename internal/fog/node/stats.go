@@ -5,6 +5,8 @@ import (
 
 	"fogsum.example/fogsum/internal/fog/gateway"
 	"fogsum.example/fogsum/internal/fog/replica"
+	"fogsum.example/fogsum/internal/fog/served"
+	"fogsum.example/fogsum/internal/fog/settlement"
 	"fogsum.example/fogsum/internal/fog/total"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
@@ -17,7 +19,7 @@ type Stats struct {
 	Syncs     uint64
 	Overloads uint64
 	// Seals is indexed by the reason of the seal.
-	Seals [total.ReasonCount]uint64
+	Seals settlement.SealCounts
 
 	Registered        bool
 	CenterUnreachable bool
@@ -63,15 +65,15 @@ func (n *Node) GetStats() Stats {
 		}
 		if l := m.leader; l != nil {
 			stats.LedGroupCount += len(m.Neighborhoods)
-			stats.UnsettledCount += len(l.totals.GetAll())
-			for t := range l.iterateTotals {
+			stats.UnsettledCount += len(l.mesh.Totals.GetAll())
+			for t := range l.mesh.IterateTotals {
 				state, reason := t.GetState()
 				stats.Totals[state][reason]++
 			}
-			stats.MeterLinkDown = stats.MeterLinkDown || l.collection.IsLinkDown()
-			for _, c := range l.collection.ListCollectors() {
+			stats.MeterLinkDown = stats.MeterLinkDown || l.mesh.Collection.IsLinkDown()
+			for _, c := range l.mesh.Collection.ListCollectors() {
 				stats.Collectors = append(stats.Collectors, CollectorStats{
-					Mesh: m.State.Mesh.Name, CollectorMeasurement: describeCollector(c), Window: c.GetWindow(),
+					Mesh: m.State.Mesh.Name, CollectorMeasurement: served.DescribeCollector(c), Window: c.GetWindow(),
 					RoundTime: c.GetRoundTime(),
 				})
 			}

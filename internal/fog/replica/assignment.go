@@ -62,8 +62,8 @@ func (a *Assignment) Apply(encoded *rpc.Assignment) (updates []MeshUpdate) {
 	for _, state := range encoded.Meshes {
 		m, members := a.ensureMesh(state.Mesh.GetNumber()), neighborhoodsByMesh[state.Mesh.GetNumber()]
 		slices.SortFunc(members, func(a, b *Neighborhood) int { return cmp.Compare(a.Number, b.Number) })
-		for _, g := range members {
-			g.Mesh, neighborhoods[g.Number] = m, g
+		for _, n := range members {
+			n.Mesh, neighborhoods[n.Number] = m, n
 		}
 		meshes, updates = append(meshes, m), append(updates, MeshUpdate{m, state, members})
 	}
@@ -84,31 +84,31 @@ func (a *Assignment) ensureMesh(number uint32) *Mesh {
 }
 
 func (a *Assignment) updateNeighborhood(assigned *rpc.AssignedNeighborhood) *Neighborhood {
-	g := a.neighborhoods[assigned.Neighborhood]
+	n := a.neighborhoods[assigned.Neighborhood]
 	// Fences of different meshes are not comparable, so a neighborhood that moves gets a new replica.
-	if g == nil || g.Mesh.Number != assigned.Mesh {
-		g = newNeighborhood(a.host, assigned.Neighborhood)
+	if n == nil || n.Mesh.Number != assigned.Mesh {
+		n = newNeighborhood(a.host, assigned.Neighborhood)
 	}
-	g.latestConfigVersion, g.ReplicaSince = assigned.ConfigVersion, assigned.ReplicaSince
-	g.Certificate = assigned.Certificate
-	g.assignFormerReplicas(assigned.FormerReplicas)
-	return g
+	n.latestConfigVersion, n.ReplicaSince = assigned.ConfigVersion, assigned.ReplicaSince
+	n.Certificate = assigned.Certificate
+	n.assignFormerReplicas(assigned.FormerReplicas)
+	return n
 }
 
 // connectRoundTripCount allows for two TLS connections, a former replica's poll of the center and two heartbeats.
 const connectRoundTripCount = 12
 
-func (g *Neighborhood) assignFormerReplicas(nodes []uint32) {
-	h := g.Host
+func (n *Neighborhood) assignFormerReplicas(nodes []uint32) {
+	h := n.Host
 	peers := slices.DeleteFunc(slices.Clone(h.Peers.All), func(p *peer.Peer) bool {
 		return !slices.Contains(nodes, p.Node)
 	})
-	g.SetFormerReplicas(peers, h.Timer.Now+h.Delays.StallTimeout+connectRoundTripCount*h.Center.GetRoundTrip())
+	n.SetFormerReplicas(peers, h.Timer.Now+h.Delays.StallTimeout+connectRoundTripCount*h.Center.GetRoundTrip())
 }
 
 func (a *Assignment) replaceReplicas(meshes []*Mesh, neighborhoods map[uint32]*Neighborhood) {
-	for number, g := range a.neighborhoods {
-		g.isRemoved = neighborhoods[number] != g
+	for number, n := range a.neighborhoods {
+		n.isRemoved = neighborhoods[number] != n
 	}
 	a.Meshes, a.neighborhoods = meshes, neighborhoods
 }

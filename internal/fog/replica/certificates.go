@@ -36,8 +36,8 @@ func (a *Assignment) isNewerThanAssignment(certificate *rpc.ReplicaCertificate) 
 	if a.isRegistrationOverdue() {
 		return certificate.GetFence() != 0
 	}
-	if g := a.neighborhoods[certificate.GetNeighborhood()]; g != nil {
-		return certificate.GetConfigVersion() > g.latestConfigVersion
+	if n := a.neighborhoods[certificate.GetNeighborhood()]; n != nil {
+		return certificate.GetConfigVersion() > n.latestConfigVersion
 	}
 	former := a.formerNeighborhoods[certificate.GetNeighborhood()]
 	return former != nil && certificate.GetConfigVersion() > former.ConfigVersion
@@ -64,9 +64,9 @@ func (a *Assignment) addCertifiedPeer(sender uint32, certificates []*rpc.Replica
 // ListCertificates returns this node's certificates for the neighborhoods whose records p may have.
 func (a *Assignment) ListCertificates(p *peer.Peer) (certificates []*rpc.ReplicaCertificate) {
 	for _, m := range a.Meshes {
-		for _, g := range m.Neighborhoods {
-			if g.Certificate != nil && (m.HasReplica(p.Node) || g.HasFormerReplica(p)) {
-				certificates = append(certificates, g.Certificate)
+		for _, n := range m.Neighborhoods {
+			if n.Certificate != nil && (m.HasReplica(p.Node) || n.HasFormerReplica(p)) {
+				certificates = append(certificates, n.Certificate)
 			}
 		}
 	}
@@ -117,9 +117,9 @@ func (a *Assignment) NewRelayNeighborhood(leader *peer.Peer, certificate *rpc.Re
 	}
 }
 
-// IsOlderThan reports whether certificate names a later leader than g has. The config version is compared first,
+// IsOlderThan reports whether certificate names a later leader than n has. The config version is compared first,
 // because the fences of different meshes are not comparable.
-func (g *Neighborhood) IsOlderThan(certificate *rpc.ReplicaCertificate) bool {
-	return cmp.Or(cmp.Compare(certificate.GetConfigVersion(), g.latestConfigVersion),
-		cmp.Compare(certificate.GetFence(), g.Mesh.State.Fence)) > 0
+func (n *Neighborhood) IsOlderThan(certificate *rpc.ReplicaCertificate) bool {
+	return cmp.Or(cmp.Compare(certificate.GetConfigVersion(), n.latestConfigVersion),
+		cmp.Compare(certificate.GetFence(), n.Mesh.State.Fence)) > 0
 }

@@ -76,8 +76,8 @@ func (m *Mesh) SetState(state *rpc.MeshState, neighborhoods []*Neighborhood) Cha
 func (m *Mesh) Reconfigure(neighborhoods []*Neighborhood) {
 	m.Timing = m.State.Mesh.ApplyTiming(m.Deployment.Timing)
 	m.Neighborhoods, m.Replicas = neighborhoods, nil
-	for _, g := range neighborhoods {
-		g.RaiseFence(m.State.Fence)
+	for _, n := range neighborhoods {
+		n.RaiseFence(m.State.Fence)
 	}
 	for _, node := range m.State.Mesh.GetReplicas() {
 		if p := m.Peers.Find(node); p != nil {
@@ -89,9 +89,9 @@ func (m *Mesh) Reconfigure(neighborhoods []*Neighborhood) {
 // Advance sends the due operations of the mesh and its neighborhoods. openInterval is that of the center's clock.
 func (m *Mesh) Advance(openInterval uint32) {
 	m.operations.ExpireRetries()
-	for _, g := range m.Neighborhoods {
-		g.updateFilter(openInterval)
-		g.advance()
+	for _, n := range m.Neighborhoods {
+		n.updateFilter(openInterval)
+		n.advance()
 	}
 }
 
@@ -103,8 +103,8 @@ func (m *Mesh) HasReplica(node uint32) bool { return slices.Contains(m.State.Mes
 
 // GetReportSize returns the bytes of the stored reports.
 func (m *Mesh) GetReportSize() (size int) {
-	for _, g := range m.Neighborhoods {
-		size += g.Records.ReportSize()
+	for _, n := range m.Neighborhoods {
+		size += n.Records.ReportSize()
 	}
 	return size
 }

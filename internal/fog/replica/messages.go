@@ -64,23 +64,23 @@ func (a *Assignment) ServeFormerNeighborhood(p *peer.Peer, message *rpc.GroupMes
 
 // AdmitMessage returns the neighborhood of message, or refuses message and returns nil.
 func (a *Assignment) AdmitMessage(p *peer.Peer, message *rpc.GroupMessage) *Neighborhood {
-	g := a.neighborhoods[message.Neighborhood]
-	if g != nil && message.GetSync() != nil && !g.Mesh.HasReplica(p.Node) {
+	n := a.neighborhoods[message.Neighborhood]
+	if n != nil && message.GetSync() != nil && !n.Mesh.HasReplica(p.Node) {
 		a.recordUnassignedSender()
 	}
-	if g == nil || !a.isPermitted(g, p, message) {
+	if n == nil || !a.isPermitted(n, p, message) {
 		a.refuseMessage(p, message)
 		return nil
 	}
-	return g
+	return n
 }
 
-// isPermitted reports whether p may send message about g.
-func (a *Assignment) isPermitted(g *Neighborhood, p *peer.Peer, message *rpc.GroupMessage) bool {
-	m, sync := g.Mesh, message.GetSync()
+// isPermitted reports whether p may send message about n.
+func (a *Assignment) isPermitted(n *Neighborhood, p *peer.Peer, message *rpc.GroupMessage) bool {
+	m, sync := n.Mesh, message.GetSync()
 	switch {
 	case sync == nil:
-		return m.HasReplica(p.Node) || g.IsLedBy(p) || message.GetSyncReply() != nil && g.HasFormerReplica(p)
+		return m.HasReplica(p.Node) || n.IsLedBy(p) || message.GetSyncReply() != nil && n.HasFormerReplica(p)
 	case sync.Fence > m.State.Fence:
 		return a.IsSyncCertified(p, message)
 	}
@@ -100,14 +100,14 @@ func (a *Assignment) refuseMessage(p *peer.Peer, message *rpc.GroupMessage) {
 	}
 }
 
-// HandleReplication passes an admitted message to the replication of g.
-func (g *Neighborhood) HandleReplication(p *peer.Peer, message *rpc.GroupMessage) {
-	if err := g.HandleMessage(g.Host.Timer.Now, p, message); err != nil {
-		g.Logger.Error("invalid replication message", "peer", p.Node, "error", err)
+// HandleReplication passes an admitted message to the replication of n.
+func (n *Neighborhood) HandleReplication(p *peer.Peer, message *rpc.GroupMessage) {
+	if err := n.HandleMessage(n.Host.Timer.Now, p, message); err != nil {
+		n.Logger.Error("invalid replication message", "peer", p.Node, "error", err)
 	}
 	if message.GetSyncReply() != nil {
-		g.Host.ScheduleFlush(0)
-		g.handleChange()
+		n.Host.ScheduleFlush(0)
+		n.handleChange()
 	}
 }
 
@@ -115,5 +115,5 @@ func (g *Neighborhood) HandleReplication(p *peer.Peer, message *rpc.GroupMessage
 // unregistered, it sends nothing until it gets an envelope.
 func (m *Mesh) SeeksFormerReplica(p *peer.Peer) bool {
 	return m.IsLeading() && !p.IsConnected() &&
-		slices.ContainsFunc(m.Neighborhoods, func(g *Neighborhood) bool { return g.HasFormerReplica(p) })
+		slices.ContainsFunc(m.Neighborhoods, func(n *Neighborhood) bool { return n.HasFormerReplica(p) })
 }

@@ -19,38 +19,38 @@ type Meter struct {
 }
 
 // GetMeter returns the meter in slot of e.
-func (g *Neighborhood) GetMeter(e *rostercache.Epoch, slot int) Meter { return Meter{g, e, slot} }
+func (n *Neighborhood) GetMeter(e *rostercache.Epoch, slot int) Meter { return Meter{n, e, slot} }
 
-// FindSender returns the meter that a datagram names. g may be nil.
-func (g *Neighborhood) FindSender(header wire.Header, body []byte) (m Meter, found bool) {
-	if g == nil {
+// FindSender returns the meter that a datagram names. n may be nil.
+func (n *Neighborhood) FindSender(header wire.Header, body []byte) (m Meter, found bool) {
+	if n == nil {
 		return Meter{}, false
 	}
-	return g.FindSenderIn(g.Config, header, body)
+	return n.FindSenderIn(n.Config, header, body)
 }
 
 // FindSenderIn is FindSender for the epochs of config, which may be nil.
-func (g *Neighborhood) FindSenderIn(config *rostercache.Config, header wire.Header, body []byte) (m Meter, found bool) {
+func (n *Neighborhood) FindSenderIn(config *rostercache.Config, header wire.Header, body []byte) (m Meter, found bool) {
 	if config == nil || header.Type != wire.TypeSyncRequest {
-		return g.FindSlotIn(config, header.Epoch, int(header.Slot))
+		return n.FindSlotIn(config, header.Epoch, int(header.Slot))
 	}
 	key, err := rostersync.RequestKey(body)
 	e, slot := config.FindMeter(key)
-	return g.GetMeter(e, slot), err == nil && e != nil
+	return n.GetMeter(e, slot), err == nil && e != nil
 }
 
 // FindSlot returns the meter in slot of the given epoch.
-func (g *Neighborhood) FindSlot(epoch uint16, slot int) (m Meter, found bool) {
-	return g.FindSlotIn(g.Config, epoch, slot)
+func (n *Neighborhood) FindSlot(epoch uint16, slot int) (m Meter, found bool) {
+	return n.FindSlotIn(n.Config, epoch, slot)
 }
 
 // FindSlotIn is FindSlot for the epochs of config, which may be nil.
-func (g *Neighborhood) FindSlotIn(config *rostercache.Config, epoch uint16, slot int) (m Meter, found bool) {
+func (n *Neighborhood) FindSlotIn(config *rostercache.Config, epoch uint16, slot int) (m Meter, found bool) {
 	if config == nil {
 		return Meter{}, false
 	}
 	e := config.FindEpoch(epoch)
-	return g.GetMeter(e, slot), e != nil && slot < len(e.Roster.Members)
+	return n.GetMeter(e, slot), e != nil && slot < len(e.Roster.Members)
 }
 
 // GetID returns the name of m in a datagram's header.
@@ -123,6 +123,24 @@ func (m Meter) StoreAddress(address store.Address) {
 			stored.AddrPort, stored.Version = address.AddrPort, max(address.Version, stored.Version+1)
 			value := stored.Append(nil)
 			m.Neighborhood.StoreRecord(store.Record{TableKey: alias.getAddressKey(), Slot: alias.Slot, Value: value})
+		}
+	}
+}
+
+// InheritAddresses gives each meter of e without an address the one of its other epochs. Such a meter may sync only
+// once it is asked.
+func (n *Neighborhood) InheritAddresses(e *rostercache.Epoch) {
+	if len(n.Config.Epochs) == 1 ||
+		n.GetTable(e.GetTableKey(store.KindAddress)).Count() == len(e.Roster.Members) {
+		return
+	}
+	for slot := range e.Roster.Members {
+		if m := n.GetMeter(e, slot); !m.GetStoredAddress().IsValid() {
+			for alias := range m.IterateAliases {
+				if stored := alias.GetStoredAddress(); stored.IsValid() {
+					m.StoreFirstAddress(stored.AddrPort)
+				}
+			}
 		}
 	}
 }

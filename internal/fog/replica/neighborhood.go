@@ -43,126 +43,126 @@ func newNeighborhood(h *Host, number uint32) *Neighborhood {
 	}
 }
 
-func (g *Neighborhood) advance() {
-	g.operations.ExpireRetries()
-	g.pollSettledReports()
-	if !g.HasCurrentConfig() && g.unusableConfigVersion < g.latestConfigVersion {
-		g.Request(centerclient.Key{Kind: centerclient.GetConfig}, func() *rpc.Operation {
+func (n *Neighborhood) advance() {
+	n.operations.ExpireRetries()
+	n.pollSettledReports()
+	if !n.HasCurrentConfig() && n.unusableConfigVersion < n.latestConfigVersion {
+		n.Request(centerclient.Key{Kind: centerclient.GetConfig}, func() *rpc.Operation {
 			return &rpc.Operation{Kind: &rpc.Operation_GetConfig{GetConfig: &rpc.GetConfig{}}}
 		}, func(result *rpc.Result) {
 			if result.Config != nil {
-				g.applyConfig(result.Config)
+				n.applyConfig(result.Config)
 			}
 		})
 	}
 }
 
-// HasCurrentConfig reports whether g.Config is the one that the center last announced.
-func (g *Neighborhood) HasCurrentConfig() bool {
-	return g.Config != nil && g.Config.Version >= g.latestConfigVersion
+// HasCurrentConfig reports whether n.Config is the one that the center last announced.
+func (n *Neighborhood) HasCurrentConfig() bool {
+	return n.Config != nil && n.Config.Version >= n.latestConfigVersion
 }
 
-func (g *Neighborhood) applyConfig(encoded *rpc.NeighborhoodConfig) {
-	if g.Config != nil && encoded.Version <= g.Config.Version {
+func (n *Neighborhood) applyConfig(encoded *rpc.NeighborhoodConfig) {
+	if n.Config != nil && encoded.Version <= n.Config.Version {
 		return
 	}
 	if len(encoded.Epochs) == 0 {
-		g.unusableConfigVersion = encoded.Version
+		n.unusableConfigVersion = encoded.Version
 		return
 	}
-	config, err := rostercache.Parse(g.Host.Deployment, encoded)
+	config, err := rostercache.Parse(n.Host.Deployment, encoded)
 	if err != nil {
-		g.Logger.Error("invalid neighborhood config", "version", encoded.Version, "error", err)
-		g.unusableConfigVersion = encoded.Version
+		n.Logger.Error("invalid neighborhood config", "version", encoded.Version, "error", err)
+		n.unusableConfigVersion = encoded.Version
 		return
 	}
-	if g.Config != nil {
-		config.Inherit(g.Config, g.Host.Timer.Now)
+	if n.Config != nil {
+		config.Inherit(n.Config, n.Host.Timer.Now)
 	}
-	g.Config = config
-	g.Records.Reserve(len(config.GetLatestEpoch().Roster.Members))
-	g.restoreAddresses(encoded.AddressBackups)
-	g.Host.HasUnderivedLinkKeys = true
-	g.handleChange()
+	n.Config = config
+	n.Records.Reserve(len(config.GetLatestEpoch().Roster.Members))
+	n.restoreAddresses(encoded.AddressBackups)
+	n.Host.HasUnderivedLinkKeys = true
+	n.handleChange()
 }
 
 // pollSettledReports lets a follower delete the reports of outcomes that follow an unsettled interval.
 // Its leader sends only the watermark, which one withheld total holds back for 7 days.
-func (g *Neighborhood) pollSettledReports() {
+func (n *Neighborhood) pollSettledReports() {
 	const maxUnpolledCount = 2
-	count := g.Records.CountReportTables()
-	if g.polledTableCount = min(g.polledTableCount, count); !g.Mesh.IsLeading() &&
-		count > g.polledTableCount+maxUnpolledCount {
-		g.polledTableCount = count
-		g.RefreshState(0)
+	count := n.Records.CountReportTables()
+	if n.polledTableCount = min(n.polledTableCount, count); !n.Mesh.IsLeading() &&
+		count > n.polledTableCount+maxUnpolledCount {
+		n.polledTableCount = count
+		n.RefreshState(0)
 	}
 }
 
 // Request is centerclient.Operations.Request for this neighborhood. It applies the result's state before handle.
-func (g *Neighborhood) Request(key centerclient.Key, build func() *rpc.Operation, handle func(*rpc.Result)) {
-	fence := g.Mesh.State.Fence
-	g.operations.Request(key, func() *rpc.Operation {
+func (n *Neighborhood) Request(key centerclient.Key, build func() *rpc.Operation, handle func(*rpc.Result)) {
+	fence := n.Mesh.State.Fence
+	n.operations.Request(key, func() *rpc.Operation {
 		operation := build()
-		operation.Neighborhood = g.Number
+		operation.Neighborhood = n.Number
 		return operation
 	}, func(result *rpc.Result) {
-		if !g.isRemoved && result.State != nil {
-			if result.HasInformedMajority && g.Mesh.State.Fence == fence {
-				g.Mesh.InformedAt = min(g.Mesh.InformedAt, g.Host.Timer.Now)
+		if !n.isRemoved && result.State != nil {
+			if result.HasInformedMajority && n.Mesh.State.Fence == fence {
+				n.Mesh.InformedAt = min(n.Mesh.InformedAt, n.Host.Timer.Now)
 			}
-			g.applyState(result.State)
+			n.applyState(result.State)
 			handle(result)
 		}
 	})
 }
 
 // CountOperations returns the number of operations that are in flight or wait for their retry delay.
-func (g *Neighborhood) CountOperations() int { return g.operations.Count() }
+func (n *Neighborhood) CountOperations() int { return n.operations.Count() }
 
-// RefreshState reads g.State from the center once it is older than maxAge.
-func (g *Neighborhood) RefreshState(maxAge time.Duration) {
-	if g.Host.Timer.WaitUntil(g.StateReadAt + maxAge) {
+// RefreshState reads n.State from the center once it is older than maxAge.
+func (n *Neighborhood) RefreshState(maxAge time.Duration) {
+	if n.Host.Timer.WaitUntil(n.StateReadAt + maxAge) {
 		return
 	}
-	g.Request(centerclient.Key{Kind: centerclient.GetState}, func() *rpc.Operation {
+	n.Request(centerclient.Key{Kind: centerclient.GetState}, func() *rpc.Operation {
 		return &rpc.Operation{Kind: &rpc.Operation_GetState{GetState: &rpc.GetState{}}}
 	}, func(*rpc.Result) {})
 }
 
-func (g *Neighborhood) applyState(state *rpc.GroupState) {
-	g.StateReadAt = g.Host.Timer.Now
-	if g.State != nil && state.Revision <= g.State.Revision {
+func (n *Neighborhood) applyState(state *rpc.GroupState) {
+	n.StateReadAt = n.Host.Timer.Now
+	if n.State != nil && state.Revision <= n.State.Revision {
 		return
 	}
-	g.State = state
-	g.SetSettledBefore(g.GetFirstRetained())
-	g.deleteObsoleteRecords()
-	if term := g.Mesh.term; term != nil && !slices.Contains(term.Changed, g) {
-		term.Changed = append(term.Changed, g)
-		g.Host.ScheduleFlush(g.Host.Delays.Heartbeat)
+	n.State = state
+	n.SetSettledBefore(n.GetFirstRetained())
+	n.deleteObsoleteRecords()
+	if term := n.Mesh.term; term != nil && !slices.Contains(term.Changed, n) {
+		term.Changed = append(term.Changed, n)
+		n.Host.ScheduleFlush(n.Host.Delays.Heartbeat)
 	}
 }
 
 // handleChange follows a merge or a new config.
-func (g *Neighborhood) handleChange() {
-	g.deleteObsoleteRecords()
-	if term := g.Mesh.term; term != nil {
+func (n *Neighborhood) handleChange() {
+	n.deleteObsoleteRecords()
+	if term := n.Mesh.term; term != nil {
 		term.IsStale = true
-		g.Host.ScheduleFlush(g.Host.Delays.Heartbeat)
+		n.Host.ScheduleFlush(n.Host.Delays.Heartbeat)
 	}
 }
 
 // IsKnownInForce reports whether the slots of the outcome of interval are those of e. A node that
 // returns from a partition may read an outcome before the roster of its epoch.
-func (g *Neighborhood) IsKnownInForce(e *rostercache.Epoch, interval uint32) bool {
-	inForce := g.Config.FindEpochInForce(interval)
-	return g.HasCurrentConfig() && inForce != nil && inForce.Roster.Epoch == e.Roster.Epoch
+func (n *Neighborhood) IsKnownInForce(e *rostercache.Epoch, interval uint32) bool {
+	inForce := n.Config.FindEpochInForce(interval)
+	return n.HasCurrentConfig() && inForce != nil && inForce.Roster.Epoch == e.Roster.Epoch
 }
 
-// FindLeader is Mesh.FindLeader, unless g has a certified leader that the assignment lacks, as after a move.
-func (g *Neighborhood) FindLeader() *peer.Peer {
-	if p := g.FindLeaderAfter(g.Mesh.State.Fence); p.IsReachable() {
+// FindLeader is Mesh.FindLeader, unless n has a certified leader that the assignment lacks, as after a move.
+func (n *Neighborhood) FindLeader() *peer.Peer {
+	if p := n.FindLeaderAfter(n.Mesh.State.Fence); p.IsReachable() {
 		return p
 	}
-	return g.Mesh.FindLeader()
+	return n.Mesh.FindLeader()
 }

@@ -20,8 +20,8 @@ func (m *Mesh) findNextHop(destination *peer.Peer) *peer.Peer {
 	return destination
 }
 
-// FindUplinkPeer returns the next hop to the leader of g, or nil.
-func (g *Neighborhood) FindUplinkPeer() *peer.Peer { return g.Mesh.findNextHop(g.FindLeader()) }
+// FindUplinkPeer returns the next hop to the leader of n, or nil.
+func (n *Neighborhood) FindUplinkPeer() *peer.Peer { return n.Mesh.findNextHop(n.FindLeader()) }
 
 // FindDownlinkPeer returns the next hop to gateway, or nil if that is this node or no peer.
 func (m *Mesh) FindDownlinkPeer(gateway uint32) *peer.Peer {

@@ -21,14 +21,14 @@ type Term struct {
 	MeterClock *link.MeterClock
 }
 
-// HasOldState reports whether g.State was read before the term began, so that it may lack a predecessor's freeze.
-func (t *Term) HasOldState(g *Neighborhood) bool { return g.StateReadAt < t.StartedAt }
+// HasOldState reports whether n.State was read before the term began, so that it may lack a predecessor's freeze.
+func (t *Term) HasOldState(n *Neighborhood) bool { return n.StateReadAt < t.StartedAt }
 
 // StartTerm makes this node replicate the records of all neighborhoods.
 func (m *Mesh) StartTerm() *Term {
 	m.term = &Term{Fence: m.State.Fence, StartedAt: m.Timer.Now, IsStale: true}
-	for _, g := range m.Neighborhoods {
-		g.Lead(m.term.Fence, m.Replicas)
+	for _, n := range m.Neighborhoods {
+		n.Lead(m.term.Fence, m.Replicas)
 	}
 	return m.term
 }
@@ -36,9 +36,9 @@ func (m *Mesh) StartTerm() *Term {
 // EndTerm ends the replication of all neighborhoods but retained. status is the leader's last.
 func (m *Mesh) EndTerm(status *rpc.LeaderStatus, retained []*Neighborhood) {
 	m.LeaderStatus, m.LeaderStatusAt, m.term = status, m.Timer.Now, nil
-	for _, g := range m.Neighborhoods {
-		if !slices.Contains(retained, g) {
-			g.Resign()
+	for _, n := range m.Neighborhoods {
+		if !slices.Contains(retained, n) {
+			n.Resign()
 		}
 	}
 }

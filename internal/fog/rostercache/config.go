@@ -89,7 +89,6 @@ func (c *Config) Inherit(previous *Config, now time.Duration) {
 	for _, e := range c.Epochs {
 		if earlier := previous.FindEpoch(e.Roster.Epoch); e.IsVersionOf(earlier) {
 			e.derivedCount = min(earlier.derivedCount, copy(e.linkKeys, earlier.linkKeys))
-			e.Served = earlier.Served
 			if c.Route.MeshKey == previous.Route.MeshKey {
 				e.relayKeys = earlier.relayKeys
 			}

@@ -17,8 +17,6 @@ type Epoch struct {
 	Scheme scheme.Epoch
 	Sizes  scheme.Sizes
 	Grants []byte
-	// Served and Keepalives belong to package node.
-	Served, Keepalives any
 
 	// capabilities holds the wire.Capabilities of the first slots.
 	capabilities []uint32

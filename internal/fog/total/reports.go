@@ -122,10 +122,10 @@ func (t *Total) IterateStoredReports(yield func(diagnosis.Report) bool) {
 // IterateReports yields those of reports, which are of interval, whose meter is enrolled and has finished its key
 // setup.
 func IterateReports(
-	g *replica.Neighborhood, e *rostercache.Epoch, interval uint32, reports *store.Table,
+	n *replica.Neighborhood, e *rostercache.Epoch, interval uint32, reports *store.Table,
 ) iter.Seq[diagnosis.Report] {
 	return func(yield func(diagnosis.Report) bool) {
-		offsets := g.GetTable(e.GetTableKey(store.KindOffsets))
+		offsets := n.GetTable(e.GetTableKey(store.KindOffsets))
 		for slot := range reports.Slots().All() {
 			report := diagnosis.Report{Slot: slot, Interval: interval, Payload: reports.Get(slot),
 				Offsets: offsets.Get(slot)}

@@ -27,15 +27,15 @@ type mutation struct {
 
 var mutations = []mutation{
 	{
-		"ack_before_the_outcome", "fog/node/acks.go",
+		"ack_before_the_outcome", "fog/ack/receipts.go",
 		"reply.interval, reply.status)",
 		"reply.interval, map[bool]wire.Status{false: reply.status, true: wire.StatusIncluded}[reply.interval != 0])",
 		DurableAcks,
 	},
 	{
-		"ack_an_excluded_report", "fog/node/acks.go",
+		"ack_an_excluded_report", "fog/ack/outcomes.go",
 		"status.ForSlot(included, m.Slot)",
-		"status.ForSlot(slices.Repeat(slotset.Set{0xff}, len(included)), m.Slot)",
+		"status.ForSlot(slotset.NewFull(8*len(included)), m.Slot)",
 		DurableAcks,
 	},
 	{
@@ -111,9 +111,9 @@ var mutations = []mutation{
 		NoLostTotal,
 	},
 	{
-		"ignore_one_meter", "fog/node/ingest.go",
-		"case l.isTooEarly(report.Interval) ||",
-		"case m.Slot == 9 || l.isTooEarly(report.Interval) ||",
+		"ignore_one_meter", "fog/settlement/reports.go",
+		"case s.mesh.IsBeforeAcceptWindow(report.Interval) ||",
+		"case m.Slot == 9 || s.mesh.IsBeforeAcceptWindow(report.Interval) ||",
 		Inclusion,
 	},
 	{
@@ -123,7 +123,7 @@ var mutations = []mutation{
 		Freshness,
 	},
 	{
-		"never_ack_a_report", "fog/node/acks.go",
+		"never_ack_a_report", "fog/ack/outcomes.go",
 		"return wire.StatusIncluded, result.included, true",
 		"return wire.StatusPending, nil, true",
 		Liveness,

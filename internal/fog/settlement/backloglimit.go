@@ -1,18 +1,18 @@
-package node
+package settlement
 
 import (
 	"fogsum.example/fogsum/internal/fog/replica"
 	"fogsum.example/fogsum/internal/fog/total"
 )
 
-// advanceBacklog is advanceTotals for the totals that are backlog.
-func (l *leader) advanceBacklog(backlog []*total.Total) {
+// advanceBacklog advances the totals that are backlog, but only as many sealed ones as a backlogLimit admits.
+func (s *Settler) advanceBacklog(backlog []*total.Total) {
 	var limit backlogLimit
 	for _, t := range backlog {
-		if !t.IsSealed() || limit.admitTotal(t, l.openInterval) {
-			l.advanceTotal(t)
+		if !t.IsSealed() || limit.admitTotal(t, s.mesh.OpenInterval) {
+			s.advanceTotal(t)
 		} else if t.GetRecovery() != nil && t.GetRecovery().IsExhausted() {
-			l.applyResult(t, t.AdvanceAttempt()) // Its confirmations have their own backoff.
+			s.applyResult(t, t.AdvanceAttempt()) // Its confirmations have their own backoff.
 		}
 	}
 }
@@ -26,8 +26,8 @@ type backlogLimit struct {
 }
 
 type backlogClass struct {
-	group     *replica.Neighborhood
-	isStalled bool
+	neighborhood *replica.Neighborhood
+	isStalled    bool
 }
 
 // admitTotal reports whether to advance t. Beyond the limit, a stalled total asks its silent holders

@@ -32,9 +32,9 @@ func (n *Node) applyAssignment(encoded *rpc.Assignment) {
 	for _, update := range n.assignment.Apply(encoded) {
 		m := n.findMesh(update.Mesh.Number)
 		if m == nil {
-			m = &mesh{Mesh: update.Mesh, node: n, follower: leadership.NewFollower(update.Mesh)}
+			m = &mesh{Mesh: update.Mesh, follower: leadership.NewFollower(update.Mesh)}
 		}
-		m.applyState(update.State, update.Neighborhoods)
+		n.applyMeshState(m, update.State, update.Neighborhoods)
 		meshes = append(meshes, m)
 	}
 	slices.SortFunc(meshes, func(a, b *mesh) int { return cmp.Compare(a.Number, b.Number) })
@@ -73,13 +73,11 @@ func (n *Node) findMesh(number uint32) *mesh {
 // recordConfigCheck follows the center's response to an exchange that was sent at sentAt.
 func (n *Node) recordConfigCheck(sentAt time.Duration) {
 	for _, m := range n.meshes {
-		for _, g := range m.Neighborhoods {
-			g.RecordConfigCheck(sentAt)
+		for _, neighborhood := range m.Neighborhoods {
+			neighborhood.RecordConfigCheck(sentAt)
 		}
 		if l := m.leader; l != nil {
-			for _, s := range l.epochs {
-				l.term.IsStale = l.term.IsStale || s.collectionEnd < l.getCollectionEnd(s.group)
-			}
+			l.mesh.HandleConfigCheck()
 		}
 	}
 }

@@ -6,6 +6,7 @@ package node
 import (
 	"net/netip"
 
+	"fogsum.example/fogsum/internal/fog/address"
 	"fogsum.example/fogsum/internal/fog/gateway"
 	"fogsum.example/fogsum/internal/fog/metersync"
 	"fogsum.example/fogsum/internal/fog/peer"
@@ -40,11 +41,11 @@ func (n *Node) routeDatagram(source netip.AddrPort, datagram []byte) gateway.Dis
 
 // routeUplink passes u to the leader. Without one, a replica can still answer a sync request.
 func (n *Node) routeUplink(u gateway.Uplink) gateway.Disposition {
-	if n.recordKeepalive(u) {
+	if address.IsKeepalive(u.Message) {
+		n.findMesh(u.Neighborhood.Mesh.Number).handleKeepalive(u)
 		return gateway.Accepted
 	}
 	if l := n.findLeader(u.Neighborhood); l != nil {
-		metersync.RecordPause(u)
 		return l.handleUplink(u)
 	}
 	if gateway.RelayUplink(u) {
@@ -58,18 +59,25 @@ func (n *Node) routeUplink(u gateway.Uplink) gateway.Disposition {
 	return metersync.Serve(u, func(header wire.Header, body []byte) { n.gateway.Send(u.Meter, u.From, header, body) })
 }
 
-func (n *Node) handleRelayedUplink(g *replica.Neighborhood, sender *peer.Peer, relay *rpc.Relay) {
-	if l := n.findLeader(g); l == nil {
-		gateway.ForwardUplink(g, sender, relay)
-	} else if u, isValid := gateway.ParseUplink(g, sender, relay); isValid {
-		metersync.RecordPause(u)
+func (n *Node) handleRelayedUplink(neighborhood *replica.Neighborhood, sender *peer.Peer, relay *rpc.Relay) {
+	l := n.findLeader(neighborhood)
+	if l == nil {
+		gateway.ForwardUplink(neighborhood, sender, relay)
+		return
+	}
+	switch u, isValid := gateway.ParseUplink(neighborhood, sender, relay); {
+	case !isValid:
+	case address.IsKeepalive(u.Message):
+		l.applyInputs()
+		n.findMesh(neighborhood.Mesh.Number).handleKeepalive(u)
+	default:
 		l.handleUplink(u)
 	}
 }
 
-// findLeader returns nil unless this node leads the mesh of g, and has not been replaced.
-func (n *Node) findLeader(g *replica.Neighborhood) *leader {
-	if l := n.findMesh(g.Mesh.Number).leader; l != nil && !l.incumbent.IsReplaced() {
+// findLeader returns nil unless this node leads the mesh of neighborhood, and has not been replaced.
+func (n *Node) findLeader(neighborhood *replica.Neighborhood) *leader {
+	if l := n.findMesh(neighborhood.Mesh.Number).leader; l != nil && !l.incumbent.IsReplaced() {
 		return l
 	}
 	return nil

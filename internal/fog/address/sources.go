@@ -1,4 +1,4 @@
-package node
+package address
 
 // Behind a NAT a meter is reached at the source of its datagrams. A poll may be a replay, so its source replaces
 // none that is still in use, and is only tried after a timeout.
@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/fog/gateway"
-	"fogsum.example/fogsum/internal/fog/replica"
+	"fogsum.example/fogsum/internal/fog/served"
 )
 
 // contact is the source of a datagram, and the time of its arrival.
@@ -58,25 +58,37 @@ func (s sources) selectContact(timeoutCount int, now, bindingTime time.Duration)
 	return s.primary
 }
 
-// selectNATPath returns false if the leader has not heard m behind a NAT. If the meter does not answer the default
-// gateway, or its own gateway has failed, the path is that of its keepalive.
-func (l *leader) selectNATPath(m replica.Meter) (_ gateway.Path, found bool) {
-	known, found := getServed(m.Epoch).sources[m.Slot]
+// getSources returns the sources of the epoch of m, by slot.
+func (r *Router) getSources(m served.Meter) map[int]sources {
+	bySlot := r.sources.Get(m.Served)
+	if *bySlot == nil {
+		*bySlot = map[int]sources{}
+	}
+	return *bySlot
+}
+
+// selectNATPath returns false if the leader has not heard m behind a NAT. If m does not answer the default
+// gateway, or the gateway of its source has failed, the path is that of its keepalive.
+func (r *Router) selectNATPath(m served.Meter) (_ gateway.Path, found bool) {
+	if !r.mesh.HasNAT() {
+		return gateway.Path{}, false
+	}
+	known, found := r.getSources(m)[m.Slot]
 	if !found {
 		return gateway.Path{}, false
 	}
-	state, now, bindingTime := getState(m), l.mesh.Timer.Now, l.timing.BindingTime()
+	state, now, bindingTime := m.GetState(), r.mesh.Timer.Now, r.mesh.Timing.BindingTime()
+	keepalives := r.keepalives.getSources(m.Meter)
 	selected := known.selectContact(state.GetTimeoutCount(), now, bindingTime)
-	if selected.Gateway == l.gateway && l.findGateway(state.GetNextGatewayIndex()) != l.gateway {
-		keepalive := getKeepalives(m.Epoch)[m.Slot].selectContact(state.GetTimeoutCount(), now, bindingTime)
+	if selected.Gateway == r.defaultGateway && r.FindGateway(state.GetNextGatewayIndex()) != r.defaultGateway {
+		keepalive := keepalives.selectContact(state.GetTimeoutCount(), now, bindingTime)
 		if keepalive.isOpen(now, bindingTime) {
 			return keepalive.Path, true
 		}
 	}
-	if selected.Gateway != l.node.Node && !l.mesh.FindDownlinkPeer(selected.Gateway).IsReachable() {
-		for _, keepalive := range []contact{getKeepalives(m.Epoch)[m.Slot].primary,
-			getKeepalives(m.Epoch)[m.Slot].alternate} {
-			if keepalive.Gateway == l.node.Node && keepalive.isOpen(now, bindingTime) {
+	if selected.Gateway != r.mesh.Node && !r.mesh.FindDownlinkPeer(selected.Gateway).IsReachable() {
+		for _, keepalive := range []contact{keepalives.primary, keepalives.alternate} {
+			if keepalive.Gateway == r.mesh.Node && keepalive.isOpen(now, bindingTime) {
 				return keepalive.Path, true
 			}
 		}

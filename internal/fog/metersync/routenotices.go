@@ -1,0 +1,86 @@
+package metersync
+
+// A route notice makes a meter sync that would otherwise do so too late, or never.
+// Behind a NAT it can only be a reply.
+
+import (
+	"fmt"
+	"time"
+
+	"fogsum.example/fogsum/internal/fog/served"
+	"fogsum.example/fogsum/internal/protocol/wire"
+)
+
+// routeNotices limits the route notices of one epoch.
+type routeNotices struct {
+	// intervals holds, by slot, the open interval at the last call of NotifySilentMeter that queued one.
+	intervals map[int]uint32
+	// resetAnnouncedAt is the time at which AnnounceReset last queued them.
+	resetAnnouncedAt time.Duration
+}
+
+// NotifySilentMeter sends one notice per interval to a meter that may have been dark while all of its replicas were
+// replaced. It can then verify the signed route, but no request. See journal/bug-k3-dark-meter-stays-missing.md.
+func (q *Queue) NotifySilentMeter(m served.Meter) {
+	if !m.GetState().HasNeverAnswered() {
+		return
+	}
+	notices := q.routes.Get(m.Served)
+	if notices.intervals == nil {
+		notices.intervals = map[int]uint32{}
+	}
+	if notices.intervals[m.Slot] != q.mesh.OpenInterval {
+		notices.intervals[m.Slot] = q.mesh.OpenInterval
+		q.queueRouteNotice(m)
+	}
+}
+
+// AnnounceReset keeps the meters of s from encrypting their next reading under an epoch that has just been revoked.
+// Until the next close it repeats the notice to those that have not synced, each time after half of the time left.
+func (q *Queue) AnnounceReset(s *served.Epoch) {
+	resetAt := s.Neighborhood.Config.ResetAt
+	if resetAt == 0 || q.mesh.Timer.Now >= resetAt+q.mesh.Timing.Interval || !s.IsInForce(q.mesh.OpenInterval) {
+		return
+	}
+	notices := q.routes.Get(s)
+	closeAt := q.mesh.Collection.GetCloseTime(q.mesh.Timing.IntervalAt(q.mesh.Origin.Add(resetAt)))
+	getDueTime := func() time.Duration {
+		return notices.resetAnnouncedAt + max((closeAt-notices.resetAnnouncedAt)/2, q.mesh.Timing.RadioTimeout())
+	}
+	if resetAt > notices.resetAnnouncedAt || getDueTime() <= q.mesh.Timer.Now && q.mesh.Timer.Now < closeAt {
+		notices.resetAnnouncedAt = q.mesh.Timer.Now
+		for slot := range s.Latest.Roster.Members {
+			if !q.hasSyncedSince(s.GetMember(slot), resetAt) {
+				q.queueRouteNotice(s.GetMember(slot))
+			}
+		}
+	}
+	if dueAt := getDueTime(); q.mesh.Timer.Now < dueAt && dueAt < closeAt {
+		q.mesh.Timer.WakeBy(dueAt)
+	}
+}
+
+// hasSyncedSince reports whether m has had a sync reply after since, in this interval.
+func (q *Queue) hasSyncedSince(m served.Meter, since time.Duration) bool {
+	for alias := range m.Meter.IterateAliases {
+		if q.servedAt[alias.GetID()] > since {
+			return true
+		}
+	}
+	return false
+}
+
+func (q *Queue) queueRouteNotice(m served.Meter) {
+	state, notice := m.GetState(), m.Neighborhood.Config.SyncServer.MakeRouteNotice()
+	if notice == nil || q.mesh.HasNAT() || !state.IsReachable() {
+		return
+	}
+	if state.GetCollector().IsSilent() { // Its queues wait for an answer, which may need this notice.
+		q.router.Send(m.Served.GetMember(m.Slot), wire.TypeSyncReply, notice)
+		return
+	}
+	state.GetCollector().Setup.Add(fmt.Sprint("route", state.GetID()), func() {
+		q.router.Send(m.Served.GetMember(m.Slot), wire.TypeSyncReply, notice)
+		state.AddOneWay(wire.Overhead + len(notice))
+	})
+}

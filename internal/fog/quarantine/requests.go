@@ -1,0 +1,69 @@
+package quarantine
+
+import (
+	"slices"
+	"time"
+
+	"fogsum.example/fogsum/internal/fog/diagnosis"
+	"fogsum.example/fogsum/internal/fog/gateway"
+	"fogsum.example/fogsum/internal/fog/served"
+	"fogsum.example/fogsum/internal/fog/total"
+	"fogsum.example/fogsum/internal/protocol/wire"
+)
+
+// SendRequests serves the diagnoses that a current total may wait for if isUrgent, and otherwise the others.
+// Those take minutes on a slow link, and must not delay the reports that a total needs, or the acks.
+func (q *Set) SendRequests(isUrgent bool) {
+	var selected []*epochDiagnosis
+	for _, d := range q.diagnoses {
+		mayWait := func(t *total.Total) bool { return q.mesh.GetEpoch(t.Epoch) == d.epoch && t.MeetsFloor() }
+		if slices.ContainsFunc(q.mesh.Totals.GetCurrent(), mayWait) == isUrgent {
+			selected = append(selected, d)
+			q.sendDiagnosisRequests(d, d.SendConfirmation) // No other neighborhood's pass may delay it.
+		}
+	}
+	for _, d := range selected {
+		q.sendDiagnosisRequests(d, d.SendNext)
+	}
+}
+
+// sendDiagnosisRequests sends the requests of sendNext, which is a method of d, for which the windows have room.
+func (q *Set) sendDiagnosisRequests(
+	d *epochDiagnosis, sendNext func(func(int) bool, func(diagnosis.Request) time.Duration) bool,
+) {
+	canSend := func(slot int) bool {
+		state := d.epoch.GetMember(slot).GetState()
+		return state == nil || state.IsCutOff() || state.GetCollector().IsOpen()
+	}
+	send := func(request diagnosis.Request) (expiresAt time.Duration) {
+		m := d.epoch.GetMember(request.Slot)
+		state := m.GetState()
+		if state == nil {
+			return q.mesh.Timer.Now
+		} else if !state.IsCutOff() {
+			request.SetSequence(state.StartExchange(wire.Overhead+len(request.Body), request.ResponseSize))
+			q.router.Send(m, request.Type, request.Body)
+		}
+		return state.GetExpiry()
+	}
+	for isSent := !q.mesh.Collection.IsPaused(); isSent; {
+		isSent = sendNext(canSend, send)
+	}
+}
+
+// HandleResponse also reports whether u cannot be a replay.
+func (q *Set) HandleResponse(
+	u served.Uplink, response wire.DiagnosisResponse,
+) (_ gateway.Disposition, isFresh bool) {
+	isFresh = u.GetState().FinishExchange(response.Sequence)
+	if d := q.findDiagnosis(u.Neighborhood, u.Epoch); d != nil && d.HandleResponse(u.Slot, response) {
+		return gateway.Accepted, isFresh
+	}
+	return gateway.Late, isFresh
+}
+
+// HandleShareResponse reports whether a diagnosis has asked for response, which no recovery needs.
+func (q *Set) HandleShareResponse(m served.Meter, response wire.ShareResponse) bool {
+	d := q.findDiagnosis(m.Neighborhood, m.Epoch)
+	return d != nil && d.HandleShareResponse(m.Slot, response)
+}
