@@ -31,7 +31,7 @@ func TestDiagnosesThatStartTogetherShareNoNonce(t *testing.T) {
 	h.advanceTime(h.timing.Interval)
 
 	header := wire.Header{Type: wire.TypeOffsets, Neighborhood: neighborhood, Epoch: 2}
-	h.HandleDatagram(meterAddress, h.authenticate(header, make([]byte, h.sizes.Offsets)))
+	h.HandleDatagram(meterAddress, h.authenticate(header, h.offsets[header.Epoch]))
 	h.advanceTime(time.Second)
 	header.Type = wire.TypeReport
 	report := wire.Report{Interval: interval + 1, Payload: make([]byte, h.sizes.Report)}

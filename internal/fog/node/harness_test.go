@@ -57,6 +57,8 @@ type harness struct {
 	timing     deployment.Timing
 	sizes      scheme.Sizes
 	members    []roster.Member
+	// offsets holds the body of an upload of share offsets, by epoch.
+	offsets map[uint16][]byte
 	// linkKeys serve all replicas, which share one key.
 	linkKeys []keys.Symmetric
 	now      time.Duration
@@ -114,7 +116,7 @@ func newHarness(tb testing.TB, meterCount int, radio *rpc.Radio, options ...func
 	fogKey := schemetest.Must(keys.Generate(random))
 	h := &harness{
 		TB: tb, timing: deployment.DefaultTiming(), state: &rpc.GroupState{Revision: 1, SettledBefore: interval},
-		replicaCount: 3,
+		replicaCount: 3, offsets: map[uint16][]byte{},
 	}
 	for _, apply := range options {
 		apply(h)
@@ -168,6 +170,8 @@ func (h *harness) addEpoch(firstInterval uint32) {
 	_, signer := trust.SelfCertify(signingKey)
 	schemetest.Must(0, signed.Sign(h.deployment, signer))
 	h.sizes = schemetest.Must(schemes.NewEpoch(signed.SchemeParams(h.deployment))).Sizes()
+	context := signed.ComputeContext(h.deployment.ID)
+	h.offsets[number] = append(make([]byte, h.sizes.Offsets), context[:wire.ContextPrefixSize]...)
 	h.config.Epochs = append(h.config.Epochs, &rpc.EpochConfig{
 		Roster: schemetest.Must(signed.MarshalBinary()), Grants: make([]byte, len(h.members)*centerlink.GrantSize),
 	})
@@ -322,7 +326,7 @@ func (h *harness) authenticate(header wire.Header, body []byte) []byte {
 }
 
 func (h *harness) buildOffsets(slot int) []byte {
-	return h.buildDatagram(wire.TypeOffsets, slot, make([]byte, h.sizes.Offsets))
+	return h.buildDatagram(wire.TypeOffsets, slot, h.offsets[1])
 }
 
 func (h *harness) buildReport(slot int, reportInterval uint32) []byte {

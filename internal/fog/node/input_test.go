@@ -38,6 +38,8 @@ func TestBadDatagramsAreDroppedAndCounted(t *testing.T) {
 		{"short payload", build(wire.TypeReport, wire.Report{Interval: interval, Payload: []byte{1}}),
 			gateway.Malformed},
 		{"short offsets", build(wire.TypeOffsets, wire.Offsets{Payload: []byte{1}}), gateway.Malformed},
+		{"offsets without a context", h.buildDatagram(wire.TypeOffsets, 0, make([]byte, h.sizes.Offsets)),
+			gateway.Malformed},
 		{"reflected ack", build(wire.TypeAck, wire.Ack{Status: wire.StatusIncluded}), gateway.Malformed},
 		{"reflected request", build(wire.TypeReportRequest, wire.ReportRequest{Interval: interval}), gateway.Malformed},
 		{"oversized", h.buildDatagram(wire.TypeReport, 1, make([]byte, wire.MaxBodySize+1)), gateway.Oversized},

@@ -56,7 +56,7 @@ func (r *randomInputs) sendDatagram() {
 			Relayed: r.authenticate(r.drawHeader(wire.TypeReport), report.Append(nil)),
 		}).Append(nil)
 	case wire.TypeOffsets:
-		body = make([]byte, r.sizes.Offsets)
+		body = r.offsets[header.Epoch]
 	case wire.TypePoll:
 		body = wire.Poll{Interval: report.Interval}.Append(nil)
 	case wire.TypeShareResponse:
@@ -135,7 +135,7 @@ func (h *harness) requireNextFreeze() {
 	header := wire.Header{Type: wire.TypeOffsets, Neighborhood: neighborhood, Epoch: uint16(h.config.Version)}
 	for range h.timing.Deadline / h.timing.KeepalivePeriod() { // as meters behind a NAT, or at a new address, would
 		for header.Slot = range uint16(meterCount) {
-			h.HandleDatagram(meterAddress, h.authenticate(header, make([]byte, h.sizes.Offsets)))
+			h.HandleDatagram(meterAddress, h.authenticate(header, h.offsets[header.Epoch]))
 			h.HandleDatagram(meterAddress, h.buildAnnouncement(header, h.getWallTime()))
 		}
 		h.advanceTime(h.timing.KeepalivePeriod())

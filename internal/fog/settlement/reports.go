@@ -90,9 +90,6 @@ func reserveMemory(e *served.Epoch, t *total.Total, interval uint32) bool {
 func (s *Settler) AcceptOffsets(u served.Uplink) gateway.Disposition {
 	offsets, err := wire.ParseOffsets(u.Body)
 	context := u.Epoch.Roster.ComputeContext(s.mesh.Deployment.ID)
-	if len(u.Body) == u.Epoch.Sizes.Offsets && len(u.Body) > 0 { // Old firmware sends no ContextPrefix.
-		offsets, err = wire.Offsets{Payload: u.Body, ContextPrefix: [wire.ContextPrefixSize]byte(context[:])}, nil
-	}
 	if err != nil || len(offsets.Payload) != u.Epoch.Sizes.Offsets ||
 		offsets.ContextPrefix != [wire.ContextPrefixSize]byte(context[:]) {
 		return gateway.Malformed
