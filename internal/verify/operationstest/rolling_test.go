@@ -15,6 +15,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/google/go-cmp/cmp"
+
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 )
 
@@ -35,6 +38,24 @@ func buildPreviousRelease(t *testing.T) string {
 	}
 	syscall.Sync()
 	return filepath.Join(directory, "deploy")
+}
+
+// readLedgerRecords returns the replicated records of a stopped center node.
+func (t *trial) readLedgerRecords(node string) map[string]string {
+	const firstLedgerPrefix = 0x10
+	database := schemetest.Must(pebble.Open(filepath.Join(t.directory, "deployment", node, "data"),
+		&pebble.Options{ReadOnly: true}))
+	defer database.Close()
+	iterator := schemetest.Must(database.NewIter(&pebble.IterOptions{LowerBound: []byte{firstLedgerPrefix}}))
+	defer iterator.Close()
+	records := map[string]string{}
+	for iterator.First(); iterator.Valid(); iterator.Next() {
+		records[fmt.Sprintf("%x", iterator.Key())] = fmt.Sprintf("%x", iterator.Value())
+	}
+	if len(records) == 0 {
+		t.Errorf("%s has no records", node)
+	}
+	return records
 }
 
 // TestRollingUpgrade upgrades every node and meter, rolls back every node and some meters, upgrades again and
@@ -58,6 +79,12 @@ func TestRollingUpgrade(test *testing.T) {
 		previousDirectory, shuffleWithNodes(listMeters("elm", 10), listMeters("oak", 4)),
 		shuffleWithNodes(listMeters("oak", 4)), shuffleWithNodes(listMeters("oak", 10, 1, 2, 3)),
 		t.readFile("testdata/rolling.sh"))))
+
+	for _, node := range nodes[1:3] {
+		if diff := cmp.Diff(t.readLedgerRecords(nodes[0]), t.readLedgerRecords(node)); diff != "" {
+			t.Errorf("the records of %s (-) and %s (+) differ:\n%.5000s", nodes[0], node, diff)
+		}
+	}
 
 	const interval, deadline = 15 * time.Second, 14 * time.Second
 	readInterval := func(name string) uint32 {

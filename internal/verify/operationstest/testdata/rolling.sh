@@ -84,6 +84,8 @@ until fogsum explain ash "$pending_start" 2>&1 | grep -q 'Status: *withheld'; do
 fogsum-trial stop ash-3
 PATH=${PATH#*:}
 token_count=0
+"$previous/fogsum" export outcomes >>run/export.log 2>&1 &
+export_pid=$!
 generate_load "$previous" &
 previous_load=$!
 generate_load "$current" &
@@ -95,6 +97,10 @@ grep -E '^center +\S+ +4 +3 ' status.txt
 expect_failure 'supports only version 4' fogsum upgrade finalize
 restart_with "$current" "${upgrade_order[@]}"
 fogsum upgrade status | grep 'run fogsum upgrade finalize'
+kill "$export_pid"
+wait "$export_pid"
+fogsum export outcomes >>run/export.log 2>&1 &
+export_pid=$!
 restart_with "$previous" "${rollback_order[@]}"
 
 echo '# The finalization waits for the last node, and for one that is down.'
@@ -150,4 +156,18 @@ fogsum verify final.jsonl --deployment deployment/deployment.yaml
 touch load-stop
 wait "$previous_load"
 wait "$current_load"
+
+echo '# The export, which changed its release too, has each outcome once.'
+list_signatures() { sed -nE 's/.*"signature":"([0-9a-f]+)".*/\1/p' "$@" | sort; }
+until [[ -z $(comm -23 <(list_signatures final.jsonl) <(list_signatures outcomes/*.jsonl)) ]]; do sleep 0.5; done
+kill "$export_pid"
+wait "$export_pid"
+[[ -z $(list_signatures outcomes/*.jsonl | uniq -d) ]]
+
+echo '# The center nodes stop at one log index, so that the test can compare their records.'
+fogsum-trial stop fog-{0..2}
+list_indexes() {
+  for number in {0..2}; do fogsum status --json --config "deployment/operator-0/center-$number.yaml" | grep applied_index; done
+}
+until sleep 1 && (($(list_indexes | tr -d ' ' | sort -u | wc -l) == 1)); do :; done
 fogsum-trial stop
