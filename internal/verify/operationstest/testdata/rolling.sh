@@ -37,6 +37,14 @@ restart_with() {
   done
 }
 
+# rotate_epoch NEIGHBORHOOD schedules a new epoch with the current release, and sets rotation_start.
+rotate_epoch() {
+  rotation_start=$(format_start 4)
+  fogsum roster rotate "$1" --from "$rotation_start" --output "$1.proposal"
+  fogsum authority sign authority "$1.proposal" --output "$1.signed" --yes
+  fogsum roster apply "$1.signed"
+}
+
 # generate_load DIRECTORY reads and writes with the commands of one release, until the file load-stop exists.
 generate_load() {
   local name=load-${1##*/} round=0
@@ -103,6 +111,9 @@ fogsum export outcomes >>run/export.log 2>&1 &
 export_pid=$!
 restart_with "$previous" "${rollback_order[@]}"
 
+echo '# The upgraded operator and authority work with the previous servers. The key setup spans the next restarts.'
+rotate_epoch elm
+
 echo '# The finalization waits for the last node, and for one that is down.'
 for name in "${final_order[@]}"; do
   case $name in center-* | fog-*)
@@ -123,10 +134,7 @@ fogsum upgrade finalize
 fogsum upgrade status | grep 'Cluster version: 5'
 
 echo '# A new epoch starts with meters of both releases, which state their capabilities in its sync.'
-rotation_start=$(format_start 4)
-fogsum roster rotate oak --from "$rotation_start" --output rotation.proposal
-fogsum authority sign authority rotation.proposal --output rotation.signed --yes
-fogsum roster apply rotation.signed
+rotate_epoch oak
 
 echo '# A late rollback affects only its own node.'
 fogsum-trial stop center-1
