@@ -97,9 +97,9 @@ finish_steps() {
 # run_test_stages FLAG... may return before the background stages have ended. Call finish_steps after it.
 run_test_stages() {
   start_step test_scenarios "$@"
+  start_step test_scenarios_for_races "$@"
   run_step test_units "$@"
   run_step test_operations "$@"
-  start_step test_scenarios_for_races "$@"
   start_step test_races "$@"
   run_step test_simulations "$@"
 }

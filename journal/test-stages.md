@@ -21,7 +21,7 @@ The scenarios now run [at production timing](production-timing-tests.md), which 
 
 | Lane | Stages |
 | --- | --- |
-| Background | The scenarios. After `operationstest`, also the race detector: on the packages, and in every process of four scenarios. |
+| Background | The scenarios, and four of them with the race detector in every process. After `operationstest`, also the race detector on the packages. |
 | Foreground | Unit tests, `operationstest`, the simulations, and then the linters and other checks. |
 
 - `operationstest` still has intervals of seconds, so nothing CPU-bound runs beside it.
