@@ -55,6 +55,8 @@ My first version stored the capabilities at the first request of a sync. That ga
 simulation: 10 of the tests on fixed seeds failed or stopped showing their known bug, and key setup behind a NAT took 18 min 27 s, against a limit of 17 min 52 s. The capabilities now wait for the key upload, if one is
 due, and share its log entry. None of the 10 failed after that, though fixes that had arrived meanwhile also affected some.
 
+I checked who reads the epoch of a sync request in the fog, but not in the fleet simulator, which used it to find the meter for a reply. `fogsum sim` stalled in key setup until that was fixed.
+
 The limits: the center stores capabilities only at version 5, a follower learns them with its next config, and firmware that is rolled back shows only at its next sync. Anyone on the path can replay an
 old statement. So a capability may choose an encoding, but never a privacy rule, and a feature that a roster fixes must leave an incapable meter merely missing.
 
@@ -63,8 +65,8 @@ old statement. So a capability may choose an encoding, but never a privacy rule,
 | Check | Result |
 | --- | --- |
 | Six logs that `20d2da5b`'s own source generated, with every kind of command but a staged part, and a restore | The records equal the release's byte for byte at each of 36 stored points |
-| `TestRollingUpgrade`: 3 center nodes, 3 fog nodes, 40 meters, 15 s intervals; 18 restarts of nodes and 25 of meters before the finalization, and operators of both releases writing throughout | 3 orders, run together at a load average of 60 to 75 on a shared host: 60 totals exact, the slowest 5.06 s after the close with a cutoff of 5 s and a deadline of 14 s. No running meter was missing, and a total that was provisional throughout was published with all 10 meters. |
-| The seeds below 15,000 that draw an upgrade | 1,321 runs, 21,887 changes of release, 1,259 finalizations, 39,344 refused ones, and no violation |
+| `TestRollingUpgrade`: 3 center nodes, 3 fog nodes, 40 meters, 15 s intervals; 18 restarts of nodes and 25 of meters before the finalization, and operators of both releases writing throughout | 7 runs in 5 orders, at a load average of 38 to 75 on a shared host: 140 totals exact, the slowest 5.07 s after the close with a cutoff of 5 s and a deadline of 14 s. No running meter was missing, and a total that was provisional throughout was published with all 10 meters. The last 4 runs also compared the center nodes' records, which were equal. |
+| The seeds below 30,000 that draw an upgrade, in two batches on different commits | 2,521 runs, 41,955 changes of release, 2,407 finalizations, 75,878 refused ones, and no violation |
 | Mutations | An exchange proposed in version 5 fails at seed 19. A finalization that ignores a silent center node fails first at seed 3,024, because it needs that node to be both down and outdated while all others are ready. |
 
 The first four runs of the real test passed too easily: with every meter live, a total took about 1 s of each 15, so hardly a restart met one. One meter is now dark, which keeps a total open until the cutoff.
