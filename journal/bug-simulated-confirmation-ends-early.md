@@ -24,3 +24,6 @@ Stalls for a tenth of the time left 313 of 1,000 relays without one, and [their 
 
 **Tests.** `TestSimulatedMetersEncryptTheirFirstTwoIntervalsWithoutAnAck` in `scenarios` fails without the fix.
 `TestMeterEncryptsItsFirstTwoIntervalsWithoutAnAck` in `meter` shows that a real meter encrypts exactly two, after a key setup 0 to 11 intervals ahead.
+
+**Later: no hook.** The stand-in was a wall clock that jumped for each sync reply, and `MinRequestHorizon`, a hook that changed what a manifest confirms. The simulator thus ran another protocol than real meters.
+It now gives each meter one echo request in the first interval, with the generation of its last manifest. Shifting the wall clock for the whole key setup would not do: the meter takes the later jump of its timer for a step back.

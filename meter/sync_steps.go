@@ -55,7 +55,7 @@ func (m *Meter) handleManifest(now Time, n *neighborhood, section []byte, out *O
 	if s.manifest, err = rostersync.ParseManifest(section); err != nil {
 		return err
 	}
-	s.manifestHorizon = min(max(s.requestHorizon, m.hook.MinRequestHorizon), m.getContactHorizon(now))
+	s.manifestHorizon = min(s.requestHorizon, m.getContactHorizon(now))
 	s.isLeaving = s.manifest.ForwardCount > 0
 	m.observeResetStep(now, n, s.manifest.Generation)
 	entries := s.manifest.Epochs

@@ -15,9 +15,6 @@ type Hook struct {
 	// SyncSlot is the slot field of roster downloads, by which a process that runs
 	// many meters on one socket demultiplexes the replies.
 	SyncSlot uint16
-	// MinRequestHorizon is the least contact horizon of a manifest request. It stands for the
-	// contacts in the hours that a simulation skips after key setup.
-	MinRequestHorizon uint32
 	// AcquireKeySetup orders the key agreements of meters that share a processor.
 	// A meter that has downloaded its peers' keys calls it. After false, the meter
 	// suspends that sync, and calls again at each Tick. It must not call the meter.

@@ -105,6 +105,15 @@ func IsManifestRequest(body []byte) bool {
 	return len(body) >= RequestSize && Section(body[keys.Size]) == SectionManifest
 }
 
+// ParseGeneration returns the generation of the manifest in a reply body, if that has the first chunk of one.
+func ParseGeneration(body []byte) (generation uint8, isManifest bool) {
+	address, _, chunk, err := parseReply(body)
+	if err != nil || address.section != SectionManifest || address.offset != 0 || len(chunk) == 0 {
+		return 0, false
+	}
+	return chunk[0], true
+}
+
 // MakeEmptyReply returns the reply body of a server that lacks the section of a valid request.
 func MakeEmptyReply(requestBody []byte) []byte {
 	return makeReply(parseChunkAddress(requestBody[keys.Size:]), nil)

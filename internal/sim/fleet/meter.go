@@ -40,6 +40,8 @@ type simulatedMeter struct {
 	silentUntil time.Duration
 	faults      []*activeFault
 	readings    []openReading
+	// skippedContact is the datagram that stands for the contacts between key setup and the first close, or nil.
+	skippedContact []byte
 	// countedMessages is nil on a link without a limit.
 	countedMessages []messageKey
 }
@@ -48,7 +50,7 @@ type meterInput func(*meter.Meter, meter.Time, *meter.Output) error
 
 func (m *simulatedMeter) bootMeter() {
 	hook := m.neighborhood.hook
-	hook.SyncSlot, hook.MinRequestHorizon = m.syncID, m.shard.fleet.FirstInterval+1
+	hook.SyncSlot = m.syncID
 	config := meter.Config{
 		Deployment: m.shard.fleet.Deployment, Route: m.route, Storage: &m.storage,
 		Cache: m.neighborhood.cache, Hook: hook, MaxReadingWh: m.shard.fleet.Scenario.GetMaxReadingWh(),

@@ -59,7 +59,8 @@ func (s *shard) routeInbound(source netip.AddrPort, datagram []byte) {
 	}
 	m.transmitDatagram(datagram, radio.NewDownlinkPath(int(m.linkNumber), source), func() bool {
 		return m.scheduleInput(func(_ *meter.Meter, now meter.Time, output *meter.Output) error {
-			return m.receiveFromFog(now, datagram, output)
+			m.prepareSkippedContact(now, datagram)
+			return m.machine.Receive(now, datagram, output)
 		})
 	})
 }
