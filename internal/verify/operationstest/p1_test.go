@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -24,6 +25,17 @@ export FOGSUM_CONFIG=deployment/operator-0/config.yaml FOGSUM_TOKEN=$(<api.token
 for attempt in {1..120}; do
   fogsum totals --from "$(date -u -d '-5 minutes' +%FT%TZ)" --included --output totals.jsonl
   (($(grep -c '"published"' totals.jsonl) < 3)) || exit 0
+  sleep 1
+done
+exit 1
+`
+
+// printMeterClockFinding waits until status has that finding, and m-3 has logged a held reading.
+const printMeterClockFinding = `
+export FOGSUM_CONFIG=deployment/operator-0/config.yaml
+for attempt in {1..120}; do
+  fogsum status >status.txt || true
+  if grep -q '"held"' run/m-3.log && grep -A3 meter_clock status.txt; then exit 0; fi
   sleep 1
 done
 exit 1
@@ -49,10 +61,12 @@ func computeNetRegister(home int, instant time.Time) int64 {
 }
 
 // sendTelegrams writes one telegram a second, and corrupts one in each interval.
-func sendTelegrams(ctx context.Context, port *os.File, home int) {
+func sendTelegrams(ctx context.Context, port *os.File, home int, clockErrorS *atomic.Int64) {
 	for instant := time.Now().Truncate(time.Second); ctx.Err() == nil; instant = instant.Add(time.Second) {
 		time.Sleep(time.Until(instant))
-		text := dsmrtest.Encode(42+home%2*8, makeTelegram(home, instant))
+		telegram := makeTelegram(home, instant)
+		telegram.Time = instant.Add(time.Duration(clockErrorS.Load()) * time.Second)
+		text := dsmrtest.Encode(42+home%2*8, telegram)
 		if instant.Unix()%8 == 4 {
 			text = strings.Replace(text, "1.8.1(0", "1.8.1(9", 1)
 		}
@@ -71,8 +85,9 @@ func TestP1TelegramsGiveExactTotals(test *testing.T) {
 	var senders sync.WaitGroup
 	defer senders.Wait()
 	defer cancel()
+	var clockErrorsS [7]atomic.Int64
 	for home, port := range ports {
-		senders.Go(func() { sendTelegrams(ctx, port, home) })
+		senders.Go(func() { sendTelegrams(ctx, port, home, &clockErrorsS[home]) })
 	}
 	t.runScript(exportP1Totals)
 	totals := slices.DeleteFunc(t.readExport("totals.jsonl"), func(total client.Total) bool {
@@ -90,4 +105,12 @@ func TestP1TelegramsGiveExactTotals(test *testing.T) {
 		}
 	}
 	t.Logf("checked %d totals", len(totals))
+
+	clockErrorsS[3].Store(3600)
+	if finding := t.runScript(printMeterClockFinding); !strings.Contains(finding, "m-3") ||
+		!strings.Contains(finding, "clock: 1.") {
+		t.Errorf("status is %q, expected it to name only m-3 for its clock", finding)
+	} else {
+		t.Log(finding)
+	}
 }
