@@ -23,6 +23,8 @@ Each reading has a stamp on a timeline. The center's time, fetched about once a 
 | Both, from the same 10 offsets | 20,583; 7,267 | 694 / 3,610 | 61 / 697 | 353 / 626 |
 | Both, by one time server | 21,543; 6,896 | 1,181 / 4,907 | 579 / 5,364 | 975 / 5,245 |
 
+In the whole simulation with only clock steps, dark meters and reboots (`TestClockStepsOfMetersAndServersLoseNoTotal`), 12 of 1,500 seeds lost a total before, and none violates anything now.
+
 The last row accepts 9% more wrong readings than before. Our guess is that a reading which the old meter dropped is now kept, and the center later takes the same error. No meter can tell that from a right clock.
 
 ## Options
@@ -58,6 +60,7 @@ We checked both with the release's code, and the return to this one.
 - **An anchor covers 1,344 tolerances, not 672 intervals.** Both are 7 days by default. With short intervals the second ended within the three hours that `fogsum sim` skips after key setup.
 - **The check of a contradicted reading backs off** by an eighth of its age. One wrong reading costs 35 more exchanges in its week, where one per interval would be 672.
 - **The shared bound is 736, not 672.** The history erases whole pages, so a meter that is dark for 8 days has up to 704 pending. At 672 it would have erased each new reading at once.
+- **After a contradiction the meter asks another replica.** A follower passes the request to its leader, so this helps only while the replicas have none in common. Local replies would bypass the congestion window.
 - **The clock notice is a sync request of its own.** Released fog nodes refuse an answer with an unknown flag, and ignore an unknown section.
 
 ## Cost
