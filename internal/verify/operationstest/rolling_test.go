@@ -28,13 +28,16 @@ var upgradeSeed = flag.Uint64("upgrade-seed", 1, "seed of the order of the resta
 
 // buildPreviousRelease returns a directory with the fogsum and the fogsum-trial of previousRelease.
 func buildPreviousRelease(t *testing.T) string {
+	if exec.Command("git", "-C", repositoryRoot, "cat-file", "-e", previousRelease+"^{commit}").Run() != nil {
+		t.Skipf("this copy of the source lacks commit %s: use a clone with its history", previousRelease)
+	}
 	directory := filepath.Join(buildDirectory, previousRelease)
 	schemetest.Must(0, os.MkdirAll(directory, 0o700))
 	command := exec.Command("bash", "-euo", "pipefail", "-c",
 		`git -C "$1" archive "$2" | tar -x -C "$3"; go build -C "$3" -trimpath -o deploy/ ./cmd/fogsum`,
 		"bash", repositoryRoot, previousRelease, directory)
 	if output, err := command.CombinedOutput(); err != nil {
-		t.Fatalf("build %s, which needs the repository's history: %v\n%s", previousRelease, err, output)
+		t.Fatalf("build %s: %v\n%s", previousRelease, err, output)
 	}
 	syscall.Sync()
 	return filepath.Join(directory, "deploy")
