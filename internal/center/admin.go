@@ -108,6 +108,9 @@ func (s *adminServer) applyChange(ctx context.Context, change *rpc.ApplyRequest)
 	if err := s.awaitArchive(ctx); err != nil {
 		return err
 	}
+	if proto.Equal(change, &rpc.ApplyRequest{ExpectedChangeCount: change.ExpectedChangeCount}) {
+		return nil // The caller has found its change already applied, and needs only that wait.
+	}
 	logger := s.logger.With("fog_node_count", len(change.FogNodes), "neighborhood_count", len(change.Neighborhoods),
 		"mesh_count", len(change.Meshes), "removed_fog_nodes", change.RemovedFogNodes,
 		"token_count", len(change.Tokens), "revoked_token_names", change.RevokedTokenNames)

@@ -91,6 +91,9 @@ func TestChangesWaitForTheArchiveAndTotalsDoNot(t *testing.T) {
 	if status.Code(err) != codes.Unavailable || !strings.Contains(err.Error(), "--without-archive") {
 		t.Errorf("a change returned %v, expected Unavailable with the way around", err)
 	}
+	if _, err := rpcgrpc.ApplyParts(t.Context(), c.admins[0]); status.Code(err) != codes.Unavailable {
+		t.Errorf("the confirmation of earlier changes returned %v, expected Unavailable", err)
+	}
 	schemetest.Must(rpcgrpc.ApplyParts(rpcgrpc.SkipArchive(t.Context()), c.admins[0], newTokenChange("urgent")))
 	tokens := schemetest.Must(c.admins[0].ListTokens(t.Context(), &rpc.ListTokensRequest{})).Tokens
 	if hasToken(tokens, "refused") || !hasToken(tokens, "urgent") {

@@ -28,6 +28,7 @@ var (
 	nodeCount       = flag.Int("nodes", 3, "number of center nodes, at least 3")
 	processorCount  = flag.Int("processors", 8, "GOMAXPROCS of each center node")
 	injectsFaults   = flag.Bool("faults", true, "also kill the leader, and restart nodes with kept and empty disks")
+	usesArchive     = flag.Bool("archive", false, "run an archive during the bursts, and then restore the center from it")
 	childConfigPath = flag.String("run-node", "", "internal: run the center node with this configuration")
 )
 
@@ -64,8 +65,18 @@ func runBenchmark(ctx context.Context, directory string) {
 	}
 	printDuration("add the other nodes", func() { c.addOtherNodes(ctx) })
 	printDuration("register fog nodes and lead meshes", func() { f.leadMeshes(ctx) })
+	var stopArchive func()
+	if *usesArchive {
+		printDuration("archive the first snapshot", func() { stopArchive = f.startArchive(ctx) })
+	}
 	for range *burstCount {
-		fmt.Println("burst:", f.runBurst(ctx, c.nodes[0], nil))
+		if fmt.Println("burst:", f.runBurst(ctx, c.nodes[0], nil)); *usesArchive {
+			fmt.Println("the archive has it after:", c.waitForArchive(ctx))
+		}
+	}
+	if *usesArchive {
+		stopArchive()
+		f.measureRestore(ctx)
 	}
 	if *exportDuration > 0 {
 		f.measureExportMemory(ctx, c.nodes[0])

@@ -152,6 +152,8 @@ func (c *Client) DrainFogNode(
 		if err := c.Apply(ctx, &rpc.ApplyRequest{RemovedFogNodes: []uint32{node}}); err != nil {
 			return err
 		}
+	} else if err := c.ConfirmArchived(ctx); err != nil {
+		return err
 	}
 	return directory.RetireIdentity(newFogIdentity(node))
 }

@@ -25,6 +25,10 @@ func (c *Client) SetStandby(ctx context.Context, addresses []string) (rpcAddress
 	return rpcAddresses, c.changeRecovery(ctx, &rpc.ApplyRequest{Standby: &rpc.AddressList{Addresses: rpcAddresses}})
 }
 
+// ConfirmArchived returns once the archive, if there is one, has every change. A command calls it when it finds its
+// change already applied, because the attempt that applied it may have failed while it waited for the archive.
+func (c *Client) ConfirmArchived(ctx context.Context) error { return c.Apply(ctx, &rpc.ApplyRequest{}) }
+
 // ForgetArchive ends the wait of changes for an archive, until one reports again.
 func (c *Client) ForgetArchive(ctx context.Context) error {
 	return c.changeRecovery(rpcgrpc.SkipArchive(ctx), &rpc.ApplyRequest{HasArchive: new(false)})

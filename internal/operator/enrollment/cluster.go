@@ -49,8 +49,10 @@ func Apply(ctx context.Context, client *admin.Client, signed *enrollmentpb.Signe
 		return 0, err
 	}
 	request, err := BuildRequest(topology, signed)
-	if err != nil || len(request.Rosters) == 0 {
+	if err != nil {
 		return 0, err
+	} else if len(request.Rosters) == 0 {
+		return 0, client.ConfirmArchived(ctx)
 	}
 	if err := cmp.Or(checkReopenings(ctx, client, topology, request.Rosters),
 		client.CheckCenterKeys(ctx, request.Rosters)); err != nil {
