@@ -55,7 +55,8 @@ try them whenever no center node responds, so a restore there needs no edit of t
 		if *clears == (len(call.arguments) > 0) {
 			return errors.New("pass either addresses or --clear")
 		}
-		addresses, err := call.client.SetStandby(call.Context(), call.arguments)
+		addresses, err := call.client.SetStandby(call.Context(),
+			strings.FieldsFunc(strings.Join(call.arguments, ","), func(r rune) bool { return r == ',' }))
 		if *clears {
 			return call.confirmf(err, "The center has no standby addresses.")
 		}

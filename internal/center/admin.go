@@ -225,8 +225,8 @@ func (s *adminServer) GetStatus(ctx context.Context, request *rpc.GetStatusReque
 	response.UptimeMs = new(time.Since(s.startTime).Milliseconds())
 	response.Version, response.LatestClusterVersion = telemetry.GetVersion(), uint32(clusterversion.Latest)
 	var archiveLag time.Duration
-	response.ArchivedIndex, archiveLag, response.SupersedingHistory = s.archive.getStatus()
-	response.ArchiveLagMs = archiveLag.Milliseconds()
+	response.ArchivedIndex, archiveLag = s.archive.getStatus()
+	response.ArchiveLagMs, response.SupersedingHistory = archiveLag.Milliseconds(), s.findSupersedingHistory()
 	if raftStatus.HasLeader {
 		response.Leader = &raftStatus.Leader
 	}

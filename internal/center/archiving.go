@@ -5,8 +5,6 @@ package center
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"sync"
 	"time"
 
@@ -40,8 +38,6 @@ type archiveTracker struct {
 	// applied index at sampleTime, is the next one that moves completeTime.
 	completeTime, sampleTime time.Time
 	sampleIndex              uint64
-	// supersedingHistory is that of a later restore, or 0.
-	supersedingHistory uint64
 }
 
 func newArchiveTracker() *archiveTracker {
@@ -77,27 +73,10 @@ func (t *archiveTracker) awaitReport(ctx context.Context, index uint64) bool {
 	}
 }
 
-// markSuperseded reports whether the node was not superseded before.
-func (t *archiveTracker) markSuperseded(history uint64) (isNew bool) {
+func (t *archiveTracker) getStatus() (index uint64, lag time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	isNew, t.supersedingHistory = t.supersedingHistory == 0, history
-	return isNew
-}
-
-func (t *archiveTracker) getStatus() (index uint64, lag time.Duration, supersedingHistory uint64) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.index, time.Since(t.completeTime), t.supersedingHistory
-}
-
-var errSuperseded = errors.New("a later restore has superseded this center")
-
-func (n *node) checkNotSuperseded() error {
-	if _, _, history := n.archive.getStatus(); history != 0 {
-		return fmt.Errorf("%w (history %d)", errSuperseded, history)
-	}
-	return nil
+	return t.index, time.Since(t.completeTime)
 }
 
 // awaitArchive returns once a live archive has every entry that this node has applied, if the ledger requires that.
@@ -183,9 +162,8 @@ func (s *archiveServer) ReportProgress(
 	switch state := s.getState(); {
 	case raftStatus.Applied == 0:
 	case progress.Cluster != raftStatus.Cluster:
-		if progress.History > state.Metadata.History && s.archive.markSuperseded(progress.History) {
-			s.logger.Error("the archive has followed a later restore, so this node serves nothing; stop it, and erase "+
-				"its data directory", "history", state.Metadata.History, "archive_history", progress.History)
+		if progress.History > state.Metadata.History {
+			return &rpc.ReportProgressResponse{}, s.markSuperseded(progress.History)
 		}
 	case progress.Index > 0:
 		s.archive.recordReport(progress.Index, raftStatus.Applied)

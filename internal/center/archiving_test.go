@@ -17,7 +17,9 @@ import (
 
 	"fogsum.example/fogsum/internal/center/api"
 	"fogsum.example/fogsum/internal/center/archive"
+	"fogsum.example/fogsum/internal/center/centertest"
 	"fogsum.example/fogsum/internal/center/restore"
+	"fogsum.example/fogsum/internal/center/site"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/platform/config"
 	"fogsum.example/fogsum/internal/platform/host"
@@ -146,7 +148,7 @@ func TestSecondRestoreAcceptsAFogNodeOfTheFirstUnderAFastClock(t *testing.T) {
 }
 
 func TestArchiveStopsASupersededCenter(t *testing.T) {
-	c, directory, _ := newArchivedCluster(t)
+	c, directory, stopArchive := newArchivedCluster(t)
 	oldDirectories, _ := c.restoreElsewhere(t)
 	c.startNodes(0, 1, 2)
 	c.waitForArchive()
@@ -162,6 +164,10 @@ func TestArchiveStopsASupersededCenter(t *testing.T) {
 			return s.Leader != nil && s.SupersedingHistory != 0 && !s.Ready
 		})
 	}
+	stopArchive()
+	c.stopNodes()
+	c.startNodes(0, 1, 2)
+	c.waitForStatus(0, func(s *rpc.GetStatusResponse) bool { return s.Leader != nil && s.SupersedingHistory != 0 })
 	if _, err := c.newAPIClient(0).GetInfo(t.Context()); err == nil {
 		t.Error("the superseded center answers a query")
 	}
@@ -228,5 +234,33 @@ func TestDamagedArchiveIsRepairedOrRefused(t *testing.T) {
 	if tokens := result.RevokedTokens; !hasToken(tokens, "damaged") || !hasToken(tokens, "repaired") ||
 		len(result.Warnings) != 1 {
 		t.Errorf("the result is %+v, expected both tokens from the earlier snapshot, and a warning", result)
+	}
+}
+
+func TestUntilKeepsTheRostersAndOutcomesOfLaterGenerations(t *testing.T) {
+	c, directory, stopArchive := newArchivedCluster(t)
+	untilIndex := c.waitForStatus(0, (*rpc.GetStatusResponse).GetReady).ArchivedIndex
+	c.applyChange(&rpc.ApplyRequest{SiteChanges: []*rpc.SiteChange{{Name: "wrong"}}})
+	c.destroyCenter()
+	schemetest.Must(restore.Run(c.configs[0], c.newHost(), directory, restore.Options{}))
+	c.startNodes(0, 1, 2)
+	next := centertest.NewSpec(0, 10)
+	next.Epoch, next.Version, next.FirstInterval = 2, 2, 110
+	c.applyChange(&rpc.ApplyRequest{Rosters: [][]byte{c.SignRoster(next)}})
+	c.RegisterNodes(0, 1, 2)
+	c.LeadMesh(0, 0, 1, 2)
+	c.publishAtCutoff(102)
+	c.waitForArchive()
+	stopArchive()
+	c.destroyCenter()
+
+	result := schemetest.Must(restore.Run(c.configs[0], c.newHost(), directory,
+		restore.Options{UntilIndex: untilIndex}))
+	group := result.State.GetGroup(0)
+	if epoch := group.GetLatestRoster().Epoch; epoch != 2 || result.SalvagedCount != 1 || len(result.Warnings) > 0 {
+		t.Errorf("the epoch is %d and the result %+v, expected 2 and one salvaged outcome", epoch, result)
+	}
+	if name := site.BuildHistory(result.State.ListSiteChanges(group)).FindSite(103).Name; name != "n0" {
+		t.Errorf("the name is %q, expected the change undone", name)
 	}
 }

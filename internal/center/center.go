@@ -101,6 +101,9 @@ func runService(
 		config: c, clock: serviceConfig.Clock, now: serviceConfig.Clock.Now, logger: logger,
 		service: service.New(serviceConfig), queryGate: newQueryGate(), archive: newArchiveTracker(),
 	}
+	if err := n.loadLaterHistory(); err != nil {
+		return err
+	}
 	if n.raft, err = consensus.Open(newConsensusConfig(c, h, logger), n.service.Ledger()); err != nil {
 		return err
 	}

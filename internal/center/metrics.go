@@ -87,7 +87,7 @@ func (n *node) collectMetrics(output chan<- prometheus.Metric) {
 	emitGauge("raft_applied_index", "The index of the last applied log entry.", raftStatus.Applied)
 	emitGauge("members", "Center nodes in the cluster.", uint64(len(raftStatus.Members)))
 	emitGauge("connected_members", "Center nodes connected to this one, itself included.", connectedCount)
-	archivedIndex, archiveLag, _ := n.archive.getStatus()
+	archivedIndex, archiveLag := n.archive.getStatus()
 	emitGauge("archive_expected", "1 if an archive is registered, or has reported to this node.",
 		convertBool(archivedIndex > 0 && !n.getState().HasVersion(clusterversion.V5) ||
 			n.getState().Metadata.Recovery.GetHasArchive()))

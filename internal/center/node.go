@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -36,6 +37,8 @@ type node struct {
 	metrics   *metrics
 	queryGate *queryGate
 	archive   *archiveTracker
+	// laterHistory is that of the latest restore of which an archive has told this node, or 0.
+	laterHistory atomic.Uint64
 	// preparedRevision is the directory revision whose keys prepareKeys has cached.
 	preparedRevision uint64
 	// preparedInterval is the interval that was open when prepareForCutoff last ran.

@@ -75,7 +75,8 @@ type follower struct {
 	configured []string
 }
 
-// Run keeps the archive current until ctx is done, and then returns nil, or until a write of the log fails.
+// Run keeps the archive current until ctx is done, and then returns nil, or until it fails to write its log or loses a
+// file.
 func Run(ctx context.Context, c Config) error {
 	operator, err := c.LoadOperator()
 	if err != nil {
@@ -286,6 +287,8 @@ func (f *follower) reportProgress(ctx context.Context) error {
 		state, t := f.store.getState()
 		if t.generation == nil {
 			continue
+		} else if err := f.store.checkFiles(); err != nil {
+			return err
 		}
 		progress := &rpc.ArchiveProgress{Cluster: t.generation.Cluster, History: state.History}
 		// Without a source, the center may have another log under the same indexes, as after a second bootstrap.

@@ -180,6 +180,35 @@ func (s *store) getState() (stateFile, tail) {
 	return s.catalog.state, s.tail
 }
 
+// checkFiles fails if a file of the latest generation has been removed or replaced, as with its
+// volume. The open log file would otherwise accept entries that no restore can read.
+func (s *store) checkFiles() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	t, paths := &s.tail, []string{filepath.Join(s.catalog.path, stateName)}
+	if t.snapshotIndex > 0 {
+		paths = append(paths, t.generation.GetSnapshotPath(t.snapshotIndex))
+		position, _ := slices.BinarySearch(t.generation.logIndexes, t.snapshotIndex+2)
+		for _, index := range t.generation.logIndexes[max(position-1, 0):] {
+			paths = append(paths, t.generation.getFilePath(index, logExtension))
+		}
+	}
+	for _, path := range paths {
+		if _, err := os.Stat(path); err != nil {
+			return fmt.Errorf("the archive has lost a file: %w", err)
+		}
+	}
+	if t.writer == nil {
+		return nil
+	}
+	opened, openedErr := t.writer.file.Stat()
+	listed, listedErr := os.Stat(t.writer.file.Name())
+	if err := errors.Join(openedErr, listedErr); err != nil || !os.SameFile(opened, listed) {
+		return errors.Join(fmt.Errorf("%s is no longer the file that the archive writes", t.writer.file.Name()), err)
+	}
+	return nil
+}
+
 // followCenter records the center that has sent response, and starts a generation if it is another one.
 func (s *store) followCenter(response *rpc.ReadLogResponse) error {
 	s.mutex.Lock()

@@ -173,3 +173,20 @@ func TestArchiveRefusesAnotherDeploymentAndASecondProcess(t *testing.T) {
 		t.Error("another deployment opened the archive")
 	}
 }
+
+func TestRunningArchiveNoticesTheLossOfAnyFileThatARestoreNeeds(t *testing.T) {
+	s, path := newFilledStore(t)
+	schemetest.Must(0, errors.Join(s.appendBatch(makeBatch(12, 1)), s.checkFiles()))
+	for _, lostPath := range append(schemetest.Must(filepath.Glob(path+"/*/*")), filepath.Join(path, stateName)) {
+		schemetest.Must(0, os.Rename(lostPath, lostPath+".moved"))
+		if s.checkFiles() == nil {
+			t.Errorf("the archive has not noticed the loss of %s", lostPath)
+		}
+		schemetest.Must(0, os.Rename(lostPath+".moved", lostPath))
+	}
+	openPath := s.tail.writer.file.Name()
+	schemetest.Must(0, errors.Join(os.Remove(openPath), os.WriteFile(openPath, nil, 0o600)))
+	if s.checkFiles() == nil {
+		t.Error("the archive has not noticed the replacement of its open log file")
+	}
+}

@@ -54,7 +54,7 @@ func (f *fleet) buildOperations(interval uint32) (freezes, publishes []proto.Mes
 		aggregate := make([]byte, n.epoch.Sizes().Report+n.epoch.Sizes().Offsets)
 		schemetest.Must(rand.Read(aggregate))
 		freezes[number] = &rpc.Freeze{
-			Fence: 1, Interval: interval, Epoch: 1, Included: n.included, Aggregate: aggregate,
+			Fence: f.fogNodes[0].fence + 1, Interval: interval, Epoch: 1, Included: n.included, Aggregate: aggregate,
 		}
 		publishes[number] = &rpc.Publish{
 			Interval: interval,

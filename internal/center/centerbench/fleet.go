@@ -41,6 +41,8 @@ type fogNode struct {
 	// mesh, which has the neighborhoods in led, is 0 if there are none.
 	mesh uint32
 	led  []uint32
+	// fence is that of mesh before this node led it. All meshes have the same.
+	fence uint64
 }
 
 func newFleet(c *cluster) *fleet {
@@ -106,6 +108,7 @@ func (f *fleet) enrollNeighborhoods(ctx context.Context) {
 func (f *fleet) leadMeshes(ctx context.Context) {
 	runInParallel(fogNodeCount, batchLength, func(node uint32) {
 		fog, files := &f.fogNodes[node], f.cluster.issueFiles(pki.Identity{Role: pki.RoleFog, Node: node})
+		fog.clients, fog.incarnation = nil, 0
 		for _, n := range f.cluster.nodes {
 			fog.clients = append(fog.clients, rpcgrpc.NewCenterClient(dialNode(n, files)))
 		}
@@ -114,12 +117,12 @@ func (f *fleet) leadMeshes(ctx context.Context) {
 		fog.incarnation = response.Incarnation
 		for _, state := range response.Assignment.Meshes {
 			if state.Mesh.Replicas[0] == node {
-				fog.mesh = state.Mesh.Number
+				fog.mesh, fog.fence = state.Mesh.Number, state.Fence
 			}
 		}
 	})
 	runInParallel(fogNodeCount, fogNodeCount, func(node uint32) {
-		lead := &rpc.Lead{Mesh: f.fogNodes[node].mesh}
+		lead := &rpc.Lead{Mesh: f.fogNodes[node].mesh, Fence: f.fogNodes[node].fence}
 		for _, replica := range listReplicas(node) {
 			lead.Members = append(lead.Members, &rpc.Member{
 				Node: replica, Incarnation: f.fogNodes[replica].incarnation,

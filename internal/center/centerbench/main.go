@@ -28,7 +28,7 @@ var (
 	nodeCount       = flag.Int("nodes", 3, "number of center nodes, at least 3")
 	processorCount  = flag.Int("processors", 8, "GOMAXPROCS of each center node")
 	injectsFaults   = flag.Bool("faults", true, "also kill the leader, and restart nodes with kept and empty disks")
-	usesArchive     = flag.Bool("archive", false, "run an archive during the bursts, and then restore the center from it")
+	usesArchive     = flag.Bool("archive", false, "archive the bursts, and then restore the center")
 	childConfigPath = flag.String("run-node", "", "internal: run the center node with this configuration")
 )
 

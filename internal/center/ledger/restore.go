@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fogsum.example/fogsum/internal/center/keyvalue"
+	"fogsum.example/fogsum/internal/center/site"
 	"fogsum.example/fogsum/internal/protocol/clusterversion"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
@@ -32,6 +33,8 @@ const (
 	historyStep = (generationCount + 64) << historyShift
 	// maxHistorySeconds, in 2097, keeps a wrong clock from using up the route versions.
 	maxHistorySeconds = 1<<32 - 1<<28
+	// MaxHistory bounds the argument of FindNextHistory that an operator states.
+	MaxHistory = (maxHistorySeconds + 1<<27) << historyShift
 )
 
 // RestorePhase is the state of a center with respect to its latest restore.
@@ -117,6 +120,25 @@ func (l *Ledger) Restore(tx keyvalue.Transaction, restoration Restoration) (*Res
 // ImportRestored is the command ImportOutcomes for a ledger that stays in PhaseRestored.
 func (l *Ledger) ImportRestored(tx keyvalue.Transaction, request *ledgerpb.ImportOutcomes) (*Result, error) {
 	return l.runUpdate(tx, func(u *update) error { return u.importOutcomes(request) })
+}
+
+// RevertSites follows ImportRestored, which has continued the site of each neighborhood's last imported outcome.
+// It gives the intervals after the stop the sites that they have in previous.
+func (l *Ledger) RevertSites(tx keyvalue.Transaction, previous *State) error {
+	_, err := l.runUpdate(tx, func(u *update) error {
+		interval := max(u.Metadata.StoppedBefore, u.Metadata.LatestInterval+1)
+		for number, group := range u.clone().Groups() {
+			expected := *site.BuildHistory(previous.ListSiteChanges(previous.GetGroup(number))).FindSite(interval)
+			actual := *site.BuildHistory(u.ListSiteChanges(group)).FindSite(interval)
+			if actual.FirstInterval = expected.FirstInterval; actual != expected {
+				group = group.clone()
+				u.insertSiteChange(group, subtractSite(group, interval, expected, actual))
+				u.storeGroup(group)
+			}
+		}
+		return nil
+	})
+	return err
 }
 
 func (u *update) finishRestore(restoration Restoration) error {

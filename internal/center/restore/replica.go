@@ -10,6 +10,7 @@
 package restore
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"iter"
@@ -56,9 +57,9 @@ type Replica struct {
 	// lastIndex is that of the last entry applied, and lastTime the time of the last accepted command.
 	lastIndex uint64
 	lastTime  time.Time
-	// changes has the operator's accepted changes after the index changesAfter, unless that is 0.
-	changes      []*rpc.ApplyRequest
-	changesAfter uint64
+	// Changes has the additions of each accepted change of an operator, if KeepsChanges is set.
+	Changes      []*rpc.ApplyRequest
+	KeepsChanges bool
 }
 
 // LoadReplica returns the ledger of the snapshot in tx, which includes the entries up to index.
@@ -66,9 +67,6 @@ func LoadReplica(config service.Config, tx keyvalue.Transaction, index uint64) (
 	r := &Replica{service: service.New(config), tx: tx, lastIndex: index}
 	return r, r.service.Ledger().Reload(tx)
 }
-
-// RecordChangesAfter makes r suitable as the argument later of Finish, for a replica that ends at index.
-func (r *Replica) RecordChangesAfter(index uint64) { r.changesAfter = index }
 
 // Replay applies entries, which follow the last one applied, up to untilIndex unless that is 0.
 func (r *Replica) Replay(entries iter.Seq2[archive.Entry, error], untilIndex uint64) error {
@@ -103,8 +101,8 @@ func (r *Replica) applyCommand(entry archive.Entry) error {
 		return nil
 	}
 	r.lastTime = time.UnixMilli(parseCommand(entry).GetNowUnixMs())
-	if result.Additions != nil && r.changesAfter != 0 && entry.Index > r.changesAfter {
-		r.changes = append(r.changes, result.Additions)
+	if result.Additions != nil && r.KeepsChanges {
+		r.Changes = append(r.Changes, result.Additions)
 	}
 	return nil
 }
@@ -129,12 +127,13 @@ func (r *Replica) findStopTime() time.Time {
 // HistoryIssuer is the restore counter of an archive. See archive.Catalog.IssueHistory.
 type HistoryIssuer func(findNext func(previous uint64) uint64) (uint64, error)
 
-// Finish executes the steps restore and salvage. later is a replica that has replayed further, or nil.
+// Finish executes the steps restore and salvage. later is nil, or the latest state of the archive, with
+// the Changes since r.
 // issueHistory is nil if the source is a backup file.
 func (r *Replica) Finish(options Options, later *Replica, issueHistory HistoryIssuer, now time.Time) (*Result, error) {
 	latest := cmp.Or(later, r)
 	restoration := ledger.Restoration{
-		Stopped: options.Stopped, Now: now, LaterChanges: latest.changes, KeepsTokens: options.KeepsTokens,
+		Stopped: options.Stopped, Now: now, LaterChanges: latest.Changes, KeepsTokens: options.KeepsTokens,
 		HasEveryChange: issueHistory != nil && later == nil,
 		HasArchive:     issueHistory != nil && latest.service.Ledger().GetState().Metadata.Recovery.GetHasArchive(),
 	}
@@ -147,7 +146,7 @@ func (r *Replica) Finish(options Options, later *Replica, issueHistory HistoryIs
 		return latest.service.Ledger().GetState().FindNextHistory(max(previous, options.AfterHistory), now)
 	}
 	result := &Result{LastIndex: r.lastIndex, LastTime: r.lastTime}
-	outcomeCount := r.service.Ledger().GetState().CountOutcomes()
+	before := r.service.Ledger().GetState()
 	var err error
 	if restoration.History = findNext(0); issueHistory != nil {
 		if restoration.History, err = issueHistory(findNext); err != nil {
@@ -157,7 +156,10 @@ func (r *Replica) Finish(options Options, later *Replica, issueHistory HistoryIs
 	if result.Result, err = r.service.Restore(r.tx, restoration); err != nil || later == nil {
 		return result, err
 	}
-	salvaged, err := r.service.SalvageOutcomes(r.tx, later.service, later.tx, outcomeCount)
+	if err := checkRosters(r.service.Ledger().GetState(), later.service.Ledger().GetState()); err != nil {
+		return nil, err
+	}
+	salvaged, err := r.service.SalvageOutcomes(r.tx, before, later.service, later.tx)
 	result.State, result.SalvagedCount, result.Count = r.service.Ledger().GetState(), salvaged.NewCount, 0
 	for _, group := range result.State.Groups() {
 		result.Count += int(group.CountHeld())
@@ -167,4 +169,17 @@ func (r *Replica) Finish(options Options, later *Replica, issueHistory HistoryIs
 			fmt.Sprintf("%d later outcomes are invalid, and stay held; the first: %v", count, salvaged.Failures[0]))
 	}
 	return result, err
+}
+
+// checkRosters fails unless restored has the latest rosters of later. Meters would report under no other.
+func checkRosters(restored, later *ledger.State) error {
+	for number, group := range later.Groups() {
+		expected, kept := group.GetLatestRoster(), restored.GetGroup(number)
+		if expected != nil && (kept == nil || kept.GetLatestRoster() == nil ||
+			!bytes.Equal(kept.GetLatestRoster().Signature, expected.Signature)) {
+			return fmt.Errorf("the archive's log lacks the change that applied roster version %d of neighborhood %q, "+
+				"so --until must not precede the snapshot that has it", expected.Version, group.Id)
+		}
+	}
+	return nil
 }

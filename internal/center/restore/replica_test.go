@@ -38,9 +38,9 @@ func newFixture(c *centertest.Center) *fixture {
 	return &fixture{Center: c, snapshot: c.Store.Clone(), snapshotIndex: uint64(len(c.Log))}
 }
 
-func (f *fixture) readLog() iter.Seq2[archive.Entry, error] {
+func (f *fixture) readLog(afterIndex uint64) iter.Seq2[archive.Entry, error] {
 	return func(yield func(archive.Entry, error) bool) {
-		for index := f.snapshotIndex + 1; index <= uint64(len(f.Log)); index++ {
+		for index := afterIndex + 1; index <= uint64(len(f.Log)); index++ {
 			if !yield(archive.Entry{Index: index, Command: f.Log[index-1]}, nil) {
 				return
 			}
@@ -57,12 +57,13 @@ func (f *fixture) loadReplica() (*restore.Replica, *keyvaluetest.MemoryStore) {
 // restoreCenter returns a center that was restored under the clock now.
 func (f *fixture) restoreCenter(options restore.Options, now time.Time) (*centertest.Center, *restore.Result) {
 	replica, store := f.loadReplica()
-	schemetest.Must(0, replica.Replay(f.readLog(), options.UntilIndex))
+	schemetest.Must(0, replica.Replay(f.readLog(f.snapshotIndex), options.UntilIndex))
 	var later *restore.Replica
 	if options.UntilIndex != 0 {
 		later, _ = f.loadReplica()
-		later.RecordChangesAfter(options.UntilIndex)
-		schemetest.Must(0, later.Replay(f.readLog(), 0))
+		schemetest.Must(0, later.Replay(f.readLog(f.snapshotIndex), options.UntilIndex))
+		later.KeepsChanges = true
+		schemetest.Must(0, later.Replay(f.readLog(options.UntilIndex), 0))
 	}
 	result := schemetest.Must(replica.Finish(options, later, func(findNext func(uint64) uint64) (uint64, error) {
 		f.history = findNext(f.history)
@@ -123,7 +124,8 @@ func TestReplayReturnsEveryKindOfState(t *testing.T) {
 	f.publishInterval(100, schemetest.NewSlotRange(1, 19))
 
 	replica, store := f.loadReplica()
-	if schemetest.Must(0, replica.Replay(f.readLog(), 0)); !maps.Equal(dumpStore(store), dumpStore(f.Store)) {
+	if schemetest.Must(0, replica.Replay(f.readLog(f.snapshotIndex), 0)); !maps.Equal(dumpStore(store),
+		dumpStore(f.Store)) {
 		t.Error("the replay differs from the center's records")
 	}
 	restored, result := f.restoreCenter(restore.Options{}, f.Now.Add(time.Hour))
@@ -218,13 +220,16 @@ func TestUntilUndoesChangesButKeepsRostersAndOutcomes(t *testing.T) {
 	if feeder := findFeeder(restored, 105); feeder != "wrong" {
 		t.Errorf("the published total has the feeder %q, expected that of its publication", feeder)
 	}
+	if feeder := findFeeder(restored, 106); feeder != findFeeder(restored, 100) {
+		t.Errorf("the next total has the feeder %q, expected the change undone", feeder)
+	}
 }
 
 func TestReplayNamesTheIndexBeforeAFailure(t *testing.T) {
 	f := newFixture(centertest.NewProvisionedCenter(centertest.NewSpec(0, 5)))
 	f.Log = append(f.Log, []byte{0xff})
 	replica, _ := f.loadReplica()
-	if err := replica.Replay(f.readLog(), 0); err == nil || errors.Unwrap(err) == nil ||
+	if err := replica.Replay(f.readLog(f.snapshotIndex), 0); err == nil || errors.Unwrap(err) == nil ||
 		!strings.Contains(err.Error(), fmt.Sprintf("--until %d ", f.snapshotIndex)) {
 		t.Errorf("the error is %v, expected the advice --until %d", err, f.snapshotIndex)
 	}

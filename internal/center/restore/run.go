@@ -3,16 +3,17 @@ package restore
 import (
 	"errors"
 	"fmt"
-	"iter"
 	"os"
 	"path/filepath"
 	"slices"
 
 	"fogsum.example/fogsum/internal/center/archive"
 	"fogsum.example/fogsum/internal/center/consensus"
+	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/center/service"
 	"fogsum.example/fogsum/internal/platform/config"
 	"fogsum.example/fogsum/internal/platform/host"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 // scratchName is the subdirectory of the data directory in which a restore with UntilIndex replays the whole log.
@@ -25,8 +26,25 @@ var errScratchUsed = errors.New("the scratch database is no longer needed")
 type source struct {
 	snapshotPath  string
 	snapshotIndex uint64
-	entries       iter.Seq2[archive.Entry, error]
-	issueHistory  HistoryIssuer
+	// generation and catalog are nil for a backup file.
+	generation *archive.Generation
+	catalog    *archive.Catalog
+}
+
+func newArchiveSource(catalog *archive.Catalog, g *archive.Generation, index uint64) source {
+	return source{snapshotPath: g.GetSnapshotPath(index), snapshotIndex: index, generation: g, catalog: catalog}
+}
+
+// findNext returns the first snapshot after lastIndex of the generation of s, or in a later generation.
+func (s source) findNext(lastIndex uint64) (next source, found bool) {
+	for _, g := range s.catalog.Generations[slices.Index(s.catalog.Generations, s.generation):] {
+		for _, index := range g.SnapshotIndexes {
+			if g != s.generation || index > lastIndex {
+				return newArchiveSource(s.catalog, g, index), true
+			}
+		}
+	}
+	return source{}, false
 }
 
 type job struct {
@@ -44,6 +62,8 @@ func Run(c *config.Center, h host.Host, sourcePath string, options Options) (*Re
 	}
 	j := job{c, h, options}
 	switch {
+	case options.AfterHistory > ledger.MaxHistory:
+		return nil, fmt.Errorf("--after-history is %d, expected at most %d", options.AfterHistory, ledger.MaxHistory)
 	case options.KeepsTokens && (options.UntilIndex != 0 || !info.IsDir()):
 		return nil, errors.New("--keep-tokens needs a whole archive, because no other source has every revocation")
 	case info.IsDir():
@@ -54,7 +74,7 @@ func Run(c *config.Center, h host.Host, sourcePath string, options Options) (*Re
 		// The clock of a rebuilt machine may be wrong, so it cannot be the default.
 		return nil, errors.New("a restore from a backup file needs --stopped-at")
 	}
-	return j.restoreSource(source{snapshotPath: sourcePath, entries: func(func(archive.Entry, error) bool) {}})
+	return j.restoreSource(source{snapshotPath: sourcePath})
 }
 
 // restoreArchive starts from the latest snapshot that is valid and not after UntilIndex.
@@ -69,8 +89,10 @@ func (j job) restoreArchive(path string) (*Result, error) {
 	var warnings []string
 	for _, g := range slices.Backward(catalog.Generations) {
 		if !slices.ContainsFunc(g.SnapshotIndexes, isUsable) {
-			warnings = append(warnings, fmt.Sprintf("generation %d has no snapshot that this restore can use",
-				g.Number))
+			if j.options.UntilIndex == 0 {
+				warnings = append(warnings, fmt.Sprintf("generation %d has no snapshot, so nothing of it is restored",
+					g.Number))
+			}
 			continue
 		}
 		var failures error
@@ -78,10 +100,7 @@ func (j job) restoreArchive(path string) (*Result, error) {
 			if !isUsable(index) {
 				continue
 			}
-			result, err := j.restoreSource(source{
-				snapshotPath: g.GetSnapshotPath(index), snapshotIndex: index, entries: g.ReadLog(index),
-				issueHistory: catalog.IssueHistory,
-			})
+			result, err := j.restoreSource(newArchiveSource(catalog, g, index))
 			if err == nil {
 				result.Warnings = append(warnings, result.Warnings...)
 				return result, nil
@@ -101,37 +120,56 @@ func (j job) restoreArchive(path string) (*Result, error) {
 }
 
 func (j job) restoreSource(s source) (result *Result, err error) {
-	err = j.loadSnapshot(s, j.config.DataDirectory, func(replica *Replica) error {
-		if err := replica.Replay(s.entries, j.options.UntilIndex); err != nil {
+	err = j.loadSnapshot(s, j.config.DataDirectory, func(replica *Replica) (err error) {
+		if s.catalog == nil {
+			result, err = replica.Finish(j.options, nil, nil, j.host.Now())
+		} else if err = replica.Replay(s.generation.ReadLog(s.snapshotIndex), j.options.UntilIndex); err != nil {
 			return err
+		} else if j.options.UntilIndex == 0 {
+			result, err = replica.Finish(j.options, nil, s.catalog.IssueHistory, j.host.Now())
+		} else {
+			result, err = j.finishWithSalvage(s, replica)
 		}
-		if j.options.UntilIndex == 0 {
-			result, err = replica.Finish(j.options, nil, s.issueHistory, j.host.Now())
-			return err
-		}
-		result, err = j.finishWithSalvage(s, replica)
 		return err
 	})
 	return result, err
 }
 
+// finishWithSalvage replays the rest of the archive in a scratch database. Where the log ends or is
+// damaged, it continues from the next snapshot, also one of a later generation.
 func (j job) finishWithSalvage(s source, replica *Replica) (result *Result, err error) {
 	scratchPath := filepath.Join(j.config.DataDirectory, scratchName)
-	scratchErr := j.loadSnapshot(s, scratchPath, func(later *Replica) error {
-		later.RecordChangesAfter(j.options.UntilIndex)
-		replayErr := later.Replay(s.entries, 0)
-		result, err = replica.Finish(j.options, later, s.issueHistory, j.host.Now())
-		if err == nil && replayErr != nil {
-			result.Warnings = append(result.Warnings, fmt.Sprintf("the rosters and outcomes after entry %d are "+
-				"unreadable, so only fog nodes can return those outcomes: %v",
-				later.lastIndex, errors.Unwrap(replayErr)))
+	var changes []*rpc.ApplyRequest
+	for skippedIndex, hasNext := j.options.UntilIndex, true; hasNext && err == nil; skippedIndex = 0 {
+		err = j.loadSnapshot(s, scratchPath, func(later *Replica) error {
+			if skippedIndex != 0 {
+				if err := later.Replay(s.generation.ReadLog(s.snapshotIndex), skippedIndex); err != nil {
+					return err
+				}
+			}
+			later.Changes, later.KeepsChanges = changes, true
+			replayErr := later.Replay(s.generation.ReadLog(later.lastIndex), 0)
+			var next source
+			if next, hasNext = s.findNext(later.lastIndex); hasNext {
+				s, changes = next, later.Changes
+				return errScratchUsed
+			}
+			var err error
+			if result, err = replica.Finish(j.options, later, s.catalog.IssueHistory, j.host.Now()); err != nil {
+				return err
+			} else if replayErr != nil {
+				result.Warnings = append(result.Warnings, fmt.Sprintf("the rosters and outcomes after entry %d are "+
+					"unreadable, so only fog nodes can return those outcomes: %v",
+					later.lastIndex, errors.Unwrap(replayErr)))
+			}
+			return errScratchUsed
+		})
+		if errors.Is(err, errScratchUsed) {
+			err = nil
 		}
-		return errScratchUsed
-	})
-	if errors.Is(scratchErr, errScratchUsed) {
-		scratchErr = nil
+		err = errors.Join(err, j.host.FS.RemoveAll(scratchPath))
 	}
-	return result, errors.Join(err, scratchErr, j.host.FS.RemoveAll(scratchPath))
+	return result, err
 }
 
 // loadSnapshot creates a node in directory from the snapshot of s, as update leaves it.
@@ -150,7 +188,7 @@ func (j job) loadSnapshot(s source, directory string, update func(*Replica) erro
 		}
 		return update(replica)
 	})
-	if errors.Is(err, consensus.ErrInvalidBackup) && s.issueHistory != nil {
+	if errors.Is(err, consensus.ErrInvalidBackup) && s.catalog != nil {
 		return fmt.Errorf("%s: %w", s.snapshotPath, err)
 	}
 	return err

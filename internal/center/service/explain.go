@@ -69,6 +69,8 @@ func (s *Service) findPendingReason(
 		return outcome.ReasonRestoreHold
 	case r == nil || r.IsClosing() || !r.Covers(interval):
 		return outcome.ReasonNoRoster
+	case state.GetRestorePhase(now) == ledger.PhaseRestored && interval < timing.IntervalAt(now):
+		return outcome.ReasonRestoreHold // The first command will hold it.
 	case interval >= timing.IntervalAt(now) && !group.State.IsDecided(interval):
 		return outcome.ReasonOpen
 	case isProvisional:

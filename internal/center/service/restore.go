@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"fogsum.example/fogsum/internal/center/keyvalue"
@@ -25,40 +26,50 @@ func (s *Service) Restore(tx keyvalue.Transaction, restoration ledger.Restoratio
 	return result, nil
 }
 
-// SalvageOutcomes follows Restore. It imports the outcomes after the first outcomeCount of later, whose records
-// are in laterReader, with the checks of a fog node's copy.
+// SalvageOutcomes follows the Restore of the state before. It imports the outcomes that only later has, whose
+// records are in laterReader, with the checks of a fog node's copy. Their sites apply to no later interval.
 func (s *Service) SalvageOutcomes(
-	tx keyvalue.Transaction, later *Service, laterReader keyvalue.Reader, outcomeCount uint64,
+	tx keyvalue.Transaction, before *ledger.State, later *Service, laterReader keyvalue.Reader,
 ) (result CopyImportResult, err error) {
 	importRestored := func(_ context.Context, command *ledgerpb.Command) (*ledger.Result, error) {
 		defer s.ledger.Committed(0)
 		return s.ledger.ImportRestored(tx, command.GetImportOutcomes())
 	}
-	for state := later.ledger.GetState(); outcomeCount < state.CountOutcomes(); outcomeCount += salvageBatchCount {
-		entries, err := ledger.ReadFeedEntries(laterReader, outcomeCount, salvageBatchCount)
-		if err != nil {
-			return result, err
+	restored, state := s.ledger.GetState(), later.ledger.GetState()
+	var exported []ExportedOutcome
+	flushOutcomes := func() error {
+		count, err := s.ImportOutcomes(context.Background(), importRestored, tx, exported)
+		result.NewCount, exported = result.NewCount+count, nil
+		return err
+	}
+	for number, group := range state.Groups() {
+		first := group.FirstInterval
+		if earlier := before.GetGroup(number); earlier != nil {
+			first = max(first, earlier.State.SettledBefore)
 		}
-		var exported []ExportedOutcome
-		for _, entry := range entries {
-			group := state.GetGroup(entry.Neighborhood)
-			item, err := readImportedOutcome(laterReader, state, group, entry.Interval)
-			if err != nil {
+		for interval := first; group.HasIntervals() && interval <= state.Metadata.LatestInterval; interval++ {
+			item, err := readImportedOutcome(laterReader, state, group, interval)
+			if errors.Is(err, errNoOutcome) {
+				continue
+			} else if err != nil {
 				return result, err
 			}
-			if verified, err := later.verifyCopy(laterReader, group, item); err != nil {
+			verified, err := later.verifyCopy(laterReader, group, item)
+			if err != nil {
 				result.Failures = append(result.Failures,
-					fmt.Errorf("neighborhood %q, interval %d: %w", group.Id, entry.Interval, err))
-			} else {
-				exported = append(exported, verified)
+					fmt.Errorf("neighborhood %q, interval %d: %w", group.Id, interval, err))
+			} else if exported = append(exported, verified); len(exported) == salvageBatchCount {
+				if err := flushOutcomes(); err != nil {
+					return result, err
+				}
 			}
 		}
-		count, err := s.ImportOutcomes(context.Background(), importRestored, tx, exported)
-		if result.NewCount += count; err != nil {
-			return result, err
-		}
 	}
-	return result, nil
+	if err := flushOutcomes(); err != nil {
+		return result, err
+	}
+	defer s.ledger.Committed(0)
+	return result, s.ledger.RevertSites(tx, restored)
 }
 
 // ExportedOutcome is an outcome whose signature and included list the caller has

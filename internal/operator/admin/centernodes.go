@@ -79,6 +79,7 @@ func (c *Client) FetchStatus(ctx context.Context, findingLimit uint32) (*rpc.Get
 		return nil, fmt.Errorf("no center node answers%s", failures)
 	}
 	markStaleMembers(best, probes)
+	mergeArchiveStatus(best, probes)
 	return best, nil
 }
 

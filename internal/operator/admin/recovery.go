@@ -45,6 +45,17 @@ func (c *Client) changeRecovery(ctx context.Context, request *rpc.ApplyRequest) 
 	return c.Apply(ctx, request)
 }
 
+// mergeArchiveStatus gives status the most recent report of the archive to any node of its cluster. The node that
+// has answered may be cut off from the archive, have just started, or run a release without archives.
+func mergeArchiveStatus(status *rpc.GetStatusResponse, probes []centerProbe) {
+	for _, probe := range probes {
+		if other := probe.status; other.GetArchivedIndex() > 0 && other.Cluster == status.Cluster &&
+			(status.ArchivedIndex == 0 || other.ArchiveLagMs < status.ArchiveLagMs) {
+			status.ArchivedIndex, status.ArchiveLagMs = other.ArchivedIndex, other.ArchiveLagMs
+		}
+	}
+}
+
 // maxArchiveLag is the lag up to which status calls an archive current.
 const maxArchiveLag = 10 * time.Second
 

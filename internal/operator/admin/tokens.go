@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -45,7 +46,7 @@ func (c *Client) RevokeToken(ctx context.Context, name string) error {
 	if exists, err := c.hasToken(ctx, name); err != nil {
 		return err
 	} else if !exists {
-		return fmt.Errorf("no token has the name %q", name)
+		return cmp.Or(c.ConfirmArchived(ctx), fmt.Errorf("no token has the name %q", name))
 	}
 	return c.Apply(ctx, &rpc.ApplyRequest{RevokedTokenNames: []string{name}})
 }
