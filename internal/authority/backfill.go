@@ -2,12 +2,8 @@ package authority
 
 // A new epoch may begin after the center's roster has expired. Meters keep the readings in between unencrypted, so a
 // backfill epoch can still cover them. It has the expired roster's members and the new epoch's keys.
-//
-// Invariant: no proposal lists one key in two neighborhoods. Some firmware refuses the second, and an upload does not
-// show the firmware.
 
 import (
-	"fmt"
 	"slices"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
@@ -104,46 +100,29 @@ func (c *change) selectBackfillKeys(members []roster.Member) (leavingSlots []int
 	return leavingSlots
 }
 
-// finishBackfill takes the keys that c.backfill lists from the destinations of its meters, which sign late keys there.
-// If a destination cannot do without them, there is no backfill. It changes the linked changes.
-func (c *change) finishBackfill() error {
+// finishBackfill keeps the lifetime of the keys in c.backfill, here and in the destinations of its meters. An amendment
+// cannot shorten its epoch, so there the meter signs a late key instead. It changes the linked changes.
+func (c *change) finishBackfill() {
 	if c.backfill == nil {
-		return nil
+		return
 	}
 	listed := roster.IndexByID(c.backfill.Members)
-	removeKeys := func(members []roster.Member) []roster.Member {
-		members = slices.Clone(members)
-		for slot, member := range members {
-			if listed[member.ID].EpochKey == member.EpochKey {
-				members[slot].EpochKey = keys.Public{}
+	isShared := func(member roster.Member) bool {
+		return member.HasEpochKey() && listed[member.ID].EpochKey == member.EpochKey
+	}
+	for _, other := range c.linked {
+		if other.epoch != nil && slices.ContainsFunc(other.epoch.Members, isShared) {
+			other.limitKeyLifetime(c.backfill.FirstInterval)
+		}
+		for index := 0; other.amendment != nil && index < len(other.amendment.Add); index++ {
+			if member := &other.amendment.Add[index]; isShared(*member) {
+				member.EpochKey = keys.Public{}
 			}
-		}
-		return members
-	}
-	for _, other := range c.linked {
-		if other.epoch == nil || !hasEnoughKeys(other.epoch.Members) || hasEnoughKeys(removeKeys(other.epoch.Members)) {
-			continue
-		}
-		conflict := fmt.Sprintf("the meters that move to %q need their epoch keys for the totals from %s",
-			other.proposed.NeighborhoodId, c.review.formatInterval(c.backfill.FirstInterval))
-		if c.backfill = nil; !c.isSuperseding {
-			return fmt.Errorf("%s; rotate %q first", conflict, c.proposed.NeighborhoodId)
-		}
-		c.report(RuleGap, "%s; to keep those, move the meters back in this proposal and away in the next", conflict)
-		return nil
-	}
-	for _, other := range c.linked {
-		if other.amendment != nil {
-			other.amendment.Add = removeKeys(other.amendment.Add)
-		}
-		if other.epoch != nil {
-			other.epoch.Members = removeKeys(other.epoch.Members)
 		}
 	}
 	c.limitKeyLifetime(c.backfill.FirstInterval)
 	// The new epoch supersedes it, but a dark meter that still has its readings would refuse an expired roster.
 	c.backfill.ExpiryInterval = min(c.epoch.ExpiryInterval, c.epoch.FirstInterval+c.review.getRetention())
-	return nil
 }
 
 // checkLeavingHolders reports whether leavingCount meters may hold any seats of a backfill epoch from firstInterval.

@@ -68,11 +68,6 @@ func TestBackfillKeepsTheMembersFromBeforeAChange(t *testing.T) {
 	if !f.findSchedule("third").FindRoster(source.ExpiryInterval).Members[1].HasEpochKey() {
 		t.Error("the backfill lists no key of the moved meter, which may spend its unused key there as a late key")
 	}
-	if slices.ContainsFunc(f.findRoster("large").Members, func(member roster.Member) bool {
-		return member.ID == "third-1" && member.HasEpochKey()
-	}) {
-		t.Error("the destination lists an epoch key of the moved meter")
-	}
 }
 
 func TestBackfillFollowsAMissedFile(t *testing.T) {
@@ -165,6 +160,7 @@ func TestEveryChangeBackfillsAnExpiredRoster(t *testing.T) {
 	}{
 		"reset":              {(*fixture).proposeReset, []string{"third"}},
 		"closure":            {(*fixture).proposeMerge, []string{"", "third"}},
+		"split":              {(*fixture).proposeChanges, repeatRow(6, "move,third-%d,split,,f,s0")},
 		"removal of a tenth": {(*fixture).proposeChanges, repeatRow(6, "retire,third-%d")},
 		"larger removal":     {(*fixture).proposeChanges, repeatRow(10, "retire,third-%d")},
 		"moves that amend":   {(*fixture).proposeChanges, repeatRow(7, "move,third-%d,large")},
@@ -180,8 +176,9 @@ func TestEveryChangeBackfillsAnExpiredRoster(t *testing.T) {
 			f.requireBackfill(expired)
 			backfill, destination := f.findSchedule("third").FindRoster(expired.ExpiryInterval), f.findRoster("large")
 			if mover := backfill.Members[0]; mover.HasEpochKey() &&
-				slices.Contains(destination.ListEpochKeys(), mover.EpochKey) {
-				t.Error("the destination lists a key of the backfill")
+				slices.Contains(destination.ListEpochKeys(), mover.EpochKey) &&
+				destination.ExpiryInterval != backfill.FirstInterval+45*96 {
+				t.Errorf("the destination uses a key of the backfill until interval %d", destination.ExpiryInterval)
 			}
 		})
 	}
@@ -247,34 +244,66 @@ func TestRenewalLeavesNoFutureIntervalWithoutARoster(t *testing.T) {
 	}
 }
 
-// Some firmware refuses a key that another neighborhood lists, so both cannot be kept at once.
-func TestMissedMergeOfAnExpiredNeighborhoodSharesNoKey(t *testing.T) {
+func TestMergeOfAnExpiredNeighborhoodKeepsItsTotals(t *testing.T) {
 	t.Parallel()
-	for _, keepsTotals := range []bool{false, true} {
-		t.Run(fmt.Sprint("keeps totals=", keepsTotals), func(t *testing.T) {
+	for _, isMissed := range []bool{false, true} {
+		t.Run(fmt.Sprint("missed=", isMissed), func(t *testing.T) {
 			f := newMoveFixture(t)
 			expired := f.findRoster("third")
 			f.now = f.now.Add(43 * day)
 			f.applyProposal(f.proposeRotation("large"))
-			f.requireSignature(f.proposeMerge("large", "third"))
-			f.keepQueue()
-			f.now = f.now.Add(4 * day)
-			f.requireRefusal(f.proposeSupersede(), "gap:third")
-			if keepsTotals {
-				f.proposeChanges(repeatRow(60, "move,third-%d,third")...)
+			if isMissed {
+				f.requireSignature(f.proposeMerge("large", "third"))
 				f.keepQueue()
-				f.applyProposal(f.proposeSupersede(), "peers:third", "holders:large", "holders:third")
-				f.requireBackfill(expired)
-				f.requireOneNeighborhood("third-1", "third")
-				return
 			}
-			f.applyProposal(f.proposeSupersede(), "gap:third")
+			if f.now = f.now.Add(4 * day); isMissed {
+				f.applyProposal(f.proposeSupersede())
+			} else {
+				f.applyProposal(f.proposeMerge("large", "third"))
+			}
+			f.requireBackfill(expired)
 			f.requireOneNeighborhood("third-1", "large")
-			if r := f.findSchedule("third").FindRoster(f.options.PlannedInterval); r != expired {
-				t.Errorf("epoch %d has the keys that the destination needs", r.Epoch)
+			if expiry := f.findRoster("large").ExpiryInterval; expiry > expired.ExpiryInterval+45*96 {
+				t.Errorf("the destination uses the keys of the backfill until interval %d", expiry)
 			}
+			f.requireInheritedCommittee(f.findSchedule("third").FindRoster(expired.ExpiryInterval))
 		})
 	}
+}
+
+// requireInheritedCommittee checks that "large" counts the holders of r that hold no seat in its own last epoch.
+func (f *fixture) requireInheritedCommittee(r *roster.Roster) {
+	f.Helper()
+	latest := f.findRoster("large")
+	var rows []string
+	for _, slot := range r.Committee {
+		id := r.Members[slot].ID
+		if !slices.ContainsFunc(latest.Committee, func(slot int) bool { return latest.Members[slot].ID == id }) {
+			rows = append(rows, "retire,"+id)
+		}
+	}
+	f.now = f.now.Add(20 * day)
+	_, diff, _ := f.signProposal(f.proposeChanges(rows[:7]...))
+	f.requireText(diff, "share holders of an epoch of another neighborhood")
+}
+
+func TestMergeFollowsARenewalBeforeItsMetersUploadAKey(t *testing.T) {
+	f := newMoveFixture(t)
+	f.applyProposal(f.planRenewal(45).Proposal)
+	scheduled := f.findRoster("third")
+	f.darkIDs = slices.Concat(repeatRow(60, "third-%d"), repeatRow(200, "large-%d"))
+	f.requireText(f.applyProposal(f.proposeMerge("large", "third")), "without an epoch key: 0")
+	f.requireOneNeighborhood("third-1", "large")
+	f.requireInheritedCommittee(scheduled)
+}
+
+func TestMoveFromASupersededNeighborhoodUsesTheKeyThatItsMissedFileSpent(t *testing.T) {
+	f := newMoveFixture(t)
+	f.requireSignature(f.proposeRotation("third"))
+	f.now = f.now.Add(2 * day)
+	f.proposeChanges(repeatRow(3, "move,third-%d,small")...)
+	f.keepQueue()
+	f.requireText(f.applyProposal(f.proposeSupersede(), "move:small"), "without an epoch key: 0")
 }
 
 func TestBackfillListsAMeterOfAnOldMoveOnlyWithAnException(t *testing.T) {
@@ -297,24 +326,6 @@ func TestBackfillListsRetiredMetersOnlyWithAnException(t *testing.T) {
 	f.applyProposal(f.proposeSupersede("large"), "holders:large")
 	f.requireBackfill(expired)
 	f.requireMembers("large", 80)
-}
-
-func TestMergeOrSplitOfAnExpiredNeighborhoodFollowsItsRotation(t *testing.T) {
-	f := newMoveFixture(t)
-	expired := f.findRoster("third")
-	f.now = f.now.Add(47 * day)
-	for _, proposal := range []*enrollmentpb.RosterProposal{
-		f.proposeChanges(repeatRow(6, "move,third-%d,split,,f,s0")...), f.proposeMerge("large", "third"),
-	} {
-		_, err := f.newCheck().ReviewProposal(proposal)
-		f.requireText(err, `rotate "third" first`)
-		_, _, err = f.signProposal(proposal)
-		f.requireText(err, `rotate "third" first`)
-	}
-	f.applyProposal(f.proposeRotation("third"))
-	f.requireBackfill(expired)
-	f.applyProposal(f.proposeMerge("large", "third"))
-	f.requireOneNeighborhood("third-1", "large")
 }
 
 func TestBackfillPostponesNoErasureOnWhichARemovalRelies(t *testing.T) {

@@ -50,7 +50,7 @@ func findKeyExpiry(origin uint32, timing deployment.Timing) uint32 {
 
 func describeEpoch(committee *enrollmentpb.Committee) string {
 	if committee.Epoch == 0 {
-		return "an epoch that an earlier release has signed"
+		return "an epoch of another neighborhood or of an earlier release"
 	}
 	return fmt.Sprint("epoch ", committee.Epoch)
 }
@@ -99,6 +99,31 @@ func (c *change) extendRelistedCommittees() {
 				findKeyExpiry(cmp.Or(c.keyOrigin, c.epoch.FirstInterval), timing))
 		}
 	}
+}
+
+// listInheritedCommittees returns, with epoch 0, the committees of the sources of c.epoch that it has enough keys of
+// to expose them. Their holders now leave from here.
+func (c *change) listInheritedCommittees() (inherited []*enrollmentpb.Committee) {
+	if c.epoch == nil {
+		return nil
+	}
+	isListed := map[keys.Public]bool{}
+	for _, member := range c.epoch.Members {
+		isListed[member.EpochKey] = member.HasEpochKey()
+	}
+	for _, source := range c.linked {
+		for _, committee := range source.history.Committees {
+			epochKeys := roster.ParseKeys(committee.EpochKeys)
+			limit := roster.ComputeExposureLimit(len(epochKeys))
+			if len(slices.DeleteFunc(epochKeys, func(key keys.Public) bool { return !isListed[key] })) >= limit {
+				inherited = append(inherited, &enrollmentpb.Committee{
+					HolderKeys: committee.HolderKeys, EpochKeys: committee.EpochKeys,
+					ExpiryInterval: max(committee.ExpiryInterval, c.epoch.ExpiryInterval),
+				})
+			}
+		}
+	}
+	return inherited
 }
 
 // checkHolders counts the holders that each committee has lost over all proposals. A new epoch

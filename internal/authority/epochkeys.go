@@ -83,7 +83,7 @@ func (c *change) findOfferedKey(member roster.Member, uploaded []byte) (offered 
 	switch {
 	case signed.Neighborhood == current.Neighborhood:
 		return offered
-	case c.isSuperseding && meter.Former != nil && signed.Neighborhood == meter.Former.Neighborhood:
+	case c.followsMissedFile() && meter.Former != nil && signed.Neighborhood == meter.Former.Neighborhood:
 		return offeredKey{signed.Key, min(offered.origin, current.KeyOriginInterval)} // The move has listed it.
 	}
 	return offeredKey{}
@@ -95,7 +95,12 @@ func (c *change) findOfferedKey(member roster.Member, uploaded []byte) (offered 
 func (c *change) canListAgain(start, origin uint32) bool {
 	r, first := c.review, c.epoch.FirstInterval
 	return first < r.addDuration(origin, roster.MaxEpochLength) && (start >= r.currentInterval || r.isReset() ||
-		c.isSuperseding && first <= r.addDuration(origin, maxSpentKeyAge))
+		c.followsMissedFile() && first <= r.addDuration(origin, maxSpentKeyAge))
+}
+
+// followsMissedFile also holds for the destination of a meter whose key a missed file of its source has spent.
+func (c *change) followsMissedFile() bool {
+	return c.isSuperseding || slices.ContainsFunc(c.linked, func(other *change) bool { return other.isSuperseding })
 }
 
 // selectEpochKeys gives the members of c.amendment and c.epoch their keys. It lists spent keys only if the unspent
@@ -133,10 +138,12 @@ func (c *change) selectEpochKeys() {
 	if !hasEnoughKeys(members) {
 		listKeys(c.acceptKey)
 	}
-	if !hasEnoughKeys(members) {
-		c.copyEpochKeys()
+	for _, source := range slices.Concat([]*change{c}, c.linked) {
+		if !hasEnoughKeys(members) {
+			c.copyEpochKeys(source)
+		}
 	}
-	if !c.review.isReset() && (!c.isSuperseding || !hasEnoughKeys(members)) {
+	if !c.review.isReset() && (!c.followsMissedFile() || !hasEnoughKeys(members)) {
 		stale := listKeys(func(key offeredKey) bool { return !c.canListAgain(key.origin, key.origin) })
 		c.reportMembers(RuleStaleKey, stale, "with the epoch key of an earlier roster")
 	}
@@ -155,21 +162,21 @@ func (c *change) acceptKey(offered offeredKey) bool {
 	return isAccepted
 }
 
-// copyEpochKeys gives each member without a key the one in the last signed epoch. The keys in a roster of an earlier
-// format attest no root.
-func (c *change) copyEpochKeys() {
-	last := c.findLastOpenRoster()
-	origin := cmp.Or(c.history.KeyOriginInterval, last.FirstInterval)
+// copyEpochKeys gives each member without a key the one in the last signed epoch of source. The keys in a roster of an
+// earlier format attest no root.
+func (c *change) copyEpochKeys(source *change) {
+	last := source.findLastOpenRoster()
+	origin := cmp.Or(source.history.KeyOriginInterval, last.FirstInterval)
 	if last.Format != roster.CurrentFormat || !c.canListAgain(last.FirstInterval, origin) {
 		return
 	}
 	listed := roster.IndexByID(last.Members)
 	for slot, member := range c.epoch.Members {
-		if !member.HasEpochKey() && listed[member.ID].Key == member.Key {
-			c.epoch.Members[slot].EpochKey = listed[member.ID].EpochKey
+		if earlier := listed[member.ID]; !member.HasEpochKey() && earlier.Key == member.Key && earlier.HasEpochKey() {
+			c.epoch.Members[slot].EpochKey = earlier.EpochKey
+			c.limitKeyLifetime(origin)
 		}
 	}
-	c.limitKeyLifetime(origin)
 }
 
 // findLastOpenRoster returns the last roster of the schedule that is no closure, or an empty one.

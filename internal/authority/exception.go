@@ -34,7 +34,7 @@ const (
 	// RuleStaleKey: an epoch key that an earlier roster has used.
 	RuleStaleKey Rule = "stale-key"
 	// RuleGap: an expired roster's totals are lost, because their backfill lacks the exception RuleClosure or
-	// RuleHolders, or needs the keys of another neighborhood. It protects totals, and not privacy.
+	// RuleHolders. It protects totals, and not privacy.
 	RuleGap Rule = "gap"
 )
 

@@ -29,10 +29,10 @@ func (r *Review) advanceHistory(number uint32) *enrollmentpb.NeighborhoodHistory
 	return history
 }
 
-// updateHistory records the signed rosters, after updateRegistry has run for every change.
+// updateHistory records the signed rosters, after the registry and the committees of every change.
 func (c *change) updateHistory() {
 	r, history, version := c.review, c.history, uint32(c.next.Version)
-	recordCommittees(history, c.rosters, r.deployment.Timing)
+	history.Committees = append(history.Committees, c.listInheritedCommittees()...)
 	history.LastSigning = &enrollmentpb.Signing{
 		ProposalDigest: r.digest[:], FirstVersion: uint32(c.rosters[0].Version), FirstInterval: c.firstInterval,
 	}

@@ -210,8 +210,8 @@ func (r *Review) buildRosters() error {
 	}); err != nil {
 		return err
 	}
-	if err := r.processLinkedChanges((*change).finishBackfill); err != nil {
-		return err
+	for _, c := range r.changes {
+		c.finishBackfill()
 	}
 	return r.processChanges(func(c *change) error {
 		if c.violatesRule(RuleRegistry) {

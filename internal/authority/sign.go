@@ -91,6 +91,7 @@ func (r *Review) signAndArchive() error {
 	}
 	for _, c := range r.changes {
 		c.updateRegistry()
+		recordCommittees(c.history, c.rosters, r.deployment.Timing)
 	}
 	for _, c := range r.changes {
 		c.updateHistory()

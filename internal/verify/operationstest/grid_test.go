@@ -114,5 +114,8 @@ func TestRenewalCanBeAmendedAndAMergeUndone(test *testing.T) {
 	t.Log(t.runScript(t.extractGridSetup() + string(t.readFile("testdata/scheduled-epochs.sh")) + exportEpilogue))
 	t.checkGridTotals(
 		membershipChange{"swap.proposal", map[string][]string{"elm": listMeters("elm", 41, 7)}},
+		membershipChange{"second-merge.proposal", map[string][]string{
+			"yew": nil, "ash": append(listMeters("ash", 10), listMeters("yew", 10)...),
+		}},
 		membershipChange{"undo.proposal", nil}, membershipChange{"merge.proposal", nil})
 }

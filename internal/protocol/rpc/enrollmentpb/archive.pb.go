@@ -544,8 +544,8 @@ type Committee struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Epoch          uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	ExpiryInterval uint32                 `protobuf:"varint,2,opt,name=expiry_interval,json=expiryInterval,proto3" json:"expiry_interval,omitempty"`
-	// keys.Size bytes for each holder's long-term key. With epoch 0, it stands for a committee that an archive of
-	// version 3 had deleted, and has every meter that may have been a holder.
+	// keys.Size bytes for each holder's long-term key. With epoch 0, it is a committee of another neighborhood whose
+	// keys have moved here, or has every meter that may have been in one that an archive of version 3 had deleted.
 	HolderKeys []byte `protobuf:"bytes,3,opt,name=holder_keys,json=holderKeys,proto3" json:"holder_keys,omitempty"`
 	// Those of holder_keys that have been enrolled again after a time outside the neighborhood.
 	ReturnedKeys []byte `protobuf:"bytes,4,opt,name=returned_keys,json=returnedKeys,proto3" json:"returned_keys,omitempty"`
