@@ -23,3 +23,5 @@ The last 7 days therefore have either no totals or the exposure that the excepti
 | Backfill, and postpone the closure by 7 days | The meters then take 7 more days of readings without a total. The operator can choose that: a rotation with a short `--valid-days`, and a later closure with `gap`. |
 | Backfill only up to 7 days before the closure | Meters keep 7 days of readings, so that is empty for a closure with a short notice. |
 | Holders from another neighborhood, or an erasure on receipt of the closure | The first is a new protocol, and the operator can withhold the closure. |
+
+This is now a stated limit. `TestLateClosureLosesNoTotalWithoutADecision` tests its default.

@@ -8,3 +8,5 @@
 - **Still open:** the key is shared where no rotation can come first: in the epochs that carry a missed merge or large move, in a reset and in a cancellation. A refusal would block both neighborhoods for good, and omitting the backfill loses totals with any firmware.
 - **Tests:** `TestMergeOrSplitOfAnExpiredNeighborhoodFollowsItsRotation` in `internal/authority` failed without the fix. It replaces the case `merge` of `TestEveryChangeBackfillsAnExpiredRoster`, which now has a missed merge.
   `TestMissedMergeOfAnExpiredNeighborhoodSharesNoKey` is expected to fail.
+
+The [chain](roster-chain.md) has since closed what was open here.

@@ -11,3 +11,5 @@
 - **No exact fix exists without the archive:** in those two cases the planner's inputs are the same and the authority's verdicts differ. They must differ, because `stale-key` counts from a signature, whether or not it is applied.
 - **Cost:** nothing is lost: the proposal is planned again once the keys are uploaded.
 - **Test:** `TestAuthoritySignsWhatThePlannerPassedAfterAMissedRenewal` in `internal/authority`, an expected failure.
+
+The [chain](roster-chain.md) has since closed what was open here.

@@ -10,3 +10,5 @@
 - **Cost:** each review reads the registry in memory once more. That time was not measured.
 - **Limits, from the code:** the registry has no meter IDs, so the review's diff lacks the lines of those removals. Each signature of the fourth release deleted the draws of over 30 days, and the committees that had expired 7 days before. Such a committee is not extended.
 - **Rejected:** adding 45 days to every committee of an old archive. It would also prolong the rule after each routine rotation.
+
+The [chain](roster-chain.md) has since closed what was open here.

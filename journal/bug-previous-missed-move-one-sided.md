@@ -7,3 +7,5 @@
 - **Cost:** that link can require both neighborhoods in a proposal although the move was applied. A split has no stored placement, so its own file must be applied before a later file for its source.
 - **Open:** a split whose source has another step with the same interval gets no link. The archive does not say which step is the split. A link from a later step would discard a neighborhood that the center has, and one from an earlier step would make `roster apply` skip a creation that is planned again.
 - **Test:** `TestMigratedStepsEqualRecordedSteps`, `TestMissedMoveOfVersionThreeIsCarriedOnlyWithBothSides` and `TestMissedSplitOfVersionThreeIsDiscarded` in `internal/authority`, and the script `previous-missed-move-one-sided`. `TestMissedSplitOfVersionThreeWithASimultaneousFileIsDiscarded` is expected to fail.
+
+The [chain](roster-chain.md) has since closed what was open here.

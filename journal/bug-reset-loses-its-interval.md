@@ -21,3 +21,5 @@ or behind a NAT in the last `2 * round_time + 4 * timeout` before it, about a mi
 
 **Tests,** in `internal/verify/simtest`. `TestResetKeepsTheTotalOfItsOwnInterval` fails without the first fix, `TestResetBehindANATKeepsTheTotalOfItsOwnInterval` without the check,
 and `TestResetWithoutItsFirstNoticeKeepsItsTotal` without the repeats. `TestResetCheckBehindANATTakesOneExchange` measures the cost. `TestResetDuringACollectionKeepsItsTotal` is expected to fail.
+
+This is now a stated limit. `TestResetDuringACollectionLosesOnlyThatTotal` tests its default.

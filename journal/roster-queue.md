@@ -1,5 +1,7 @@
 # Roster changes that are outstanding together
 
+The [chain](roster-chain.md) has replaced this design, except for the shared keys and the timers.
+
 ## Problem
 
 A proposal stated a whole membership, and the authority took a base version behind its own to mean that the later rosters were

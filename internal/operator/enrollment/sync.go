@@ -39,6 +39,8 @@ type syncPlanner struct {
 	// doubtfulRows maps a neighborhood's ID to a row that may stand for any of its meters.
 	doubtfulRows map[string]int
 	lostCounts   map[*neighborhood]int
+	// rowCounts is indexed by the name of a neighborhood, as the export has it.
+	rowCounts map[string]int
 }
 
 // PlanSync proposes what PlanRenewal does, after the changes that make the rosters agree with export. What the
@@ -52,13 +54,16 @@ func PlanSync(
 	}
 	p := &syncPlanner{
 		changePlanner: base, isListed: map[string]bool{}, doubtfulRows: map[string]int{},
-		lostCounts: map[*neighborhood]int{},
+		lostCounts: map[*neighborhood]int{}, rowCounts: map[string]int{},
 	}
 	sizes := map[*neighborhood]int{}
 	for _, entry := range p.meters {
 		sizes[entry.neighborhood]++
 	}
 	delete(sizes, nil)
+	for _, row := range export.Changes {
+		p.rowCounts[row.Site.Value().Neighborhood]++
+	}
 	for index := range export.Changes {
 		row := &export.Changes[index]
 		p.isListed[row.Meter] = true
@@ -97,7 +102,12 @@ func (p *syncPlanner) applyRow(row *inventory.Change) error {
 	case isTaken && owner != member.ID:
 		return fmt.Errorf("meter %q has the public_key of meter %q", member.ID, owner)
 	}
-	site.Neighborhood = p.resolveName(site.Neighborhood)
+	rowCount := p.rowCounts[site.Neighborhood]
+	if site.Neighborhood = p.resolveName(site.Neighborhood); p.neighborhoods[site.Neighborhood] == nil &&
+		rowCount < roster.DefaultLimits().MinIncluded {
+		return fmt.Errorf("neighborhood %q does not exist, and has too few rows for a total (%d), so it may be mistyped",
+			site.Neighborhood, rowCount)
+	}
 	destination, err := p.findOrCreateNeighborhood(site)
 	switch {
 	case err != nil || destination == entry.neighborhood && member.Key == entry.key:

@@ -1,0 +1,80 @@
+# A compare-and-swap chain replaces the roster queue
+
+## Problem
+
+Rosters had caused 99 of the 415 recorded bugs, and the [queue](roster-queue.md) 34 of those. The authority is offline, so it cannot
+know which of its files the center has applied. It guessed from times, and rebased each proposal around the guess. Changes could also be
+scheduled, preceded and cancelled, so a neighborhood's state had two orders, version and time. Each fix added a case: a missed split was
+"discarded", a missed removal "carried", a reset "skipped an unapplied change". Three of the README's open rows came from facts that the guess needed and
+an older archive lacked.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Keep the rebase, and fix the rows | Each needs a fact that is not stored. |
+| One log of operations, with fleet-wide periods and period keys | It addresses 61 bugs, but changes the enrollment record, the header, the share request and the meter's state, and needs new firmware everywhere. A review found four defects in it, and with one boundary for all epochs a bad epoch loses 4,800 totals per interval instead of 2. |
+| **A chain: a proposal names the center's roster, and is refused unless that is the last signed one** | No meter, wire or roster format changes. |
+
+## What was built
+
+A proposal has operations, uploaded keys, and one digest for each neighborhood. `roster.Operation.Apply` computes the result for the planner and the authority,
+and the center checks each removal of an amendment with it. The center still gets whole rosters, so that is all it can share.
+
+- **An operation states a result,** so applying it twice changes nothing. The planner therefore never needs to know whether one was signed. It keeps it
+  until the center's roster has it, and puts it in every proposal.
+- **A superseding proposal carries the center's roster itself,** and the authority checks its own signature on it. I first tried to derive the members and the expiry from the
+  registry, as the old signing steps did. The registry has no meter IDs, and no version at which a meter left. Passing the roster deleted the steps, and closed `previous-missed-file-lacks-backfill`.
+- **Each history has one entry for each neighborhood that it has exchanged meters with.** That is enough to require both sides of a missed move. I considered requiring
+  every neighborhood that differs, which needs no entries, but then one neighborhood without keys blocks the fleet.
+- **No privacy rule reads the claim.** The rule `stale-key` did: a key counted as unused if the operator said that its roster was unapplied. Now every signed roster
+  spends its keys, and a superseding epoch that lists them expires when the first would have. That is stricter, and costs validity: a file that is superseded after 30 days leaves 15.
+- **A backfill is the one place where the claim selects members.** It omits retired meters, unless half of its members are, which needs the exception for losing a committee.
+- **Extensions are deleted.** A backfill epoch covers the same intervals. The cost is a key setup after a shortened `--valid-days`, which the renewal needs anyway.
+- **A missed renewal keeps its turn.** The old code restarted every neighborhood of the file at once, which undid the staggering.
+- **Only `renew`, `sync` and `supersede` add the due renewals.** With a horizon of 40 days every neighborhood is due after a month, so an urgent retirement would
+  have become a proposal for the whole fleet.
+
+Where an earlier archive lacks a fact, the migration assumes the worst. A move's source is taken to have it in its last version. If the keys of the last epoch
+are older than the oldest complete committee, every meter since their origin counts as a holder until their erasure. One case stays undetectable: a holder of a
+deleted committee that never installed its epoch, and signed the same key again.
+
+## Size
+
+Lines of `internal/authority` and `internal/operator/enrollment`, without tests:
+
+| | Before | After |
+| --- | --- | --- |
+| Authority | 4,283 | AUTH |
+| Planner, without the restore's 213 lines before, and without `roster sync` and the feeder check after | 1,301 | PLAN |
+
+The planner did not shrink: it lost the schedule and the replay of the queue, and gained the merging of operations. An operator has three rules instead of a table of 13 situations,
+and `roster cancel` and `--cancel-scheduled` are gone. What it loses is a change that is scheduled weeks ahead, and signing two proposals for one neighborhood in one session.
+
+## What the tests found
+
+| Test | Finding |
+| --- | --- |
+| Random moves, splits, merges and resets against the ledger | A superseding renewal waited for its turn although a missed move had the same interval as the center's last change. I had compared times, where only versions are exact. |
+| The same, 11 of 600 seeds | I had dropped a moved meter from a backfill after 90 days, so that an old roster could not be revived for ever. That left live meters out of totals. It is now the exception `move`. |
+| Random files against a model of the meter's keys | I had estimated the origin of a joining meter's key from the epochs' starts. A later epoch with the same start made it too late. The registry now stores it. |
+| The real planner and authority in the simulation, 4 of 300 seeds | A meter that moved out of a superseded neighborhood needed the exception `stale-key` in its destination. |
+| Porting the attack `key_signed_before_any_roster` | Its last proposal had been an empty amendment, so it never used the keys that it had collected. It now rotates. |
+
+In the simulation one file in six is lost, one in six arrives twice, and a quarter may be later than their notice. Rosters last 6 to 100 intervals, and half of the seeds
+also crash or cut off servers. SIMRESULT
+
+## Sharing keys between neighborhoods
+
+My first version never listed one key in two neighborhoods, and refused a missed merge of an expired neighborhood, because the firmware of `f674837`
+refuses such a key. The fog nodes then stopped serving that firmware. With sharing allowed, "rotate first" and the wait of a day after a renewal both went, which closed
+[merge-after-renewal](bug-merge-after-renewal.md) and [merge-backfill-old-firmware](bug-merge-backfill-old-firmware.md). The destination inherits each committee of which it lists enough keys to expose it.
+
+## Speed
+
+BENCH
+
+## Not done
+
+The archive and each file are still one message, so the limits at 6 and 8 million meters stand. `WriteFile` now refuses what `ReadFile` would, where it used to replace the archive
+with an unreadable one. Each neighborhood's entry in a proposal, and its history, are self-contained except for moves, so both can be stored and streamed by neighborhood. The registry is still one list.
