@@ -51,8 +51,10 @@ func addPlanner(command *cobra.Command, buildPlan planFunc) *proposalFlags {
 		if err != nil {
 			return err
 		}
-		if fleet.Queue, err = enrollment.ReadQueue(queue.getPath(call)); err != nil {
+		if fleet.Queue, err = enrollment.ReadQueue(queue.getPath(call)); err != nil && !flags.keepsQueue {
 			return err
+		} else if err != nil { // Rosters must not expire because the timer cannot read the queue.
+			admin.WriteWarnings(call.ErrOrStderr(), []string{"the proposal lacks the waiting changes: " + err.Error()})
 		}
 		fleet.ReviewProposal = authority.Check{
 			ArchivePath: *archivePath, Rosters: fleet.Rosters, Now: flags.plannedAt,

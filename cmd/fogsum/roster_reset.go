@@ -39,16 +39,12 @@ func newRosterSupersedeCommand() *cobra.Command {
 the waiting changes, the due renewals and the named neighborhoods. The authority starts
 an epoch, with every signed change, in each of those whose last roster the center lacks.`,
 	}
-	selectsAll, getDueInterval := command.Flags().Bool("all", false, "name every neighborhood"), addHorizonFlag(command)
+	selectsAll, getDueInterval := command.Flags().Bool("all", false, "include every neighborhood"),
+		addHorizonFlag(command)
 	addPlanner(command,
 		func(call operatorCall, fleet *enrollment.Fleet, options enrollment.Options) (*enrollment.Plan, error) {
-			names := call.arguments
-			for _, status := range fleet.Topology.Neighborhoods {
-				if *selectsAll {
-					names = append(names, status.Neighborhood.Id)
-				}
-			}
-			return enrollment.PlanSupersede(fleet, names, getDueInterval(fleet), options)
+			options.SupersedesAll = *selectsAll
+			return enrollment.PlanSupersede(fleet, call.arguments, getDueInterval(fleet), options)
 		}).keepsQueue = true
 	return command
 }

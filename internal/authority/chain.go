@@ -88,7 +88,7 @@ func (c *change) compareBase() error {
 		return enrollmentpb.ErrNotApplied
 	}
 	c.isSuperseding = r.isReset() || !isCurrent ||
-		r.proposal.Kind == enrollmentpb.RosterProposal_KIND_SUPERSEDE && c.hasScheduledChange()
+		r.proposal.Kind == enrollmentpb.RosterProposal_KIND_SUPERSEDE && p.BringsForward && c.hasScheduledChange()
 	if isCurrent || len(p.BaseDigest) == 0 {
 		if len(p.BaseDigest) > 0 {
 			c.center = c.previous
@@ -171,7 +171,7 @@ func (c *change) chooseStart() error {
 		c.firstInterval = max(r.start, c.findLastChange(math.MaxUint32))
 	case c.hasScheduledChange() && !c.isSuperseding:
 		return fmt.Errorf("a change is scheduled for %s; plan this one from 48 hours before that, or run "+
-			"fogsum roster supersede, which brings the scheduled one forward",
+			"fogsum roster supersede with its name, which brings the scheduled one forward",
 			r.formatInterval(c.findLastChange(math.MaxUint32)))
 	}
 	// A renewal waits for a permitted draw, which the latest roster outlasts. It leaves no gap after that roster.
@@ -206,8 +206,8 @@ func (c *change) linkMoves() error {
 		move, other := c.history.Moves[number], r.changeByNumber[number]
 		switch {
 		case !c.isSuperseding || move.Version <= c.getCenterVersion() && move.Interval <= r.maxStart:
-		case other == nil:
-			return fmt.Errorf("the center may lack its signed move with %q; name both neighborhoods",
+		case other == nil || move.Interval > r.maxStart && !other.isSuperseding:
+			return fmt.Errorf("its signed move with %q is missed or scheduled; name both neighborhoods",
 				r.authority.signed[number].GetLatest().NeighborhoodID)
 		case other.isSuperseding:
 			c.linkWith(other)

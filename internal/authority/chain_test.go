@@ -398,9 +398,24 @@ func TestScheduledMoveComesForwardOnlyWithBothSides(t *testing.T) {
 	f.requireText(err, "brings the scheduled one forward")
 	_, _, err = f.signProposal(f.proposeSupersede("large"))
 	f.requireText(err, "name both neighborhoods")
-	f.applyProposal(f.proposeSupersede("large", "third"))
+	f.options.SupersedesAll = true
+	_, _, err = f.signProposal(f.proposeSupersede("third"))
+	f.requireText(err, "name both neighborhoods")
+	f.requireText(f.applyProposal(f.proposeSupersede("large", "third")), "is brought forward: 2")
 	f.requireOneNeighborhood("third-1", "large")
 	f.applyChanges("retire,large-9")
+}
+
+func TestSupersedingAnotherFileBringsNoChangeForward(t *testing.T) {
+	f := newFixture(t)
+	f.scheduleChange(30, f.proposeChanges, []string{"retire,large-1"})
+	expected := f.options.EffectiveInterval
+	f.missChange("add,a,small")
+	f.options.SupersedesAll = true
+	f.applyProposal(f.getProposal(enrollment.PlanSupersede(f.fleet, nil, 1<<31, f.advanceOptions())))
+	if actual := f.findSchedule("large").FindNextChange(f.options.PlannedInterval); actual != expected {
+		t.Errorf("the meter leaves at interval %d, expected %d", actual, expected)
+	}
 }
 
 func TestSecondMoveComesForwardOnlyAfterTheExpiryOfTheFirstSource(t *testing.T) {

@@ -32,6 +32,9 @@ var notes = []struct {
 	}},
 	{"Neighborhoods that close", (*change).isClosing},
 	{"Neighborhoods whose last signed roster is superseded", func(c *change) bool { return c.isSuperseding }},
+	{"Neighborhoods whose scheduled change is brought forward", func(c *change) bool {
+		return c.isSuperseding && c.hasScheduledChange()
+	}},
 	{"Neighborhoods without valid epoch keys, which have no total until their next rotation", func(c *change) bool {
 		return c.hasPlaceholderKeys
 	}},

@@ -60,7 +60,11 @@ func Apply(ctx context.Context, client *admin.Client, signed *enrollmentpb.Signe
 	}
 	if err := client.Apply(ctx, request); err != nil {
 		if leadErr := CheckLead(client.Deployment.Timing, signed.EffectiveInterval, time.Now()); leadErr != nil {
-			return 0, fmt.Errorf("%w\n%w; run fogsum roster supersede", err, leadErr)
+			remedy := "run fogsum roster supersede"
+			if signed.Rosters[0].IsReset {
+				remedy = "plan the reset again"
+			}
+			return 0, fmt.Errorf("%w\n%w; %s", err, leadErr, remedy)
 		}
 		return 0, err
 	}

@@ -47,6 +47,8 @@ type Options struct {
 	// These are as in enrollmentpb.RosterProposal.
 	PlannedInterval, EffectiveInterval, ExpiryInterval uint32
 	IsRelative                                         bool
+	// SupersedesAll is for PlanSupersede.
+	SupersedesAll bool
 	// ReplicaCount is the size of a new neighborhood's replica group.
 	ReplicaCount int
 	// Scheme, MinIncluded and MaxMissingPermille replace the value of each rotated or new neighborhood
@@ -87,8 +89,8 @@ type neighborhood struct {
 	// isRequested means that the command changes it, and so fails if the authority would refuse that.
 	isRequested bool
 	// isNamed adds it to a proposal that supersedes, with or without operations.
-	isNamed         bool
-	renewalInterval uint32
+	isNamed, bringsForward bool
+	renewalInterval        uint32
 }
 
 // joiningMeter has the index that keeps a roster's slots in the order of the rows.
@@ -315,7 +317,7 @@ func (p *planner) completeRoster(
 	proposed *enrollmentpb.ProposedRoster, n *neighborhood, members []roster.Member,
 ) (err error) {
 	proposed.Neighborhood, proposed.NeighborhoodId, proposed.BaseDigest = n.number, n.id, n.latest.ComputeDigest()
-	proposed.RenewalInterval = n.renewalInterval
+	proposed.RenewalInterval, proposed.BringsForward = n.renewalInterval, n.bringsForward
 	// A backfill needs the keys of the meters that leave too.
 	for _, member := range slices.Concat(members, roster.SubtractMembers(n.latest.ListRemainingMembers(), members)) {
 		if key, isUploaded := p.epochKeys[member.Key]; isUploaded {

@@ -36,10 +36,10 @@ func LockQueue(directory string) (io.Closer, error) {
 func ReadQueue(directory string) (Queue, error) {
 	stored := &enrollmentpb.WaitingChanges{}
 	_, err := enrollmentpb.ReadFile(filepath.Join(directory, waitingFileName), stored)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
 	}
-	return stored.Changes, err
+	return stored.Changes, nil
 }
 
 // WriteFile stores q in directory.

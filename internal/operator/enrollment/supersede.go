@@ -4,7 +4,8 @@ import "fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 
 // PlanSupersede is PlanRenewal for a center that lacks signed files. The authority starts an epoch in each
 // neighborhood of the proposal whose last signed roster the center does not hold. Those are the neighborhoods with
-// waiting operations or a due renewal, and the named ones.
+// waiting operations or a due renewal, the named ones and, with Options.SupersedesAll, all. In a named one it also
+// brings a scheduled change forward.
 func PlanSupersede(fleet *Fleet, names []string, dueInterval uint32, options Options) (*Plan, error) {
 	p, err := newPlanner(fleet, options)
 	if err != nil {
@@ -13,6 +14,9 @@ func PlanSupersede(fleet *Fleet, names []string, dueInterval uint32, options Opt
 	p.kind = enrollmentpb.RosterProposal_KIND_SUPERSEDE
 	p.scheduleRenewals(nil, dueInterval)
 	p.nameNeighborhoods(names)
+	for _, n := range p.neighborhoods {
+		n.bringsForward, n.isNamed = n.isNamed, n.isNamed || options.SupersedesAll
+	}
 	return p.buildPlan()
 }
 

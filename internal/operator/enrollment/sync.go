@@ -105,7 +105,7 @@ func (p *syncPlanner) applyRow(row *inventory.Change) error {
 	rowCount := p.rowCounts[site.Neighborhood]
 	if site.Neighborhood = p.resolveName(site.Neighborhood); p.neighborhoods[site.Neighborhood] == nil &&
 		rowCount < roster.DefaultLimits().MinIncluded {
-		return fmt.Errorf("neighborhood %q does not exist, and has too few rows for a total (%d), so it may be mistyped",
+		return fmt.Errorf("neighborhood %q does not exist, and has too few rows for a total (%d)",
 			site.Neighborhood, rowCount)
 	}
 	destination, err := p.findOrCreateNeighborhood(site)

@@ -211,7 +211,9 @@ type ProposedRoster struct {
 	// The start of a routine epoch, or zero. It is ignored if the operations start an epoch.
 	RenewalInterval uint32 `protobuf:"varint,22,opt,name=renewal_interval,json=renewalInterval,proto3" json:"renewal_interval,omitempty"`
 	// What the joining meters and those of the center's latest roster have uploaded.
-	UploadedKeys  []*UploadedKey `protobuf:"bytes,23,rep,name=uploaded_keys,json=uploadedKeys,proto3" json:"uploaded_keys,omitempty"`
+	UploadedKeys []*UploadedKey `protobuf:"bytes,23,rep,name=uploaded_keys,json=uploadedKeys,proto3" json:"uploaded_keys,omitempty"`
+	// With KIND_SUPERSEDE, a change that is scheduled beyond any notice takes effect with this proposal.
+	BringsForward bool `protobuf:"varint,24,opt,name=brings_forward,json=bringsForward,proto3" json:"brings_forward,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -335,6 +337,13 @@ func (x *ProposedRoster) GetUploadedKeys() []*UploadedKey {
 		return x.UploadedKeys
 	}
 	return nil
+}
+
+func (x *ProposedRoster) GetBringsForward() bool {
+	if x != nil {
+		return x.BringsForward
+	}
+	return false
 }
 
 type ProposedMeter struct {
@@ -811,7 +820,7 @@ const file_enrollmentpb_enrollment_proto_rawDesc = "" +
 	"\x0eKIND_SUPERSEDE\x10\x02\x12\x0e\n" +
 	"\n" +
 	"KIND_RESET\x10\x03J\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\n" +
-	"\x10\vJ\x04\b\v\x10\f\"\xce\x04\n" +
+	"\x10\vJ\x04\b\v\x10\f\"\xf5\x04\n" +
 	"\x0eProposedRoster\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12'\n" +
 	"\x0fneighborhood_id\x18\x02 \x01(\tR\x0eneighborhoodId\x12!\n" +
@@ -828,7 +837,8 @@ const file_enrollmentpb_enrollment_proto_rawDesc = "" +
 	"\fmin_included\x18\x06 \x01(\rH\x01R\vminIncluded\x88\x01\x01\x125\n" +
 	"\x14max_missing_permille\x18\a \x01(\rH\x02R\x12maxMissingPermille\x88\x01\x01\x12)\n" +
 	"\x10renewal_interval\x18\x16 \x01(\rR\x0frenewalInterval\x12;\n" +
-	"\ruploaded_keys\x18\x17 \x03(\v2\x16.fogsum.v1.UploadedKeyR\fuploadedKeysB\t\n" +
+	"\ruploaded_keys\x18\x17 \x03(\v2\x16.fogsum.v1.UploadedKeyR\fuploadedKeys\x12%\n" +
+	"\x0ebrings_forward\x18\x18 \x01(\bR\rbringsForwardB\t\n" +
 	"\a_schemeB\x0f\n" +
 	"\r_min_includedB\x17\n" +
 	"\x15_max_missing_permilleJ\x04\b\b\x10\x12\"1\n" +
