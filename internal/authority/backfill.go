@@ -2,8 +2,12 @@ package authority
 
 // A new epoch may begin after the center's roster has expired. Meters keep the readings in between unencrypted, so a
 // backfill epoch can still cover them. It has the expired roster's members and the new epoch's keys.
+//
+// Invariant: the operator may name any signed roster as the center's, so a backfill lists no retired meter, and
+// differs from the new epoch by at most a tenth unless it continues the last signed roster or has an exception.
 
 import (
+	"fmt"
 	"slices"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
@@ -34,45 +38,60 @@ func (c *change) planBackfill() {
 	if spec.FirstInterval >= c.epoch.FirstInterval {
 		return
 	}
-	spec.Scheme, spec.Limits, spec.Members = expired.Scheme, expired.Limits, expired.ListRemainingMembers()
-	// The operator may have the keys of retired meters. Without them, over half of the members must remain.
-	present := slices.DeleteFunc(slices.Clone(spec.Members), c.hasRetired)
-	listsRetired := 2*len(present) <= len(spec.Members)
-	if !listsRetired {
-		spec.Members = present
+	spec.Scheme, spec.Limits = expired.Scheme, expired.Limits
+	if spec.Members = slices.DeleteFunc(expired.ListRemainingMembers(), c.hasRetired); len(spec.Members) == 0 {
+		if spec.FirstInterval < c.previous.FirstInterval && expired.Version < c.previous.Version &&
+			c.center == expired {
+			c.report(RuleGap, "loses the totals from %s, whose meters are retired",
+				r.formatInterval(spec.FirstInterval))
+		}
+		return
 	}
 	leaving := c.selectBackfillKeys(spec.Members)
 	if !hasEnoughKeys(spec.Members) {
 		return
 	}
-	// The operator may collect the meters that leave, so they get as few seats as newcomers, unless that is excepted.
-	spec.Newcomers = c.findBackfillNewcomers(spec.Members)
-	restricted := slotset.New(slices.Concat(leaving, slices.Collect(spec.Newcomers.All()))...)
-	if !listsRetired && roster.CanFormCommittee(spec.Members, restricted) {
-		spec.Newcomers = restricted
-	} else if !c.checkLeavingHolders(len(leaving), spec.FirstInterval) {
+	if doubt := c.describeDoubt(spec.Members); expired == c.center && expired != c.previous && doubt != "" &&
+		!c.requireException(RuleBackfill, doubt, spec.FirstInterval) {
 		return
 	}
-	c.checkOldMoves(spec.Members)
+	// The operator may collect the meters that leave, so they get as few seats as newcomers, unless that is excepted.
+	spec.Newcomers = c.findBackfillNewcomers(spec.Members)
+	restricted, rule := slotset.New(slices.Concat(leaving, slices.Collect(spec.Newcomers.All()))...), RuleHolders
+	if c.isClosing() {
+		rule = RuleClosure
+	}
+	if roster.CanFormCommittee(spec.Members, restricted) {
+		spec.Newcomers = restricted
+	} else if !c.requireException(rule, fmt.Sprintf("%d meters leave with the keys of the backfill epoch",
+		len(leaving)),
+		spec.FirstInterval) {
+		return
+	}
 	c.backfill = &spec
 }
 
-// hasRetired reports whether a member of an earlier roster is neither here nor in the neighborhood that it moved to.
 func (c *change) hasRetired(member roster.Member) bool {
-	if c.findLocalEnrollment(member.Key) == nil {
-		return true
-	}
-	until := c.getIdentity(member).Current.UntilInterval
-	return until != 0 && until <= c.review.currentInterval
+	current := c.getIdentity(member).GetCurrent()
+	return current == nil || current.UntilInterval != 0 && current.UntilInterval <= c.review.currentInterval
 }
 
-// checkOldMoves keeps the operator from returning moved meters for ever, by naming the same old roster again.
-func (c *change) checkOldMoves(members []roster.Member) {
-	r := c.review
-	c.reportMembers(RuleMove, slices.DeleteFunc(slices.Clone(members), func(member roster.Member) bool {
-		until := c.findLocalEnrollment(member.Key).GetUntilInterval()
-		return until == 0 || r.addDuration(until, enrollmentpb.MaxLead) >= r.currentInterval
-	}), "that left over 90 days ago, and that the backfill lists")
+// describeDoubt returns how members, which are from a roster that the operator has named, could isolate a home, or "".
+// Meters that moved long ago could otherwise surround the homes here again with each proposal.
+func (c *change) describeDoubt(members []roster.Member) string {
+	r, others := c.review, roster.SubtractMembers(members, c.members)
+	stayingCount := len(members) - len(others)
+	if stayingCount < roster.CountRequiredKeys(max(len(members), len(c.members))) {
+		return fmt.Sprintf("only %d meters are among both the %d of the backfill and the %d of the new epoch",
+			stayingCount, len(members), len(c.members))
+	}
+	for _, member := range others {
+		if local := c.findLocalEnrollment(member.Key); local == nil ||
+			local.UntilInterval != 0 && r.addDuration(local.UntilInterval, enrollmentpb.MaxLead) < r.currentInterval {
+			return fmt.Sprintf("the backfill lists meter %q, which left over 90 days ago or has moved again", member.ID)
+		}
+	}
+	return ""
 }
 
 // selectBackfillKeys gives members their keys of the new epoch, and moving meters their uploaded ones. Only if those
@@ -125,22 +144,17 @@ func (c *change) finishBackfill() {
 	c.backfill.ExpiryInterval = min(c.epoch.ExpiryInterval, c.epoch.FirstInterval+c.review.getRetention())
 }
 
-// checkLeavingHolders reports whether leavingCount meters may hold any seats of a backfill epoch from firstInterval.
-// That needs the exception for losing a committee. Without it the totals are lost, which violates RuleGap.
-func (c *change) checkLeavingHolders(leavingCount int, firstInterval uint32) bool {
-	rule := RuleHolders
-	if c.isClosing() {
-		rule = RuleClosure
+// requireException reports whether c has the backfill from firstInterval, despite risk, which violates rule. If
+// neither the reviewer nor another violation asks for that exception, the totals are lost, which violates RuleGap.
+func (c *change) requireException(rule Rule, risk string, firstInterval uint32) bool {
+	if c.violatesRule(rule) || slices.Contains(c.review.decisions.Exceptions,
+		Exception{rule, c.proposed.NeighborhoodId}) {
+		c.report(rule, "%s", risk)
+		return true
 	}
-	switch {
-	case c.violatesRule(rule):
-	case slices.Contains(c.review.decisions.Exceptions, Exception{rule, c.proposed.NeighborhoodId}):
-		c.report(rule, "meters that leave, and may hold seats in the backfill epoch: %d", leavingCount)
-	default:
-		c.report(RuleGap, "loses the totals from %s to %s; the exception %s keeps them, but leaves their keys in "+
-			"meters that leave", c.review.formatInterval(firstInterval), c.review.formatInterval(c.firstInterval), rule)
-	}
-	return c.violatesRule(rule)
+	c.report(RuleGap, "loses the totals from %s to %s; the exception %s keeps them, but %s",
+		c.review.formatInterval(firstInterval), c.review.formatInterval(c.firstInterval), rule, risk)
+	return false
 }
 
 // findBackfillNewcomers is findNewcomers for the members of an earlier roster, which may have left since.

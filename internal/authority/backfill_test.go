@@ -257,7 +257,7 @@ func TestMergeOfAnExpiredNeighborhoodKeepsItsTotals(t *testing.T) {
 				f.keepQueue()
 			}
 			if f.now = f.now.Add(4 * day); isMissed {
-				f.applyProposal(f.proposeSupersede())
+				f.applyProposal(f.proposeSupersede(), "backfill:third")
 			} else {
 				f.applyProposal(f.proposeMerge("large", "third"))
 			}
@@ -311,21 +311,30 @@ func TestBackfillListsAMeterOfAnOldMoveOnlyWithAnException(t *testing.T) {
 	expired := f.findRoster("third")
 	f.missChange("move,third-1,large")
 	f.now, f.standingExceptions = f.now.Add(90*day), []string{"stale-key:large"}
-	f.applyExceptionally(f.proposeSupersede(), "move:third")
+	f.requireRefusal(f.proposeSupersede(), "gap:third")
+	f.applyProposal(f.proposeSupersede(), "backfill:third")
 	f.requireBackfill(expired)
 }
 
 // The operator has had the meters retired, and calls that file missed.
-func TestBackfillListsRetiredMetersOnlyWithAnException(t *testing.T) {
+func TestBackfillListsNoRetiredMeter(t *testing.T) {
 	f := newFixture(t)
-	expired := f.findRoster("large")
+	expiry := f.findRoster("large").ExpiryInterval
 	f.now = f.now.Add(44 * day)
 	f.requireSignature(f.proposeChanges(repeatRow(120, "retire,large-%d")...), "holders:large", "peers:large")
 	f.now = f.now.Add(3 * day)
-	f.requireRefusal(f.proposeSupersede("large"), "gap:large")
-	f.applyProposal(f.proposeSupersede("large"), "holders:large")
-	f.requireBackfill(expired)
-	f.requireMembers("large", 80)
+	f.applyProposal(f.proposeSupersede("large"), "holders:large", "backfill:large")
+	if backfill := f.findSchedule("large").FindRoster(expiry); !backfill.Covers(expiry) || backfill.MemberCount != 80 {
+		t.Errorf("epoch %d has %d meters, expected a backfill of 80", backfill.Epoch, backfill.MemberCount)
+	}
+}
+
+func TestMissedClosureLosesNoTotalWithoutADecision(t *testing.T) {
+	f := newFixture(t)
+	f.now = f.now.Add(47 * day)
+	f.requireSignature(f.proposeMerge("", "small"), "closure:small")
+	f.now = f.now.Add(day)
+	f.applyExceptionally(f.proposeSupersede("small"), "gap:small")
 }
 
 func TestBackfillPostponesNoErasureOnWhichARemovalRelies(t *testing.T) {
@@ -367,7 +376,7 @@ func TestResetBackfillsBeforeAnUnappliedRemoval(t *testing.T) {
 	expired := f.findRoster("large")
 	f.now, f.extraLead = f.now.Add(46*day), day
 	f.requireSignature(f.proposeChanges(repeatRow(30, "retire,large-%d")...), "holders:large")
-	signed, _ := f.requireSignature(f.proposeReset("large"))
+	signed, _ := f.requireSignature(f.proposeReset("large"), "backfill:large")
 	f.applySigned(signed)
 	f.requireBackfill(expired)
 }

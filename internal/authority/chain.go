@@ -159,7 +159,20 @@ func (c *change) isOnlyRenewing() bool {
 	}
 	return !c.isSuperseding || c.proposed.RenewalInterval != 0 && !c.hasScheduledChange() &&
 		c.center != nil && c.history.LastChangeVersion <= c.getCenterVersion() &&
+		c.findFirstMissedStart() >= c.review.start &&
 		slices.ContainsFunc(c.schedule, func(r *roster.Roster) bool { return r.Header == c.center.Header })
+}
+
+// findFirstMissedStart returns the lowest start of the epochs that c.center lacks, or math.MaxUint32. The center may
+// still get those, so a renewal must not start after it: later amendments would skip them.
+func (c *change) findFirstMissedStart() uint32 {
+	first := uint32(math.MaxUint32)
+	for epoch, start := range c.history.EpochStarts {
+		if epoch > uint32(c.center.Epoch) {
+			first = min(first, start)
+		}
+	}
+	return first
 }
 
 // chooseStart sets c.firstInterval, and c.renewalInterval if a routine epoch is due.
@@ -178,7 +191,7 @@ func (c *change) chooseStart() error {
 	if c.proposed.RenewalInterval != 0 && c.center != nil && !c.isClosing() &&
 		(c.isSuperseding || !c.hasTooManyDraws()) {
 		c.renewalInterval = max(c.firstInterval, min(c.proposed.RenewalInterval, c.center.ExpiryInterval,
-			r.addDuration(r.currentInterval, enrollmentpb.MaxLead)))
+			c.findFirstMissedStart(), r.addDuration(r.currentInterval, enrollmentpb.MaxLead)))
 	}
 	if c.isRenewal = isOnlyRenewing; isOnlyRenewing {
 		c.firstInterval = max(c.firstInterval, c.renewalInterval)

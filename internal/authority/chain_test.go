@@ -329,14 +329,15 @@ func TestMissedSplitCanBeUndone(t *testing.T) {
 
 func TestMissedRenewalsKeepTheirTurns(t *testing.T) {
 	f := newFixture(t)
-	f.requireSignature(f.planRenewal(40).Proposal)
+	missed, _ := f.requireSignature(f.planRenewal(40).Proposal)
 	f.now = f.now.Add(5 * day)
 	f.applyProposal(f.getProposal(enrollment.PlanSupersede(f.fleet, nil, 1<<31, f.advanceOptions())))
-	large, small := f.findRoster("large"), f.findRoster("small")
-	if large.Epoch != 3 || min(large.FirstInterval, small.FirstInterval) < f.options.PlannedInterval+10*96 ||
-		large.FirstInterval == small.FirstInterval {
-		t.Errorf("the epochs start at the intervals %d and %d, expected their own turns",
-			large.FirstInterval, small.FirstInterval)
+	for _, entry := range missed.Rosters {
+		expected := schemetest.Must(roster.Parse(entry.Roster))
+		if r := f.findRoster(expected.NeighborhoodID); r.Epoch != 3 || r.FirstInterval != expected.FirstInterval {
+			t.Errorf("epoch %d of %s starts at interval %d, expected epoch 3 at %d",
+				r.Epoch, r.NeighborhoodID, r.FirstInterval, expected.FirstInterval)
+		}
 	}
 	f.requireText(f.applyChanges("swap,a,,large-1"), "amends epoch 1")
 }

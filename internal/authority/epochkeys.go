@@ -85,6 +85,8 @@ func (c *change) findOfferedKey(member roster.Member, uploaded []byte) (offered 
 		return offered
 	case c.followsMissedFile() && meter.Former != nil && signed.Neighborhood == meter.Former.Neighborhood:
 		return offeredKey{signed.Key, min(offered.origin, current.KeyOriginInterval)} // The move has listed it.
+	case c.followsMissedFile():
+		return offeredKey{key: signed.Key} // The registry lacks the move that has listed it, and so its origin.
 	}
 	return offeredKey{}
 }

@@ -33,13 +33,16 @@ const (
 	RuleDraws Rule = "draws"
 	// RuleStaleKey: an epoch key that an earlier roster has used.
 	RuleStaleKey Rule = "stale-key"
-	// RuleGap: an expired roster's totals are lost, because their backfill lacks the exception RuleClosure or
-	// RuleHolders. It protects totals, and not privacy.
+	// RuleBackfill: a backfill whose members the operator may have chosen, by naming an old roster as the center's.
+	RuleBackfill Rule = "backfill"
+	// RuleGap: an expired roster's totals are lost, because their backfill lacks another exception.
+	// It protects totals, and not privacy.
 	RuleGap Rule = "gap"
 )
 
 var exceptableRules = []Rule{
-	RuleRetired, RuleOverlap, RuleSize, RulePeers, RuleMove, RuleHolders, RuleClosure, RuleDraws, RuleStaleKey, RuleGap,
+	RuleRetired, RuleOverlap, RuleSize, RulePeers, RuleMove, RuleHolders, RuleClosure, RuleDraws, RuleStaleKey,
+	RuleBackfill, RuleGap,
 }
 
 // Exception suspends one rule for one neighborhood in one proposal.

@@ -59,9 +59,10 @@ func (c *change) updateHistory() {
 		history.Moves[other.proposed.Neighborhood] = &enrollmentpb.Move{Version: version, Interval: c.firstInterval}
 	}
 	// The archive keeps only the rosters that the center holds, and that can still be amended.
-	schedule := slices.DeleteFunc(slices.Clone(c.schedule), func(s *roster.Roster) bool {
-		return c.isSuperseding && (!c.isRenewal || s.Version > c.center.Version)
-	}).SelectFrom(r.currentInterval)
+	var schedule roster.Schedule
+	if !c.isSuperseding || c.isRenewal {
+		schedule = c.schedule.SelectFrom(r.currentInterval)
+	}
 	for _, next := range c.rosters {
 		schedule, history.RosterDigests = schedule.Put(next), append(history.RosterDigests, next.ComputeDigest())
 		if history.LiveUntilInterval = max(history.LiveUntilInterval, next.ExpiryInterval); !next.IsClosing() {

@@ -191,7 +191,7 @@ func (s *sequence) runStep(step int) {
 			s.unappliedFiles = append(s.unappliedFiles, signed)
 		}
 	default:
-		s.now = s.now.Add([]time.Duration{day, 2 * day, 46 * day}[s.random.IntN(3)])
+		s.now = s.now.Add([]time.Duration{day, 2 * day, 11 * day, 25 * day, 46 * day}[s.random.IntN(5)])
 	}
 }
 

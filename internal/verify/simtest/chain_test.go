@@ -189,7 +189,7 @@ func (o *chainOperator) signPlan(plan *enrollment.Plan) int {
 	requireValue(plan.WriteFile(path))
 	for _, n := range o.operator.neighborhoods {
 		for _, rule := range []authority.Rule{
-			authority.RuleSize, authority.RuleMove, authority.RulePeers, authority.RuleHolders,
+			authority.RuleSize, authority.RuleMove, authority.RulePeers, authority.RuleHolders, authority.RuleBackfill,
 		} {
 			decisions.Exceptions = append(decisions.Exceptions,
 				authority.Exception{Rule: rule, NeighborhoodID: n.definition.Id})
