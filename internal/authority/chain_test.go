@@ -130,6 +130,7 @@ func TestWaitingChangeBlocksNoOtherChangeOrRenewal(t *testing.T) {
 	f.enableCheck(filepath.Join(f.authorityPath, "archive"))
 	_, err := f.planChanges("retire,third-2")
 	f.requireText(err, "no manufacturer has registered")
+	f.requireText(err, "fogsum roster withdraw")
 	f.applyChanges("add,a,small")
 	plan := f.planRenewal(45)
 	f.requireText(plan.Warnings, `the waiting change is postponed: neighborhood "large"`)

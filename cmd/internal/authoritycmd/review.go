@@ -1,6 +1,7 @@
 package authoritycmd
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -27,7 +28,10 @@ func addReview(command *cobra.Command, run func(*authority.Review) error) *cobra
 			decisions.Exceptions = append(decisions.Exceptions, exception)
 		}
 		review, err := a.Review(arguments[0], decisions)
-		if err != nil {
+		if _, isLocal := errors.AsType[enrollmentpb.NeighborhoodErrors](err); isLocal {
+			return fmt.Errorf("%w\nTo sign the other neighborhoods, pass --omit NEIGHBORHOOD. The operator can "+
+				"remove a waiting change with fogsum roster withdraw", err)
+		} else if err != nil {
 			return err
 		}
 		return run(review)

@@ -66,3 +66,24 @@ func TestReopeningChangesNoFinalRollupOrRow(t *testing.T) {
 	checkEqual(t, "final roll-ups", expectedRollups, rollups)
 	checkEqual(t, "rows", expectedTotals, totals)
 }
+
+func TestFeedAndTotalsMarkTheLastRowBeforeEachClosure(t *testing.T) {
+	state := apitest.NewState(1, 5, firstInterval)
+	state.Neighborhoods[0].Closures = []api.Closure{{From: firstInterval + 2, Until: firstInterval + 3}}
+	state.Neighborhoods[0].ClosingInterval = firstInterval + 5
+	for _, offset := range []uint32{0, 1, 3, 4} {
+		state.Publish(0, firstInterval+offset, 1)
+	}
+	reader := apitest.StartCluster(t, 1, state).Client
+	totals := apitest.CollectRows(t, reader.ListTotals(t.Context(), client.Query{From: firstStart}))
+	for batch, err := range reader.FollowFeed(t.Context(), client.FeedOptions{}) {
+		apitest.RequireNoError(t, err)
+		totals = append(totals, batch.Totals...)
+		break
+	}
+	var marks []bool
+	for _, total := range totals {
+		marks = append(marks, total.Closing)
+	}
+	checkEqual(t, "closing", "[false true false true false true false true]", fmt.Sprint(marks))
+}

@@ -136,7 +136,7 @@ func (s *server) newTotalVisitor(c *call, emit func(*client.Total) error) visito
 			Name:         rowSpan.site.Name, Feeder: rowSpan.site.Feeder, Substation: rowSpan.site.Substation,
 			Interval: row.Interval, Start: s.timing.StartTime(row.Interval), End: s.timing.CloseTime(row.Interval),
 			Status: row.Status.String(), Reason: row.Reason.String(), Final: row.IsFinal(),
-			Closing:       row.Interval+1 == rowSpan.after.From,
+			Closing:       rowSpan.neighborhood.closesAt(row.Interval + 1),
 			IncludedCount: int(row.IncludedCount()), EnrolledCount: int(row.EnrolledCount),
 			CoveragePercent: outcome.ComputeCoveragePercent(int64(row.IncludedCount()), int64(row.EnrolledCount)),
 		}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"slices"
 
 	"fogsum.example/fogsum/internal/center/site"
 	"fogsum.example/fogsum/internal/protocol/deployment"
@@ -94,6 +95,12 @@ type Neighborhood struct {
 
 // Closure has the intervals From <= t < Until, in which a neighborhood has no rows.
 type Closure struct{ From, Until uint32 }
+
+// closesAt reports whether a closure begins with interval.
+func (n *Neighborhood) closesAt(interval uint32) bool {
+	return interval == n.ClosingInterval ||
+		slices.ContainsFunc(n.Closures, func(closure Closure) bool { return closure.From == interval })
+}
 
 // FeedHead is the end of the feed of outcomes.
 type FeedHead struct {

@@ -260,9 +260,20 @@ func (p *planner) buildPlan() (*Plan, error) {
 		maps.DeleteFunc(failures, func(_ string, err error) bool { return errors.Is(err, enrollmentpb.ErrNotApplied) })
 		isRefused := queue.findLinked(slices.Collect(maps.Keys(failures))...)
 		if slices.ContainsFunc(selected, func(n *neighborhood) bool { return n.isRequested && isRefused[n.id] }) {
-			return nil, fmt.Errorf("the authority would refuse this proposal: %w", failures)
+			return nil, p.describeRefusal(failures, isRefused)
 		}
 	}
+}
+
+// describeRefusal names the remedy if a change of the neighborhoods in isRefused was waiting before the command.
+func (p *planner) describeRefusal(failures error, isRefused map[string]bool) error {
+	for _, waiting := range p.Queue.RemoveApplied(p.Rosters) {
+		if id := waiting.Operations.NeighborhoodId; isRefused[id] {
+			return fmt.Errorf("the authority would refuse this proposal: %w\nIt has a waiting change of %q, which "+
+				"fogsum roster withdraw removes", failures, id)
+		}
+	}
+	return fmt.Errorf("the authority would refuse this proposal: %w", failures)
 }
 
 // buildProposal returns a plan also with an error. It has no operations of the neighborhoods in isOmitted.
