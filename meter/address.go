@@ -124,11 +124,12 @@ func (m *Meter) needsRequests(now Time) bool {
 func (m *Meter) sendAnnouncement(now Time, n *neighborhood, out *Output) {
 	a := n.announcement
 	if a == nil || n.findLastEnrollment() == nil || !m.expireOrArmTimer(now, a.timer.due) ||
-		!m.needsRequests(now) && m.deferWhileRelaying(now, &a.timer.due) {
+		!m.needsRequests(now) && m.deferWhileRelaying(now, &a.timer.due, 0) {
 		return
 	}
 	replica := m.startAttempt(now, &a.timer, n)
 	a.timer.due = max(a.timer.due, now.Monotonic+a.minBackoff+m.drawJitter(a.minBackoff))
+	m.limitAnnouncementBackoff(now, a)
 	answer := wire.Answer{
 		Interval: max(m.getOpenInterval(now), 2) - 1, RetryDelay: m.getRetryDelay(now, a.timer), Time: now.Wall,
 	}
@@ -139,6 +140,23 @@ func (m *Meter) sendAnnouncement(now Time, n *neighborhood, out *Output) {
 	} else {
 		m.emitAnswer(n, replica, n.findLastEnrollment().makeHeader(wire.TypeAnswer), &answer, out)
 	}
+}
+
+// limitAnnouncementBackoff shortens the backoff of a meter without a relay while a total may wait for its report. A
+// late total takes a meter that no request reaches for dark, unless others announce their addresses in time.
+func (m *Meter) limitAnnouncementBackoff(now Time, a *announcement) {
+	if len(m.pending) == 0 || m.relay != nil || m.link.roundTime == 0 {
+		return
+	}
+	timing := m.getTiming()
+	closeAt := now.convertToMonotonic(timing.CloseTime(m.getOpenInterval(now) - 1))
+	startAt, limit := now.Monotonic, max(timing.MaxBackoff(), 3*m.link.roundTime)
+	// The first attempts of a restarted mesh are over by RetryLimit, and its totals wait for the few that were lost.
+	if now.Monotonic < closeAt+timing.Deadline+timing.MaxBackoff() {
+		startAt, limit = max(startAt, closeAt+timing.RetryLimit()), max(a.minBackoff, m.getRetryTimeout())
+	}
+	a.timer.due = min(a.timer.due, startAt+m.drawUpTo(limit))
+	m.scheduleWakeup(a.timer.due)
 }
 
 // observeAddress follows a request or a current ack. isStored means that the fog has stored the address to

@@ -208,14 +208,14 @@ func (m *Meter) getBackoffLimit() time.Duration {
 
 // getOverdueBackoff returns the longest delay of a report that no quick retry can help. It grows with the age,
 // so that the load falls for as long as there is no reply. Without a NAT the fog asks for the report anyway, so
-// the retries of a whole collector may take only a small part of the link. Behind a NAT they may take all of it,
+// the retries of a whole collector may take only a small part of the link. Behind a NAT they may take most of it,
 // because late totals wait for them, unless the meter has stopped taking readings.
 func (m *Meter) getOverdueBackoff(now Time, interval uint32) time.Duration {
 	timing := m.getTiming()
 	age := min(now.Wall.Sub(timing.CloseTime(interval)).Abs(), timing.Interval)
 	delay := age / 4
 	if m.isAwaited(now, interval) {
-		delay = min(delay, m.link.roundTime)
+		delay = m.getAwaitedBackoff(age)
 	} else if m.getLink().HasNAT {
 		delay = age / 2
 	}
@@ -224,6 +224,22 @@ func (m *Meter) getOverdueBackoff(now Time, interval uint32) time.Duration {
 	}
 	return max(delay, timing.MaxBackoff(), 2*m.getRetryTimeout())
 }
+
+// getAwaitedBackoff returns the delay of a report with age for which a late total waits. Below roundTime, the retries
+// of all meters would exceed the link's capacity, and keep it collapsed. See journal/bug-nat-mesh-collapses.md.
+func (m *Meter) getAwaitedBackoff(age time.Duration) time.Duration {
+	delay := m.link.roundTime * 6 / 5
+	switch {
+	case m.isKnownFast():
+		return delay
+	case m.getCongestedTime() > 0: // The capacity may have fallen further.
+		return max(delay, age/4)
+	}
+	return age / 2 // roundTime is from key setup, and says nothing of a collection.
+}
+
+// isKnownFast reports whether a whole collection has shown that the link carries all reports within the burst.
+func (m *Meter) isKnownFast() bool { return m.link.isMeasured && m.getCongestedTime() == 0 }
 
 // isAwaited reports whether the totals of a meter behind a NAT wait for its retries of interval.
 func (m *Meter) isAwaited(now Time, interval uint32) bool {
@@ -236,7 +252,7 @@ func (m *Meter) isAwaited(now Time, interval uint32) bool {
 func (m *Meter) scheduleOverdueRetry(now Time, timer *retryTimer, interval uint32) uint16 {
 	const groupSize = 3
 	backoff, timeout := m.getOverdueBackoff(now, interval), m.getRetryTimeout()
-	if !m.isAwaited(now, interval) || m.getCongestedTime() > 0 { // On a full link a group is lost as a whole.
+	if !m.isAwaited(now, interval) || !m.isKnownFast() { // On a full link a group is lost as a whole.
 		timer.due = now.Monotonic + m.drawUpTo(backoff)
 		return m.getRetryDelay(now, *timer)
 	}
@@ -264,6 +280,8 @@ func (m *Meter) limitBackoff(now Time, timer *retryTimer, interval uint32) {
 	timing, limit := m.getTiming(), m.getOverdueBackoff(now, interval)
 	if remaining := timing.CloseTime(interval).Add(timing.RetryLimit()).Sub(now.Wall); remaining > 0 {
 		limit = max(remaining*3/5, 3*timing.RadioTimeout())
+	} else if !m.isKnownFast() { // All meters get here within seconds, and would otherwise retry in waves.
+		limit -= m.drawJitter(limit * 2 / 3)
 	}
 	timer.due = min(timer.due, now.Monotonic+m.drawUpTo(limit))
 	m.scheduleWakeup(timer.due)
@@ -369,7 +387,16 @@ func (m *Meter) expireOrSpreadIdleTimer(now Time, due *time.Duration, spread tim
 }
 
 // deferWhileRelaying confines a relay's routed datagram that is due at *due to Timing.IdlePeriod. A few of them
-// per second collapse a mesh while the fog fetches its bundles.
-func (m *Meter) deferWhileRelaying(now Time, due *time.Duration) (isDeferred bool) {
-	return m.relay != nil && m.getFallbackSpread() > 0 && !m.expireOrArmIdleTimer(now, due)
+// per second collapse a mesh while the fog fetches its bundles. spread is that of expireOrSpreadIdleTimer.
+func (m *Meter) deferWhileRelaying(now Time, due *time.Duration, spread time.Duration) (isDeferred bool) {
+	return m.relay != nil && m.getFallbackSpread() > 0 && !m.expireOrSpreadIdleTimer(now, due, spread)
+}
+
+// getRelaySpread returns the time in which a neighborhood's relays send one datagram each that no total waits for. A
+// short idle period then takes only a part of them. All at once would collapse the mesh until the next collection.
+func (m *Meter) getRelaySpread(now Time) time.Duration {
+	if e := m.findEpoch(m.getOpenInterval(now) - 1); e != nil {
+		return time.Duration(e.header.MemberCount) * m.getTiming().Tick()
+	}
+	return 0
 }

@@ -127,11 +127,12 @@ func (m *Meter) retrySync(now Time, n *neighborhood) {
 }
 
 // handleWithheldManifest follows the reply of a replica without the center. Once each has given it, the meter
-// asks only one per interval, because a leader with the center sends requests. Behind a NAT it asks a majority.
+// asks only one per interval, because a leader with the center sends requests. Behind a NAT it asks all of them
+// again: a leader that reaches no other replica learns of the meter only from that request, and waits for few.
 func (m *Meter) handleWithheldManifest(now Time, n *neighborhood) {
 	onlyConfirms, replicaCount, roundSize := n.sync.onlyConfirms, len(n.route.Replicas), 1
 	if n.route.Link.HasNAT {
-		roundSize = replicaCount/2 + 1
+		roundSize = replicaCount
 	}
 	n.sync.failureCount = 0
 	m.retrySync(now, n)
@@ -272,7 +273,7 @@ func (m *Meter) isConfirmationDue(now Time, s *syncSession) bool {
 		s.confirmAt = now.Monotonic + m.drawJitter(m.getFallbackSpread())
 	}
 	return !m.suppressConfirmation(now, s) && m.expireOrArmTimer(now, s.confirmAt) &&
-		!m.deferWhileRelaying(now, &s.confirmAt)
+		!m.deferWhileRelaying(now, &s.confirmAt, m.getRelaySpread(now))
 }
 
 // suppressConfirmation limits s to about one request per interval while the retries of a report show that the

@@ -92,7 +92,7 @@ func (m *Meter) sendReports(now Time, out *Output) {
 		return
 	}
 	e, timer := retried.epoch, &m.link.retries
-	if m.isOverdue(now, retried.interval) && m.deferWhileRelaying(now, &timer.due) {
+	if m.isOverdue(now, retried.interval) && m.deferWhileRelaying(now, &timer.due, m.getRelaySpread(now)) {
 		return
 	}
 	// The outcomes of a long backlog are merely slow. Polls for them must not collide with the

@@ -113,3 +113,15 @@ func (a *Sender) SendNext(m served.Meter) {
 		state.AddOneWay(wire.Overhead + wire.AckSize)
 	}
 }
+
+// SendStatus sends m an ack of interval, whether or not that has an outcome.
+func (a *Sender) SendStatus(m served.Meter, interval uint32) {
+	if !m.IsInForce(interval) {
+		return
+	}
+	status, _ := a.FindStatus(m, interval)
+	if a.quarantine.DeferFinalAck(m, interval) {
+		status = wire.StatusPending
+	}
+	a.sendAck(m, a.router.SelectPath(m), wire.Ack{Interval: interval, Status: status})
+}

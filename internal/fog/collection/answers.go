@@ -16,6 +16,10 @@ func (m *Mesh) handleTimeout(r request) {
 		r.kind != requestEcho && meter.isHeard && m.now-meter.heardAt < m.Timing.Cutoff {
 		meter.collector.window.HandleLoss()
 	}
+	// Behind a NAT echoes are the only requests until the seal, and the rate sets the backoff of every meter.
+	if c := meter.collector; m.HasNAT && r.kind >= requestEcho && m.now-c.heardAt < c.window.GetTimeout() {
+		c.window.Rate.AddLostEcho()
+	}
 	meter.forgetEarlyAnswers()
 	meter.timeoutCount++
 	if meter.isHeard = false; r.kind == requestReports {

@@ -62,8 +62,9 @@ type Collector struct {
 	gateway    collectorGateway
 	// reservedUntil is the time until which the rest of a head's answer is expected.
 	reservedUntil time.Duration
-	// answeredAt is the time of the last answer.
-	answeredAt time.Duration
+	// answeredAt is the time of the last answer, and heardAt that of the last datagram of any kind.
+	answeredAt, heardAt time.Duration
+	statusRound         statusRound
 	// lossyUntil follows an answer from a meter that had nearly counted as silent.
 	lossyUntil time.Duration
 	// probedAt is the time of the last probe that preceded an ack.
@@ -101,7 +102,9 @@ const (
 // addCollector appends a collector that continues from inherited, which may be nil.
 func (m *Mesh) addCollector(prefix netip.Prefix, inherited *rpc.CollectorState) {
 	window := congestion.NewWindow[request](m.Timing, decodeWindowState(inherited), m.Seed)
-	m.collectors = append(m.collectors, &Collector{Prefix: prefix, mesh: m, window: window, monitor: link.NewMonitor()})
+	m.collectors = append(m.collectors, &Collector{
+		Prefix: prefix, mesh: m, window: window, monitor: link.NewMonitor(), heardAt: longAgo,
+	})
 }
 
 // IsOpen reports whether a datagram may be sent. None may while echoes go unanswered, because

@@ -41,7 +41,7 @@ func (m *Mesh) CheckLink() (wakeAt time.Duration) {
 			c.sendEchoes(1)
 			c.probeFurtherGateways()
 		}
-		wakeAt = min(wakeAt, c.monitor.GetEchoTime(timeout, maxPeriod))
+		wakeAt = min(wakeAt, c.monitor.GetEchoTime(timeout, maxPeriod), c.sendStatusRound())
 	}
 	return wakeAt
 }

@@ -29,6 +29,8 @@ type Source interface {
 	SendRequest(meter *Meter, request wire.ReportRequest)
 	// SendAck sends the next ack that the meter is owed, if any.
 	SendAck(meter *Meter)
+	// SendStatus sends the meter an ack of interval, whether or not that has an outcome.
+	SendStatus(meter *Meter, interval uint32)
 }
 
 // EpochConfig is the part of a roster that does not change within its epoch.

@@ -91,7 +91,7 @@ func (t *TotalLink) HasEnoughHolders() bool {
 	enrolledCount, liveCount := 0, 0
 	for _, slot := range t.epoch.Committee {
 		if meter := t.epoch.meters[slot]; t.IsEnrolled(slot) {
-			if enrolledCount++; meter.IsReachable() && (meter.isHeard || !meter.isSilent()) {
+			if enrolledCount++; meter.isExpected() && (meter.isHeard || !meter.isSilent()) {
 				liveCount++
 			}
 		}

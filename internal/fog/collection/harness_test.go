@@ -122,6 +122,8 @@ func (h *harness) GetDetour(*collection.Meter) time.Duration { return 0 }
 
 func (h *harness) SendAck(*collection.Meter) {}
 
+func (h *harness) SendStatus(*collection.Meter, uint32) {}
+
 func (h *harness) SendRequest(meter *collection.Meter, request wire.ReportRequest) {
 	if request.IsEcho() {
 		h.echoCounts[h.now]++

@@ -26,6 +26,8 @@ type Config struct {
 	Timing deployment.Timing
 	// HasNAT means that a meter can be reached only soon after it has sent.
 	HasNAT bool
+	// NATSetAt is the time at which HasNAT was set on a running mesh, or 0.
+	NATSetAt time.Duration
 	// ReplicaCount is the number of possible gateways.
 	ReplicaCount int
 	// Seed makes the sequence numbers differ from those of other leaders.

@@ -8,6 +8,7 @@ import (
 
 	"fogsum.example/fogsum/internal/fog/congestion"
 	"fogsum.example/fogsum/internal/fog/link"
+	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
@@ -102,7 +103,13 @@ func (meter *Meter) IsReachable() bool {
 	if meter.collector == nil {
 		meter.Locate() // another replica may have supplied the address
 	}
-	return meter.collector != nil && (!m.HasNAT || m.now-meter.heardAt < m.Timing.BindingTime())
+	return meter.collector != nil && (!m.HasNAT || m.now-meter.heardAt < m.Timing.BindingTime() || m.mayHaveOldRoutes())
+}
+
+// mayHaveOldRoutes reports whether some meters may not know yet that HasNAT is set. They send each report once and rely
+// on requests, so without those one lost datagram would leave a meter out of its total.
+func (m *Mesh) mayHaveOldRoutes() bool {
+	return m.NATSetAt > 0 && m.now < m.NATSetAt+deployment.RouteDelayIntervals*m.Timing.Interval+m.Timing.Deadline
 }
 
 // IsAnswering reports whether the meter is reachable, and has been heard since its last timeout.
@@ -132,8 +139,10 @@ func (meter *Meter) HandleDatagram(size int, isFresh bool) {
 	if meter.collector != nil && (isFresh || m.now-meter.heardAt >= m.Timing.Tick()/2) {
 		meter.collector.window.CountTraffic(m.now, congestion.GetCost(size))
 	}
-	if meter.collector != nil && !meter.collector.IsSilent() {
-		m.heardAt = m.now
+	if c := meter.collector; c != nil {
+		if c.heardAt = m.now; !c.IsSilent() {
+			m.heardAt = m.now
+		}
 	}
 	if isFresh && meter.collector != nil {
 		meter.timeoutCount = 0

@@ -28,8 +28,18 @@ func (t *TotalLink) isReceiving() bool {
 // its reports from meters that no request may reach: behind a NAT, or after several have moved.
 func (t *TotalLink) IsOverloaded() bool {
 	m := t.epoch.mesh
-	return t.hasUnaskedMeters() || t.isReceiving() && (m.HasNAT || m.retries.earlierMovedAt >= t.GetCloseTime()) &&
+	isDelivering := t.isReceiving() && (m.HasNAT || m.retries.haveMoved(2, t.GetCloseTime())) || t.awaitsAnnouncements()
+	return t.hasUnaskedMeters() || isDelivering &&
 		slices.ContainsFunc(t.epoch.collectors, func(c *Collector) bool { return c.window.Rate.IsLimit() })
+}
+
+// awaitsAnnouncements reports whether over 0.5% of the total's meters are missing while the meters of the mesh are
+// still announcing new addresses. Requests to the old ones prove nothing. Most announcements bring no new report, so
+// isReceiving does not show them.
+func (t *TotalLink) awaitsAnnouncements() bool {
+	m := t.epoch.mesh
+	return 200*t.CountMissing() > t.CountEnrolled() &&
+		m.retries.haveMoved(minOverloadCount, m.now-2*overloadTicks*m.Timing.Tick())
 }
 
 // hasUnaskedMeters reports whether over 0.5% of the total's meters wait for a request, behind others that still bring

@@ -41,6 +41,21 @@ func (c *Collector) getPollPeriod() time.Duration {
 	return max(m.Timing.KeepalivePeriod(), headroom*c.getPollTime()/time.Duration(m.countPollsPerDeadline()))
 }
 
+// getMaxPollDelay returns the longest time between the polls of a holder while a late total needs it.
+func (c *Collector) getMaxPollDelay() time.Duration {
+	if c.window.Rate.IsLimit() {
+		return max(c.getPollPeriod(), c.GetRoundTime())
+	}
+	return c.getPollPeriod()
+}
+
+// isExpected reports whether a holder is reachable, or will be at its next poll. On a slow link the polls are further
+// apart than Timing.BindingTime, so a total that waited for enough reachable holders would never be sealed.
+func (meter *Meter) isExpected() bool {
+	c := meter.collector
+	return meter.IsReachable() || c != nil && c.mesh.now-meter.heardAt < c.getMaxPollDelay()*5/4
+}
+
 // GetMinRoundTime returns the least round time for an ack behind a NAT. storageTime is the time that a report spends
 // between the replicas and on their disks before its receipt. A meter retries early only if receipts are prompt.
 func (meter *Meter) GetMinRoundTime(storageTime time.Duration) time.Duration {

@@ -5,6 +5,7 @@ package collection
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"fogsum.example/fogsum/internal/protocol/deployment"
@@ -18,9 +19,13 @@ type retries struct {
 	period retryPeriod
 	// arrivedAt is the time of the last overdue report.
 	arrivedAt time.Duration
-	// mover got a new address at movedAt, and another meter at earlierMovedAt.
-	mover                   *Meter
-	movedAt, earlierMovedAt time.Duration
+	// moves holds the last minOverloadCount meters that have got a new address, oldest first.
+	moves []move
+}
+
+type move struct {
+	meter   *Meter
+	movedAt time.Duration
 }
 
 // retryPeriod holds the longest Answer.RetryDelay of this interval, which is that of meter, and the longest of
@@ -43,14 +48,17 @@ func (p *retryPeriod) add(meter *Meter, delay time.Duration) {
 func (p *retryPeriod) get() time.Duration { return cmp.Or(p.second, p.longest) }
 
 func newRetries() retries {
-	return retries{arrivedAt: longAgo, movedAt: longAgo, earlierMovedAt: longAgo}
+	return retries{arrivedAt: longAgo}
 }
 
 func (r *retries) addMove(meter *Meter) {
-	if meter != r.mover {
-		r.earlierMovedAt = r.movedAt
-	}
-	r.mover, r.movedAt = meter, meter.Epoch.mesh.now
+	r.moves = slices.DeleteFunc(r.moves, func(other move) bool { return other.meter == meter })
+	r.moves = append(r.moves[max(len(r.moves)+1-minOverloadCount, 0):], move{meter, meter.Epoch.mesh.now})
+}
+
+// haveMoved reports whether meterCount different meters have got a new address from since on.
+func (r *retries) haveMoved(meterCount int, since time.Duration) bool {
+	return len(r.moves) >= meterCount && r.moves[len(r.moves)-meterCount].movedAt >= since
 }
 
 // getRetryTime returns the time in which a meter that needs a reply makes three attempts.
@@ -74,7 +82,7 @@ func (m *Mesh) getRetryPeriod() time.Duration {
 // takes a renumbering, of which one meter's new address is no evidence.
 func (t *TotalLink) awaitsRetries() bool {
 	m := t.epoch.mesh
-	return m.HasNAT || m.retries.earlierMovedAt >= t.GetCloseTime()+m.Timing.Cutoff
+	return m.HasNAT || m.retries.haveMoved(2, t.GetCloseTime()+m.Timing.Cutoff)
 }
 
 // GetRetryEnd returns the time by which a live meter that cannot be asked has retried by itself.
@@ -118,7 +126,12 @@ func (t *TotalLink) needsHolders() bool {
 	case !t.MeetsFloor() && !t.IsFrozen():
 		return false
 	}
-	return !m.IsOverdue(m.closedInterval) || !m.IsBacklog(t.Interval) && t.IsFrozen() ||
+	// A deferred backlog has had little of the time until the deadline, so it gets as much again.
+	pollEnd := m.GetCloseTime(m.closedInterval) + m.Timing.Deadline
+	if m.defersBacklog() {
+		pollEnd += m.Timing.Deadline
+	}
+	return m.now < pollEnd || !m.IsBacklog(t.Interval) && t.IsFrozen() ||
 		t.MeetsFloor() && m.now < t.GetRetryEnd()+m.Timing.Cutoff
 }
 
@@ -152,19 +165,25 @@ func (meter *Meter) GetOutcomeDelay(interval uint32) time.Duration {
 func (t *TotalLink) estimateSealTime(c *Collector) time.Duration {
 	m := t.epoch.mesh
 	twiceTheAge := 2*m.now - m.GetCloseTime(m.closedInterval)
+	// The last report of a late total may arrive at any time, and its seal then waits for the holders.
+	latestAt := m.now + c.getMaxPollDelay()
 	switch limit := t.GetCloseTime() + m.Timing.RetryLimit() + 2*m.Timing.RadioTimeout(); {
 	case t.IsSealed():
 		return m.now
 	case m.now < limit || !t.IsLate():
 		const attemptsPerReport = 1.5
 		seconds := attemptsPerReport * float64(m.countMissing(t.Interval)) / max(c.window.Rate.Peak, 1)
-		return min(m.now+time.Duration(seconds*float64(time.Second)), twiceTheAge, limit)
-	case !c.window.Rate.IsCongested && !c.monitor.IsSilent():
+		sealAt := m.now + time.Duration(seconds*float64(time.Second))
+		if c.window.Rate.IsLimit() && t.CountMissing() > 0 { // First attempts last until the end of the spread.
+			return min(max(sealAt, t.GetCloseTime()+c.getSpread()+m.getRetryTime()/4), limit)
+		}
+		return min(sealAt, twiceTheAge, limit)
+	case !c.window.Rate.IsCongested && !c.monitor.IsSilent() || t.CountMissing() == 0:
 		return m.now
 	case !t.MeetsFloor():
-		return twiceTheAge
+		return min(twiceTheAge, latestAt)
 	}
-	return max(t.GetRetryEnd(), m.retries.arrivedAt+m.retries.period.get()/3)
+	return min(max(t.GetRetryEnd(), m.retries.arrivedAt+m.retries.period.get()/3), latestAt)
 }
 
 // GetHolderDelay returns the time after which a holder behind a NAT should poll, or 0 if no total needs it. On a
@@ -176,6 +195,9 @@ func (meter *Meter) GetHolderDelay() time.Duration {
 			sealAt := t.estimateSealTime(meter.collector)
 			if t.IsMissing(int(meter.Slot)) { // Its own report comes first, and cancels the poll.
 				sealAt = max(sealAt, t.GetCloseTime()+m.Timing.Cutoff)
+			}
+			if m.IsBacklog(t.Interval) {
+				sealAt = max(sealAt, m.GetBacklogStartTime())
 			}
 			neededAt = min(neededAt, sealAt)
 		}

@@ -4,6 +4,7 @@ package collection
 // can carry delivers a tenth of that. See journal/unasked-reports.md.
 
 import (
+	"slices"
 	"time"
 
 	"fogsum.example/fogsum/internal/protocol/deployment"
@@ -35,7 +36,7 @@ func (c *Collector) getSpread() time.Duration {
 	case headroom*roundTime <= burst:
 		return headroom * roundTime
 	case c.mesh.HasNAT:
-		return max(burst, min(roundTime, c.mesh.Timing.RetryLimit()*3/4))
+		return max(burst, min(headroom*roundTime, c.mesh.Timing.RetryLimit()*3/4))
 	}
 	return 0
 }
@@ -46,13 +47,50 @@ func (meter *Meter) GetSchedule() (roundTime, sendDelay time.Duration) {
 	if c == nil {
 		return 0, 0
 	}
-	if spread := c.getSpread(); spread > 0 { // A delay within the burst says that the link has spare capacity.
+	if spread := c.getSpread(); c.mesh.HasNAT {
+		sendDelay = max(meter.computeNATSendDelay(spread), c.mesh.Timing.Tick())
+	} else if spread > 0 { // A delay within the burst says that the link has spare capacity.
 		sendDelay = spread * time.Duration(meter.rank) / time.Duration(max(c.MeterCount, int(meter.rank)+1))
 		sendDelay = max(sendDelay, c.mesh.Timing.Tick())
 	} else if deferral := meter.computeDeferral(c.GetRate()); deferral > 0 {
 		sendDelay = c.mesh.Timing.Burst() + deferral
 	}
 	return max(c.GetRoundTime(), deployment.TimeoutsPerRound*c.window.GetTimeout()), sendDelay
+}
+
+// computeNATSendDelay returns the meter's time within spread. See journal/bug-nat-mesh-collapses.md.
+func (meter *Meter) computeNATSendDelay(spread time.Duration) time.Duration {
+	// A NAT can hide several border routers, each with a range of ranks. In the order of rank, each would get the rate
+	// of all in turn. Multiples of the golden ratio distribute every range evenly.
+	const goldenRatio = 0x9e3779b9
+	fraction, burst := float64(meter.rank*goldenRatio)/(1<<32), float64(meter.Epoch.mesh.Timing.Burst())
+	if float64(spread) <= burst {
+		return time.Duration(fraction * float64(spread))
+	}
+	// A meter whose reading is later than its delay sends with the reading, so uniform delays would double the rate at
+	// the end of the burst. Thinning them in its second half keeps the rate level, wherever in it the readings are.
+	switch uniform := fraction * (float64(spread) - burst/4); {
+	case uniform <= burst/2:
+		return time.Duration(uniform)
+	case uniform <= burst*3/4:
+		return time.Duration(burst * burst / 4 / (burst - uniform))
+	default:
+		return time.Duration(uniform + burst/4)
+	}
+}
+
+// GetBacklogStartTime returns the time from which backlog totals may ask for shares. Behind a NAT the window does not
+// slow the current reports, so on a link near its capacity those requests, and the holders' polls, would collapse it.
+func (m *Mesh) GetBacklogStartTime() time.Duration {
+	if !m.defersBacklog() || !m.isCollecting() {
+		return longAgo
+	}
+	return m.GetCloseTime(m.closedInterval) + min(m.Timing.RetryLimit(), m.Timing.Interval/2)
+}
+
+func (m *Mesh) defersBacklog() bool {
+	return m.HasNAT &&
+		slices.ContainsFunc(m.collectors, func(c *Collector) bool { return c.GetRoundTime() > m.Timing.Burst()/2 })
 }
 
 // getSpreadEnd returns the time after the close by which every meter has sent once.

@@ -86,12 +86,24 @@ func (t *TotalLink) RequestHeads() { t.epoch.mesh.scheduleHeads() }
 func (t *TotalLink) RequestMissing() {
 	for meter := range t.iterateMissing {
 		if !t.IsOverdue() || meter.heap == nil {
-			meter.schedule(min(t.GetCloseTime()+time.Duration(meter.rank), t.epoch.mesh.now))
+			meter.schedule(min(t.GetCloseTime()+time.Duration(t.getRequestPosition(meter)), t.epoch.mesh.now))
 		} else {
 			meter.schedule(meter.dueAt) // Its class may have changed.
 		}
 	}
 	t.RequestHeads()
+}
+
+// getRequestPosition returns the meter's position in the order of first requests. After an outage only a request
+// confirms a meter's roster. One that has just had a request for its backlog therefore comes last: its report
+// can travel in a bundle, while each of the others needs an exchange of its own.
+func (t *TotalLink) getRequestPosition(meter *Meter) uint32 {
+	isConfirmed := meter.checkedAt < t.GetCloseTime() && meter.heardAt >= meter.checkedAt &&
+		meter.checkedAt > t.GetCloseTime()-t.epoch.mesh.Timing.Deadline
+	if isConfirmed && meter.collector != nil && len(t.epoch.Totals) > 1 {
+		return meter.rank + uint32(meter.collector.MeterCount)
+	}
+	return meter.rank
 }
 
 // RequestFinalRound implements total.Link.

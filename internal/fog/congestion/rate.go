@@ -26,6 +26,8 @@ type Rate struct {
 	// slowCount is the number of answers of this interval that showed a queue, from firstSlowAt on.
 	slowCount   int
 	firstSlowAt time.Duration
+	// lossScore rises with each lost echo of this interval, and falls with each answer in time.
+	lossScore int
 }
 
 // add counts carried traffic, and returns a lower bound of its rate in this samplePeriod.
@@ -48,6 +50,15 @@ func (r *Rate) addSlowAnswer(now, samplePeriod time.Duration) {
 	}
 	r.WasCongested = true
 	r.IsCongested = r.IsCongested || r.slowCount >= minSlowCount && now-r.firstSlowAt >= samplePeriod
+}
+
+// AddLostEcho records that an echo has timed out although the link carried other datagrams. A full queue can drop
+// nearly all of the answers that would show its delay. Random loss below a half does not raise lossScore for long.
+func (r *Rate) AddLostEcho() {
+	const maxLossScore = 6
+	if r.lossScore++; r.lossScore >= maxLossScore {
+		r.IsCongested, r.WasCongested = true, true
+	}
 }
 
 func (r *Rate) forgetCongestion() { r.IsCongested, r.WasCongested, r.slowCount = false, false, 0 }

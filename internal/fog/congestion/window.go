@@ -223,7 +223,7 @@ func (w *Window[Owner]) HandleAnswer(now time.Duration, request *Request[Owner])
 		w.Rate.addSlowAnswer(now, w.getSamplePeriod())
 	}
 	if w.Cancel(request); !request.isExpired {
-		w.answeredAt = now
+		w.answeredAt, w.Rate.lossScore = now, max(w.Rate.lossScore-1, 0)
 	}
 	return !request.isExpired
 }

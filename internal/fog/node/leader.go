@@ -119,7 +119,12 @@ func (l *leader) sendDue() {
 	}
 	l.quarantine.SendRequests(true)
 	l.mesh.Collection.Send(collection.ClassRetries, collection.ClassUrgentSetup)
-	stalled := l.shares.Request(l.mesh.Totals.GetBacklog())
+	var stalled []*total.Total
+	if startAt := l.mesh.Collection.GetBacklogStartTime(); l.mesh.Timer.Now >= startAt {
+		stalled = l.shares.Request(l.mesh.Totals.GetBacklog())
+	} else if len(l.mesh.Totals.GetBacklog()) > 0 {
+		l.mesh.Timer.WakeBy(startAt)
+	}
 	l.mesh.Collection.Send(collection.ClassBacklog, collection.ClassAcks)
 	l.shares.RequestStalled(stalled)
 	l.mesh.Collection.Send(collection.ClassProbes, collection.ClassProbes)

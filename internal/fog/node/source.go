@@ -46,3 +46,8 @@ func (s source) SendRequest(state *collection.Meter, request wire.ReportRequest)
 
 // SendAck implements collection.Source.
 func (s source) SendAck(state *collection.Meter) { s.acks.SendNext(s.GetMember(int(state.Slot))) }
+
+// SendStatus implements collection.Source.
+func (s source) SendStatus(state *collection.Meter, interval uint32) {
+	s.acks.SendStatus(s.GetMember(int(state.Slot)), interval)
+}

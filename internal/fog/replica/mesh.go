@@ -26,6 +26,8 @@ type Mesh struct {
 	FenceChangedAt time.Duration
 	// InformedAt is the time at which the center first said that a majority knows State.Fence, or wakeup.Never.
 	InformedAt time.Duration
+	// NATSetAt is the time at which this node saw HasNAT become true, or 0 if it has known no other setting.
+	NATSetAt time.Duration
 	// LeaderStatus is the last that a leader sent, at LeaderStatusAt. The next leader starts from it.
 	LeaderStatus   *rpc.LeaderStatus
 	LeaderStatusAt time.Duration
@@ -62,6 +64,9 @@ func (m *Mesh) SetState(state *rpc.MeshState, neighborhoods []*Neighborhood) Cha
 	m.State = state
 	if previous != nil && state.Fence != previous.Fence {
 		m.InformedAt, m.FenceChangedAt = wakeup.Never, m.Timer.Now
+	}
+	if previous != nil && m.HasNAT() && !previous.Mesh.GetRadio().GetNat() {
+		m.NATSetAt = m.Timer.Now
 	}
 	switch {
 	case state.Fence != previous.GetFence() || m.IsLeading() && !m.IsRecordedLeader():

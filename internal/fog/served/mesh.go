@@ -46,7 +46,7 @@ type Config struct {
 func StartTerm(mesh *replica.Mesh, config Config) *Mesh {
 	m := &Mesh{Mesh: mesh, Term: mesh.StartTerm(), config: config}
 	m.Collection = collection.NewMesh(collection.Config{
-		Timing: m.Timing, HasNAT: m.HasNAT(), Seed: uint32(m.DrawSeed()),
+		Timing: m.Timing, HasNAT: m.HasNAT(), NATSetAt: m.NATSetAt, Seed: uint32(m.DrawSeed()),
 		ReplicaCount: len(m.State.Mesh.Replicas),
 	}, m.Timer.Now)
 	m.Term.MeterClock = &m.Collection.Clock

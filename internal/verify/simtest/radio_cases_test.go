@@ -28,6 +28,8 @@ type radioCase struct {
 	// bestGoodput, if not 0, is the reports per second that the link can deliver on request
 	// in the last of the late intervals. Its totals must reach 70% of that.
 	bestGoodput float64
+	// outcomeTimeout extends the time after the last close for which a run waits: one interval, or two deadlines.
+	outcomeTimeout time.Duration
 	// isKeySetup measures the first key setup, and no total.
 	isKeySetup bool
 	// maxSetupDuration, if not 0, bounds it. On a single channel the bound is 1.5 times its airtime.

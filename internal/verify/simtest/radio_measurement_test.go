@@ -158,7 +158,8 @@ func (r *radioRun) runIntervals() {
 	r.earlier, start = r.takeTraffic(start), r.now
 	ids := r.listTotalIDs(end)
 	isPending := func(id totalID) bool { return !r.history.isSettled(id) }
-	for slices.ContainsFunc(ids, isPending) && r.now < closeTime+max(r.Timing.Interval, 2*r.Timing.Deadline) {
+	endTime := closeTime + max(r.Timing.Interval, 2*r.Timing.Deadline, r.outcomeTimeout)
+	for slices.ContainsFunc(ids, isPending) && r.now < endTime {
 		r.runUntil(r.now + 100*time.Millisecond)
 	}
 	r.collection = r.takeTraffic(start)

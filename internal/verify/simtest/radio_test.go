@@ -39,7 +39,8 @@ func TestRadio(t *testing.T) {
 		*radioSeedCount = 1
 	}
 	pattern := regexp.MustCompile("^(" + *casePattern + ")$")
-	cases := slices.DeleteFunc(slices.Clone(radioCases), func(c radioCase) bool { return !pattern.MatchString(c.name) })
+	cases := slices.DeleteFunc(slices.Concat(radioCases, recoveryCases),
+		func(c radioCase) bool { return !pattern.MatchString(c.name) })
 	if len(cases) == 0 {
 		t.Fatalf("-case %q matches no case", *casePattern)
 	}

@@ -1,0 +1,70 @@
+package collection_test
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+// startBehindSlowNAT starts a leader whose congested link needs roundTime for one report of each meter.
+func (h *harness) startBehindSlowNAT(roundTime time.Duration) {
+	h.hasNAT = true
+	h.startLeader(&rpc.LeaderStatus{Collectors: []*rpc.CollectorState{{
+		Prefix:   schemetest.Must(netip.Prefix{}.MarshalBinary()),
+		PeakRate: float32(meterCount / roundTime.Seconds()), IsCongested: true, IsRateLimit: true,
+	}}})
+}
+
+func (h *harness) getSendDelay(slot int) time.Duration {
+	_, sendDelay := h.epoch.GetMeter(slot).GetSchedule()
+	return sendDelay
+}
+
+// Each range of slots may be behind a border router of its own.
+func TestNATSendDelaysSpreadEveryRangeOfSlots(t *testing.T) {
+	const rangeSize, period, maxCount = 20, 15 * time.Second, 6
+	h := newHarness(t)
+	h.startBehindSlowNAT(40 * time.Second)
+	for first := 0; first < meterCount; first += rangeSize {
+		counts := map[time.Duration]int{}
+		for slot := first; slot < first+rangeSize; slot++ {
+			start := h.getSendDelay(slot).Truncate(period)
+			if counts[start]++; counts[start] > maxCount {
+				t.Fatalf("%d slots from %d send within %s of %s, expected at most %d",
+					counts[start], first, period, start, maxCount)
+			}
+		}
+	}
+}
+
+func TestNATSendDelaysKeepTheRateLevelForEarlyAndLateReadings(t *testing.T) {
+	const period, maxRate = 10 * time.Second, 1.8 // 100 meters have 64 s.
+	h := newHarness(t)
+	h.startBehindSlowNAT(40 * time.Second)
+	for _, readingCount := range []int{1, 30} { // The readings are uniform over that many seconds.
+		rates := map[time.Duration]float64{}
+		for slot := range meterCount {
+			for second := range readingCount {
+				sendAt := max(h.getSendDelay(slot), time.Duration(second)*time.Second)
+				rates[sendAt.Truncate(period)] += 1 / period.Seconds() / float64(readingCount)
+			}
+		}
+		for start, rate := range rates {
+			if rate > maxRate {
+				t.Errorf("readings within %d s: the rate from %s is %.2f, expected at most %g",
+					readingCount, start, rate, maxRate)
+			}
+		}
+	}
+}
+
+// The holders' reports are further apart than a binding lasts, as their polls are.
+func TestCompleteLateTotalIsSealedWithoutOpenBindings(t *testing.T) {
+	h := newHarness(t)
+	h.startBehindSlowNAT(100 * time.Second)
+	s := &script{harness: h, interval: firstInterval}
+	s.runCommands("skip 130s", "report 16-99 1s", "report 0-15 5s", "reach seal 100 213s 213s")
+}
