@@ -114,14 +114,21 @@ The memory limit of `overload` stays 16 MiB, with 15 times the junk. `fog-*` sti
 
 ## Results
 
-Each real scenario ran once with each of its schemes, about 55 at a time on 8 cores, beside builds, the race detector and simulations. The load average of the machine's 32 cores was 45 to 98.
-All passed. The largest added latency of `fog-*` was 2.2 s, for the limit of 3 s, and the same in virtual time.
+| Run | Result |
+| --- | --- |
+| Every real scenario once with each of its schemes, about 55 at a time on 8 cores, beside builds, the race detector and simulations. The load average of the machine's 32 cores was 45 to 98. | All passed. `fog-*` added at most 2.2 s for its limit of 3 s, as in virtual time. |
+| The demo, six link files and five fault files, all at once on 2 cores | All passed. The longest, `channel-rotation`, took 17.1 minutes. |
+| The 42 fault files and the 39 accelerated ones in virtual time, 6 more seeds | No failure in 486 runs |
+| The 9 link files in virtual time, 8 seeds | No failure in 72 runs |
+| `TestScenarios` | 260 core-seconds |
+
+The new files have already caught a regression of the simulated meters, which dropped sync replies with capabilities. `key-setup` failed in 10 of 12 runs with it, and in none of 12 after its fix.
 
 ## What went wrong on the way
 
 - **Virtual runs missed the first deadline on every slow link**, in 15 of 16 runs of `rate-drop`. We first suspected the queue, but 10 s was worse than 1 s. The meters had idled for ten minutes after key setup,
   so all of them synced at their first reading. A real run stands in for the earlier contact; the virtual one now has one earlier interval.
-- **The first short `channel-rotation`** rotated 500 meters in intervals of 130 s, and failed in both simulators. Key setup keeps to the idle time, of which that left 7 s. It was never committed as a test.
+- **The first short `channel-rotation`** rotated 500 meters in intervals of 130 s, and failed in both simulators. Key setup keeps to the idle time, of which that left 7 s. It was replaced before the first merge.
 - **The old `relays` fails in virtual time**, for 11 of 17 seeds, by up to 16 s of its 24. At production timing it passes all 17, as does `collectors`, and the old file passed with real processes. We did not find what differs at five times the speed.
   The old link files are therefore not in `testdata/accelerated`, but for `nat`. Their links scale exactly, so the new files are the same cases.
-- **`relays` and `collectors` publish up to 111 and 115 s after the close**, because the fog waits for missing meters as long as it can. A pause of over 5 s would still fail them.
+- **`relays` and `collectors` publish up to 112 and 115 s after the close**, because the fog waits for missing meters as long as it can. A pause of over 5 s would still fail them.

@@ -19,7 +19,7 @@ The estimate was ten ports. Four scripts turned out to need one:
 
 - **A full disk**, in three scripts. `TestMoveAfterAKilledExportOnAFullDiskRepeatsNoRow` mounts a tmpfs in namespaces of its own, so it needs no root, and takes 0.5 s.
   Each case fails if its rule is removed: the check of the link count, the check for a reader, and the freeing of the link. It ends the export between two steps, where the scripts sent SIGKILL.
-- **`upgrade-with-pending-totals`** checked an upgrade with reports that only the fog had, and with provisional totals. That belongs to the test of the [rolling upgrade](../docs/upgrading.md).
+- **`upgrade-with-pending-totals`** checked an upgrade with reports that only the fog had, and with provisional totals. Those are now the neighborhood ash in `TestRollingUpgrade`.
 
 What is lost: the variants of a script that its Go test does not repeat, and a run of each bug through the command line. Three scripts shaped the backhaul with `tc`, and their tests model that link instead.
 
@@ -177,7 +177,7 @@ The table names up to two tests, as of `20d2da5b`. A test leaves with its featur
 | [unfenced-leader-keeps-meters](bug-unfenced-leader-keeps-meters.md) | `TestReplacedLeaderBehindANATStaysSilentIfItRegainsAFollower` | `simtest` |
 | [unseen-register-drops](bug-unseen-register-drops.md) | `TestSuspicionOfAnIdleExportRegister` | `meterinput` |
 | [upgrade-after-gap-refuses-forever](bug-upgrade-after-gap-refuses-forever.md) | `TestIdleRegisterOfVersion1IsSuspectOnlyAtAFault` | `meterinput` |
-| `upgrade-with-pending-totals` | See above. | `operationstest` |
+| `upgrade-with-pending-totals` | `TestRollingUpgrade` | `operationstest` |
 | [upgraded-export-repeats-moved-days](bug-upgraded-export-repeats-moved-days.md) | `TestContinuousExportRepeatsNoRowOfAMovedFile` | `export` |
 | `verify-accepts-inflated-total` | `TestParseIntegerRefusesAnAmbiguousMark` | `table` |
 | [verify-accepts-scaled-total](bug-verify-accepts-scaled-total.md) | `TestParseIntegerRefusesAnAmbiguousMark` | `table` |

@@ -29,4 +29,5 @@ The scenarios now run [at production timing](production-timing-tests.md), which 
 - The linters used to run first, and would delay the longest lane by 40 s.
 - With fewer cores the stages run in turn, with six clusters per core.
 
-The race stage selects every package whose code starts a goroutine or has a mutex, so a new one needs no entry in a list.
+The race stage selects every package whose code starts a goroutine or has a mutex, so a new one needs no entry in a list. Its first run took 36 core-minutes and found no race.
+Neither did the four scenarios, which take 12 minutes. The detector sees only the interleavings of one run.

@@ -19,7 +19,7 @@ import (
 	_ "fogsum.example/fogsum/internal/sim"
 )
 
-// runsPerCore bounds the clusters that run at once. At production timing a cluster mostly waits, and needs under a
+// runsPerCore bounds the clusters that run at once. At production timing a cluster mostly waits, and needs about a
 // tenth of a core. See journal/production-timing-tests.md.
 const runsPerCore = 6
 

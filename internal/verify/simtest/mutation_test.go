@@ -95,7 +95,7 @@ var mutations = []mutation{
 	{
 		"count_an_unsent_report", "fog/total/advance.go",
 		"Counted: slices.Clone(t.reported)",
-		"Counted: slotset.Unite(t.reported, slotset.New(0))",
+		"Counted: slotset.Unite(slices.Clone(t.reported), slotset.New(0))",
 		JustifiedWithholding,
 	},
 	{
@@ -108,7 +108,7 @@ var mutations = []mutation{
 		"never_resume_a_total", "fog/total/state.go",
 		"eventReportAdded: Requesting, ",
 		"",
-		NoLostTotal,
+		NoFailure, // The total's invariant fails before the total is lost.
 	},
 	{
 		"ignore_one_meter", "fog/settlement/reports.go",
