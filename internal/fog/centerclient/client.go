@@ -36,6 +36,8 @@ type Client struct {
 	session
 	clock  clock
 	lastID uint64
+	// revision counts the finished exchanges and the expired retry delays.
+	revision uint64
 }
 
 // session is the state that a new registration discards.
@@ -81,6 +83,9 @@ func (c *Client) GetIncarnation() uint64 { return c.incarnation }
 
 // GetClusterVersion returns the highest version in any response to this incarnation, or 0.
 func (c *Client) GetClusterVersion() clusterversion.Version { return c.clusterVersion }
+
+// GetRevision returns a number that changes whenever Operations.Request may accept a key that it has refused.
+func (c *Client) GetRevision() uint64 { return c.revision }
 
 // IsRegistered reports whether the node has an incarnation.
 func (c *Client) IsRegistered() bool { return c.incarnation != 0 }

@@ -128,6 +128,7 @@ func (c *Client) HandleResponse(id uint64, response *rpc.ExchangeResponse) Respo
 	}
 	delete(c.inFlight, id)
 	c.inFlightCounts[exchange.kind]--
+	c.revision++
 	switch {
 	case response.GetStaleIncarnation():
 		c.Logger.Warn("incarnation is stale, registering again", "incarnation", c.incarnation)

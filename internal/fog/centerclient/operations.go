@@ -101,6 +101,7 @@ func (o Operations) ExpireRetries() {
 	for key, retryAt := range o.retryAt {
 		if !o.client.Timer.WaitUntil(retryAt) {
 			delete(o.retryAt, key)
+			o.client.revision++
 		}
 	}
 }

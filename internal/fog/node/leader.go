@@ -62,6 +62,9 @@ func (l *leader) advance() {
 	if l.incumbent.IsReplaced() {
 		return
 	}
+	if m.Timer.Now >= m.Collection.GetWakeTime() {
+		l.settler.HandleLinkActivity()
+	}
 	m.Collection.Advance(len(m.Totals.GetCurrent()))
 
 	l.quarantine.Advance()

@@ -170,11 +170,8 @@ func (n *Node) isCollecting() bool { return slices.ContainsFunc(n.meshes, (*mesh
 // CheckInvariants returns an error if the state after a Step is inconsistent. Tests call it after every Step.
 func (n *Node) CheckInvariants() error {
 	for _, m := range n.meshes {
-		if m.leader == nil {
-			continue
-		}
-		for t := range m.leader.mesh.IterateTotals {
-			if err := t.CheckInvariants(); err != nil {
+		if l := m.leader; l != nil {
+			if err := l.mesh.Totals.CheckInvariants(l.mesh.IterateTotals); err != nil {
 				return err
 			}
 		}

@@ -13,6 +13,7 @@ func (l *leader) handleUplink(received gateway.Uplink) gateway.Disposition {
 	l.applyInputs()
 	u := served.Uplink{Meter: l.mesh.GetMeter(received.Meter), Message: received.Message}
 	l.router.RecordSource(u)
+	l.settler.HandleLinkActivity()
 	disposition, isFresh := l.dispatchUplink(u)
 	if isFresh {
 		l.router.ConfirmSource(u, 0)

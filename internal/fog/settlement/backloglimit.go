@@ -5,19 +5,18 @@ import (
 	"fogsum.example/fogsum/internal/fog/total"
 )
 
-// advanceBacklog advances the totals that are backlog, but only as many sealed ones as a backlogLimit admits.
-func (s *Settler) advanceBacklog(backlog []*total.Total) {
+// admitBacklog decides which of the sealed totals in backlog are advanced, and makes the newly admitted ones due.
+func (s *Settler) admitBacklog(backlog []*total.Total) {
 	var limit backlogLimit
 	for _, t := range backlog {
-		if !t.IsSealed() || limit.admitTotal(t, s.mesh.OpenInterval) {
-			s.advanceTotal(t)
-		} else if t.GetRecovery() != nil && t.GetRecovery().IsExhausted() {
-			s.applyResult(t, t.AdvanceAttempt()) // Its confirmations have their own backoff.
+		wasAdmitted := t.IsAdmitted
+		if t.IsAdmitted = t.IsSealed() && limit.admitTotal(t, s.mesh.OpenInterval); t.IsAdmitted && !wasAdmitted {
+			s.mesh.Totals.Schedule(t, s.mesh.Timer.Now, 0)
 		}
 	}
 }
 
-// backlogLimit counts, in one step, the sealed and frozen backlog totals of each neighborhood. Stalled ones have
+// backlogLimit counts, in one pass, the sealed and frozen backlog totals of each neighborhood. Stalled ones have
 // their own count, so that they never keep an older total from its recovery.
 type backlogLimit struct {
 	counts map[backlogClass]int

@@ -10,9 +10,8 @@ import (
 	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
-// applyResult carries out the result of an advance of t.
+// applyResult requests the operation in the result of an advance of t, and counts a seal.
 func (s *Settler) applyResult(t *total.Total, result total.Result) {
-	s.mesh.Timer.WakeBy(result.WakeAt)
 	if result.SealReason.IsSeal() {
 		s.seals[result.SealReason]++
 	}

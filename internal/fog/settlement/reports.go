@@ -46,7 +46,6 @@ func (s *Settler) AcceptReport(
 	}
 	if wasSuspended && !t.IsSuspended() {
 		s.mesh.Totals.Insert(t)
-		s.mesh.Totals.CountCurrent()
 	}
 	return gateway.SelectDisposition(isNew)
 }
@@ -96,6 +95,9 @@ func (s *Settler) AcceptOffsets(u served.Uplink) gateway.Disposition {
 	}
 	key := u.Epoch.GetTableKey(store.KindOffsets)
 	isNew := u.Neighborhood.StoreRecord(store.Record{TableKey: key, Slot: u.Slot, Value: offsets.Payload})
+	for _, t := range u.Served.Totals {
+		t.HandleOffsets(u.Slot)
+	}
 	s.acks.ReplyToOffsets(u)
 	return gateway.SelectDisposition(isNew)
 }

@@ -11,6 +11,7 @@ import (
 	"fogsum.example/fogsum/internal/fog/replica"
 	"fogsum.example/fogsum/internal/fog/served"
 	"fogsum.example/fogsum/internal/fog/total"
+	"fogsum.example/fogsum/internal/fog/wakeup"
 )
 
 const (
@@ -19,9 +20,9 @@ const (
 	// maxMeshBacklogTotals bounds their sum over a mesh, because current totals share the queue to the center with
 	// them. Each neighborhood still gets one.
 	maxMeshBacklogTotals = 4 * maxBacklogTotals
-	// Each total beyond maxStepTotals adds scanDelayPerTotal to the time between two scans of its list. That is
-	// over ten times the cost of its visit.
-	maxStepTotals, scanDelayPerTotal = 256, 30 * time.Microsecond
+	// Each total beyond maxStepTotals adds passDelayPerTotal to the time between two passes over its list. That is
+	// over ten times the cost of its Advance.
+	maxStepTotals, passDelayPerTotal = 256, 30 * time.Microsecond
 )
 
 // SealCounts counts seals by their reason.
@@ -43,8 +44,11 @@ type Settler struct {
 	quarantine *quarantine.Set
 	acks       *ack.Sender
 	seals      *SealCounts
-	// These are the times at which the current totals and the backlog were last advanced.
-	currentScannedAt, backlogScannedAt time.Duration
+
+	inputs           inputMonitor
+	current, backlog pass
+	// dueBuffer is reused by each Advance.
+	dueBuffer []*total.Total
 }
 
 // NewSettler returns the settler of a new leader.
@@ -52,40 +56,64 @@ func NewSettler(c Config) *Settler {
 	return &Settler{mesh: c.Mesh, assignment: c.Assignment, quarantine: c.Quarantine, acks: c.Acks, seals: c.Seals}
 }
 
-// Advance moves the totals toward their outcomes, without using airtime.
+// Advance advances the totals that are due, without using airtime.
 func (s *Settler) Advance() {
-	if s.startScan(&s.currentScannedAt, len(s.mesh.Totals.GetCurrent())) {
-		for _, t := range s.mesh.Totals.GetCurrent() {
-			s.advanceTotal(t)
-		}
+	totals := &s.mesh.Totals
+	totals.CountCurrent()
+	changed := s.inputs.takeChanges(s.mesh, s.quarantine)
+	current, backlog, now := totals.GetCurrent(), totals.GetBacklog(), s.mesh.Timer.Now
+	if inputs, isDue := s.current.takeChanges(now, len(current), changed); isDue {
+		totals.Notify(current, inputs)
 	}
-	if backlog := s.mesh.Totals.GetBacklog(); s.startScan(&s.backlogScannedAt, len(backlog)) {
-		s.advanceBacklog(backlog)
+	if inputs, isDue := s.backlog.takeChanges(now, len(backlog), changed); isDue {
+		s.admitBacklog(backlog)
+		totals.Notify(backlog, inputs)
 	}
-	s.mesh.Totals.DeleteSuspended()
-	s.mesh.Totals.CountCurrent()
+	s.dueBuffer = totals.TakeDue(now, s.dueBuffer[:0])
+	for _, t := range s.dueBuffer {
+		s.advanceTotal(t)
+	}
+	clear(s.dueBuffer)
+	s.mesh.Timer.WakeBy(min(totals.GetDueTime(), s.current.getDueTime(len(totals.GetCurrent())),
+		s.backlog.getDueTime(len(totals.GetBacklog()))))
 }
 
-// startScan reports whether to advance totalCount totals in this step, and then sets scannedAt. If each step
-// visited a long list, a backlog would slow the steps that drain it.
-func (s *Settler) startScan(scannedAt *time.Duration, totalCount int) bool {
-	if dueAt := *scannedAt + time.Duration(totalCount-maxStepTotals)*scanDelayPerTotal; s.mesh.Timer.Now < dueAt {
-		s.mesh.Timer.WakeBy(dueAt)
-		return false
-	}
-	*scannedAt = s.mesh.Timer.Now
-	return true
-}
+// HandleLinkActivity follows a datagram from a meter, or a deadline of the collection.
+func (s *Settler) HandleLinkActivity() { s.inputs.hasLinkActivity = true }
 
 func (s *Settler) advanceTotal(t *total.Total) {
-	n := t.Neighborhood
+	result := total.Result{WakeAt: wakeup.Never}
+	switch {
+	case t.IsAdmitted || !t.IsSealed() || !s.mesh.Collection.IsBacklog(t.Interval):
+		result = s.advanceAdmitted(t)
+	case t.IsRecovering() && t.GetRecovery().IsExhausted():
+		result = t.AdvanceAttempt() // The confirmations of its diagnosis have their own backoff.
+	default:
+		s.backlog.isPending = true // It may have been sealed, or become backlog, since the last pass.
+	}
+	if s.applyResult(t, result); t.IsSuspended() {
+		s.mesh.Totals.Delete(t)
+	} else {
+		s.mesh.Totals.Schedule(t, result.WakeAt, result.Awaited)
+	}
+}
+
+func (s *Settler) advanceAdmitted(t *total.Total) total.Result {
+	n, c := t.Neighborhood, s.mesh.Collection
 	t.LoadStoredReports()
-	if s.mesh.Collection.IsOverdue(t.Interval) {
+	isOverdue := c.IsOverdue(t.Interval)
+	if isOverdue {
 		// The center may settle t without this node, as expired or from another replica's result.
 		n.RefreshState(s.mesh.Timing.MaxBackoff())
-		if !s.mesh.Collection.IsOverdue(t.Interval+1) && t.MarkDelayAnnounced() {
+		if !c.IsOverdue(t.Interval+1) && t.MarkDelayAnnounced() {
 			s.acks.Announce(s.mesh.GetEpoch(t.Epoch), t.Interval, t.GetReported())
 		}
 	}
-	s.applyResult(t, t.Advance(total.Prerequisites{MergeAt: n.GetMergeTime(), HasCurrentConfig: n.HasCurrentConfig()}))
+	result := t.Advance(total.Prerequisites{MergeAt: n.GetMergeTime(), HasCurrentConfig: n.HasCurrentConfig()})
+	if refreshAt := n.StateReadAt + s.mesh.Timing.MaxBackoff(); isOverdue && refreshAt > s.mesh.Timer.Now {
+		result.WakeAt = min(result.WakeAt, refreshAt)
+	} else if isOverdue {
+		result.Awaited |= total.InputCenter
+	}
+	return result
 }

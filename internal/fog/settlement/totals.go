@@ -20,7 +20,7 @@ func (s *Settler) UpdateAll(onUpdate func(*served.Epoch)) {
 		onUpdate(e)
 	}
 	s.mesh.Totals.Replace(active)
-	s.mesh.Totals.CountCurrent()
+	s.backlog.isPending = true
 }
 
 // UpdateChanged is UpdateAll for the neighborhoods in changed, whose state has changed and whose config has not.
@@ -40,7 +40,6 @@ func (s *Settler) UpdateChanged(changed []*replica.Neighborhood) {
 		}
 		e.RetryRefusedReports()
 	}
-	s.mesh.Totals.CountCurrent()
 }
 
 // updateEpochTotals closes the settled totals of e, opens the missing ones, and returns those that are not suspended.

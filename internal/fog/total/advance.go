@@ -43,6 +43,8 @@ type Result struct {
 	SealReason Reason
 	// WakeAt is the next time at which Advance has new work although no input has changed, or wakeup.Never.
 	WakeAt time.Duration
+	// Awaited holds the shared inputs whose change gives Advance new work.
+	Awaited Input
 }
 
 // Advance makes the transitions that are due.
@@ -55,12 +57,13 @@ func (t *Total) Advance(p Prerequisites) (result Result) {
 	case t.IsRecovering():
 		t.recovery.ExpireRequests(t.getTime())
 		result = t.advanceAttempt()
+		t.waitUntil(t.recovery.GetWakeTime(t.getTime()))
 	case t.waitUntil(p.MergeAt):
 		t.reason = ReasonMerge
 	default:
 		result = t.advanceUnfrozen(p)
 	}
-	result.WakeAt = t.wakeAt
+	result.WakeAt, result.Awaited = t.wakeAt, t.listAwaitedInputs(result.Action)
 	return result
 }
 
@@ -68,7 +71,7 @@ func (t *Total) Advance(p Prerequisites) (result Result) {
 func (t *Total) AdvanceAttempt() Result {
 	t.wakeAt = wakeup.Never
 	result := t.advanceAttempt()
-	result.WakeAt = t.wakeAt
+	result.WakeAt, result.Awaited = t.wakeAt, t.listAwaitedInputs(result.Action)
 	return result
 }
 

@@ -26,6 +26,7 @@ type count struct {
 // HandleCount records that the center has committed a count of reportCount reports.
 func (t *Total) HandleCount(reportCount int) {
 	t.count = count{countCommitted, reportCount, t.getTime()}
+	t.markDue()
 }
 
 // HasCount reports whether the center has committed a count of this leader.

@@ -75,6 +75,20 @@ func (r *Recovery) BuildRequest(holder int) []byte {
 	return r.requestBody
 }
 
+// AddRequest is that of the Session. The request's timeout is a new deadline of the total.
+func (r *Recovery) AddRequest(holder int, expiresAt time.Duration) {
+	r.Session.AddRequest(holder, expiresAt)
+	r.total.markDue()
+}
+
+// AddResponse is that of the Session. A new response may complete an attempt.
+func (r *Recovery) AddResponse(holder int, value []byte) (isNew bool) {
+	if isNew = r.Session.AddResponse(holder, value); isNew {
+		r.total.markDue()
+	}
+	return isNew
+}
+
 // selectAttempt returns the result to submit, or nil.
 func (r *Recovery) selectAttempt() *recovery.Attempt {
 	t := r.total

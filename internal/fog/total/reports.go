@@ -82,6 +82,14 @@ func (t *Total) LoadStoredReports() {
 func (t *Total) ApplyQuarantine(excluded slotset.Set) {
 	t.RemoveReports(excluded)
 	t.examinedCount = 0
+	t.markDue()
+}
+
+// HandleOffsets follows the upload of the share offsets of slot, without which its stored report was of no use.
+func (t *Total) HandleOffsets(slot int) {
+	if t.getReportTable().Get(slot) != nil {
+		t.markDue()
+	}
 }
 
 // MakeVolatile keeps the reports of t outside the store, which has no room for them. t has none yet.

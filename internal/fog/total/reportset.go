@@ -53,6 +53,7 @@ func (t *Total) IsMissing(slot int) bool {
 
 // includeReport adds slot, which reported lacks. The caller has added its report to the aggregate.
 func (t *Total) includeReport(slot int) {
+	t.markDue()
 	t.reported.Add(slot)
 	if t.reportedCount++; t.reportedCount == t.requiredCount {
 		t.floorMetAt = t.getTime()
@@ -62,6 +63,7 @@ func (t *Total) includeReport(slot int) {
 
 // excludeReports removes slots, and stops the requests for them. The caller keeps their reports out of the aggregate.
 func (t *Total) excludeReports(slots slotset.Set) {
+	t.markDue()
 	t.unusable, t.reported = slotset.Unite(t.unusable, slots), t.reported.Subtract(slots)
 	if t.reportedCount = t.reported.Count(); !t.MeetsFloor() {
 		t.floorMetAt = wakeup.Never

@@ -83,6 +83,7 @@ func (t *Total) applyEvent(e event) {
 	if !found {
 		return
 	}
+	t.markDue()
 	switch t.state = next; next {
 	case Requesting:
 		if t.finalRound != noFinalRound { // It was inherited, or preceded a seal or a suspension, and still counts.

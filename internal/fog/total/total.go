@@ -55,7 +55,11 @@ type Total struct {
 	hasNeededSuspects bool
 	isDelayAnnounced  bool
 	// wakeAt collects the deadlines of one call of Advance.
-	wakeAt time.Duration
+	wakeAt   time.Duration
+	schedule schedule
+	// IsAdmitted means that the total, if it is sealed and backlog, has its turn at the center. The caller of Advance
+	// sets it.
+	IsAdmitted bool
 
 	// aggregate is nil while the total is suspended, or is backlog and has yet to meet its floor.
 	aggregate *aggregate
