@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -101,5 +102,26 @@ func TestBacklogWindowGrowsAfterTheRoundTripHasGrown(t *testing.T) {
 	}
 	if maxBatchSize < minBatchSize {
 		t.Errorf("at most %d sets are fetched per round trip, expected at least %d", maxBatchSize, minBatchSize)
+	}
+}
+
+// BenchmarkStepWithoutAnEvent measures what a step for another mesh costs a leader with a backlog.
+func BenchmarkStepWithoutAnEvent(b *testing.B) {
+	for _, intervalCount := range []int{0, 16, 250} {
+		b.Run(fmt.Sprint(intervalCount, " backlog totals"), func(b *testing.B) {
+			h := newHarness(b, meterCount, nil)
+			h.now += time.Duration(intervalCount) * h.timing.Interval
+			for offset := range uint32(intervalCount + 1) { // Each total meets its floor, and waits for the dark link.
+				for slot := range meterCount - 1 {
+					h.advanceTime(0)
+					h.HandleDatagram(meterAddress, h.buildReport(slot, interval+offset))
+				}
+			}
+			h.advanceTime(h.timing.Cutoff)
+			for b.Loop() {
+				h.Step()
+			}
+			b.ReportMetric(float64(h.GetStats().UnsettledCount), "totals")
+		})
 	}
 }

@@ -1,0 +1,30 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"fogsum.example/fogsum/internal/fog/settlement"
+	"fogsum.example/fogsum/internal/fog/total"
+)
+
+func TestStatsNameWhatATotalWaitsForAndWhyItWasSealed(t *testing.T) {
+	for name, c := range map[string]struct {
+		reportCount int
+		expected    total.Reason
+	}{"every report": {meterCount, total.ReasonComplete}, "one dark meter": {meterCount - 1, total.ReasonSilent}} {
+		h := newHarness(t, meterCount, nil)
+		h.advanceTime(time.Second)
+		if totals := h.GetStats().Totals; totals[total.Receiving][total.ReasonBurst] != 1 {
+			t.Errorf("%s: the totals are %v, expected one that waits for the burst", name, totals)
+		}
+		h.respond = h.answerSlotsBelow(c.reportCount)
+		h.runUntil(h.hasFreeze, nil)
+		var expected settlement.SealCounts
+		expected[c.expected] = 1
+		if stats := h.GetStats(); stats.Seals != expected || stats.Totals[total.Freezing][total.ReasonCenter] != 1 {
+			t.Errorf("%s: the seals are %v and the totals %v, expected one seal for the reason %s, and its freeze",
+				name, stats.Seals, stats.Totals, c.expected)
+		}
+	}
+}
