@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fogsum.example/fogsum/internal/fog/node"
+	"fogsum.example/fogsum/internal/fog/replica"
 	"fogsum.example/fogsum/internal/platform/pki"
 	"fogsum.example/fogsum/internal/platform/transport"
 	"fogsum.example/fogsum/internal/protocol/rpc"
@@ -37,7 +38,7 @@ type peerSender struct {
 	stop      context.CancelFunc
 }
 
-func (s *server) sendEnvelope(ctx context.Context, envelope node.Envelope) {
+func (s *server) sendEnvelope(ctx context.Context, envelope replica.Envelope) {
 	sender := s.senders[envelope.Node]
 	if sender == nil || sender.address != envelope.Address {
 		conn, err := transport.DialBackhaul(s.host, s.config.TLS, envelope.Address,

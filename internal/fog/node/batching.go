@@ -4,7 +4,6 @@ package node
 // (journal/fog-cpu.md).
 
 import (
-	"slices"
 	"time"
 
 	"fogsum.example/fogsum/internal/fog/wakeup"
@@ -44,25 +43,4 @@ func (n *Node) getReadDelay() time.Duration {
 // unread until the next heartbeat.
 func (n *Node) canDatagramsWait() bool {
 	return n.isCollecting() && !n.hasLeader((*leader).awaitsDatagram) && !n.gateway.AwaitsAnswers()
-}
-
-// deriveLinkKeys derives one batch of link keys ahead of their first use, and
-// reports whether it found any. It starts with the neighborhoods that this node
-// leads, and pauses while reports arrive.
-func (n *Node) deriveLinkKeys() bool {
-	if !n.host.HasUnderivedLinkKeys || n.canDatagramsWait() {
-		return false
-	}
-	for _, isLed := range []bool{true, false} {
-		for _, m := range n.meshes {
-			for _, neighborhood := range m.Neighborhoods {
-				if neighborhood.Config != nil && (m.leader != nil) == isLed &&
-					slices.ContainsFunc(neighborhood.Config.Epochs, n.host.Keys.DeriveBatch) {
-					return true
-				}
-			}
-		}
-	}
-	n.host.HasUnderivedLinkKeys = false
-	return false
 }

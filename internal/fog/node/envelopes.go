@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/fog/peer"
-	"fogsum.example/fogsum/internal/fog/wakeup"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
@@ -53,39 +52,6 @@ func (n *Node) HandleDisconnect(sender uint32) {
 	}
 }
 
-// emitEnvelopes sends the due heartbeats and, after a flush, the queued messages.
-func (n *Node) emitEnvelopes(isFlushed bool) {
-	if n.host.Peers.AnnounceHealth(n.host.Center.IsUnreachable()) {
-		n.host.Logger.Info("reachability changed", "peers", n.host.Peers.Announced.Reachable, "center",
-			!n.host.Center.IsUnreachable())
-	}
-	// A heartbeat that is due before the next flush shares the wake-up of this one.
-	dueBefore := n.host.Timer.Now
-	if isFlushed && n.host.FlushAt != wakeup.Never {
-		dueBefore = n.host.FlushAt - 1
-	}
-	for _, p := range n.host.Peers.All {
-		period, durableBatch := n.getHeartbeatPeriod(p), n.host.Log.GetDurableBatch(p.Node)
-		isDue := p.SendAt <= dueBefore || p.SendAt > n.host.Timer.Now+period+n.host.Delays.Heartbeat ||
-			isFlushed && p.HasMessages() ||
-			p.Heartbeat.GetAwaitsDisk() && durableBatch != p.ConfirmedBatch
-		for ; isDue; isDue = p.HasMessages() {
-			envelope := p.TakeEnvelope(n.host.Timer.Now, n.assignment.GetPeerIncarnation(), period)
-			envelope.CenterUnreachable, envelope.Reachable =
-				n.host.Peers.Announced.IsCenterUnreachable, n.host.Peers.Announced.Reachable
-			envelope.DurableBatch, p.ConfirmedBatch = durableBatch, durableBatch
-			n.addLeaderStatus(p, envelope)
-			if envelope.ReceiverIncarnation == 0 {
-				envelope.Certificates = n.assignment.ListCertificates(p)
-			}
-			n.output.Envelopes = append(n.output.Envelopes, Envelope{
-				Node: p.Node, Address: p.Address, Message: envelope,
-			})
-		}
-		n.host.Timer.WakeBy(p.SendAt)
-	}
-}
-
 func (n *Node) addLeaderStatus(p *peer.Peer, envelope *rpc.Envelope) {
 	for _, m := range n.meshes {
 		if m.leader != nil && m.HasReplica(p.Node) {
@@ -96,18 +62,6 @@ func (n *Node) addLeaderStatus(p *peer.Peer, envelope *rpc.Envelope) {
 	if n.hasLeader(func(*leader) bool { return true }) && !p.HasMessages() {
 		envelope.Batch = n.host.Log.GetBatch()
 	}
-}
-
-// getHeartbeatPeriod returns the time within which p is promised the next envelope. It is
-// short only while a shared mesh is collecting, and an idle period ends at the next close.
-func (n *Node) getHeartbeatPeriod(p *peer.Peer) time.Duration {
-	period := n.host.Delays.IdlePeriod
-	for _, m := range n.meshes {
-		if m.HasReplica(p.Node) || m.SeeksFormerReplica(p) {
-			period = min(period, m.heartbeatPeriod)
-		}
-	}
-	return period
 }
 
 // HasPeer reports whether the assignment names node. Only HandleExchange

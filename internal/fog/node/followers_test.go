@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"fogsum.example/fogsum/internal/fog/node"
+	"fogsum.example/fogsum/internal/fog/replica"
 	"fogsum.example/fogsum/internal/fog/store"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/wire"
@@ -13,7 +13,7 @@ import (
 
 // alterEnvelopeTo applies alter to the next envelope from node 2 to receiver.
 func (h *harness) alterEnvelopeTo(receiver uint32, alter func(*rpc.Envelope)) {
-	h.alterEnvelope = func(sender uint32, envelope node.Envelope) {
+	h.alterEnvelope = func(sender uint32, envelope replica.Envelope) {
 		if sender == 2 && envelope.Node == receiver {
 			alter(envelope.Message)
 			h.alterEnvelope = nil
@@ -132,7 +132,7 @@ func TestFollowerWithoutTheCenterRelaysToTheCertifiedLeader(t *testing.T) {
 		envelope.Messages[0].GetSync().Certificate = certificate
 	})
 	receivers := map[uint32]bool{}
-	h.alterEnvelope = func(_ uint32, envelope node.Envelope) {
+	h.alterEnvelope = func(_ uint32, envelope replica.Envelope) {
 		for _, message := range envelope.Message.Messages {
 			receivers[envelope.Node] = receivers[envelope.Node] || message.GetUplink() != nil
 		}

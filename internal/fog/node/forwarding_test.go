@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"fogsum.example/fogsum/internal/fog/node"
+	"fogsum.example/fogsum/internal/fog/replica"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
@@ -14,7 +14,7 @@ import (
 func (h *harness) listReceivers(
 	receiver uint32, message *rpc.GroupMessage, isSelected func(*rpc.GroupMessage) bool,
 ) (receivers []uint32) {
-	h.alterEnvelope = func(sender uint32, envelope node.Envelope) {
+	h.alterEnvelope = func(sender uint32, envelope replica.Envelope) {
 		if slices.ContainsFunc(envelope.Message.Messages, isSelected) && !slices.Contains(receivers, envelope.Node) {
 			receivers = append(receivers, envelope.Node)
 		}
@@ -73,7 +73,7 @@ func TestFollowerLearnsOfANeighborhoodOnlyFromItsNewestCertifiedLeader(t *testin
 		certificate.Sign(h.deployment.ID, signingKey)
 		certificate.Fence = test.sentFence
 		sync, isAccepted := &rpc.Sync{Fence: test.sentFence, Certificate: certificate}, false
-		h.alterEnvelope = func(sender uint32, envelope node.Envelope) {
+		h.alterEnvelope = func(sender uint32, envelope replica.Envelope) {
 			for _, message := range envelope.Message.Messages {
 				isAccepted = isAccepted || message.GetMemberKeysRequest() != nil
 			}

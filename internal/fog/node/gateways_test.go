@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"fogsum.example/fogsum/internal/fog/node"
+	"fogsum.example/fogsum/internal/fog/replica"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 	"fogsum.example/fogsum/internal/protocol/wire"
@@ -93,7 +93,7 @@ func TestAcksDoNotStayWithAFailedCollector(t *testing.T) {
 	h.advanceTime(3 * time.Minute)
 
 	isIdle, ackedSlots := false, slotset.Set(nil)
-	h.alterEnvelope = func(sender uint32, envelope node.Envelope) {
+	h.alterEnvelope = func(sender uint32, envelope replica.Envelope) {
 		isIdle = isIdle || sender == 0 && envelope.Message.Meshes[0].Idle
 	}
 	if h.advanceTime(time.Minute); !isIdle {

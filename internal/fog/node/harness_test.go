@@ -18,6 +18,7 @@ import (
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/fog/centerclient"
 	"fogsum.example/fogsum/internal/fog/node"
+	"fogsum.example/fogsum/internal/fog/replica"
 	"fogsum.example/fogsum/internal/fog/store"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
@@ -89,7 +90,7 @@ type harness struct {
 	datagramTime time.Duration
 	deliveries   []delivery
 	// alterEnvelope gets each envelope before its delivery. It may be nil.
-	alterEnvelope func(sender uint32, envelope node.Envelope)
+	alterEnvelope func(sender uint32, envelope replica.Envelope)
 	// queueExchange, if set, gets each exchange in place of answerExchange.
 	queueExchange func(centerclient.Exchange)
 	// isCutOff reports whether the datagrams of a replica to a slot are lost. It may be nil.

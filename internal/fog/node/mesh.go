@@ -1,37 +1,12 @@
 package node
 
 import (
-	"time"
-
 	"fogsum.example/fogsum/internal/fog/address"
 	"fogsum.example/fogsum/internal/fog/gateway"
 	"fogsum.example/fogsum/internal/fog/leadership"
 	"fogsum.example/fogsum/internal/fog/replica"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
-
-// advance does whatever the mesh's state calls for.
-func (m *mesh) advance() {
-	openInterval := m.Timing.IntervalAt(m.Center.GetTime())
-	m.Advance(openInterval)
-	closeAt := m.Timing.CloseTime(openInterval).Sub(m.Center.GetOrigin())
-	if m.leader != nil {
-		m.leader.advance()
-	} else {
-		m.follower.Advance()
-	}
-	// A total waits for the detection of a failed leader, and hardly ever for a follower's.
-	switch {
-	case m.isCollecting():
-		m.heartbeatPeriod = m.Delays.Heartbeat
-		m.ScheduleFlush(m.Delays.Heartbeat)
-	case m.leader == nil && !m.LeaderStatus.GetIdle():
-		m.heartbeatPeriod = 2 * m.Delays.StallTimeout
-	default:
-		m.heartbeatPeriod = min(max(closeAt-m.Timer.Now, 0), m.Center.AlignDelay(m.Delays.IdlePeriod)) +
-			m.Delays.Heartbeat
-	}
-}
 
 // mesh connects this node's replica of a mesh to its role in that mesh.
 type mesh struct {
@@ -40,8 +15,17 @@ type mesh struct {
 	keepalives address.Keepalives
 	// leader is nil unless the mesh has a term.
 	leader *leader
-	// heartbeatPeriod is what the mesh needs of this node's envelopes, as of the last advance.
-	heartbeatPeriod time.Duration
+}
+
+// advance does whatever the mesh's state calls for.
+func (m *mesh) advance() {
+	openInterval := m.Timing.IntervalAt(m.Center.GetTime())
+	if m.Advance(openInterval); m.leader != nil {
+		m.leader.advance()
+	} else {
+		m.follower.Advance()
+	}
+	m.UpdateHeartbeatPeriod(openInterval, m.isCollecting())
 }
 
 // applyMeshState starts a new leader after every change, because a leader's state depends on the mesh's settings.

@@ -23,7 +23,6 @@ import (
 	"fogsum.example/fogsum/internal/fog/tuning"
 	"fogsum.example/fogsum/internal/fog/wakeup"
 	"fogsum.example/fogsum/internal/protocol/deployment"
-	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 // Config identifies a fog node.
@@ -38,17 +37,10 @@ type Config struct {
 	MaxReportSize int
 }
 
-// Envelope is a message to another fog node. It may be lost.
-type Envelope struct {
-	Node    uint32
-	Address string
-	Message *rpc.Envelope
-}
-
 // Output is the work that one Step produced. The caller owns all of it.
 type Output struct {
 	Datagrams []gateway.Datagram
-	Envelopes []Envelope
+	Envelopes []replica.Envelope
 	Exchanges []centerclient.Exchange
 	// Write, if not nil, must be followed by HandleSynced once it is durable. No
 	// other Write is issued until then.
@@ -69,7 +61,6 @@ type Node struct {
 	unlisted   *metersync.UnlistedServer
 	// meshes is in ascending order.
 	meshes []*mesh
-	output Output
 	stats  Stats
 	// hasNewDatagrams means that one has arrived since the last Step.
 	hasNewDatagrams bool
@@ -109,7 +100,7 @@ func (n *Node) SetTime(wall time.Time, monotonic time.Duration) {
 }
 
 // Step runs everything that is due, and returns the resulting work.
-func (n *Node) Step() Output {
+func (n *Node) Step() (output Output) {
 	n.host.Timer.WakeAt = wakeup.Never
 	n.host.Peers.Expire(n.host.Timer)
 	for _, m := range n.meshes {
@@ -119,22 +110,20 @@ func (n *Node) Step() Output {
 	if isFlushDue {
 		n.flush()
 	}
-	if write := n.host.Log.TakeWrite(n.host.Timer.Now, n.isCollecting()); write != nil {
-		n.output.Write = write
-	}
-	n.output.Exchanges = n.host.Center.TakeExchanges()
-	n.emitEnvelopes(isFlushDue)
+	output.Write = n.host.Log.TakeWrite(n.host.Timer.Now, n.isCollecting())
+	output.Exchanges = n.host.Center.TakeExchanges()
+	output.Envelopes = n.assignment.TakeEnvelopes(isFlushDue, n.addLeaderStatus)
 	n.host.Timer.WakeBy(n.host.FlushAt)
 	if n.host.FlushAt == wakeup.Never { // Otherwise the write shares the wake-up of a flush.
 		n.host.Timer.WakeBy(n.host.Log.GetWriteTime())
 	}
-	if n.deriveLinkKeys() {
+	// Key agreements pause while reports arrive.
+	if n.host.HasUnderivedLinkKeys && !n.canDatagramsWait() && n.assignment.DeriveLinkKeys() {
 		n.host.Timer.WakeBy(n.host.Timer.Now)
 	}
-	n.output.DatagramsCanWait = n.scheduleRead()
-	n.output.Datagrams = n.gateway.TakeDatagrams()
-	output := n.output
-	n.output, output.WakeAt = Output{}, n.host.Timer.WakeAt
+	output.DatagramsCanWait = n.scheduleRead()
+	output.Datagrams = n.gateway.TakeDatagrams()
+	output.WakeAt = n.host.Timer.WakeAt
 	return output
 }
 

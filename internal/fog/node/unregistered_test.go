@@ -8,6 +8,7 @@ import (
 	"fogsum.example/fogsum/internal/fog/centerclient"
 	"fogsum.example/fogsum/internal/fog/node"
 	"fogsum.example/fogsum/internal/fog/peer"
+	"fogsum.example/fogsum/internal/fog/replica"
 	"fogsum.example/fogsum/internal/fog/store"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
@@ -48,7 +49,7 @@ func TestUnregisteredNodeAnswersOnlyACertifiedLeader(t *testing.T) {
 // Node 1 has last heard from the leader before that registered. Node 2 reaches both.
 func TestExpiredProvisionalIncarnationCausesNoTakeover(t *testing.T) {
 	h := newHarness(t, meterCount, nil)
-	h.alterEnvelope = func(sender uint32, envelope node.Envelope) {
+	h.alterEnvelope = func(sender uint32, envelope replica.Envelope) {
 		if sender == 0 && envelope.Node == 1 { // Node 1 accepts only one envelope with this sequence number.
 			envelope.Message.Incarnation = peer.MakeProvisionalIncarnation(time.Unix(1, 0))
 			envelope.Message.Sequence = 1

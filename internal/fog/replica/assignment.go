@@ -131,3 +131,20 @@ func (a *Assignment) Discard() {
 func (a *Assignment) MayBeFormerReplica() bool {
 	return a.unassignedAt > a.host.Center.GetResponseTime()
 }
+
+// DeriveLinkKeys derives one batch of link keys ahead of their first use, and reports whether it found any. It starts
+// with the neighborhoods that this node leads.
+func (a *Assignment) DeriveLinkKeys() bool {
+	for _, isLed := range []bool{true, false} {
+		for _, m := range a.Meshes {
+			for _, n := range m.Neighborhoods {
+				if n.Config != nil && m.IsLeading() == isLed &&
+					slices.ContainsFunc(n.Config.Epochs, a.host.Keys.DeriveBatch) {
+					return true
+				}
+			}
+		}
+	}
+	a.host.HasUnderivedLinkKeys = false
+	return false
+}

@@ -61,8 +61,8 @@ func (a *Assignment) addCertifiedPeer(sender uint32, certificates []*rpc.Replica
 	return p
 }
 
-// ListCertificates returns this node's certificates for the neighborhoods whose records p may have.
-func (a *Assignment) ListCertificates(p *peer.Peer) (certificates []*rpc.ReplicaCertificate) {
+// listCertificates returns this node's certificates for the neighborhoods whose records p may have.
+func (a *Assignment) listCertificates(p *peer.Peer) (certificates []*rpc.ReplicaCertificate) {
 	for _, m := range a.Meshes {
 		for _, n := range m.Neighborhoods {
 			if n.Certificate != nil && (m.HasReplica(p.Node) || n.HasFormerReplica(p)) {

@@ -33,6 +33,8 @@ type Mesh struct {
 	LeaderStatusAt time.Duration
 
 	statusSender uint32
+	// heartbeatPeriod is as of the last UpdateHeartbeatPeriod.
+	heartbeatPeriod time.Duration
 	// term is nil unless the center names this node, at this incarnation, as the leader.
 	term       *Term
 	operations centerclient.Operations

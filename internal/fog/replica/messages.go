@@ -111,9 +111,9 @@ func (n *Neighborhood) HandleReplication(p *peer.Peer, message *rpc.GroupMessage
 	}
 }
 
-// SeeksFormerReplica reports whether this node leads, and has no connection to the former replica p. If p is
+// seeksFormerReplica reports whether this node leads, and has no connection to the former replica p. If p is
 // unregistered, it sends nothing until it gets an envelope.
-func (m *Mesh) SeeksFormerReplica(p *peer.Peer) bool {
+func (m *Mesh) seeksFormerReplica(p *peer.Peer) bool {
 	return m.IsLeading() && !p.IsConnected() &&
 		slices.ContainsFunc(m.Neighborhoods, func(n *Neighborhood) bool { return n.HasFormerReplica(p) })
 }
