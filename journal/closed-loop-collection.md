@@ -7,7 +7,7 @@ reports per second, and a tenth of that when it is offered more. Each counterexa
 
 ## Design
 
-One window for each collector follows the delay of answers ([architecture](../docs/architecture.md#the-feedback-loop)). The scheduler, probes, multicast and the probability
+One window for each collector follows the delay of answers ([the rules](../docs/collection.md#the-feedback-loop)). The scheduler, probes, multicast and the probability
 of absence are gone. The fog did not become smaller: `internal/fog` has about 10,200 lines without tests, against 8,637, with relays and the range proof's diagnosis.
 
 ## What each rule gained
