@@ -13,10 +13,8 @@ import (
 
 	"fogsum.example/fogsum/internal/fog/replica"
 	"fogsum.example/fogsum/internal/fog/rostercache"
-	"fogsum.example/fogsum/internal/fog/store"
 	"fogsum.example/fogsum/internal/fog/wakeup"
 	"fogsum.example/fogsum/internal/protocol/deployment"
-	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
 // minTime precedes every time, with room for arithmetic.
@@ -40,17 +38,14 @@ type Config struct {
 type Total struct {
 	Config
 	reportSet
+	reportStore
+	deadlines
 
 	// state is written only by applyEvent. reason says what the last Advance waited for.
 	state      State
 	reason     Reason
-	timeliness timeliness
 	count      count
 	finalRound finalRound
-	// floorMetAt is the time at which the reports met the floor, or wakeup.Never while they do not.
-	floorMetAt time.Duration
-	// delayedReportAt is the time of the last report that the link has delayed, or minTime.
-	delayedReportAt time.Duration
 	// hasNeededSuspects means that the floor has depended on reports whose tests outlasted GetLastSealTime.
 	hasNeededSuspects bool
 	isDelayAnnounced  bool
@@ -63,12 +58,6 @@ type Total struct {
 
 	// aggregate is nil while the total is suspended, or is backlog and has yet to meet its floor.
 	aggregate *aggregate
-	// volatile holds the reports if the store has no room for them. They get no receipt.
-	volatile *store.Group
-	// directSlots holds the slots whose report has reached this leader without another replica.
-	directSlots slotset.Set
-	// examinedCount is the number of stored reports and offsets that reportSet reflects.
-	examinedCount int
 	// recovery is nil before the state Recovering.
 	recovery *Recovery
 }
@@ -79,9 +68,10 @@ func New(config Config) *Total {
 	enrolled := r.Enrolled(config.Interval)
 	t := &Total{
 		Config: config, reportSet: newReportSet(enrolled, r.Limits.CountRequired(enrolled.Count())),
-		finalRound: noFinalRound, floorMetAt: wakeup.Never, delayedReportAt: minTime,
-		count: count{status: countNone},
+		finalRound: noFinalRound, count: count{status: countNone},
 	}
+	t.reportStore = reportStore{Config: &t.Config}
+	t.deadlines = deadlines{Config: &t.Config, floorMetAt: wakeup.Never, delayedReportAt: minTime}
 	if t.getTime() >= t.GetCloseTime()+t.Timing.Cutoff {
 		t.count.status = countUnknown
 	}
@@ -94,17 +84,8 @@ func New(config Config) *Total {
 // GetState returns the state, and what the last Advance waited for.
 func (t *Total) GetState() (State, Reason) { return t.state, t.reason }
 
-// GetMeter returns the meter in slot.
-func (t *Total) GetMeter(slot int) replica.Meter { return t.Neighborhood.GetMeter(t.Epoch, slot) }
-
 // GetRecovery returns nil until the frozen set is known.
 func (t *Total) GetRecovery() *Recovery { return t.recovery }
-
-// GetFloorTime returns the time at which the total met its floor, or wakeup.Never.
-func (t *Total) GetFloorTime() time.Duration { return t.floorMetAt }
-
-// GetDelayedReportTime returns the time of the last report that the link has delayed, or one in the distant past.
-func (t *Total) GetDelayedReportTime() time.Duration { return t.delayedReportAt }
 
 // MarkDelayAnnounced reports whether this is its first call, which tells the meters that the outcome is late.
 func (t *Total) MarkDelayAnnounced() (isFirst bool) {
@@ -119,10 +100,6 @@ func (t *Total) NeedsRestart() bool {
 	hasClockSteppedBack := t.IsOverdue() && t.getTime() < t.getDeadline()-t.Timing.RadioTimeout()
 	return !t.IsSealed() && (hasClockSteppedBack || t.IsVolatile() && t.isBacklog())
 }
-
-func (t *Total) getTime() time.Duration { return t.Conditions.GetTime() }
-
-func (t *Total) isBacklog() bool { return t.Conditions.IsBacklog(t.Interval) }
 
 // waitUntil reports whether deadline is in the future, and then makes it a deadline of this Advance.
 func (t *Total) waitUntil(deadline time.Duration) (isWaiting bool) {
