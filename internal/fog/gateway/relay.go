@@ -8,6 +8,7 @@ import (
 
 	"fogsum.example/fogsum/internal/fog/peer"
 	"fogsum.example/fogsum/internal/fog/replica"
+	"fogsum.example/fogsum/internal/protocol/rostersync"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
@@ -107,6 +108,11 @@ func (w *Gateway) handleDownlink(n *replica.Neighborhood, relay *rpc.Relay) {
 	}
 	if header.Type != wire.TypeAck && header.Type != wire.TypeSyncReply { // The others are timed requests.
 		w.relaysUntil = w.host.Timer.Now + 3*n.Mesh.Timing.RadioTimeout()
+	}
+	if header.Type == wire.TypeSyncReply {
+		// The leader paces a reply with the time, and adds the meters' median. The center's time is that of the
+		// replica that was asked, or one wrong leader would contradict right readings through all of them.
+		rostersync.SetCenterTime(body, w.host.Center.GetTime())
 	}
 	if receiver, found := n.FindSlotIn(w.selectConfig(n), uint16(relay.Epoch), int(uint16(relay.Slot))); found {
 		w.Send(receiver, Path{address, w.host.Node}, header, body)

@@ -35,6 +35,13 @@ func MakeTimeReply(requestBody []byte, times Times) []byte {
 	return makeReply(parseChunkAddress(requestBody[keys.Size:]), section)
 }
 
+// SetCenterTime overwrites Times.Center in the reply body. It leaves a reply without that time unchanged.
+func SetCenterTime(body []byte, center time.Time) {
+	if IsTimeReply(body) && len(body) >= replyPrefixSize+timeSize {
+		binary.BigEndian.PutUint64(body[replyPrefixSize:], uint64(center.UnixMilli()))
+	}
+}
+
 // ParseTime decodes SectionTime.
 func ParseTime(section []byte) (Times, error) {
 	if len(section) != timeSize && len(section) != 2*timeSize {
