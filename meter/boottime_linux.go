@@ -13,11 +13,11 @@ func readSuspendedTime() time.Duration {
 	return readClock(unix.CLOCK_BOOTTIME) - readClock(unix.CLOCK_MONOTONIC)
 }
 
-// readBootTimer returns an ID of this boot and the time since it, or the ID 0 if the kernel does not give one.
-func readBootTimer() (id uint64, elapsed time.Duration) {
+// readBootID returns an ID of this boot, or 0 if the kernel does not give one.
+func readBootID() uint64 {
 	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	if err != nil || len(bootID) == 0 {
-		return 0, 0
+		return 0
 	}
-	return hashName(string(bootID)), readClock(unix.CLOCK_BOOTTIME)
+	return hashName(string(bootID))
 }

@@ -6,4 +6,4 @@ import "time"
 
 func readSuspendedTime() time.Duration { return 0 }
 
-func readBootTimer() (id uint64, elapsed time.Duration) { return 0, 0 }
+func readBootID() uint64 { return 0 }

@@ -25,17 +25,13 @@ const addressCheckTicks = 10
 type Client struct {
 	socket      *net.UDPConn
 	handleEvent func(Event)
-	origin      time.Time
-	// suspendedAtOrigin is readSuspendedTime at origin.
-	suspendedAtOrigin time.Duration
 
 	mutex  sync.Mutex
+	timer  hostTimer
 	meter  *Meter
 	output Output
 	// addressDueAt is the monotonic time of the next check of the address.
 	addressDueAt time.Duration
-	// suspended is the time since origin that the monotonic clock of package time has not counted.
-	suspended time.Duration
 }
 
 // NewClient starts a meter that uses socket, which must not be connected: see ListenUDP. The
@@ -43,19 +39,16 @@ type Client struct {
 // call the client. After a crash, it may get the final event of a reading a second time.
 // Without a Config.Timeline.ID, the timeline is the time since the host's boot, bridged from one boot to the next.
 func NewClient(config Config, socket *net.UDPConn, handleEvent func(Event)) (*Client, error) {
+	timer := startHostTimer()
 	if timeline := &config.Timeline; timeline.ID == 0 {
-		timeline.ID, timeline.Offset = readBootTimer()
-		timeline.IsBridged = true
+		timeline.ID, timeline.Offset, timeline.IsBridged = readBootID(), timer.origin, true
 	}
-	origin, suspended := time.Now(), readSuspendedTime()
 	m, err := New(config)
 	if err != nil {
 		return nil, err
 	}
 	m.defersSettlement = true
-	return &Client{
-		socket: socket, handleEvent: handleEvent, origin: origin, suspendedAtOrigin: suspended, meter: m,
-	}, nil
+	return &Client{socket: socket, handleEvent: handleEvent, timer: timer, meter: m}, nil
 }
 
 // Run receives datagrams and runs timers. It returns nil once ctx is done, and
@@ -145,6 +138,13 @@ func (c *Client) HasReading(interval uint32) bool {
 	return c.meter.HasReading(interval)
 }
 
+// EstimateCenterTime is Meter.EstimateCenterTime.
+func (c *Client) EstimateCenterTime() (_ time.Time, found bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.meter.EstimateCenterTime(c.timer.readTime())
+}
+
 // PendingCount is Meter.PendingCount.
 func (c *Client) PendingCount() int {
 	c.mutex.Lock()
@@ -157,9 +157,7 @@ func (c *Client) PendingCount() int {
 func (c *Client) applyInput(input func(Time, *Output) error) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	instant := time.Now()
-	c.suspended = max(c.suspended, readSuspendedTime()-c.suspendedAtOrigin)
-	now := Time{Wall: instant.Round(0), Monotonic: instant.Sub(c.origin) + c.suspended}
+	instant, now := time.Now(), c.timer.readTime()
 	err := input(now, &c.output)
 	for _, datagram := range c.output.Datagrams {
 		// A failed send is a lost datagram, which the meter or fog node repeats.

@@ -50,10 +50,18 @@ func (m *Meter) sampleWallClock(now Time) error {
 	return m.sampleSourceClock(now.Monotonic, now.Wall, 0)
 }
 
-// passGate admits or holds a reading whose interval is not in the history.
-func (m *Meter) passGate(now Time, reading Reading, out *Output) error {
+// EstimateCenterTime returns the center's time by the meter's anchor, or false if it has none.
+func (m *Meter) EstimateCenterTime(now Time) (_ time.Time, found bool) {
+	if !m.gate.hasAnchor() {
+		return time.Time{}, false
+	}
+	return m.gate.anchor.estimateTime(m.gate.timeline.makeStamp(now.Monotonic).value), true
+}
+
+// passGate admits or holds a reading whose interval is not in the history, unless it repeats a held one.
+func (m *Meter) passGate(now Time, reading Reading, out *Output) (isRepeat bool, err error) {
 	if err := m.sampleWallClock(now); err != nil {
-		return err
+		return false, err
 	}
 	g := &m.gate
 	h := heldReading{
@@ -64,17 +72,17 @@ func (m *Meter) passGate(now Time, reading Reading, out *Output) error {
 	var changes []Entry
 	if earlier := g.findReading(h.interval); earlier != nil {
 		if earlier.state == labelVerified || g.coversSameTime(earlier, &h) {
-			return checkRepeated(reading, int64(earlier.wh)) // The state is the same with and without the error.
+			return true, checkRepeated(reading, int64(earlier.wh))
 		}
 		_, changes = g.removeReadings(func(other *heldReading) bool { return other.interval == h.interval })
 		out.addEvent(EventDropped, h.interval, errSuperseded)
 	}
 	isNearRoster := m.isNearRoster(h.interval)
 	if h.state == labelVerified && isNearRoster {
-		return m.admitReadings(now, []heldReading{h}, changes)
+		return false, m.admitReadings(now, []heldReading{h}, changes)
 	}
 	if err := m.commitChanges(slices.Concat(changes, g.holdReading(h), []Entry{m.makeUptimeRecord()})...); err != nil {
-		return err
+		return false, err
 	}
 	if h.state.isContradicted() {
 		m.emitHeldEvent(&h, out)
@@ -87,7 +95,7 @@ func (m *Meter) passGate(now Time, reading Reading, out *Output) error {
 	} else if h.state == labelUnanchored && m.findConfirmedEpoch(h.interval) == nil {
 		m.confirmRosters()
 	}
-	return nil
+	return false, nil
 }
 
 func (m *Meter) emitHeldEvent(h *heldReading, out *Output) {

@@ -175,7 +175,8 @@ func TestMistypedDeploymentFileIsNamed(t *testing.T) {
 		if d.Meter, err = meter.New(meter.Config{
 			Deployment: &mistyped, Route: g.route, Storage: d.storage,
 		}); err == nil {
-			d.checkError(d.recordReading(meter.Reading{Interval: firstInterval, Duration: mistyped.Timing.Interval}))
+			interval := mistyped.Timing.IntervalAt(n.getWallTime())
+			d.checkError(d.recordReading(meter.Reading{Interval: interval, Duration: mistyped.Timing.Interval}))
 			n.runFor(n.timing.Interval)
 			for _, event := range d.events {
 				err = errors.Join(err, event.Err)

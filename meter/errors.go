@@ -16,7 +16,7 @@ var (
 	// ErrFuture means that the interval closes far in the future: by Reading.ClosedAt, or without that by Time.Wall.
 	ErrFuture = errors.New("interval is in the future")
 	// ErrEvicted means that the interval has been erased from the history, so
-	// the meter can no longer tell whether it has been used.
+	// the meter can no longer tell whether it has been used, or that it closed over 7 days ago.
 	ErrEvicted = errors.New("interval is older than the retained history")
 )
 

@@ -223,6 +223,44 @@ func TestRepeatOfAHeldReadingChangesNothing(t *testing.T) {
 	}
 }
 
+// The repeat arrives while a request is due. If only an equal value let the meter do its due work, the time of that
+// request would show the result of the comparison.
+func TestOutputAfterARepeatIsIndependentOfItsValue(t *testing.T) {
+	var outputs [2]meter.Output
+	for difference := range outputs {
+		n, _, d := startSingleMeter(t)
+		d.isDark, d.skew = true, time.Hour
+		reading := d.makeStampedReading(d.recordAtNextClose())
+		reading.Wh += int64(difference)
+		now := d.getTime()
+		now.Wall, now.Monotonic = now.Wall.Add(n.timing.Interval/4), now.Monotonic+n.timing.Interval/4
+		if err := d.Record(now, reading, &outputs[difference]); errors.Is(err, meter.ErrConflict) != (difference != 0) {
+			t.Fatalf("a difference of %d Wh gave error %v", difference, err)
+		}
+	}
+	if equal, other := len(outputs[0].Datagrams), len(outputs[1].Datagrams); equal != other {
+		t.Errorf("the meter sends %d datagrams after an equal value, and %d after another", equal, other)
+	}
+}
+
+// Such a reading would stay held for a week, keep PendingCount above 0 and block a rollback.
+func TestReadingThatNoAnchorCanCoverIsRefused(t *testing.T) {
+	n, _, d := startSingleMeter(t)
+	n.runUntil(firstInterval, 0)
+	if err := d.recordReading(d.makeReading(firstInterval - 8*96)); !errors.Is(err, meter.ErrEvicted) ||
+		d.PendingCount() != 0 {
+		t.Errorf("error is %v with %d pending readings, expected ErrEvicted and 0", err, d.PendingCount())
+	}
+}
+
+func TestCenterTimeIsIndependentOfTheWallClock(t *testing.T) {
+	n, _, d := startSingleMeter(t)
+	d.skew = time.Hour
+	if actual, found := d.EstimateCenterTime(d.getTime()); !found || actual.Sub(n.getWallTime()).Abs() > time.Second {
+		t.Errorf("the center's time is %s, expected %s", actual, n.getWallTime())
+	}
+}
+
 // purgeCheckingStorage keeps every value that a commit without Purge may have left on the medium.
 type purgeCheckingStorage struct {
 	meter.Storage

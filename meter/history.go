@@ -82,8 +82,12 @@ func (m *Meter) Record(now Time, reading Reading, out *Output) error {
 	} else if lead := reading.ClosedAt - now.Monotonic; lead > m.gate.getTolerance() {
 		return fmt.Errorf("%w: ClosedAt is %s after the present time of the timer", ErrFuture, lead)
 	}
+	if age := now.Monotonic - reading.ClosedAt; age > m.gate.getCoverage() { // No later anchor could verify it.
+		return fmt.Errorf("%w: it closed %s ago", ErrEvicted, age.Round(time.Second))
+	}
 	m.uptime.advance(now)
-	if err := m.passGate(now, reading, out); err != nil {
+	// After a repeat, neither the state nor the output may depend on whether its value is the same.
+	if isRepeat, err := m.passGate(now, reading, out); isRepeat || err != nil {
 		return err
 	}
 	if err := m.evictReadings(now, out); err != nil {

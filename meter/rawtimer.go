@@ -14,7 +14,10 @@ import (
 // synchronization change its rate. The timer restarts at a reboot.
 func ReadRawTimer() time.Duration { return readClock(unix.CLOCK_MONOTONIC_RAW) }
 
-func readClock(id int32) time.Duration {
+func readSteadiestTimer() time.Duration { return ReadRawTimer() }
+
+// readClock is a variable for tests, which cannot slew the system's clocks.
+var readClock = func(id int32) time.Duration {
 	var now unix.Timespec
 	if err := unix.ClockGettime(id, &now); err != nil {
 		panic(fmt.Sprintf("clock_gettime(%d): %v", id, err)) // Every kernel that Go supports has these clocks.
