@@ -60,7 +60,7 @@ We checked both with the release's code, and the return to this one.
 - **An anchor covers 1,344 tolerances, not 672 intervals.** Both are 7 days by default. With short intervals the second ended within the three hours that `fogsum sim` skips after key setup.
 - **The check of a contradicted reading backs off** by an eighth of its age. One wrong reading costs 35 more exchanges in its week, where one per interval would be 672.
 - **The shared bound is 736, not 672.** The history erases whole pages, so a meter that is dark for 8 days has up to 704 pending. At 672 it would have erased each new reading at once.
-- **After a contradiction the meter asks another replica.** A follower passes the request to its leader, so this helps only while the replicas have none in common. Local replies would bypass the congestion window.
+- **After a contradiction the meter asks another replica.** A follower passes the request to its leader, because a local reply would bypass the congestion window, and [puts its own time into the reply](independent-check-meters.md).
 - **The clock notice is a sync request of its own.** Released fog nodes refuse an answer with an unknown flag, and ignore an unknown section.
 
 ## Cost

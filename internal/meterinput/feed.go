@@ -17,6 +17,7 @@ type Recorder interface {
 	Record(meter.Reading) error
 	HasReading(interval uint32) bool
 	PendingCount() int
+	EstimateCenterTime() (_ time.Time, found bool)
 	ObserveSourceClock(meter.SourceClock) error
 }
 
@@ -26,6 +27,7 @@ type feeder struct {
 	client        Recorder
 	readClocks    func() meter.Time
 	handleRefusal func(error)
+	exitsWhenDone bool
 }
 
 // Feed passes the source's readings to client, until the source ends, ctx is done or the
@@ -33,7 +35,7 @@ type feeder struct {
 func (p *Process) Feed(ctx context.Context, client Recorder, handleRefusal func(error)) error {
 	f := &feeder{
 		format: format{p.Config.Deployment.Timing, p.Location}, client: client,
-		readClocks: p.ReadClocks, handleRefusal: handleRefusal,
+		readClocks: p.ReadClocks, handleRefusal: handleRefusal, exitsWhenDone: p.ExitWhenDone,
 	}
 	if p.ReadingsPath != "" {
 		return f.feedFile(ctx, p.ReadingsPath)

@@ -85,30 +85,36 @@ func listRefusals(path string, steps []fileStep, rowErrors []error) (refusals []
 }
 
 // performSteps records each reading at its close, and returns once all are settled. The meter stamps a row by the wall
-// clock, and would hold it for ever if that was wrong. So after a step of that clock, every row is recorded again.
+// clock, and would hold or refuse it for ever if that was wrong. So after a step of that clock, every row is recorded
+// again, and a row that the meter finds too old waits for such a step unless f.exitsWhenDone.
 func (f *feeder) performSteps(ctx context.Context, steps []fileStep) error {
 	steps = slices.DeleteFunc(steps, func(step fileStep) bool { return step.err != nil })
-	origin, nextIndex, visitedCount := f.readClocks(), 0, 0
+	origin, nextIndex, visitedCount, hasOldRow := f.readClocks(), 0, 0, false
 	for ctx.Err() == nil {
 		now := f.readClocks()
 		clockStep := now.Wall.Sub(origin.Wall) - (now.Monotonic - origin.Monotonic)
 		if clockStep.Abs() > minStampTolerance/2 {
-			origin, nextIndex = now, 0
+			origin, nextIndex, hasOldRow = now, 0, false
 		}
-		if nextIndex == len(steps) && f.client.PendingCount() == 0 {
+		if nextIndex == len(steps) && f.client.PendingCount() == 0 && (!hasOldRow || f.exitsWhenDone) {
 			return nil
 		} else if nextIndex == len(steps) || now.Wall.Before(f.timing.CloseTime(steps[nextIndex].reading.Interval)) {
 			time.Sleep(pollPeriod)
 			continue
 		}
 		err := f.client.Record(steps[nextIndex].reading)
-		if nextIndex >= visitedCount || isStopped(err) { // A repeated row needs no second refusal.
+		isOld := errors.Is(err, meter.ErrEvicted)
+		if isOld {
+			err = fmt.Errorf("%w; the other rows of that age are skipped too", err)
+		}
+		// A repeated row needs no second refusal.
+		if nextIndex >= visitedCount && (!isOld || !hasOldRow) || isStopped(err) {
 			if err := f.reportError(steps[nextIndex].position, err); err != nil {
 				return err
 			}
 		}
 		nextIndex++
-		visitedCount = max(visitedCount, nextIndex)
+		visitedCount, hasOldRow = max(visitedCount, nextIndex), hasOldRow || isOld
 	}
 	return ctx.Err()
 }

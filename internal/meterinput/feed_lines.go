@@ -59,8 +59,12 @@ func (f *feeder) recordLine(line string) error {
 	if err != nil {
 		return err
 	}
-	now := f.readClocks()
-	age, tolerance := now.Wall.Sub(f.timing.CloseTime(reading.Interval)), max(f.timing.Interval/2, minStampTolerance)
+	now, closeTime := f.readClocks(), f.timing.CloseTime(reading.Interval)
+	age, tolerance := now.Wall.Sub(closeTime), max(f.timing.Interval/2, minStampTolerance)
+	if centerTime, found := f.client.EstimateCenterTime(); found && centerTime.Sub(closeTime).Abs() <= tolerance &&
+		age.Abs() > tolerance {
+		age = centerTime.Sub(closeTime) // The source has its own clock, and the system clock is wrong.
+	}
 	hasCurrentStamp := reading.ClosedAt != 0 && (now.Monotonic-reading.ClosedAt-age).Abs() <= tolerance
 	switch isLate := age > tolerance; {
 	case isLate && !hasCurrentStamp && f.client.HasReading(reading.Interval):

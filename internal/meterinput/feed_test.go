@@ -21,6 +21,11 @@ import (
 type fakeRecorder struct {
 	readings     []meter.Reading
 	sourceClocks []meter.SourceClock
+	centerTime   time.Time
+}
+
+func (r *fakeRecorder) EstimateCenterTime() (time.Time, bool) {
+	return r.centerTime, !r.centerTime.IsZero()
 }
 
 func (r *fakeRecorder) HasReading(interval uint32) bool {

@@ -97,6 +97,11 @@ func TestTelegrams(t *testing.T) {
 		"stuck a few Wh low": {16, 99, func(e *p1Event) { e.ExportWh[1] = 9950 }, "0:1800", "has not counted since"},
 		"zero for a while":   {16, 19, func(e *p1Event) { e.ImportWh[0] = 0 }, all, "has not counted since"},
 		"zero over a close":  {25, 35, func(e *p1Event) { e.ImportWh[0] = 0 }, "0:1800 3:1800", "at its start"},
+		"zero while a tariff counts 7 kWh and ends": {-1, 99, func(e *p1Event) {
+			if e.ImportWh[0] += 4 * min(int64(e.elapsed.Seconds()), 1200); e.isBetween(4, 21) {
+				e.ImportWh[0] = 0
+			}
+		}, "2:1800 3:1800", "has not counted since"},
 		"load of 900 kW": {15, 99, func(e *p1Event) {
 			e.ImportWh[1] += 250 * (min(int64(e.elapsed.Seconds()), 1803) - 903)
 		}, "0:1800 1:226800 2:1800 3:1800", ""},
@@ -184,7 +189,18 @@ func TestRestart(t *testing.T) {
 		"rollover within it":   {20, func(e *p1Event) { e.ExportWh[1] -= 10_000 }, false, afterRestart},
 		"swap within it":       {20, func(e *p1Event) { e.EquipmentID, e.ImportWh[0] = "7", 0 }, false, afterRestart},
 		"idle register reset":  {20, func(e *p1Event) { e.ImportWh[0] = 0 }, false, ""},
-		"accepted reset":       {20, func(e *p1Event) { e.ImportWh[0] = 0 }, true, afterRestart},
+		"garbage within it":    {20, func(e *p1Event) { e.ExportWh[1] = 999_999_999 }, false, ""},
+		"garbage in the first telegram": {20, func(e *p1Event) {
+			if e.isBetween(20, 20.1) {
+				e.ImportWh[0] = 999_999_999
+			}
+		}, false, afterRestart},
+		"zero in the first telegram": {20, func(e *p1Event) {
+			if e.ImportWh[0] += 9000; e.isBetween(20, 20.1) {
+				e.ImportWh[0] = 0
+			}
+		}, false, afterRestart},
+		"accepted reset": {20, func(e *p1Event) { e.ImportWh[0] = 0 }, true, afterRestart},
 	} {
 		events := makeP1Events(10 * time.Second)
 		process := Process{Config: meter.Config{Storage: meter.NewMemoryStorage()}}

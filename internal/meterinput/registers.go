@@ -23,8 +23,10 @@ var (
 
 // register is the state of one register.
 type register struct {
-	// acceptedWh is the last value that kept the rule. isFaulty means that the latest value breaks it.
+	// acceptedWh is the last value that kept the rule, at acceptedAt on the raw timer. isFaulty means that the latest
+	// value breaks it.
 	acceptedWh int64
+	acceptedAt time.Duration
 	isFaulty   bool
 	// priorWh is acceptedWh as it was before the latest telegram. A return to it ends a spike of one telegram, which
 	// would otherwise leave an idle register faulty for ever.
@@ -60,25 +62,43 @@ func (c *registerChecker) checkTelegram(previous, next *arrival) (isAccepted boo
 	if previous == nil || !isSameMeter(previous, next) {
 		c.registers = nil
 		for index, wh := range registersWh {
-			c.registers = append(c.registers, c.saved.restoreRegister(next, index, wh))
+			c.registers = append(c.registers, c.restoreRegister(next, index, wh))
 		}
 		return !c.hasFaultyRegister(), errOtherMeter
 	}
 	elapsed := next.readAt - previous.readAt
 	for index, previousWh := range listRegisters(previous) {
 		old, wh := c.registers[index], registersWh[index]
-		updated := register{acceptedWh: wh, priorWh: old.acceptedWh}
+		updated := register{acceptedWh: wh, acceptedAt: next.readAt, priorWh: old.acceptedWh}
 		switch {
 		case wh == old.acceptedWh || wh == old.priorWh:
 		case old.isFaulty && wh != previousWh && c.canFollow(previousWh, wh, elapsed):
 			// It counts from a new value, as after a rollover.
 			updated.priorWh, discontinuity = wh, errNewBaseline
-		case old.isFaulty && wh == previousWh || !c.canFollow(old.acceptedWh, wh, elapsed):
-			updated.acceptedWh, updated.isFaulty = old.acceptedWh, true
+		case old.isFaulty && wh == previousWh || !c.canFollow(old.acceptedWh, wh, next.readAt-old.acceptedAt):
+			updated.acceptedWh, updated.acceptedAt, updated.isFaulty = old.acceptedWh, old.acceptedAt, true
+		case !c.canFollow(old.acceptedWh, wh, elapsed):
+			// It has counted during its fault, and may now be idle until its tariff returns. No telegram has shown
+			// that rise, so it is in no reading.
+			updated.priorWh, discontinuity = wh, errNewBaseline
 		}
 		c.registers[index] = updated
 	}
 	return !c.hasFaultyRegister(), discontinuity
+}
+
+// restoreRegister returns the state of a register in the first telegram of a meter. The age of c.saved is unknown,
+// and is taken as refreshPeriod: the largest load uses more in that time than a home does in a year.
+func (c *registerChecker) restoreRegister(first *arrival, index int, wh int64) register {
+	if s := c.saved; first.EquipmentID != "" && s.Meter == formatIdentity(first) && index < len(s.AcceptedWh) {
+		faultyWh, wasFaulty := s.FaultyWh[index]
+		if savedWh := s.AcceptedWh[index]; wasFaulty && wh == faultyWh || !c.canFollow(savedWh, wh, refreshPeriod) {
+			return register{
+				acceptedWh: savedWh, acceptedAt: first.readAt - refreshPeriod, priorWh: savedWh, isFaulty: true,
+			}
+		}
+	}
+	return register{acceptedWh: wh, acceptedAt: first.readAt, priorWh: wh}
 }
 
 func (c *registerChecker) hasFaultyRegister() bool {

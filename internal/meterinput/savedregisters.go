@@ -36,17 +36,6 @@ func formatIdentity(a *arrival) string {
 	return fmt.Sprintf("%q %q %d %d", a.Model, a.EquipmentID, len(a.ImportWh), len(a.ExportWh))
 }
 
-// restoreRegister returns the state of a register in the first telegram of a meter. The time since
-// s was saved is unknown, so any increase is accepted.
-func (s *savedRegisters) restoreRegister(first *arrival, index int, wh int64) register {
-	if first.EquipmentID != "" && s.Meter == formatIdentity(first) && index < len(s.AcceptedWh) {
-		if faultyWh, wasFaulty := s.FaultyWh[index]; wh < s.AcceptedWh[index] || wasFaulty && wh == faultyWh {
-			return register{acceptedWh: s.AcceptedWh[index], priorWh: s.AcceptedWh[index], isFaulty: true}
-		}
-	}
-	return register{acceptedWh: wh, priorWh: wh}
-}
-
 // isContinuedBy reports whether later differs from s only by increases, so that s restores the same verdicts.
 func (s *savedRegisters) isContinuedBy(later *savedRegisters) bool {
 	return s.Meter == later.Meter && maps.Equal(s.FaultyWh, later.FaultyWh) &&

@@ -59,6 +59,19 @@ func TestLineIsStampedByItsArrivalOrItsField(t *testing.T) {
 	}
 }
 
+func TestTimelyLineIsRecordedUnderAWrongSystemClock(t *testing.T) {
+	for _, clockError := range []time.Duration{-time.Hour, time.Hour} {
+		stream, client, now := &dsmrtest.Stream{}, &stampRecorder{}, makeClocks(timing.Interval+time.Second)
+		client.centerTime, now.Wall = now.Wall, now.Wall.Add(clockError)
+		stream.Add(now, testStart.Format(time.RFC3339)+",7,900,0\n")
+		refusals, err := feedInput(t, Process{Input: stream, ReadClocks: stream.ReadClocks}, client)
+		if !slices.Equal(client.stamps, []time.Duration{now.Monotonic}) {
+			t.Errorf("with a clock error of %s, stamps are %v with refusals %v and error %v, expected the arrival",
+				clockError, client.stamps, refusals, err)
+		}
+	}
+}
+
 func TestTelegramsGiveTheirClockAndIgnoreTheSystemClock(t *testing.T) {
 	stream, client, events := &dsmrtest.Stream{}, &fakeRecorder{}, makeP1Events(10*time.Second)
 	for _, event := range events {
@@ -75,8 +88,8 @@ func TestTelegramsGiveTheirClockAndIgnoreTheSystemClock(t *testing.T) {
 	}
 }
 
-// heldRowRecorder holds each row until it is recorded under the right wall clock. That clock is
-// corrected at the given call of readClocks.
+// heldRowRecorder holds each row, or refuses it as too old, until it is recorded under the right wall clock. That
+// clock is corrected at the given call of readClocks.
 type heldRowRecorder struct {
 	fakeRecorder
 	clockError     time.Duration
@@ -94,6 +107,9 @@ func (r *heldRowRecorder) readClocks() meter.Time {
 }
 
 func (r *heldRowRecorder) Record(reading meter.Reading) error {
+	if r.clockError > 7*24*time.Hour {
+		return meter.ErrEvicted
+	}
 	if r.isHeld[reading.Interval] = true; r.clockError != 0 {
 		return nil
 	}
@@ -111,6 +127,18 @@ func TestRowsAreRecordedAgainAfterAStepOfTheWallClock(t *testing.T) {
 		if actual := client.formatReadings(); actual != "0:1 1:2 2:3" || refusals != nil || err != nil {
 			t.Errorf("with a clock error of %s, readings are %q with refusals %v and error %v, expected all",
 				clockError, actual, refusals, err)
+		}
+	}
+}
+
+func TestOldRowsGiveOneRefusalAndWaitForAStepOfTheWallClock(t *testing.T) {
+	for exitsWhenDone, expected := range map[bool]string{false: "0:1 1:2 2:3", true: ""} {
+		client := &heldRowRecorder{clockError: 30 * 24 * time.Hour, remainingReads: 8, isHeld: map[uint32]bool{}}
+		refusals, err := feedText(t, Process{ReadClocks: client.readClocks, ExitWhenDone: exitsWhenDone}, client, true,
+			formatRows("interval_start,wh", "1", "2", "3"))
+		if actual := client.formatReadings(); actual != expected || len(refusals) != 1 || err != nil {
+			t.Errorf("readings are %q with refusals %v and error %v, expected %q and 1 refusal",
+				actual, refusals, err, expected)
 		}
 	}
 }

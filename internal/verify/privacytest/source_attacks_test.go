@@ -22,6 +22,8 @@ func (r measurementRecorder) CheckReading(reading meter.Reading) error {
 
 func (r measurementRecorder) HasReading(interval uint32) bool { return r.meter.HasReading(interval) }
 
+func (measurementRecorder) EstimateCenterTime() (time.Time, bool) { return time.Time{}, false }
+
 func (measurementRecorder) PendingCount() int { return 0 }
 
 func (measurementRecorder) ObserveSourceClock(meter.SourceClock) error { return nil }
