@@ -30,6 +30,8 @@ Lines and files give interval energy only. `--register`, `--register-rollover-kw
 - **The property test's offset of 5 kWh.** Its end is a rise within the bound (5.6 kWh in 10 s), so 4 of 300 seeds had a wrong reading. That is the limit below, and the test now uses faults that the rule can see.
   1,500 seeds pass, and CI runs 60.
 
+An [independent check](independent-check-meters.md) later bounded the rise across a restart, and measured a faulty register's rise from its last accepted value.
+
 ### What it costs
 
 - A wrong value that a home could have produced is accepted: a register that stops at its true value, counts at a wrong rate, or steps up within the bound. So is a register below `--max-reading-wh` that a line

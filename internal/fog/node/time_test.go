@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
-	"fogsum.example/fogsum/internal/fog/node"
+	"fogsum.example/fogsum/internal/fog/replica"
 	"fogsum.example/fogsum/internal/protocol/rostersync"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
@@ -16,7 +16,7 @@ func TestFollowerStatesItsOwnCenterTime(t *testing.T) {
 	h.respond = h.answerDatagram
 	h.advanceTime(h.timing.Interval / 3)
 	alteredCount := 0
-	h.alterEnvelope = func(_ uint32, envelope node.Envelope) {
+	h.alterEnvelope = func(_ uint32, envelope replica.Envelope) {
 		for _, message := range envelope.Message.Messages {
 			header, body, err := wire.ParseHeader(message.GetDownlink().GetDatagram())
 			if err == nil && header.Type == wire.TypeSyncReply {
