@@ -2,7 +2,7 @@ package ledger
 
 // Invariants:
 //   - An import never replaces an outcome, or changes the site of one.
-//   - An imported outcome has the site of its export, which the backup may predate.
+//   - An imported outcome has the site of its copy, which the restored state may predate.
 //   - Outside an open hold, roll-ups may be final, so an import moves no past total into another's roll-up.
 
 import (
@@ -74,7 +74,7 @@ func (i outcomeImport) importOutcome(item *ledgerpb.ImportedOutcome) error {
 }
 
 // importSite gives group the site of item, from its interval until the next outcome, the next site change,
-// or the end of the hold if totals have settled since. An empty field of item, as in an export of an earlier
+// or the end of the hold if totals have settled since. An empty field of item, as in a log entry of an earlier
 // release, changes nothing.
 func (i outcomeImport) importSite(group *Group, item *ledgerpb.ImportedOutcome) error {
 	history := site.BuildHistory(i.ListSiteChanges(group))

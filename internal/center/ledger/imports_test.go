@@ -36,10 +36,10 @@ func restoreCenter(backup *centertest.Center, now time.Time) *centertest.Center 
 }
 
 // exportOutcomes returns the outcomes of neighborhood 0 in commit order.
-func exportOutcomes(c *centertest.Center) (exported []service.ExportedOutcome) {
+func exportOutcomes(c *centertest.Center) (exported []service.VerifiedOutcome) {
 	for _, settled := range schemetest.Must(ledger.ReadFeed(c.Store, 0, 1000)) {
 		s := findSite(c, settled.Interval)
-		row := service.ExportedOutcome{
+		row := service.VerifiedOutcome{
 			NeighborhoodID: "n0", Outcome: settled, Name: s.Name, Feeder: s.Feeder, Substation: s.Substation,
 		}
 		if settled.IncludedCount() > 0 {

@@ -119,7 +119,7 @@ type script struct {
 	// arguments holds those of the current line that have not been read.
 	arguments  map[string]string
 	backup     *keyvaluetest.MemoryStore
-	exported   []service.ExportedOutcome
+	exported   []service.VerifiedOutcome
 	entryCount int
 }
 

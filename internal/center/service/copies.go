@@ -168,7 +168,7 @@ func (s *Service) ImportCopies(
 			len(copies), MaxOperationCount)
 	}
 	state := s.ledger.GetState()
-	var exported []ExportedOutcome
+	var outcomes []VerifiedOutcome
 	isSelected := make(map[ledger.FeedEntry]bool)
 	for _, sealed := range copies {
 		item, err := s.openCopy(sealed)
@@ -193,11 +193,11 @@ func (s *Service) ImportCopies(
 			continue
 		}
 		if group.IsHeld(item.Interval) || verified.Outcome.Status == outcome.Published {
-			exported, isSelected[key] = append(exported, verified), true
+			outcomes, isSelected[key] = append(outcomes, verified), true
 		}
 	}
-	if len(exported) > 0 {
-		result.NewCount, err = s.ImportOutcomes(ctx, propose, reader, exported)
+	if len(outcomes) > 0 {
+		result.NewCount, err = s.ImportOutcomes(ctx, propose, reader, outcomes)
 	}
 	return result, err
 }
@@ -218,27 +218,27 @@ func (s *Service) openCopy(sealed *rpc.OutcomeCopy) (*ledgerpb.ImportedOutcome, 
 // verifyCopy resolves the slots of item, and checks its signature and included list.
 func (s *Service) verifyCopy(
 	reader keyvalue.Reader, group *ledger.Group, item *ledgerpb.ImportedOutcome,
-) (ExportedOutcome, error) {
+) (VerifiedOutcome, error) {
 	record, err := ledger.ParseImportedRecord(item)
 	if err != nil {
-		return ExportedOutcome{}, err
+		return VerifiedOutcome{}, err
 	}
-	exported := ExportedOutcome{
+	verified := VerifiedOutcome{
 		NeighborhoodID: group.Id, Outcome: record.Outcome, IncludedIDs: record.IncludedIDs,
 		Name: item.Name, Feeder: item.Feeder, Substation: item.Substation,
 	}
 	// A withheld outcome is valid without its roster.
 	r, rosterErr := group.ReadRoster(reader, record)
 	if rosterErr == nil && record.Status == outcome.Published && len(record.IncludedIDs) == 0 {
-		exported.IncludedIDs = ledger.ListMeterIDs(r, record.Slots)
+		verified.IncludedIDs = ledger.ListMeterIDs(r, record.Slots)
 	}
 	if rosterErr == nil && hasReportedSlots(record) {
-		exported.MissingIDs = ledger.ListMeterIDs(r, findMissingSlots(r, record))
+		verified.MissingIDs = ledger.ListMeterIDs(r, findMissingSlots(r, record))
 	}
 	if record.Status == outcome.Published && record.IncludedHash != outcome.HashIncluded(
-		s.signer.FindSalt(&record.Outcome, exported.IncludedIDs), slices.Values(exported.IncludedIDs)) {
-		return exported, errors.Join(rosterErr, fmt.Errorf("the included list does not match its hash: the restore "+
+		s.signer.FindSalt(&record.Outcome, verified.IncludedIDs), slices.Values(verified.IncludedIDs)) {
+		return verified, errors.Join(rosterErr, fmt.Errorf("the included list does not match its hash: the restore "+
 			"may lack roster version %d", record.RosterVersion))
 	}
-	return exported, record.Verify(s.config.Deployment, group.Id)
+	return verified, record.Verify(s.config.Deployment, group.Id)
 }

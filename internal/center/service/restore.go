@@ -36,10 +36,10 @@ func (s *Service) SalvageOutcomes(
 		return s.ledger.ImportRestored(tx, command.GetImportOutcomes())
 	}
 	restored, state := s.ledger.GetState(), later.ledger.GetState()
-	var exported []ExportedOutcome
+	var outcomes []VerifiedOutcome
 	flushOutcomes := func() error {
-		count, err := s.ImportOutcomes(context.Background(), importRestored, tx, exported)
-		result.NewCount, exported = result.NewCount+count, nil
+		count, err := s.ImportOutcomes(context.Background(), importRestored, tx, outcomes)
+		result.NewCount, outcomes = result.NewCount+count, nil
 		return err
 	}
 	for number, group := range state.Groups() {
@@ -58,7 +58,7 @@ func (s *Service) SalvageOutcomes(
 			if err != nil {
 				result.Failures = append(result.Failures,
 					fmt.Errorf("neighborhood %q, interval %d: %w", group.Id, interval, err))
-			} else if exported = append(exported, verified); len(exported) == salvageBatchCount {
+			} else if outcomes = append(outcomes, verified); len(outcomes) == salvageBatchCount {
 				if err := flushOutcomes(); err != nil {
 					return result, err
 				}
@@ -72,9 +72,9 @@ func (s *Service) SalvageOutcomes(
 	return result, s.ledger.RevertSites(tx, restored)
 }
 
-// ExportedOutcome is an outcome whose signature and included list the caller has
+// VerifiedOutcome is an outcome whose signature and included list the caller has
 // verified. Outcome.Neighborhood is ignored.
-type ExportedOutcome struct {
+type VerifiedOutcome struct {
 	NeighborhoodID string
 	Outcome        outcome.Outcome
 	IncludedIDs    []string
@@ -87,14 +87,14 @@ type ExportedOutcome struct {
 // ImportOutcomes atomically stores the outcomes that the ledger lacks, and returns
 // their number.
 func (s *Service) ImportOutcomes(
-	ctx context.Context, propose ProposeFunc, reader keyvalue.Reader, exported []ExportedOutcome,
+	ctx context.Context, propose ProposeFunc, reader keyvalue.Reader, outcomes []VerifiedOutcome,
 ) (int, error) {
 	groups := indexGroups(s.ledger.GetState())
-	request := &ledgerpb.ImportOutcomes{Outcomes: make([]*ledgerpb.ImportedOutcome, len(exported))}
-	err := s.runEach(len(exported), func(index int) error {
-		group, err := groups.findGroup(exported[index].NeighborhoodID)
+	request := &ledgerpb.ImportOutcomes{Outcomes: make([]*ledgerpb.ImportedOutcome, len(outcomes))}
+	err := s.runEach(len(outcomes), func(index int) error {
+		group, err := groups.findGroup(outcomes[index].NeighborhoodID)
 		if err == nil {
-			request.Outcomes[index], err = convertExported(reader, group, &exported[index])
+			request.Outcomes[index], err = convertVerified(reader, group, &outcomes[index])
 		}
 		return err
 	})
@@ -108,10 +108,10 @@ func (s *Service) ImportOutcomes(
 	return result.Count, nil
 }
 
-func convertExported(
-	reader keyvalue.Reader, group *ledger.Group, exported *ExportedOutcome,
+func convertVerified(
+	reader keyvalue.Reader, group *ledger.Group, verified *VerifiedOutcome,
 ) (*ledgerpb.ImportedOutcome, error) {
-	record := ledger.Record{Outcome: exported.Outcome, IncludedIDs: exported.IncludedIDs}
+	record := ledger.Record{Outcome: verified.Outcome, IncludedIDs: verified.IncludedIDs}
 	if len(record.IncludedIDs) != int(record.IncludedCount()) {
 		return nil, ledger.Rejectf("neighborhood %q, interval %d: included has %d meters, expected %d",
 			group.Id, record.Interval, len(record.IncludedIDs), record.IncludedCount())
@@ -135,11 +135,11 @@ func convertExported(
 		}
 	}
 	if r != nil && record.Status != outcome.Published {
-		restoreReportedSlots(&record, r, exported.MissingIDs)
+		restoreReportedSlots(&record, r, verified.MissingIDs)
 	}
 	return &ledgerpb.ImportedOutcome{
 		Neighborhood: group.Number, Interval: record.Interval, Record: record.Encode(),
-		Name: exported.Name, Feeder: exported.Feeder, Substation: exported.Substation,
+		Name: verified.Name, Feeder: verified.Feeder, Substation: verified.Substation,
 	}, nil
 }
 

@@ -827,7 +827,7 @@ type ImportedOutcome struct {
 	Neighborhood uint32                 `protobuf:"varint,1,opt,name=neighborhood,proto3" json:"neighborhood,omitempty"`
 	Interval     uint32                 `protobuf:"varint,2,opt,name=interval,proto3" json:"interval,omitempty"`
 	Record       []byte                 `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"`
-	// The site in the export. An empty field is unknown.
+	// The site under which the outcome was published. An empty field is unknown.
 	Name          string `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
 	Feeder        string `protobuf:"bytes,5,opt,name=feeder,proto3" json:"feeder,omitempty"`
 	Substation    string `protobuf:"bytes,6,opt,name=substation,proto3" json:"substation,omitempty"`
@@ -1296,7 +1296,7 @@ type Group struct {
 	LastWithheld *Withheld `protobuf:"bytes,31,opt,name=last_withheld,json=lastWithheld,proto3" json:"last_withheld,omitempty"`
 	// Ascending: the intervals that have a Count.
 	Provisional []uint32 `protobuf:"varint,32,rep,packed,name=provisional,proto3" json:"provisional,omitempty"`
-	// An operator has stated that no export has the held intervals. A restore that holds more clears it.
+	// An operator has stated that no fog node has the held intervals. A restore that holds more clears it.
 	IsHoldDismissed bool `protobuf:"varint,33,opt,name=is_hold_dismissed,json=isHoldDismissed,proto3" json:"is_hold_dismissed,omitempty"`
 	// The number of published totals after which route_version rises once more after a restore, or zero.
 	ResyncCountdown uint32 `protobuf:"varint,34,opt,name=resync_countdown,json=resyncCountdown,proto3" json:"resync_countdown,omitempty"`

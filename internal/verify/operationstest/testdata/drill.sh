@@ -70,9 +70,10 @@ fogsum-trial start fog-{0..2}
 sleep 12
 
 # manual: fogsum backup list
-{
-  # manual: fogsum center restore
-} | tee restore.txt
+exec 3>&1 >restore.txt
+# manual: fogsum center restore
+exec >&3
+cat restore.txt
 fogsum-trial start center-{3..8}
 # manual: fogsum status --wait
 echo "$EPOCHSECONDS" >restored-at
