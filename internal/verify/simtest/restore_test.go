@@ -78,7 +78,8 @@ func TestCurrentTotalsMeetTheirDeadlineAfterARestore(t *testing.T) {
 }
 
 // The center is lost with its last freeze, while a meter is dark. That meter returns before the restore.
-func newRunWithLostFreeze(seed uint64, fogFault Fault) *simulation {
+// fogFault hits the given replicas, of which the first leads, delay after the holders have answered.
+func newRunWithLostFreeze(seed uint64, fogFault Fault, delay time.Duration, replicas ...int) *simulation {
 	plan := NewFaultFreePlan(seed)
 	plan.MeterCounts, plan.IntervalCount = []int{20}, 3
 	s := newRestoreRun(plan)
@@ -89,7 +90,7 @@ func newRunWithLostFreeze(seed uint64, fogFault Fault) *simulation {
 		if slices.ContainsFunc(request.Operations, func(o *rpc.Operation) bool { return o.GetPublish() != nil }) {
 			s.network.interceptExchange = nil
 			s.scheduleAfter(0, func() { s.destroyCenter(s.Timing.Cutoff, 20*time.Second) })
-			s.scheduleFault(fogFault, s.now+5*time.Second, s.now+6*time.Second, 0, 1, 2)
+			s.scheduleFault(fogFault, s.now+delay, s.now+delay+time.Second, replicas...)
 		}
 	}
 	return s
@@ -97,10 +98,16 @@ func newRunWithLostFreeze(seed uint64, fogFault Fault) *simulation {
 
 func TestFrozenSetThatTheArchiveLacksOutlivesAFogRestart(t *testing.T) {
 	for _, seed := range listSeeds(3) {
-		s := newRunWithLostFreeze(seed, FogCrash)
+		s := newRunWithLostFreeze(seed, FogCrash, 5*time.Second, 0, 1, 2)
 		if requireAllPublished(t, s); s.counts["restore/lost_totals"] == 0 {
 			t.Error("the restore has lost no frozen set")
 		}
+	}
+}
+
+func TestFrozenSetThatTheArchiveLacksOutlivesTheDiskOfTheLeader(t *testing.T) {
+	for seed := range uint64(8) {
+		requireAllPublished(t, newRunWithLostFreeze(seed, FogEmptyDisk, time.Duration(seed)*10*time.Millisecond, 0))
 	}
 }
 
@@ -108,7 +115,7 @@ func TestFrozenSetThatTheArchiveLacksOutlivesTheFogDisks(t *testing.T) {
 	knownbug.Expect(t, "restore-loses-frozen-set", "^no_lost_total .* frozen and not published", func() error {
 		return findFirstViolation(listSeeds(3), func(seed uint64) *simulation {
 			return newRunWithLostFreeze(seed,
-				FogEmptyDisk)
+				FogEmptyDisk, 5*time.Second, 0, 1, 2)
 		})
 	})
 }

@@ -1,4 +1,5 @@
 # shellcheck shell=bash
+# shellcheck disable=SC2218 # Each of the two parts wraps fogsum for the commands of the page.
 # Each "manual:" line stands for the block of docs/restore.md that starts with its text.
 
 fogsum authority init authority --trial
