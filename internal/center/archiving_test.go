@@ -235,6 +235,11 @@ func TestDamagedArchiveIsRepairedOrRefused(t *testing.T) {
 		len(result.Warnings) != 1 {
 		t.Errorf("the result is %+v, expected both tokens from the earlier snapshot, and a warning", result)
 	}
+	schemetest.Must(0, os.Remove(slices.Min(schemetest.Must(filepath.Glob(directory+"/*/*.log")))))
+	if result, err = runRestore(restore.Options{UntilIndex: firstIndex}); err != nil || len(result.Warnings) != 1 {
+		t.Errorf("before a gap and a damaged snapshot, the restore returned %+v and %v, expected a warning", result,
+			err)
+	}
 }
 
 func TestUntilKeepsTheRostersAndOutcomesOfLaterGenerations(t *testing.T) {

@@ -115,6 +115,14 @@ func (g *Generation) GetSnapshotPath(index uint64) string {
 	return g.getFilePath(index, snapshotExtension)
 }
 
+// VerifySnapshot reads the file of an element of SnapshotIndexes, and checks its checksums.
+func (g *Generation) VerifySnapshot(index uint64) error {
+	if _, err := verifySnapshot(g.GetSnapshotPath(index)); err != nil {
+		return fmt.Errorf("%s: %w", g.GetSnapshotPath(index), err)
+	}
+	return nil
+}
+
 // CheckDeployment fails unless the archive is of the deployment with the given ID.
 func (c *Catalog) CheckDeployment(id []byte) error {
 	if expected := fmt.Sprintf("%x", id); c.state.DeploymentID != expected {

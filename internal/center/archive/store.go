@@ -128,7 +128,7 @@ func (s *store) loadTail(g *Generation) error {
 		return nil
 	}
 	index := g.SnapshotIndexes[len(g.SnapshotIndexes)-1]
-	_, snapshotErr := verifySnapshot(g.GetSnapshotPath(index))
+	snapshotErr := g.VerifySnapshot(index)
 	logErr := t.scanLog(index)
 	if count := len(g.logIndexes); logErr != nil && count > 0 {
 		// The next file must follow all others, because ReadLog begins with the last that starts before its index.

@@ -35,16 +35,20 @@ func newArchiveSource(catalog *archive.Catalog, g *archive.Generation, index uin
 	return source{snapshotPath: g.GetSnapshotPath(index), snapshotIndex: index, generation: g, catalog: catalog}
 }
 
-// findNext returns the first snapshot after lastIndex of the generation of s, or in a later generation.
-func (s source) findNext(lastIndex uint64) (next source, found bool) {
+// findNext returns the first valid snapshot after lastIndex of the generation of s, or in a later generation.
+func (s source) findNext(lastIndex uint64) (next source, found bool, damage error) {
 	for _, g := range s.catalog.Generations[slices.Index(s.catalog.Generations, s.generation):] {
 		for _, index := range g.SnapshotIndexes {
-			if g != s.generation || index > lastIndex {
-				return newArchiveSource(s.catalog, g, index), true
+			if g == s.generation && index <= lastIndex {
+				continue
+			} else if err := g.VerifySnapshot(index); err != nil {
+				damage = errors.Join(damage, err)
+				continue
 			}
+			return newArchiveSource(s.catalog, g, index), true, nil
 		}
 	}
-	return source{}, false
+	return source{}, false, damage
 }
 
 type job struct {
@@ -150,17 +154,18 @@ func (j job) finishWithSalvage(s source, replica *Replica) (result *Result, err 
 			later.Changes, later.KeepsChanges = changes, true
 			replayErr := later.Replay(s.generation.ReadLog(later.lastIndex), 0)
 			var next source
-			if next, hasNext = s.findNext(later.lastIndex); hasNext {
+			var damage error
+			if next, hasNext, damage = s.findNext(later.lastIndex); hasNext {
 				s, changes = next, later.Changes
 				return errScratchUsed
 			}
 			var err error
 			if result, err = replica.Finish(j.options, later, s.catalog.IssueHistory, j.host.Now()); err != nil {
 				return err
-			} else if replayErr != nil {
+			} else if damage = errors.Join(errors.Unwrap(replayErr), damage); damage != nil {
 				result.Warnings = append(result.Warnings, fmt.Sprintf("the rosters and outcomes after entry %d are "+
 					"unreadable, so only fog nodes can return those outcomes: %v",
-					later.lastIndex, errors.Unwrap(replayErr)))
+					later.lastIndex, damage))
 			}
 			return errScratchUsed
 		})

@@ -52,7 +52,7 @@ type recovery struct {
 	history       uint64
 	// forgottenSets has the frozen sets that a restore has lost, and that no running majority of the replicas had.
 	forgottenSets map[totalID][]*meterNode
-	// requiresEveryTotal disables the exception of hasSecondFrozenSet.
+	// requiresEveryTotal disables the exceptions of hasSecondFrozenSet and isOutcomeUnrecoverable.
 	requiresEveryTotal bool
 }
 
@@ -269,7 +269,7 @@ func (s *simulation) isOutcomeUnrecoverable(id totalID) (isReceived bool) {
 			isReceived = true
 		}
 	}
-	return isReceived
+	return isReceived && !s.recovery.requiresEveryTotal
 }
 
 func (f *fogNode) keepsCopy(stored storedCopy) bool {
