@@ -17,12 +17,16 @@ import (
 	"fogsum.example/fogsum/internal/center/consensus"
 	"fogsum.example/fogsum/internal/center/consensus/core"
 	"fogsum.example/fogsum/internal/center/restore"
+	"fogsum.example/fogsum/internal/center/service"
 	"fogsum.example/fogsum/internal/operator/admin"
+	"fogsum.example/fogsum/internal/operator/enrollment"
 	"fogsum.example/fogsum/internal/operator/provision"
 	"fogsum.example/fogsum/internal/platform/atomicfile"
 	"fogsum.example/fogsum/internal/platform/config"
 	"fogsum.example/fogsum/internal/platform/host"
 	"fogsum.example/fogsum/internal/platform/table"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
 
 func newCenterRestoreCommand() *cobra.Command {
@@ -58,7 +62,14 @@ Every API token is revoked, unless you pass --keep-tokens.`,
 		"the `history` of an earlier restore that the source does not know, as an error message names it")
 	flags.BoolVar(&options.KeepsTokens, "keep-tokens", false,
 		"keep the API tokens of an archive; only if it is current, and no token was revoked --without-archive")
+	flags.BoolVar(&options.IsDrill, "drill", false,
+		"rehearse: the center answers queries and commands, but serves no fog node and no archive")
+	rosterPaths := flags.StringArray("rosters", nil,
+		"a signed `file` that was applied after a backup file; repeat it for each, in the order of their application")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		if options.SignedFiles, err = readSignedFiles(*rosterPaths); err != nil {
+			return err
+		}
 		if flags.Changed("stopped-at") {
 			if options.Stopped, err = table.ParseTime(*stoppedText, time.UTC); err != nil {
 				return fmt.Errorf("--stopped-at: %w", err)
@@ -85,6 +96,28 @@ Every API token is revoked, unless you pass --keep-tokens.`,
 		return err
 	}
 	return command
+}
+
+func readSignedFiles(paths []string) (files []restore.SignedFile, err error) {
+	for _, path := range paths {
+		signed := &enrollmentpb.SignedRosters{}
+		if _, err := enrollmentpb.ReadFile(path, signed); err != nil {
+			return nil, err
+		}
+		buildChange := func(center *service.Service) (*rpc.ApplyRequest, error) {
+			neighborhoods, err := center.ListNeighborhoods(time.Now())
+			if err != nil {
+				return nil, err
+			}
+			topology := admin.Topology{FogNodes: center.ListFogNodes(), Neighborhoods: neighborhoods}
+			for _, mesh := range center.Ledger().GetState().Meshes() {
+				topology.Meshes = append(topology.Meshes, &rpc.MeshStatus{Mesh: mesh.Definition})
+			}
+			return enrollment.BuildRestoreRequest(topology, signed)
+		}
+		files = append(files, restore.SignedFile{Path: path, BuildChange: buildChange})
+	}
+	return files, nil
 }
 
 func restoreInPlace(command *cobra.Command, configPath string, restoreNode func(*config.Center) error) error {

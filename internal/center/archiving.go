@@ -107,6 +107,9 @@ type archiveServer struct {
 func (s *archiveServer) ReadLog(ctx context.Context, request *rpc.ReadLogRequest) (*rpc.ReadLogResponse, error) {
 	response := &rpc.ReadLogResponse{}
 	return response, s.admin.serveOperator(ctx, func() (err error) {
+		if err := s.checkNotDrill(); err != nil {
+			return err
+		}
 		raftStatus, metadata := s.raft.Status(), s.getState().Metadata
 		response.Cluster, response.History = raftStatus.Cluster, metadata.History
 		response.StandbyAddresses = metadata.Recovery.GetStandbyAddresses()
@@ -160,7 +163,7 @@ func (s *archiveServer) ReportProgress(
 	}
 	raftStatus := s.raft.Status()
 	switch state := s.getState(); {
-	case raftStatus.Applied == 0:
+	case raftStatus.Applied == 0 || s.checkNotDrill() != nil:
 	case progress.Cluster != raftStatus.Cluster:
 		if progress.History > state.Metadata.History {
 			return &rpc.ReportProgressResponse{}, s.markSuperseded(progress.History)

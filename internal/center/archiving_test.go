@@ -269,3 +269,36 @@ func TestUntilKeepsTheRostersAndOutcomesOfLaterGenerations(t *testing.T) {
 		t.Errorf("the name is %q, expected the change undone", name)
 	}
 }
+
+func TestDrillTakesOverNoFogNodeAndNoArchive(t *testing.T) {
+	c, directory, _ := newArchivedCluster(t)
+	expected := c.listTotals(0, 101)
+	c.stopNodes()
+	var productionDirectories []string
+	for _, nodeConfig := range c.configs {
+		productionDirectories = append(productionDirectories, nodeConfig.DataDirectory)
+		nodeConfig.DataDirectory = t.TempDir()
+	}
+	t.Cleanup(c.stopNodes)
+	schemetest.Must(restore.Run(c.configs[0], c.newHost(), directory, restore.Options{IsDrill: true}))
+	c.startNodes(0, 1, 2)
+	c.applyToken()
+	if diff := cmp.Diff(expected, c.listTotals(1, 101)); diff != "" {
+		t.Errorf("totals of the drill (-expected +actual):\n%s", diff)
+	}
+	if _, err := c.registerAtFirstNode(0, 0); status.Code(err) != codes.FailedPrecondition {
+		t.Errorf("the registration of a fog node returned %v, expected FailedPrecondition", err)
+	}
+	operator := rpcgrpc.NewArchiveClient(c.dialNode(0, pki.Identity{Role: pki.RoleOperator}))
+	if _, err := operator.ReadLog(t.Context(), &rpc.ReadLogRequest{}); status.Code(err) != codes.FailedPrecondition {
+		t.Errorf("ReadLog returned %v, expected FailedPrecondition", err)
+	}
+
+	c.stopNodes()
+	for node, path := range productionDirectories {
+		c.configs[node].DataDirectory = path
+	}
+	c.startNodes(0, 1, 2)
+	c.applyChange(newTokenChange("production"))
+	c.publishAtCutoff(101)
+}

@@ -74,7 +74,7 @@ func (n *node) prepareForCutoff(context.Context) {
 func (n *node) expireIntervals(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, expiryTimeout)
 	defer cancel()
-	for n.raft.Status().IsLeader && n.checkReady() == nil &&
+	for n.raft.Status().IsLeader && n.checkReady() == nil && n.checkNotDrill() == nil &&
 		n.getState().NeedsExpiry(n.config.Deployment.Timing, n.now()) {
 		result, err := n.proposeCommand(ctx, &ledgerpb.Command{
 			Kind: &ledgerpb.Command_Expire{Expire: &ledgerpb.Expire{}},

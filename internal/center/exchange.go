@@ -1,6 +1,7 @@
 package center
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -65,7 +66,7 @@ func (s *exchangeServer) serveExchange(
 		return nil, status.Errorf(codes.Unavailable, "fog node %d already has %d requests in progress",
 			fogNode, maxExchangesPerFogNode)
 	}
-	if err := s.checkReady(); err != nil {
+	if err := cmp.Or(s.checkReady(), s.checkNotDrill()); err != nil {
 		return nil, err
 	}
 	if err := s.checkHistory(ctx, fogNode, request.History); err != nil {
@@ -133,5 +134,5 @@ func (s *exchangeServer) importCopies(
 		s.logger.Warn("skipped invalid outcome copies", "fog_node", fogNode, "copy_count", len(result.Failures),
 			"first_error", result.Failures[0])
 	}
-	return &rpc.ExchangeResponse{HeldRange: s.getState().FindImportableRange(s.now())}, nil
+	return &rpc.ExchangeResponse{HeldRange: s.getState().FindImportableRange(fogNode, s.now())}, nil
 }

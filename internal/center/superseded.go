@@ -10,6 +10,9 @@ import (
 	"io/fs"
 	"path/filepath"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"fogsum.example/fogsum/internal/platform/atomicfile"
 	"fogsum.example/fogsum/internal/platform/yamlfile"
 )
@@ -60,6 +63,17 @@ func (n *node) findSupersedingHistory() uint64 {
 		return history
 	}
 	return 0
+}
+
+// checkNotDrill keeps a rehearsal, which has a later history, from taking over the fog nodes and the archive in
+// service.
+func (n *node) checkNotDrill() error {
+	if n.getState().Metadata.Recovery.GetIsDrill() {
+		return status.Error(codes.FailedPrecondition,
+			"this center was restored with --drill, so it serves no fog node "+
+				"and no archive")
+	}
+	return nil
 }
 
 func (n *node) checkNotSuperseded() error {

@@ -143,7 +143,7 @@ func TestRestoreAsksForTheCopiesOfADismissedHold(t *testing.T) {
 		original.PublishInterval(0, 0, 100, schemetest.NewSlotRange(0, 5))
 		original.SetClock(stoppedInterval, time.Minute)
 		c := restoreCenter(backup, original.Now)
-		if held := c.Ledger().GetState().FindImportableRange(c.Now); held.From > 100 || held.To <= 100 {
+		if held := c.Ledger().GetState().FindImportableRange(0, c.Now); held.From > 100 || held.To <= 100 {
 			t.Errorf("after a stop at %d, the importable range is %v, expected one with 100", stoppedInterval, held)
 		}
 		if result := importCopies(t, c, fetchCopies(original, 0)...); result.NewCount != 1 {
@@ -197,11 +197,36 @@ func TestCopyIsImportedBeyondTheHoldOfACenterWithSlowClocks(t *testing.T) {
 	original, backup := newBackedUpCenter()
 	publishAtClose(original, 105)
 	c := restoreCenter(backup, backup.Now)
-	if held := c.Ledger().GetState().FindImportableRange(c.Now); c.GetGroup(0).IsHeld(105) || held.From > 105 ||
+	if held := c.Ledger().GetState().FindImportableRange(0, c.Now); c.GetGroup(0).IsHeld(105) || held.From > 105 ||
 		held.To <= 105 {
 		t.Errorf("the importable range is %v, expected one with 105, which is not held", held)
 	}
 	if result := importCopies(t, c, fetchCopies(original, 0)...); result.NewCount != 1 {
 		t.Errorf("the import gives %+v, expected 1 new outcome", result)
+	}
+}
+
+// Only the operator has lost the previous center, which serves the mesh until long after the restore.
+func TestHoldLastsUntilAMeshHasLeftThePreviousCenter(t *testing.T) {
+	original, backup := newBackedUpCenter()
+	c := centertest.NewCenter(backup.Store.Clone())
+	schemetest.Must(c.Restore(c.Store, &rpc.ApplyRequest{}, c.Now, c.Now))
+	c.RegisterNodes(5)
+	publishAtClose(original, 110)
+	c.Now = original.Now
+	checkRange := func(stage string) {
+		if held := c.Ledger().GetState().FindImportableRange(0, c.Now); held.From > 110 || held.To <= 110 {
+			t.Errorf("%s, the importable range is %v, expected one with 110", stage, held)
+		}
+	}
+	c.RegisterNodes(0)
+	checkRange("before the first leader")
+	c.LeadMesh(0, 0)
+	checkRange("after it")
+	c.SetClock(120, 0)
+	c.RegisterNodes(1)
+	c.LeadMesh(0, 1)
+	if group := c.GetGroup(0); !group.IsHeld(110) || group.IsHeld(112) {
+		t.Errorf("the hold ends at %d, expected at the first leader, after 110", group.HeldBefore)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"fogsum.example/fogsum/internal/protocol/clusterversion"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
@@ -49,17 +50,18 @@ func (s *State) FindHeldRange() (from, to uint32) {
 	})
 }
 
-// FindImportableRange returns a range that has every held interval. Those of a hold that was
-// dismissed before the latest restore lie below HeldFrom. Before PhaseServing it has no end, because the
-// holds end too early if the clocks of the restored center were behind.
-func (s *State) FindImportableRange(now time.Time) *rpc.HeldRange {
+// FindImportableRange returns a range that has every held interval. Those of a hold that was dismissed before the
+// latest restore lie below HeldFrom. It has no end while the holds of fogNode's neighborhoods may still grow, or
+// before PhaseServing, because they end too early if the clocks of the restored center were behind.
+func (s *State) FindImportableRange(fogNode uint32, now time.Time) *rpc.HeldRange {
 	from, to := s.findHeldRange(func(group *Group) (uint32, bool) {
 		if group.HeldCount > 0 {
 			return group.FirstInterval, true // A group does not list its abandoned intervals.
 		}
 		return group.State.SettledBefore, group.CountHeld() > 0
 	})
-	if s.GetRestorePhase(now) != PhaseServing {
+	if s.GetRestorePhase(now) != PhaseServing ||
+		slices.ContainsFunc(s.ListAssignedGroups(fogNode), (*Group).GetAwaitsFirstLeader) {
 		if from == to || from > s.Metadata.StoppedBefore {
 			from = s.Metadata.StoppedBefore
 		}
@@ -81,11 +83,36 @@ func (s *State) findHeldRange(getStart func(*Group) (start uint32, isSelected bo
 // holdIntervals holds the unsettled intervals below end in every group.
 func (u *update) holdIntervals(end uint32) {
 	for _, group := range u.clone().Groups() {
-		if group.CountUnsettled(end) > 0 {
-			if group = group.clone(); !group.HasOpenHold() {
-				group.HeldFrom = max(group.State.SettledBefore, group.HeldBefore)
-			}
-			group.HeldBefore, group.IsHoldDismissed = max(group.HeldBefore, group.LimitToOpen(end)), false
+		// A mesh may still use the previous center, if only the operator has lost that.
+		isNew := u.Metadata.IsRestorePending && u.HasVersion(clusterversion.V5) && !group.AwaitsFirstLeader
+		if group.CountUnsettled(end) > 0 || isNew {
+			group = group.clone()
+			group.AwaitsFirstLeader = group.AwaitsFirstLeader || isNew
+			group.extendHold(end)
+			u.storeGroup(group)
+		}
+	}
+}
+
+// extendHold modifies g, which the caller stores.
+func (g *Group) extendHold(end uint32) {
+	if g.CountUnsettled(end) == 0 {
+		return
+	}
+	if !g.HasOpenHold() {
+		g.HeldFrom = max(g.State.SettledBefore, g.HeldBefore)
+	}
+	g.HeldBefore, g.IsHoldDismissed = max(g.HeldBefore, g.LimitToOpen(end)), false
+}
+
+// holdUntilFirstLeader follows each change of the leader of mesh. Until its first one since a restore,
+// the previous center may have settled its intervals.
+func (u *update) holdUntilFirstLeader(mesh uint32) {
+	for _, group := range u.ListMeshGroups(mesh) {
+		if group.AwaitsFirstLeader {
+			group = group.clone()
+			group.AwaitsFirstLeader = false
+			group.extendHold(u.findHeldBefore(u.now))
 			u.storeGroup(group)
 		}
 	}

@@ -48,6 +48,7 @@ func (u *update) leadMesh(caller *rpc.Member, request *rpc.Lead) *rpc.Result {
 	mesh = proto.CloneOf(mesh)
 	if !isFirstMember(mesh.Members, caller) {
 		mesh.Fence++
+		u.holdUntilFirstLeader(request.Mesh)
 	}
 	mesh.Members = selectReplicas(request.Members, mesh.Definition.Replicas)
 	u.storeMesh(mesh)

@@ -1,6 +1,10 @@
 package ledger
 
 import (
+	"cmp"
+
+	"google.golang.org/protobuf/proto"
+
 	"fogsum.example/fogsum/internal/protocol/clusterversion"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
@@ -13,8 +17,7 @@ func (u *update) changeRecovery(change *rpc.ApplyRequest) error {
 	if !u.HasVersion(clusterversion.V5) || change.HasArchive == nil && change.Standby == nil {
 		return nil
 	}
-	previous := u.Metadata.Recovery
-	next := &rpc.Recovery{HasArchive: previous.GetHasArchive(), StandbyAddresses: previous.GetStandbyAddresses()}
+	next := proto.CloneOf(cmp.Or(u.Metadata.Recovery, &rpc.Recovery{}))
 	if change.HasArchive != nil {
 		next.HasArchive = *change.HasArchive
 	}

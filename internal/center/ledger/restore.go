@@ -100,6 +100,8 @@ type Restoration struct {
 	// HasArchive is false if the archive may be lost, so that changes must not wait for it until it reports.
 	HasArchive  bool
 	KeepsTokens bool
+	// IsDrill is as in rpc.Recovery.
+	IsDrill bool
 }
 
 // Restore turns the state in tx into the initial state of a new center, in PhaseRestored.
@@ -114,6 +116,16 @@ func (l *Ledger) Restore(tx keyvalue.Transaction, restoration Restoration) (*Res
 		}
 		u.now = restoration.Now
 		return u.finishRestore(restoration)
+	})
+}
+
+// AddRestoredChange follows Restore, and takes change as an element of Restoration.LaterChanges.
+func (l *Ledger) AddRestoredChange(tx keyvalue.Transaction, change *rpc.ApplyRequest, now time.Time) (*Result, error) {
+	return l.runUpdate(tx, func(u *update) error {
+		u.now = now
+		err := u.restoreChange(change)
+		u.holdStoppedIntervals()
+		return err
 	})
 }
 
@@ -164,6 +176,25 @@ func (u *update) finishRestore(restoration Restoration) error {
 			return err
 		}
 	}
+	u.holdStoppedIntervals()
+	if !restoration.KeepsTokens {
+		u.result.RevokedTokens, u.Tokens = u.Tokens, nil
+		u.deleteKey(tokensKey)
+	}
+	if err := u.changeRecovery(&rpc.ApplyRequest{HasArchive: &restoration.HasArchive}); err != nil {
+		return err
+	}
+	if restoration.IsDrill { // Only this release starts a drill, so every cluster version permits the record.
+		u.Metadata.Recovery = &rpc.Recovery{IsDrill: true}
+	} else if u.Metadata.Recovery.GetIsDrill() {
+		u.Metadata.Recovery.IsDrill = false
+	}
+	return nil
+}
+
+// holdStoppedIntervals holds the intervals before the stop, and abandons those that no meter keeps.
+func (u *update) holdStoppedIntervals() {
+	heldBefore := u.Metadata.StoppedBefore
 	u.holdIntervals(heldBefore)
 	u.result.Count = 0
 	for _, group := range u.clone().Groups() {
@@ -172,11 +203,6 @@ func (u *update) finishRestore(restoration Restoration) error {
 		u.abandonBefore(group, heldBefore-min(heldBefore, deployment.RetainedIntervals))
 		u.storeGroup(group)
 	}
-	if !restoration.KeepsTokens {
-		u.result.RevokedTokens, u.Tokens = u.Tokens, nil
-		u.deleteKey(tokensKey)
-	}
-	return u.changeRecovery(&rpc.ApplyRequest{HasArchive: &restoration.HasArchive})
 }
 
 // findHeldBefore returns the first interval that a center which stopped at stopped cannot have settled.

@@ -4,7 +4,8 @@
 //	load     The snapshot becomes the state machine.
 //	replay   The archived entries that follow it are applied, up to Options.UntilIndex.
 //	restore  The ledger gets a new history, and holds every interval that the previous center may have settled.
-//	salvage  With Options.UntilIndex, the later rosters and outcomes are added, which cannot be undone.
+//	salvage  The later rosters and outcomes are added, which cannot be undone: with Options.UntilIndex those of
+//	         the rest of the archive, and after a backup file the rosters of Options.SignedFiles.
 //
 // The ledger is then in ledger.PhaseRestored, and the running center takes it through the other phases.
 package restore
@@ -35,6 +36,17 @@ type Options struct {
 	// AfterHistory is a history that the new one must exceed, for a source that does not know of that restore.
 	AfterHistory uint64
 	KeepsTokens  bool
+	// IsDrill makes a center that serves no fog node and no archive, and leaves the source unchanged.
+	IsDrill bool
+	// SignedFiles are those that were applied after a backup file, in order.
+	SignedFiles []SignedFile
+}
+
+// SignedFile is a file of signed rosters.
+type SignedFile struct {
+	Path string
+	// BuildChange returns what the ledger of center lacks of the file.
+	BuildChange func(center *service.Service) (*rpc.ApplyRequest, error)
 }
 
 // Result describes a restored center.
@@ -134,6 +146,7 @@ func (r *Replica) Finish(options Options, later *Replica, issueHistory HistoryIs
 	latest := cmp.Or(later, r)
 	restoration := ledger.Restoration{
 		Stopped: options.Stopped, Now: now, LaterChanges: latest.Changes, KeepsTokens: options.KeepsTokens,
+		IsDrill:        options.IsDrill,
 		HasEveryChange: issueHistory != nil && later == nil,
 		HasArchive:     issueHistory != nil && latest.service.Ledger().GetState().Metadata.Recovery.GetHasArchive(),
 	}
@@ -148,13 +161,15 @@ func (r *Replica) Finish(options Options, later *Replica, issueHistory HistoryIs
 	result := &Result{LastIndex: r.lastIndex, LastTime: r.lastTime}
 	before := r.service.Ledger().GetState()
 	var err error
-	if restoration.History = findNext(0); issueHistory != nil {
+	if restoration.History = findNext(0); issueHistory != nil && !options.IsDrill {
 		if restoration.History, err = issueHistory(findNext); err != nil {
 			return nil, err
 		}
 	}
-	if result.Result, err = r.service.Restore(r.tx, restoration); err != nil || later == nil {
-		return result, err
+	if result.Result, err = r.service.Restore(r.tx, restoration); err != nil {
+		return nil, err
+	} else if later == nil {
+		return result, r.addSignedFiles(options.SignedFiles, result, now)
 	}
 	if err := checkRosters(r.service.Ledger().GetState(), later.service.Ledger().GetState()); err != nil {
 		return nil, err
@@ -169,6 +184,21 @@ func (r *Replica) Finish(options Options, later *Replica, issueHistory HistoryIs
 			fmt.Sprintf("%d later outcomes are invalid, and stay held; the first: %v", count, salvaged.Failures[0]))
 	}
 	return result, err
+}
+
+func (r *Replica) addSignedFiles(files []SignedFile, result *Result, now time.Time) error {
+	for _, file := range files {
+		change, err := file.BuildChange(r.service)
+		var added *ledger.Result
+		if err == nil {
+			added, err = r.service.AddRestoredChange(r.tx, change, now)
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", file.Path, err)
+		}
+		result.State, result.Count = added.State, added.Count
+	}
+	return nil
 }
 
 // checkRosters fails unless restored has the latest rosters of later. Meters would report under no other.

@@ -70,6 +70,8 @@ func Run(c *config.Center, h host.Host, sourcePath string, options Options) (*Re
 		return nil, fmt.Errorf("--after-history is %d, expected at most %d", options.AfterHistory, ledger.MaxHistory)
 	case options.KeepsTokens && (options.UntilIndex != 0 || !info.IsDir()):
 		return nil, errors.New("--keep-tokens needs a whole archive, because no other source has every revocation")
+	case info.IsDir() && len(options.SignedFiles) > 0:
+		return nil, errors.New("--rosters is for a backup file; an archive has every roster")
 	case info.IsDir():
 		return j.restoreArchive(sourcePath)
 	case options.UntilIndex != 0:

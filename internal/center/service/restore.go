@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 )
@@ -24,6 +26,17 @@ func (s *Service) Restore(tx keyvalue.Transaction, restoration ledger.Restoratio
 	}
 	s.ledger.Committed(0)
 	return result, nil
+}
+
+// AddRestoredChange verifies the rosters of change, calls ledger.AddRestoredChange, and commits its result.
+func (s *Service) AddRestoredChange(
+	tx keyvalue.Transaction, change *rpc.ApplyRequest, now time.Time,
+) (*ledger.Result, error) {
+	if err := s.verifyRosters(change.Rosters); err != nil {
+		return nil, err
+	}
+	defer s.ledger.Committed(0)
+	return s.ledger.AddRestoredChange(tx, change, now)
 }
 
 // SalvageOutcomes follows the Restore of the state before. It imports the outcomes that only later has, whose

@@ -70,6 +70,9 @@ func writeRecovery(output io.Writer, status *rpc.GetStatusResponse) {
 	case status.Recovery.GetHasArchive():
 		description = fmt.Sprintf("BEHIND: it has reported no snapshot of this center for %s", lag)
 	}
+	if status.Recovery.GetIsDrill() {
+		description = "none: this center is a DRILL, which serves no fog node"
+	}
 	fmt.Fprintf(output, "Archive:        %s\n", description)
 	if standby := status.Recovery.GetStandbyAddresses(); len(standby) > 0 {
 		fmt.Fprintf(output, "Standby:        %s\n", strings.Join(standby, ", "))

@@ -228,8 +228,10 @@ type Recovery struct {
 	HasArchive bool `protobuf:"varint,1,opt,name=has_archive,json=hasArchive,proto3" json:"has_archive,omitempty"`
 	// The RPC addresses at which fog nodes and the archive look for a restored center.
 	StandbyAddresses []string `protobuf:"bytes,2,rep,name=standby_addresses,json=standbyAddresses,proto3" json:"standby_addresses,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The center is a rehearsal of a restore. It serves no fog node and no archive, and signs no outcome.
+	IsDrill       bool `protobuf:"varint,3,opt,name=is_drill,json=isDrill,proto3" json:"is_drill,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Recovery) Reset() {
@@ -274,6 +276,13 @@ func (x *Recovery) GetStandbyAddresses() []string {
 		return x.StandbyAddresses
 	}
 	return nil
+}
+
+func (x *Recovery) GetIsDrill() bool {
+	if x != nil {
+		return x.IsDrill
+	}
+	return false
 }
 
 type GetRevisionRequest struct {
@@ -3200,11 +3209,12 @@ const file_admin_proto_rawDesc = "" +
 	"\x16_expected_change_countB\x0e\n" +
 	"\f_has_archiveJ\x04\b\x04\x10\x05\"+\n" +
 	"\vAddressList\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses\"X\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"s\n" +
 	"\bRecovery\x12\x1f\n" +
 	"\vhas_archive\x18\x01 \x01(\bR\n" +
 	"hasArchive\x12+\n" +
-	"\x11standby_addresses\x18\x02 \x03(\tR\x10standbyAddresses\"\x14\n" +
+	"\x11standby_addresses\x18\x02 \x03(\tR\x10standbyAddresses\x12\x19\n" +
+	"\bis_drill\x18\x03 \x01(\bR\aisDrill\"\x14\n" +
 	"\x12GetRevisionRequest\"\x8c\x01\n" +
 	"\x13GetRevisionResponse\x12!\n" +
 	"\fchange_count\x18\x01 \x01(\x04R\vchangeCount\x12)\n" +

@@ -1300,6 +1300,8 @@ type Group struct {
 	IsHoldDismissed bool `protobuf:"varint,33,opt,name=is_hold_dismissed,json=isHoldDismissed,proto3" json:"is_hold_dismissed,omitempty"`
 	// The number of published totals after which route_version rises once more after a restore, or zero.
 	ResyncCountdown uint32 `protobuf:"varint,34,opt,name=resync_countdown,json=resyncCountdown,proto3" json:"resync_countdown,omitempty"`
+	// Its mesh has had no leader since a restore. False before cluster version 5.
+	AwaitsFirstLeader bool `protobuf:"varint,70,opt,name=awaits_first_leader,json=awaitsFirstLeader,proto3" json:"awaits_first_leader,omitempty"`
 	// Format 1 may have acked reports for the intervals below that no reachable replica has.
 	InDoubtBefore uint32 `protobuf:"varint,35,opt,name=in_doubt_before,json=inDoubtBefore,proto3" json:"in_doubt_before,omitempty"`
 	// The first interval of an open hold, or zero if an earlier release has restored the center.
@@ -1500,6 +1502,13 @@ func (x *Group) GetResyncCountdown() uint32 {
 		return x.ResyncCountdown
 	}
 	return 0
+}
+
+func (x *Group) GetAwaitsFirstLeader() bool {
+	if x != nil {
+		return x.AwaitsFirstLeader
+	}
+	return false
 }
 
 func (x *Group) GetInDoubtBefore() uint32 {
@@ -2005,7 +2014,7 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"definition\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12+\n" +
 	"\amembers\x18\x03 \x03(\v2\x11.fogsum.v1.MemberR\amembers\x12?\n" +
-	"\x1cformat2_contention_window_ms\x18\x04 \x01(\rR\x19format2ContentionWindowMs\"\xad\t\n" +
+	"\x1cformat2_contention_window_ms\x18\x04 \x01(\rR\x19format2ContentionWindowMs\"\xdd\t\n" +
 	"\x05Group\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -2031,7 +2040,8 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\rlast_withheld\x18\x1f \x01(\v2\x1a.fogsum.ledger.v1.WithheldR\flastWithheld\x12 \n" +
 	"\vprovisional\x18  \x03(\rR\vprovisional\x12*\n" +
 	"\x11is_hold_dismissed\x18! \x01(\bR\x0fisHoldDismissed\x12)\n" +
-	"\x10resync_countdown\x18\" \x01(\rR\x0fresyncCountdown\x12&\n" +
+	"\x10resync_countdown\x18\" \x01(\rR\x0fresyncCountdown\x12.\n" +
+	"\x13awaits_first_leader\x18F \x01(\bR\x11awaitsFirstLeader\x12&\n" +
 	"\x0fin_doubt_before\x18# \x01(\rR\rinDoubtBefore\x12\x1b\n" +
 	"\theld_from\x18$ \x01(\rR\bheldFrom\x126\n" +
 	"\x17minority_counted_before\x18< \x01(\rR\x15minorityCountedBefore\x124\n" +

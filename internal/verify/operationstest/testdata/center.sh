@@ -65,6 +65,10 @@ fogsum node add --center 127.0.74.15
 fogsum-trial start center-5
 until fogsum node list | grep 'center-5 *ready'; do sleep 0.2; done
 fogsum backup create center.backup
+until fogsum roster rotate 0042 --from 18s --output rotation.proposal; do sleep 1; done
+fogsum authority sign authority rotation.proposal --output rotation.signed --yes
+fogsum roster apply rotation.signed
+rotation_time=$((EPOCHSECONDS + 30))
 fogsum neighborhood update 0042 --feeder after-backup --yes
 until grep -rsq '"after-backup".*"published"' outcomes; do sleep 0.1; done
 wait_for_new_total
@@ -80,11 +84,14 @@ time fogsum token list
 start_export
 wait_for_new_total
 
+until ((EPOCHSECONDS > rotation_time)); do sleep 0.5; done
+wait_for_new_total # It has the epoch that the backup lacks.
+
 echo '# Every disk is lost, and the fog nodes, which have copies of the outcomes, are down.'
 fogsum-trial stop center-{1..5} fog-{0..2}
 stop_time=$(date -u +%FT%T.%NZ)
 rm -r deployment/center-{0,1,2,3,5}/data
-fogsum center restore center.backup --config deployment/center-0/config.yaml --stopped-at "$stop_time"
+fogsum center restore center.backup --config deployment/center-0/config.yaml --stopped-at "$stop_time" --rosters rotation.signed
 
 echo '# One node was not erased, and status names it.'
 fogsum-trial start center-{0..5}

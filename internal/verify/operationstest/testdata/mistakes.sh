@@ -116,7 +116,8 @@ cp deployment/{fog-1,operator-0}/key.pem
 expect_result 1 'does not match' status
 expect_result 0 'No restart is needed' certificate rotate
 
-echo '# A restore keeps a scheduled roster.'
+echo '# A restore repeats the rosters that were applied after its backup.'
+fogsum backup create center.backup
 printf '%s\n' action,meter retire,m-11 >retire.csv
 fogsum roster change retire.csv --from 1h --output retire.proposal
 sign_proposal retire.proposal unapplied.signed
@@ -124,11 +125,11 @@ fogsum roster supersede --from 30m --output retire.proposal
 sign_proposal retire.proposal retire.signed
 fogsum roster apply retire.signed
 expect_result 0 'applied: 0, already present: 1' roster apply unapplied.signed
-fogsum backup create center.backup
 fogsum-trial stop center-{0..2}
 rm -r deployment/center-*/data
 expect_result 1 'stopped-at' center restore center.backup --config deployment/center-1/config.yaml
-fogsum center restore center.backup --config deployment/center-1/config.yaml --stopped-at "$(date -u +%FT%T.%NZ)"
+fogsum center restore center.backup --config deployment/center-1/config.yaml --rosters first.signed --rosters retire.signed \
+  --stopped-at "$(date -u +%FT%T.%NZ)"
 fogsum-trial start center-{0..2}
 fogsum status --wait
 expect_result 0 'Version: *4' roster show '../a b'
