@@ -172,16 +172,15 @@ func (s *archiveServer) ReportProgress(
 		s.archive.recordReport(progress.Index, raftStatus.Applied)
 		s.metrics.lastSnapshotTime.Set(float64(progress.SnapshotUnixMs / 1000))
 		if raftStatus.IsLeader && state.HasVersion(clusterversion.V5) && !state.Metadata.Recovery.GetHasArchive() {
-			return &rpc.ReportProgressResponse{}, s.registerArchive(ctx)
+			return &rpc.ReportProgressResponse{}, s.admin.serveOperator(ctx,
+				func() error { return s.registerArchive(ctx) })
 		}
 	}
 	return &rpc.ReportProgressResponse{}, nil
 }
 
-func (s *archiveServer) registerArchive(ctx context.Context) error {
-	return s.admin.serveOperator(ctx, func() error {
-		s.logger.Info("an archive has reported, so operators' changes now wait for it")
-		_, err := s.service.ApplyChange(ctx, s.proposeCommand, &rpc.ApplyRequest{HasArchive: new(true)}, 0)
-		return err
-	})
+func (n *node) registerArchive(ctx context.Context) error {
+	n.logger.Info("an archive has reported, so operators' changes now wait for it")
+	_, err := n.service.ApplyChange(ctx, n.proposeCommand, &rpc.ApplyRequest{HasArchive: new(true)}, 0)
+	return err
 }

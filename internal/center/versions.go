@@ -34,6 +34,12 @@ func (s *adminServer) FinalizeUpgrade(
 			return err
 		}
 		s.logger.Info("finalized the upgrade", "cluster_version", clusterversion.Latest)
+		// An archive that has reported may be down now, and would be registered only by its next report.
+		if archivedIndex, _ := s.archive.getStatus(); archivedIndex > 0 {
+			if err := s.registerArchive(ctx); err != nil {
+				return err
+			}
+		}
 		return s.awaitArchive(ctx)
 	})
 }
