@@ -61,7 +61,7 @@ and `roster cancel` and `--cancel-scheduled` are gone. What it loses is a change
 | The real planner and authority in the simulation, 4 of 300 seeds | A meter that moved out of a superseded neighborhood needed the exception `stale-key` in its destination. |
 | Porting the attack `key_signed_before_any_roster` | Its last proposal had been an empty amendment, so it never used the keys that it had collected. It now rotates. |
 
-A second reader, also a model, then attacked the merged code, and found five faults:
+A second reader, also a model, then attacked the merged code, and found ten faults:
 
 | Finding | Fix |
 | --- | --- |
@@ -70,6 +70,11 @@ A second reader, also a model, then attacked the merged code, and found five fau
 | A superseding renewal could start after the missed one. If that turned up and was applied first, later amendments skipped it, and a moved meter was in no neighborhood. I had assumed that the center's order check would refuse them, but that epoch's version is lower. | It starts no later than the first missed epoch. The random sequences had never waited 10 to 30 days, and now do. |
 | The feed lost the field `closing`. | It no longer depends on the span. |
 | One waiting change that the authority refuses made every superseding proposal unsignable, without naming a remedy. | The errors name `--omit` and `roster withdraw`. |
+| After a merge, the source's holders could be retired from the destination without limit, while they still had its shares. | The destination inherits each committee of which enough holders arrive to expose it. |
+| `--omit` dropped a neighborhood's renewal with its change. A denied change waits in the queue, so the roster would have expired. | It keeps that renewal. |
+| A backfill had the scheme and limits of the claimed roster, which may be looser than the last signed ones. | It has those of the new epoch, unless it continues the last signed roster. |
+| A reset could give an ID a second number. | Refused. |
+| The queue dropped an undo at the first of two unapplied files, and the second then retired the meter. | An undo waits for a roster that was signed after it. |
 
 On rereading I also found that a superseding proposal, which has every due renewal, brought forward the scheduled changes of unrelated neighborhoods. That now needs their names.
 

@@ -38,10 +38,12 @@ func (c *change) planBackfill() {
 	if spec.FirstInterval >= c.epoch.FirstInterval {
 		return
 	}
-	spec.Scheme, spec.Limits = expired.Scheme, expired.Limits
+	isClaimed := expired == c.center && expired != c.previous
+	if !isClaimed {
+		spec.Scheme, spec.Limits = expired.Scheme, expired.Limits
+	}
 	if spec.Members = slices.DeleteFunc(expired.ListRemainingMembers(), c.hasRetired); len(spec.Members) == 0 {
-		if spec.FirstInterval < c.previous.FirstInterval && expired.Version < c.previous.Version &&
-			c.center == expired {
+		if isClaimed && spec.FirstInterval < c.previous.FirstInterval && expired.Version < c.previous.Version {
 			c.report(RuleGap, "loses the totals from %s, whose meters are retired",
 				r.formatInterval(spec.FirstInterval))
 		}
@@ -51,7 +53,7 @@ func (c *change) planBackfill() {
 	if !hasEnoughKeys(spec.Members) {
 		return
 	}
-	if doubt := c.describeDoubt(spec.Members); expired == c.center && expired != c.previous && doubt != "" &&
+	if doubt := c.describeDoubt(spec.Members); isClaimed && doubt != "" &&
 		!c.requireException(RuleBackfill, doubt, spec.FirstInterval) {
 		return
 	}
@@ -64,8 +66,7 @@ func (c *change) planBackfill() {
 	if roster.CanFormCommittee(spec.Members, restricted) {
 		spec.Newcomers = restricted
 	} else if !c.requireException(rule, fmt.Sprintf("%d meters leave with the keys of the backfill epoch",
-		len(leaving)),
-		spec.FirstInterval) {
+		len(leaving)), spec.FirstInterval) {
 		return
 	}
 	c.backfill = &spec

@@ -23,15 +23,16 @@ import (
 
 // assignNumbers gives each neighborhood that the center lacks the number that the archive has for it, or a free one.
 func (r *Review) assignNumbers() {
-	numberByID, nextNumber := map[string]uint32{}, uint32(0)
+	var nextNumber uint32
+	r.numberByID = map[string]uint32{}
 	for number, schedule := range r.authority.signed {
-		numberByID[schedule.GetLatest().NeighborhoodID], nextNumber = number, max(nextNumber, number+1)
+		r.numberByID[schedule.GetLatest().NeighborhoodID], nextNumber = number, max(nextNumber, number+1)
 	}
 	for _, proposed := range r.proposal.Rosters {
 		nextNumber = max(nextNumber, proposed.Neighborhood+1)
 	}
 	for _, proposed := range r.proposal.Rosters {
-		switch number, isSigned := numberByID[proposed.NeighborhoodId]; {
+		switch number, isSigned := r.numberByID[proposed.NeighborhoodId]; {
 		case proposed.BaseVersion > 0:
 		case isSigned:
 			proposed.Neighborhood = number
@@ -77,7 +78,9 @@ func (c *change) compareBase() error {
 	// The center lacks a neighborhood that was closed before its file was applied.
 	isCurrent := bytes.Equal(p.BaseDigest, c.previous.ComputeDigest()) ||
 		len(p.BaseDigest) == 0 && c.previous.IsClosing()
-	switch {
+	switch number, isSigned := r.numberByID[p.NeighborhoodId]; {
+	case isSigned && number != p.Neighborhood:
+		return fmt.Errorf("its number is %d, not %d", number, p.Neighborhood)
 	case c.previous != nil && c.previous.NeighborhoodID != p.NeighborhoodId:
 		return fmt.Errorf("neighborhood number %d has the ID %q", p.Neighborhood, c.previous.NeighborhoodID)
 	case p.BaseVersion > c.getPreviousVersion() && !r.isReset():

@@ -428,3 +428,44 @@ func TestSecondMoveComesForwardOnlyAfterTheExpiryOfTheFirstSource(t *testing.T) 
 	f.scheduleChange(30, f.proposeChanges, []string{"move,third-1,small"}, "move:small")
 	f.requireRefusal(f.proposeSupersede("large", "small"), "overlap:small")
 }
+
+func TestOmittingAChangeKeepsItsRenewal(t *testing.T) {
+	f := newFixture(t)
+	f.now = f.now.Add(30 * day)
+	f.proposeChanges("move,large-1,small")
+	f.keepQueue()
+	proposal := f.planRenewal(40).Proposal
+	f.omittedIDs = []string{"large", "small"}
+	signed, _ := f.requireSignature(proposal)
+	if repeated, _ := f.requireSignature(proposal); !proto.Equal(repeated, signed) {
+		t.Error("signing the proposal again gives another file")
+	}
+	f.applySigned(signed)
+	f.requireOneNeighborhood("large-1", "large")
+	for _, id := range f.omittedIDs {
+		if epoch := f.findRoster(id).Epoch; epoch != 2 {
+			t.Errorf("neighborhood %q has epoch %d, expected 2", id, epoch)
+		}
+	}
+}
+
+func TestUndoOutlastsAFileThatWasSignedBeforeIt(t *testing.T) {
+	f := newFixture(t)
+	f.extraLead = day
+	first, _ := f.requireSignature(f.proposeChanges("add,a,large"))
+	f.keepQueue()
+	f.proposeChanges("retire,large-1")
+	f.keepQueue()
+	second, _ := f.requireSignature(f.proposeSupersede())
+	f.proposeChanges("add,large-1,large")
+	f.keepQueue()
+	for _, signed := range []*enrollmentpb.SignedRosters{first, second} {
+		f.applySigned(signed)
+		f.fleet.Queue = f.fleet.Queue.RemoveApplied(f.fleet.Rosters)
+	}
+	f.applyProposal(f.planRenewal(0).Proposal, "retired:large")
+	f.requireMembers("large", 201, "a", "large-1")
+	if remaining := f.fleet.Queue.RemoveApplied(f.fleet.Rosters); len(remaining) > 0 {
+		t.Errorf("the queue is %v, expected an empty one", remaining)
+	}
+}

@@ -143,3 +143,26 @@ func TestMoveFollowsARenewalThatIsAppliedAfterItWasSuperseded(t *testing.T) {
 	f.requireOneNeighborhood("third-1", "large")
 	f.requireOneNeighborhood("large-1", "small")
 }
+
+func TestClaimOfAnOldRosterLoosensNoLimit(t *testing.T) {
+	f := newFixture(t)
+	first := f.findRoster("large")
+	f.now = f.now.Add(30 * day)
+	f.options.MinIncluded, f.options.MaxMissingPermille = new(150), new(10)
+	f.applyProposal(f.proposeRotation("large"))
+	f.options.MinIncluded, f.options.MaxMissingPermille = nil, nil
+	f.now = f.now.Add(30 * day)
+	backfill := f.findSignedBackfill(f.claimRoster(f.proposeSupersede("large"), first))
+	if expected := f.findRoster("large").Limits; backfill == nil || backfill.Limits != expected {
+		t.Errorf("the backfill is %+v, expected one with the limits %+v", backfill, expected)
+	}
+}
+
+func TestNoIDGetsASecondNumber(t *testing.T) {
+	f := newFixture(t)
+	proposal := f.proposeChanges(repeatRow(50, "add,n%d,other,,f,s0")...)
+	proposal.Kind = enrollmentpb.RosterProposal_KIND_RESET
+	proposal.Rosters[0].NeighborhoodId, proposal.Rosters[0].BaseVersion = "large", 1
+	_, _, err := f.signProposal(proposal)
+	f.requireText(err, "its number is")
+}

@@ -90,7 +90,7 @@ func (c *change) extendRelistedCommittees() {
 	recordCommittees(c.history, c.schedule, timing) // An unused key outlasts the erasure that advanceHistory assumes.
 	for _, committee := range c.history.Committees {
 		holders := roster.ParseKeys(committee.HolderKeys)
-		limit := roster.ComputeExposureLimit(len(holders))
+		limit := roster.ComputeExposureLimit(int(getCommitteeSize(committee)))
 		keylessCount := len(slices.DeleteFunc(holders, func(key keys.Public) bool { return !isKeyless[key] }))
 		if c.isSuperseding && keylessCount >= limit ||
 			slices.ContainsFunc(roster.ParseKeys(committee.EpochKeys),
@@ -101,29 +101,43 @@ func (c *change) extendRelistedCommittees() {
 	}
 }
 
-// listInheritedCommittees returns, with epoch 0, the committees of the sources of c.epoch that it has enough keys of
-// to expose them. Their holders now leave from here.
+// listInheritedCommittees returns, with epoch 0, each committee of the other side of a move that has enough holders
+// here to expose it. They keep its secrets at their homes, and the operator gets them when they leave from here.
 func (c *change) listInheritedCommittees() (inherited []*enrollmentpb.Committee) {
-	if c.epoch == nil {
-		return nil
+	epochKeyByHolder := map[keys.Public]keys.Public{}
+	for _, member := range c.members {
+		epochKeyByHolder[member.Key] = keys.Public{}
 	}
-	isListed := map[keys.Public]bool{}
-	for _, member := range c.epoch.Members {
-		isListed[member.EpochKey] = member.HasEpochKey()
+	if c.epoch != nil {
+		for _, member := range c.epoch.Members {
+			epochKeyByHolder[member.Key] = member.EpochKey
+		}
 	}
 	for _, source := range c.linked {
 		for _, committee := range source.history.Committees {
-			epochKeys := roster.ParseKeys(committee.EpochKeys)
-			limit := roster.ComputeExposureLimit(len(epochKeys))
-			if len(slices.DeleteFunc(epochKeys, func(key keys.Public) bool { return !isListed[key] })) >= limit {
-				inherited = append(inherited, &enrollmentpb.Committee{
-					HolderKeys: committee.HolderKeys, EpochKeys: committee.EpochKeys,
-					ExpiryInterval: max(committee.ExpiryInterval, c.epoch.ExpiryInterval),
-				})
+			part := &enrollmentpb.Committee{
+				Size: getCommitteeSize(committee), ExpiryInterval: committee.ExpiryInterval,
+				EpochKeys: committee.EpochKeys,
+			}
+			for _, holder := range roster.ParseKeys(committee.HolderKeys) {
+				epochKey, isHere := epochKeyByHolder[holder]
+				if isHere {
+					part.HolderKeys = append(part.HolderKeys, holder[:]...)
+				}
+				if epochKey != (keys.Public{}) && slices.Contains(roster.ParseKeys(committee.EpochKeys), epochKey) {
+					part.ExpiryInterval = max(part.ExpiryInterval, c.epoch.ExpiryInterval)
+				}
+			}
+			if len(part.HolderKeys)/keys.Size >= roster.ComputeExposureLimit(int(part.Size)) {
+				inherited = append(inherited, part)
 			}
 		}
 	}
 	return inherited
+}
+
+func getCommitteeSize(committee *enrollmentpb.Committee) uint32 {
+	return cmp.Or(committee.Size, uint32(len(committee.HolderKeys)/keys.Size))
 }
 
 // checkHolders counts the holders that each committee has lost over all proposals. A new epoch
@@ -137,7 +151,7 @@ func (c *change) checkHolders() {
 	undoesClosure := c.previous != nil && c.previous.IsClosing()
 	for _, committee := range c.history.Committees {
 		holders, returned := roster.ParseKeys(committee.HolderKeys), roster.ParseKeys(committee.ReturnedKeys)
-		size, erasure := len(holders), c.review.findErasureInterval(committee.ExpiryInterval)
+		size, erasure := int(getCommitteeSize(committee)), c.review.findErasureInterval(committee.ExpiryInterval)
 		removed := slices.DeleteFunc(holders, func(key keys.Public) bool {
 			return isStaying[key] && !slices.Contains(returned, key)
 		})

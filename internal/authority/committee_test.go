@@ -239,3 +239,40 @@ func TestRemovalCountsOnceItIsBroughtForwardBeforeTheErasure(t *testing.T) {
 	f.applyProposal(f.proposeSupersede("large"))
 	f.requireRefusal(f.proposeChanges(rows[6]), "holders:large")
 }
+
+// A holder keeps the shares of its source until their erasure, so retiring it from the destination exposes them too.
+func TestHoldersThatMoveCountInTheirDestination(t *testing.T) {
+	for _, movedCount := range []int{10, 60} {
+		t.Run(fmt.Sprint(movedCount), func(t *testing.T) {
+			f := newMoveFixture(t)
+			source := f.findRoster("third")
+			var ids, moves []string
+			for _, slot := range source.Committee {
+				ids = append(ids, source.Members[slot].ID)
+			}
+			f.now = f.now.Add(3 * day)
+			if movedCount == len(source.Members) {
+				f.applyProposal(f.proposeMerge("large", "third"))
+			} else {
+				ids = ids[:movedCount]
+				for _, id := range ids {
+					moves = append(moves, "move,"+id+",large")
+				}
+				f.applyProposal(f.proposeChanges(moves...), "holders:third", "overlap:third", "peers:third")
+			}
+			f.now, f.standingExceptions = f.now.Add(2*day), []string{"draws:large"}
+			destination := f.findRoster("large")
+			var rows []string
+			for _, id := range ids {
+				if !slices.ContainsFunc(destination.Committee,
+					func(slot int) bool { return destination.Members[slot].ID == id }) {
+					rows = append(rows, "retire,"+id)
+				}
+			}
+			f.applyChanges(rows[:6]...)
+			f.requireRefusal(f.proposeChanges(rows[6]), "holders:large")
+			f.now = f.now.Add(52 * day)
+			f.applyChanges(rows[6])
+		})
+	}
+}

@@ -32,7 +32,9 @@ func (r *Review) advanceHistory(number uint32) *enrollmentpb.NeighborhoodHistory
 // updateHistory records the signed rosters, after the registry and the committees of every change.
 func (c *change) updateHistory() {
 	r, history, version := c.review, c.history, uint32(c.next.Version)
-	history.Committees = append(history.Committees, c.listInheritedCommittees()...)
+	if len(c.linked) > 0 {
+		history.Committees = append(history.Committees, c.listInheritedCommittees()...)
+	}
 	history.LastSigning = &enrollmentpb.Signing{
 		ProposalDigest: r.digest[:], FirstVersion: uint32(c.rosters[0].Version), FirstInterval: c.firstInterval,
 	}

@@ -12,6 +12,7 @@ import (
 
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 	"fogsum.example/fogsum/internal/protocol/trust"
 )
@@ -21,7 +22,7 @@ type Decisions struct {
 	Exceptions []Exception
 	// Reason is logged with each exception.
 	Reason string
-	// OmittedIDs lists the neighborhoods whose proposed rosters are ignored.
+	// OmittedIDs lists the neighborhoods whose operations are ignored. A renewal that accompanies them is not.
 	OmittedIDs []string
 }
 
@@ -48,6 +49,8 @@ type Review struct {
 	// changes omits those of changeByNumber that need no roster.
 	changes        []*change
 	changeByNumber map[uint32]*change
+	// numberByID has the neighborhoods of the archive.
+	numberByID map[string]uint32
 	// getScheduledRemovals reads the whole registry at its first call.
 	getScheduledRemovals func() map[uint32][]keys.Public
 }
@@ -65,13 +68,16 @@ func (a *Authority) Review(path string, decisions Decisions) (*Review, error) {
 	})
 	steps := []func() error{r.checkDeployment}
 	if !r.IsRepeated {
-		steps = append(steps, r.checkRoot, r.readCertificate, r.buildRosters, r.checkCertificate)
+		steps = append(steps, r.omitImpossibleRenewals, r.checkRoot, r.readCertificate, r.buildRosters,
+			r.checkCertificate)
 	}
 	if err := runSteps(steps...); err != nil {
 		return nil, err
 	}
 	return r, nil
 }
+
+var errNoRosters = errors.New("the proposal has no rosters")
 
 func runSteps(steps ...func() error) error {
 	for _, step := range steps {
@@ -93,15 +99,15 @@ func (r *Review) readProposal(path string) (err error) {
 		return err
 	}
 	if len(r.proposal.Rosters) == 0 {
-		return errors.New("the proposal has no rosters")
+		return errNoRosters
 	}
 	// The file's checksum would let another encoding of one proposal redraw its committees.
 	_, r.digest, err = enrollmentpb.Encode(r.proposal)
 	return err
 }
 
-// omitRosters removes the omitted neighborhoods from the proposal. It fails if that would turn a move into a
-// retirement.
+// omitRosters removes the omitted neighborhoods from the proposal, except for a renewal that accompanies operations:
+// those stay in the planner's queue, and so in every later renewal. It fails if a move would become a retirement.
 func (r *Review) omitRosters() error {
 	omittedByMeter := map[string]string{}
 	r.proposal.Rosters = slices.DeleteFunc(r.proposal.Rosters, func(proposed *enrollmentpb.ProposedRoster) bool {
@@ -111,7 +117,10 @@ func (r *Review) omitRosters() error {
 		for _, meter := range proposed.Joining {
 			omittedByMeter[meter.Id] = proposed.NeighborhoodId
 		}
-		return true
+		hasOperations := len(proposed.Joining)+len(proposed.LeavingIds) > 0 || proposed.Rotate
+		proposed.Joining, proposed.LeavingIds, proposed.Rotate, proposed.BringsForward = nil, nil, false, false
+		proposed.Scheme, proposed.MinIncluded, proposed.MaxMissingPermille = nil, nil, nil
+		return !hasOperations || proposed.RenewalInterval == 0
 	})
 	for _, proposed := range r.proposal.Rosters {
 		for _, id := range proposed.LeavingIds {
@@ -120,6 +129,20 @@ func (r *Review) omitRosters() error {
 					id, proposed.NeighborhoodId, destination)
 			}
 		}
+	}
+	return nil
+}
+
+// omitImpossibleRenewals removes those renewals of omitted neighborhoods that would fail the whole proposal.
+func (r *Review) omitImpossibleRenewals() error {
+	r.proposal.Rosters = slices.DeleteFunc(r.proposal.Rosters, func(proposed *enrollmentpb.ProposedRoster) bool {
+		last := r.authority.signed[proposed.Neighborhood].GetLatest()
+		return slices.Contains(r.decisions.OmittedIDs, proposed.NeighborhoodId) &&
+			(last == nil || !bytes.Equal(proposed.BaseDigest, last.ComputeDigest()) ||
+				len(proposed.UploadedKeys) < roster.CountRequiredKeys(len(last.ListRemainingMembers())))
+	})
+	if len(r.proposal.Rosters) == 0 {
+		return errNoRosters
 	}
 	return nil
 }

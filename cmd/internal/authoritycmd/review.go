@@ -18,7 +18,7 @@ func addReview(command *cobra.Command, run func(*authority.Review) error) *cobra
 	exceptions := flags.StringArray("except", nil, "allow one violation, as `RULE:NEIGHBORHOOD`; may be repeated")
 	flags.StringVar(&decisions.Reason, "reason", "", "why the exceptions are safe, for the log")
 	flags.StringArrayVar(&decisions.OmittedIDs, "omit", nil,
-		"ignore the proposed roster of this `neighborhood`; may be repeated")
+		"ignore the change of this `neighborhood`, but not a renewal with it; may be repeated")
 	return addAuthority(command, 2, func(a *authority.Authority, arguments []string) error {
 		for _, text := range *exceptions {
 			exception, err := authority.ParseException(text)

@@ -194,7 +194,7 @@ func (p *changePlanner) removeMeter(
 	case expectedID != "" && n.id != expectedID:
 		return member, "", fmt.Errorf("meter %q is in neighborhood %q, not %q", id, n.id, expectedID)
 	}
-	n.removeMeter(id)
+	p.recordRemoval(n, id)
 	n.isRequested, p.meters[id] = true, meterEntry{rowNumber: rowNumber}
 	return roster.Member{ID: id, Key: entry.key}, n.id, nil
 }
@@ -209,7 +209,7 @@ func (p *changePlanner) addMeter(n *neighborhood, member roster.Member, rowNumbe
 	if owner, ok := p.meterByKey[member.Key]; ok && owner != member.ID {
 		return fmt.Errorf("meter %q has the public_key of meter %q", member.ID, owner)
 	}
-	p.joinMeter(n, member)
+	p.recordJoin(n, member)
 	n.isRequested, p.meterByKey[member.Key] = true, member.ID
 	p.meters[member.ID] = meterEntry{neighborhood: n, key: member.Key, rowNumber: rowNumber}
 	return nil

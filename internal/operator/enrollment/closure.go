@@ -28,8 +28,8 @@ func PlanClosure(fleet *Fleet, names []string, destinationName string, options O
 		}
 		n.isRequested = true
 		for _, member := range n.listMembers() {
-			if n.removeMeter(member.ID); destination != nil {
-				p.joinMeter(destination, member)
+			if p.recordRemoval(n, member.ID); destination != nil {
+				p.recordJoin(destination, member)
 			}
 		}
 	}

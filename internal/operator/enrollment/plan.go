@@ -155,11 +155,12 @@ func newPlanner(fleet *Fleet, options Options) (*planner, error) {
 			n.waiting = waiting
 		}
 		n.waiting.Operations, n.waiting.BaseEpoch = waiting.Operations, waiting.BaseEpoch
+		n.waiting.UndoInterval = waiting.UndoInterval
 		for _, id := range operation.Leave {
 			n.isLeaving[id] = true
 		}
 		for _, member := range operation.Join {
-			p.joinMeter(n, member)
+			p.recordJoin(n, member)
 		}
 	}
 	return p, nil
@@ -174,12 +175,18 @@ func (p *planner) addNeighborhood(id string, number uint32) *neighborhood {
 	return n
 }
 
-func (p *planner) joinMeter(n *neighborhood, member roster.Member) {
+func (p *planner) recordJoin(n *neighborhood, member roster.Member) {
+	if n.isLeaving[member.ID] {
+		n.waiting.UndoInterval = p.PlannedInterval
+	}
 	delete(n.isLeaving, member.ID)
 	n.joining[member.ID], p.joinCount = joiningMeter{member, p.joinCount}, p.joinCount+1
 }
 
-func (n *neighborhood) removeMeter(id string) {
+func (p *planner) recordRemoval(n *neighborhood, id string) {
+	if _, isJoining := n.joining[id]; isJoining {
+		n.waiting.UndoInterval = p.PlannedInterval
+	}
 	delete(n.joining, id)
 	n.isLeaving[id] = true
 }

@@ -50,7 +50,7 @@ func (q Queue) WriteFile(directory string) error {
 }
 
 // RemoveApplied returns q without what rosters, the center's current and scheduled ones, have. An operation that
-// undoes an unapplied one has no effect on them, so it waits until its neighborhood gets another roster.
+// undoes an unapplied one has no effect on them, so it waits until its neighborhood gets a roster signed after it.
 func (q Queue) RemoveApplied(rosters []*roster.Roster) (remaining Queue) {
 	schedules := indexSchedules(rosters)
 	for _, waiting := range q {
@@ -70,12 +70,14 @@ func (q Queue) RemoveApplied(rosters []*roster.Roster) (remaining Queue) {
 
 func removeApplied(waiting *enrollmentpb.WaitingChange, latest *roster.Roster) {
 	operations, members := waiting.Operations, roster.IndexByID(latest.ListRemainingMembers())
-	operations.Joining = slices.DeleteFunc(operations.Joining, func(meter *enrollmentpb.ProposedMeter) bool {
-		member := members[meter.Id]
-		return slices.Equal(member.Key[:], meter.Key)
-	})
-	operations.LeavingIds = slices.DeleteFunc(operations.LeavingIds,
-		func(id string) bool { return members[id].ID == "" })
+	if latest.IssuedInterval >= waiting.UndoInterval {
+		operations.Joining = slices.DeleteFunc(operations.Joining, func(meter *enrollmentpb.ProposedMeter) bool {
+			member := members[meter.Id]
+			return slices.Equal(member.Key[:], meter.Key)
+		})
+		operations.LeavingIds = slices.DeleteFunc(operations.LeavingIds,
+			func(id string) bool { return members[id].ID == "" })
+	}
 	// A renewal that is scheduled beyond any notice is no rotation.
 	isScheduled := latest.IntervalLength > 0 &&
 		latest.FirstInterval > latest.IssuedInterval+uint32(enrollmentpb.MaxNotice/latest.IntervalLength)+1

@@ -124,7 +124,7 @@ func (p *syncPlanner) applyRow(row *inventory.Change) error {
 	}
 	if entry.neighborhood != nil {
 		p.lostCounts[entry.neighborhood]++
-		entry.neighborhood.removeMeter(member.ID)
+		p.recordRemoval(entry.neighborhood, member.ID)
 		delete(p.meters, member.ID)
 	}
 	return p.addMeter(destination, member, row.RowNumber)
@@ -145,7 +145,7 @@ func (p *syncPlanner) retireUnlisted() {
 				"meter %q has no row, but stays in neighborhood %q until row %d is corrected", id, n.id, rowNumber))
 			continue
 		}
-		n.removeMeter(id)
+		p.recordRemoval(n, id)
 		p.RetiredCount++
 		p.lostCounts[n]++
 	}

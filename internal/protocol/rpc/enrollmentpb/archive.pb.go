@@ -544,13 +544,15 @@ type Committee struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Epoch          uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	ExpiryInterval uint32                 `protobuf:"varint,2,opt,name=expiry_interval,json=expiryInterval,proto3" json:"expiry_interval,omitempty"`
-	// keys.Size bytes for each holder's long-term key. With epoch 0, it is a committee of another neighborhood whose
-	// keys have moved here, or has every meter that may have been in one that an archive of version 3 had deleted.
+	// keys.Size bytes for each holder's long-term key. With epoch 0, it has the holders that have moved here from another
+	// neighborhood's committee, or every meter that may have been in one that an archive of version 3 had deleted.
 	HolderKeys []byte `protobuf:"bytes,3,opt,name=holder_keys,json=holderKeys,proto3" json:"holder_keys,omitempty"`
 	// Those of holder_keys that have been enrolled again after a time outside the neighborhood.
 	ReturnedKeys []byte `protobuf:"bytes,4,opt,name=returned_keys,json=returnedKeys,proto3" json:"returned_keys,omitempty"`
 	// keys.Size bytes for each holder's epoch key. Empty if an archive of version 3 had dropped the roster.
-	EpochKeys     []byte `protobuf:"bytes,5,opt,name=epoch_keys,json=epochKeys,proto3" json:"epoch_keys,omitempty"`
+	EpochKeys []byte `protobuf:"bytes,5,opt,name=epoch_keys,json=epochKeys,proto3" json:"epoch_keys,omitempty"`
+	// The number of seats, if holder_keys has only some of them.
+	Size          uint32 `protobuf:"varint,6,opt,name=size,proto3" json:"size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -618,6 +620,13 @@ func (x *Committee) GetEpochKeys() []byte {
 		return x.EpochKeys
 	}
 	return nil
+}
+
+func (x *Committee) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
 }
 
 // SigningStep is what one proposal has added to a neighborhood, in an archive of version 3 or 4.
@@ -972,7 +981,7 @@ const file_enrollmentpb_archive_proto_rawDesc = "" +
 	"\aSigning\x12'\n" +
 	"\x0fproposal_digest\x18\x01 \x01(\fR\x0eproposalDigest\x12#\n" +
 	"\rfirst_version\x18\x02 \x01(\rR\ffirstVersion\x12%\n" +
-	"\x0efirst_interval\x18\x03 \x01(\rR\rfirstInterval\"\xaf\x01\n" +
+	"\x0efirst_interval\x18\x03 \x01(\rR\rfirstInterval\"\xc3\x01\n" +
 	"\tCommittee\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12'\n" +
 	"\x0fexpiry_interval\x18\x02 \x01(\rR\x0eexpiryInterval\x12\x1f\n" +
@@ -980,7 +989,8 @@ const file_enrollmentpb_archive_proto_rawDesc = "" +
 	"holderKeys\x12#\n" +
 	"\rreturned_keys\x18\x04 \x01(\fR\freturnedKeys\x12\x1d\n" +
 	"\n" +
-	"epoch_keys\x18\x05 \x01(\fR\tepochKeys\"\x8b\x01\n" +
+	"epoch_keys\x18\x05 \x01(\fR\tepochKeys\x12\x12\n" +
+	"\x04size\x18\x06 \x01(\rR\x04size\"\x8b\x01\n" +
 	"\vSigningStep\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12%\n" +
 	"\x0efirst_interval\x18\x03 \x01(\rR\rfirstInterval\x12)\n" +

@@ -503,9 +503,11 @@ type WaitingChange struct {
 	// The epoch of the center's latest roster when the rotation was requested.
 	BaseEpoch uint32 `protobuf:"varint,2,opt,name=base_epoch,json=baseEpoch,proto3" json:"base_epoch,omitempty"`
 	// The site of a neighborhood that the center lacks.
-	Feeder        string `protobuf:"bytes,3,opt,name=feeder,proto3" json:"feeder,omitempty"`
-	Substation    string `protobuf:"bytes,4,opt,name=substation,proto3" json:"substation,omitempty"`
-	ReplicaCount  uint32 `protobuf:"varint,5,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	Feeder       string `protobuf:"bytes,3,opt,name=feeder,proto3" json:"feeder,omitempty"`
+	Substation   string `protobuf:"bytes,4,opt,name=substation,proto3" json:"substation,omitempty"`
+	ReplicaCount uint32 `protobuf:"varint,5,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	// The last interval in which an operation replaced a waiting one, or zero.
+	UndoInterval  uint32 `protobuf:"varint,6,opt,name=undo_interval,json=undoInterval,proto3" json:"undo_interval,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -571,6 +573,13 @@ func (x *WaitingChange) GetSubstation() string {
 func (x *WaitingChange) GetReplicaCount() uint32 {
 	if x != nil {
 		return x.ReplicaCount
+	}
+	return 0
+}
+
+func (x *WaitingChange) GetUndoInterval() uint32 {
+	if x != nil {
+		return x.UndoInterval
 	}
 	return 0
 }
@@ -850,7 +859,7 @@ const file_enrollmentpb_enrollment_proto_rawDesc = "" +
 	"\n" +
 	"signed_key\x18\x02 \x01(\fR\tsignedKey\"D\n" +
 	"\x0eWaitingChanges\x122\n" +
-	"\achanges\x18\x01 \x03(\v2\x18.fogsum.v1.WaitingChangeR\achanges\"\xc6\x01\n" +
+	"\achanges\x18\x01 \x03(\v2\x18.fogsum.v1.WaitingChangeR\achanges\"\xeb\x01\n" +
 	"\rWaitingChange\x129\n" +
 	"\n" +
 	"operations\x18\x01 \x01(\v2\x19.fogsum.v1.ProposedRosterR\n" +
@@ -861,7 +870,8 @@ const file_enrollmentpb_enrollment_proto_rawDesc = "" +
 	"\n" +
 	"substation\x18\x04 \x01(\tR\n" +
 	"substation\x12#\n" +
-	"\rreplica_count\x18\x05 \x01(\rR\freplicaCount\"\x82\x02\n" +
+	"\rreplica_count\x18\x05 \x01(\rR\freplicaCount\x12#\n" +
+	"\rundo_interval\x18\x06 \x01(\rR\fundoInterval\"\x82\x02\n" +
 	"\rSignedRosters\x121\n" +
 	"\arosters\x18\x01 \x03(\v2\x17.fogsum.v1.SignedRosterR\arosters\x12\x1b\n" +
 	"\tfog_nodes\x18\x02 \x03(\fR\bfogNodes\x12$\n" +
