@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	maxLineSize = 4096
+	maxLineSize     = 4096
+	idleCheckPeriod = time.Second
 	// minStampTolerance is the meter's tolerance in deployments with short intervals.
 	minStampTolerance = 10 * time.Second
 )
@@ -26,12 +27,22 @@ var (
 	errTornLine = errors.New("the header follows a line that was cut off")
 )
 
+// lineFeeder passes the lines of one input to a feeder.
+type lineFeeder struct {
+	*feeder
+	reader *bufio.Reader
+	// idleAt is a time at which the input had no line. A line may have waited since then, during a pause.
+	idleAt time.Time
+	// previous has the interval and the stamp of the last line without closed_at_s.
+	previous meter.Reading
+}
+
 // feedLines records one reading per line of input, until its end. It continues after a bad line.
 func (f *feeder) feedLines(ctx context.Context, input io.Reader) error {
-	reader := bufio.NewReaderSize(input, maxLineSize)
+	l := &lineFeeder{feeder: f, reader: bufio.NewReaderSize(input, maxLineSize), idleAt: time.Now()}
 	for lineNumber := 1; ; lineNumber++ {
 		position := fmt.Sprint("line ", lineNumber)
-		line, err := readLine(ctx, reader)
+		line, err := l.readLine(ctx)
 		switch {
 		case errors.Is(err, io.EOF):
 			return nil
@@ -45,7 +56,7 @@ func (f *feeder) feedLines(ctx context.Context, input io.Reader) error {
 				return fmt.Errorf("%s: %w", position, err)
 			}
 		case line != "":
-			err = f.recordLine(line)
+			err = l.recordLine(line)
 		}
 		if err := f.reportError(position, err); err != nil {
 			return err
@@ -53,53 +64,81 @@ func (f *feeder) feedLines(ctx context.Context, input io.Reader) error {
 	}
 }
 
+func (l *lineFeeder) getTolerance() time.Duration { return max(l.timing.Interval/2, minStampTolerance) }
+
 // recordLine records the reading of line. Without closed_at_s its arrival is its stamp, so it must be near its close.
-func (f *feeder) recordLine(line string) error {
-	reading, err := f.parseLine(line)
+func (l *lineFeeder) recordLine(line string) error {
+	reading, err := l.parseLine(line)
 	if err != nil {
 		return err
 	}
-	now, closeTime := f.readClocks(), f.timing.CloseTime(reading.Interval)
-	age, tolerance := now.Wall.Sub(closeTime), max(f.timing.Interval/2, minStampTolerance)
-	if centerTime, found := f.client.EstimateCenterTime(); found && centerTime.Sub(closeTime).Abs() <= tolerance &&
-		age.Abs() > tolerance {
-		age = centerTime.Sub(closeTime) // The source has its own clock, and the system clock is wrong.
+	now, closeTime, hasField := l.readClocks(), l.timing.CloseTime(reading.Interval), reading.ClosedAt != 0
+	age, tolerance := now.Wall.Sub(closeTime), l.getTolerance()
+	if !hasField {
+		reading.ClosedAt = l.estimateArrival(reading, now)
+		l.previous = meter.Reading{Interval: reading.Interval, ClosedAt: reading.ClosedAt}
 	}
-	hasCurrentStamp := reading.ClosedAt != 0 && (now.Monotonic-reading.ClosedAt-age).Abs() <= tolerance
-	switch isLate := age > tolerance; {
-	case isLate && !hasCurrentStamp && f.client.HasReading(reading.Interval):
+	agreesWithStamp := func(age time.Duration) bool {
+		delay := age - (now.Monotonic - reading.ClosedAt)
+		return -l.timing.Interval/2 <= delay && delay <= tolerance
+	}
+	// The source may have its own clock, while the system clock is wrong.
+	centerTime, found := l.client.EstimateCenterTime()
+	isTimely := agreesWithStamp(age) || found && agreesWithStamp(centerTime.Sub(closeTime))
+	switch {
+	case isTimely:
+	case age > tolerance && l.client.HasReading(reading.Interval):
 		// A line that is resent after a reboot has the stamp of another timer. It must not replace a held reading.
-		return addRemedy(f.client.CheckReading(reading))
-	case reading.ClosedAt != 0:
-	case isLate:
+		return addRemedy(l.client.CheckReading(reading))
+	case hasField:
+	case age > 0:
 		return fmt.Errorf("%w, and it arrives %s after its close", errNoStamp, age.Round(time.Second))
-	case -age > f.timing.Interval/2:
+	default:
 		return fmt.Errorf("%w: it closes in %s; interval_start must be that of an interval that has closed",
 			meter.ErrFuture, -age.Round(time.Second))
-	default:
-		reading.ClosedAt = now.Monotonic
 	}
-	return addRemedy(f.client.Record(reading))
+	return addRemedy(l.client.Record(reading))
 }
 
-// readLine returns the next line, trimmed. It observes ctx while it blocks.
-func readLine(ctx context.Context, reader *bufio.Reader) (string, error) {
+// estimateArrival returns the raw timer's value when the line of reading was written. After a stall of this process
+// that lies within the stall: one duration after the previous interval's line, which no wrong clock can alter, or
+// else where the system clock showed the close.
+func (l *lineFeeder) estimateArrival(reading meter.Reading, now meter.Time) time.Duration {
+	stall := time.Since(l.idleAt)
+	if stall <= l.getTolerance()/2 {
+		return now.Monotonic
+	}
+	arrival := now.Monotonic - now.Wall.Sub(l.timing.CloseTime(reading.Interval))
+	if reading.Interval == l.previous.Interval+1 {
+		arrival = l.previous.ClosedAt + reading.Duration
+	}
+	return min(max(arrival, now.Monotonic-stall), now.Monotonic)
+}
+
+// readLine returns the next line, trimmed. It observes ctx and advances idleAt while it blocks.
+func (l *lineFeeder) readLine(ctx context.Context) (string, error) {
 	var line string
 	result := make(chan error, 1)
 	go func() {
-		content, err := reader.ReadSlice('\n')
+		content, err := l.reader.ReadSlice('\n')
 		if line = string(content); errors.Is(err, io.EOF) && strings.TrimSpace(line) != "" {
 			err = errUnterminated
 		}
 		for isPrefix := errors.Is(err, bufio.ErrBufferFull); isPrefix; err = errLongLine {
-			_, isPrefix, _ = reader.ReadLine() // The next call gets any error again.
+			_, isPrefix, _ = l.reader.ReadLine() // The next call gets any error again.
 		}
 		result <- err
 	}()
-	select {
-	case err := <-result:
-		return strings.TrimSpace(strings.TrimPrefix(line, "\ufeff")), err
-	case <-ctx.Done():
-		return "", ctx.Err()
+	for {
+		// The end of the wait proves nothing: after a pause, the timer can fire before a queued line is read.
+		startedAt := time.Now()
+		select {
+		case err := <-result:
+			return strings.TrimSpace(strings.TrimPrefix(line, "\ufeff")), err
+		case <-ctx.Done():
+			return "", ctx.Err()
+		case <-time.After(idleCheckPeriod):
+			l.idleAt = startedAt
+		}
 	}
 }

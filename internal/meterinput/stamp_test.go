@@ -2,9 +2,11 @@ package meterinput
 
 import (
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"fogsum.example/fogsum/internal/meterinput/dsmr/dsmrtest"
@@ -70,6 +72,71 @@ func TestTimelyLineIsRecordedUnderAWrongSystemClock(t *testing.T) {
 				clockError, client.stamps, refusals, err)
 		}
 	}
+}
+
+// stallingRecorder blocks in its first Record, as a paused process would.
+type stallingRecorder struct {
+	stampRecorder
+	stall time.Duration
+}
+
+func (r *stallingRecorder) Record(reading meter.Reading) error {
+	time.Sleep(r.stall)
+	r.stall = 0
+	return r.stampRecorder.Record(reading)
+}
+
+// The source writes a line at each close, under the given labels, where -1 is no line. The process stalls from the
+// first close until after the last. Each stamp must be the true close, which contradicts a wrong label.
+func TestLinesThatWaitDuringAStallAreStampedAtTheirCloses(t *testing.T) {
+	for name, test := range map[string]struct {
+		labels     []int
+		clockError time.Duration
+	}{
+		"consecutive":                  {[]int{0, 1, 2, 3}, 0},
+		"with a gap":                   {[]int{0, 1, -1, 3, 4}, 0},
+		"both clocks ahead":            {[]int{2, 3, 4, 5}, 2 * timing.Interval},
+		"the system clock alone ahead": {[]int{0, 1, 2, 3}, time.Hour},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			startedAt, client := time.Now(), &stallingRecorder{stall: 5 * timing.Interval}
+			readClocks := func() meter.Time {
+				now := makeClocks(timing.Interval + time.Since(startedAt))
+				client.centerTime, now.Wall = now.Wall, now.Wall.Add(test.clockError)
+				return now
+			}
+			var lines string
+			var expected []time.Duration
+			for index, label := range test.labels {
+				if label >= 0 {
+					lines += testStart.Add(time.Duration(label)*timing.Interval).Format(time.RFC3339) + ",7,900,0\n"
+					expected = append(expected, makeClocks(time.Duration(index+1)*timing.Interval).Monotonic)
+				}
+			}
+			refusals, err := feedInput(t, Process{Input: strings.NewReader(lines), ReadClocks: readClocks}, client)
+			if !slices.Equal(client.stamps, expected) {
+				t.Errorf("%s: stamps are %v with refusals %v and error %v, expected %v",
+					name, client.stamps, refusals, err, expected)
+			}
+		})
+	}
+}
+
+func TestWaitForInputIsNoStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		startedAt, client := time.Now(), &fakeRecorder{}
+		input, source := io.Pipe()
+		time.AfterFunc(time.Hour, func() {
+			fmt.Fprintln(source, testStart.Format(time.RFC3339)+",7,900,0")
+			_ = source.Close()
+		})
+		readClocks := func() meter.Time { return makeClocks(time.Since(startedAt)) }
+		refusals, err := feedInput(t, Process{Input: input, ReadClocks: readClocks}, client)
+		if err != nil || len(refusals) != 1 || len(client.readings) != 0 {
+			t.Errorf("readings are %v with refusals %v and error %v, expected no reading",
+				client.readings, refusals, err)
+		}
+	})
 }
 
 func TestTelegramsGiveTheirClockAndIgnoreTheSystemClock(t *testing.T) {
