@@ -23,6 +23,13 @@ func readSigned(path string) *enrollmentpb.SignedRosters {
 	return signed
 }
 
+// restrictKeyFiles gives the keys in a copied directory the mode that the authority requires.
+func (f *fixture) restrictKeyFiles() {
+	for _, path := range schemetest.Must(filepath.Glob(filepath.Join(f.authorityPath, "*.pem"))) {
+		f.requireSuccess(os.Chmod(path, 0o600))
+	}
+}
+
 // newReleaseFixture opens the directory that release 20d2da5b has written, with the rosters that its center held:
 //
 //	steady          has a swap, and a rotation that is scheduled 30 days ahead
@@ -37,9 +44,7 @@ func newReleaseFixture(t *testing.T, isVersionThree bool) *fixture {
 	f := newEmptyFixture(t)
 	f.authorityPath, f.now = t.TempDir(), f.now.Add(day)
 	f.requireSuccess(os.CopyFS(f.authorityPath, os.DirFS("testdata/20d2da5b/authority")))
-	for _, path := range schemetest.Must(filepath.Glob(filepath.Join(f.authorityPath, "*.pem"))) {
-		f.requireSuccess(os.Chmod(path, 0o600))
-	}
+	f.restrictKeyFiles()
 	f.fleet.Deployment.Root = schemetest.Must(trust.LoadRoot(filepath.Join(f.authorityPath, authority.RootName)))
 	for _, entry := range readSigned("testdata/20d2da5b/center.signed").Rosters {
 		r := schemetest.Must(roster.Parse(entry.Roster))
