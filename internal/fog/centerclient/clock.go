@@ -9,6 +9,13 @@ type clock struct {
 	origin, wallOrigin time.Time
 	// respondedWallOrigin is wallOrigin as of the last response.
 	respondedWallOrigin time.Time
+	alignment           alignment
+}
+
+// alignment caches the last result of AlignDelay, which is called for every stored record and divides a time.Time.
+type alignment struct {
+	origin        time.Time
+	period, endAt time.Duration
 }
 
 // addSample records that the center's clock showed stated, rounded down to a millisecond, between sentAt and
@@ -51,6 +58,9 @@ func (c *Client) GetSuspendedTime() time.Duration {
 // AlignDelay returns the time until the next multiple of period on the center's clock. The envelopes of
 // all peers then arrive together, and share a wake-up and an fsync.
 func (c *Client) AlignDelay(period time.Duration) time.Duration {
-	now := c.GetTime()
-	return period - now.Sub(now.Truncate(period))
+	a := &c.clock.alignment
+	if a.period != period || c.Timer.Now >= a.endAt || a.origin != c.clock.origin {
+		*a = alignment{c.clock.origin, period, c.GetTime().Truncate(period).Add(period).Sub(c.clock.origin)}
+	}
+	return a.endAt - c.Timer.Now
 }
