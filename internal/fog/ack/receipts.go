@@ -1,12 +1,16 @@
 package ack
 
-import "time"
+import (
+	"time"
 
-// queueDurableReply sends reply once a majority has fsynced the open batch. Replies share that fsync for up to
-// Delays.Heartbeat, which is a small part of the time after which a meter retries.
-func (a *Sender) queueDurableReply(reply waitingReply) {
+	"fogsum.example/fogsum/internal/protocol/wire"
+)
+
+// queueDurableReply sends reply with status once a majority has fsynced the open batch. Replies share that fsync for up
+// to Delays.Heartbeat, which is a small part of the time after which a meter retries.
+func (a *Sender) queueDurableReply(reply waitingReply, status wire.Status) {
 	if len(a.receipts) < maxWaitingReplies {
-		reply.batch = a.mesh.Log.GetBatch() + 1
+		reply.status, reply.batch = status, a.mesh.Log.GetBatch()+1
 		a.receipts = append(a.receipts, reply)
 		a.mesh.ScheduleFlush(a.mesh.Delays.Heartbeat)
 	}

@@ -29,7 +29,7 @@ func (a *Sender) ReplyToReport(u served.Uplink, interval uint32, disposition gat
 		a.ReplyWithStatus(u.Meter, u.From, interval)
 	// Under an old state or assignment, another leader may freeze the total, or may have done so.
 	case n.HasMergedMajority() && !a.mesh.Term.HasOldState(n) && !a.assignment.MayBeFormerReplica():
-		a.queueDurableReply(waitingReply{meter: u.Meter, to: u.From, interval: interval, status: wire.StatusReceipt})
+		a.queueDurableReply(waitingReply{meter: u.Meter, to: u.From, interval: interval}, wire.StatusReceipt)
 	case a.mesh.Collection.IsOverdue(interval): // Until then the meter's retries may find a better leader.
 		a.ReplyWithStatus(u.Meter, u.From, interval)
 	}
@@ -55,7 +55,7 @@ func (a *Sender) requestOffsets(u served.Uplink, interval uint32) {
 // ask it for its first report. The offsets themselves need no fsync, because a leader that lacks them asks again.
 func (a *Sender) ReplyToOffsets(u served.Uplink) {
 	if !a.mesh.HasNAT() && u.Neighborhood.HasMergedMajority() {
-		a.queueDurableReply(waitingReply{meter: u.Meter, to: u.From, status: wire.StatusOffsetsStored})
+		a.queueDurableReply(waitingReply{meter: u.Meter, to: u.From}, wire.StatusOffsetsStored)
 	} else {
 		a.reply(u.Meter, u.From, 0, wire.StatusOffsetsStored)
 	}
