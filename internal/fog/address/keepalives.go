@@ -66,7 +66,7 @@ func (r *Router) ApplyKeepalive(m served.Meter) {
 	for _, keepalive := range []contact{keepalives.primary, keepalives.alternate} {
 		if keepalive.isOpen(r.mesh.Timer.Now, r.mesh.Timing.BindingTime()) {
 			r.RecordSource(served.Uplink{Meter: m, Message: gateway.Message{From: keepalive.Path}})
-			m.GetState().Wake()
+			m.GetState().RecordActivity()
 			m.ExpediteShareRequests()
 		}
 	}

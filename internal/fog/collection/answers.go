@@ -7,22 +7,22 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/fog/congestion"
+	"fogsum.example/fogsum/internal/fog/liveness"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
 func (m *Mesh) handleTimeout(r request) {
 	meter := r.meter
-	if r.kind == requestShare && meter.missCount == 0 ||
-		r.kind != requestEcho && meter.isHeard && m.now-meter.heardAt < m.Timing.Cutoff {
+	if r.kind == requestShare && meter.getState() == liveness.Responsive ||
+		r.kind != requestEcho && meter.liveness.HasReceivedSinceTimeout() && m.now-meter.liveness.GetLastReceiveTime() < m.Timing.Cutoff {
 		meter.collector.window.HandleLoss()
 	}
 	// Behind a NAT echoes are the only requests until the seal, and the rate sets the backoff of every meter.
-	if c := meter.collector; m.HasNAT && r.kind >= requestEcho && m.now-c.heardAt < c.window.GetTimeout() {
+	if c := meter.collector; m.HasNAT && r.kind >= requestEcho && m.now-c.lastReceivedAt < c.window.GetTimeout() {
 		c.window.Rate.AddLostEcho()
 	}
-	meter.forgetEarlyAnswers()
-	meter.timeoutCount++
-	if meter.isHeard = false; r.kind == requestReports {
+	meter.resetBurstMisses()
+	if meter.liveness.RecordTimeout(); r.kind == requestReports {
 		meter.isAsked = false
 		meter.missHead()
 		meter.addMiss(false)
@@ -39,7 +39,7 @@ func (meter *Meter) finishRequest(sequence uint32, isShare bool) (r request, sen
 			continue
 		}
 		r, sentAt = sent.Owner, sent.SentAt
-		if meter.timeoutCount == silentMissCount-1 {
+		if meter.liveness.ShowsLossyLink() {
 			c.lossyUntil = m.now + m.Timing.Interval + m.Timing.Deadline
 		}
 		meter.confirmGateway(r.gatewayIndex)
@@ -62,14 +62,14 @@ func (meter *Meter) finishRequest(sequence uint32, isShare bool) (r request, sen
 func (c *Collector) recoverFromOutage(wasMeshDown bool) {
 	m := c.mesh
 	if wasMeshDown {
-		m.downSince, m.upSince = m.heardAt, m.now
+		m.downSince, m.upSince = m.lastReceivedAt, m.now
 	}
 	for _, e := range m.epochs {
 		if e.IsIn(c) {
 			for _, t := range e.Totals {
 				t.CancelFinalRound()
 			}
-			e.forgetSilence(c)
+			e.resetAfterOutage(c)
 		}
 	}
 }
@@ -104,7 +104,8 @@ func (meter *Meter) HandleAnswer(answer *wire.Answer) (isFresh bool) {
 	}
 	meter.updateHead(answer, isFresh)
 	if isFresh {
-		meter.isHeard, meter.awaitsRoster = true, answer.AwaitsRoster && len(answer.Reports) == 0
+		meter.liveness.RecordAnswer()
+		meter.awaitsRoster = answer.AwaitsRoster && len(answer.Reports) == 0
 		meter.noteMissingReports(r, answer)
 	}
 	if isFresh || answer.Relayed.Count() > 0 {
@@ -138,15 +139,15 @@ func (meter *Meter) noteMissingReports(r request, answer *wire.Answer) {
 	}
 	if next, _ := meter.findMissingTotal(); isMiss && !meter.isHead() &&
 		(answer.AwaitsRoster || next == nil || next.Interval == r.interval) {
-		if answer.AwaitsRoster { // It sends by itself after its sync, which requests would only delay.
-			meter.missCount, meter.setupSeenAt = max(meter.missCount, silentMissCount), e.mesh.now
+		if answer.AwaitsRoster {
+			meter.liveness.RecordMissingRoster(e.mesh.now)
 		}
 		meter.addMiss(true)
 		if next != nil && !next.MeetsFloor() {
 			meter.schedule(max(meter.dueAt, next.GetCloseTime()+e.mesh.Timing.Burst()))
 		}
 	} else {
-		meter.missCount, meter.checkedAt = 0, e.mesh.now
+		meter.liveness.RecordSuccess(e.mesh.now)
 		meter.schedule(e.mesh.now)
 	}
 }

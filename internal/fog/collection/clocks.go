@@ -34,7 +34,7 @@ func (m *Mesh) sampleClocks() {
 		for _, meter := range e.meters {
 			switch {
 			case !meter.IsReachable() || meter.collector.monitor.IsSilent():
-			case meter.isHeard || e.isInForce && meter.timeoutCount == 0:
+			case meter.liveness.HasReceivedSinceTimeout() || e.isInForce && meter.GetTimeoutCount() == 0:
 				live = append(live, meter)
 			default:
 				others = append(others, meter)

@@ -26,7 +26,7 @@ type statusRound struct {
 func (c *Collector) isCollapsed() bool {
 	m := c.mesh
 	return !m.HasNAT && c.monitor.IsDown() && c.window.Rate.IsLimit() &&
-		m.now-c.heardAt <= m.Timing.Cutoff && m.now-c.answeredAt >= m.Timing.MaxBackoff()/2
+		m.now-c.lastReceivedAt <= m.Timing.Cutoff && m.now-c.answeredAt >= m.Timing.MaxBackoff()/2
 }
 
 // sendStatusRound sends the next ack to a collapsed link if that is due, and returns the time of the next call.

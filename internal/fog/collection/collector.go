@@ -7,6 +7,7 @@ import (
 
 	"fogsum.example/fogsum/internal/fog/congestion"
 	"fogsum.example/fogsum/internal/fog/link"
+	"fogsum.example/fogsum/internal/fog/liveness"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
@@ -62,9 +63,9 @@ type Collector struct {
 	gateway    collectorGateway
 	// reservedUntil is the time until which the rest of a head's answer is expected.
 	reservedUntil time.Duration
-	// answeredAt is the time of the last answer, and heardAt that of the last datagram of any kind.
-	answeredAt, heardAt time.Duration
-	statusRound         statusRound
+	// answeredAt is the time of the last answer, and lastReceivedAt that of the last datagram of any kind.
+	answeredAt, lastReceivedAt time.Duration
+	statusRound                statusRound
 	// lossyUntil follows an answer from a meter that had nearly counted as silent.
 	lossyUntil time.Duration
 	// probedAt is the time of the last probe that preceded an ack.
@@ -103,7 +104,7 @@ const (
 func (m *Mesh) addCollector(prefix netip.Prefix, inherited *rpc.CollectorState) {
 	window := congestion.NewWindow[request](m.Timing, decodeWindowState(inherited), m.Seed)
 	m.collectors = append(m.collectors, &Collector{
-		Prefix: prefix, mesh: m, window: window, monitor: link.NewMonitor(), heardAt: longAgo,
+		Prefix: prefix, mesh: m, window: window, monitor: link.NewMonitor(), lastReceivedAt: minTime,
 	})
 }
 
@@ -154,9 +155,9 @@ func (c *Collector) sendNext(class Class) bool {
 		}
 		meter := (*due)[0]
 		if meter.unschedule(); meter.awaitsSyncReply() {
-			meter.schedule(c.mesh.now + resumedBackoffTicks*c.mesh.Timing.Tick())
+			meter.schedule(c.mesh.now + liveness.ResumedBackoffTicks*c.mesh.Timing.Tick())
 		} else if !c.isOffsetsRequestQueued(meter) {
-			meter.ask()
+			meter.requestReports()
 		}
 	}
 	return true

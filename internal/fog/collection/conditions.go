@@ -34,9 +34,9 @@ func (m *Mesh) GetLastReportTime() time.Duration { return m.currentReportedAt }
 func (m *Mesh) GetMaxIdleTime(isLate bool) time.Duration {
 	switch {
 	case !isLate:
-		return maxQuietTicks * m.Timing.Tick()
+		return maxIdleTicks * m.Timing.Tick()
 	case m.HasNAT:
-		return min(lateQuietTicks*m.Timing.Tick(), m.getRetryPeriod()/retryGapDivisor)
+		return min(lateIdleTicks*m.Timing.Tick(), m.getRetryPeriod()/retryGapDivisor)
 	}
-	return lateQuietTicks * m.Timing.Tick()
+	return lateIdleTicks * m.Timing.Tick()
 }

@@ -18,7 +18,7 @@ type drain struct {
 }
 
 func newDrain() drain {
-	return drain{newestIntervals: map[int]uint32{}, returnedAt: longAgo}
+	return drain{newestIntervals: map[int]uint32{}, returnedAt: minTime}
 }
 
 // recordReturn follows a new report. One that is older than another from slot shows no return.
@@ -43,11 +43,11 @@ func (t *TotalLink) getReturnTime() time.Duration {
 // report the fog could not store sends again only with its next reading.
 func (meter *Meter) getAbsenceTime() time.Duration {
 	m := meter.Epoch.mesh
-	absentAt := meter.heardAt + total.GetLateTimeout(m.Timing)
+	absentAt := meter.liveness.GetLastReceiveTime() + total.GetLateTimeout(m.Timing)
 	if !m.HasNAT || meter.collector == nil {
 		return absentAt
 	}
-	burstEnd := m.GetCloseTime(m.Timing.IntervalAt(m.origin.Add(meter.heardAt))) + m.getBurstEnd()
+	burstEnd := m.GetCloseTime(m.Timing.IntervalAt(m.origin.Add(meter.liveness.GetLastReceiveTime()))) + m.getBurstEnd()
 	// A fast link queues too, under the share requests of a backlog.
 	if c := meter.collector; c.window.Rate.IsLimit() && max(c.GetRoundTime(), c.getPollTime()) > m.Timing.Burst()/2 {
 		return max(absentAt, burstEnd)

@@ -52,7 +52,7 @@ func (m *Mesh) monitorBurst() (wakeAt time.Duration) {
 	period, closeAt := m.Timing.RadioTimeout()/3, m.GetCloseTime(m.closedInterval)
 	endAt, activeAt := closeAt+m.Timing.Burst(), max(closeAt, m.reportedAt, m.answeredAt)
 	if m.HasNAT { // No request precedes the seal, and an echo needs a meter that has just sent.
-		endAt, activeAt = min(closeAt+m.Timing.Cutoff, m.heardAt+m.Timing.RadioTimeout()), max(closeAt, m.heardAt)
+		endAt, activeAt = min(closeAt+m.Timing.Cutoff, m.lastReceivedAt+m.Timing.RadioTimeout()), max(closeAt, m.lastReceivedAt)
 	}
 	if len(m.heads) > 0 || m.GetTimeout() > period/2 || !m.isCollecting() ||
 		slices.ContainsFunc(m.collectors, func(c *Collector) bool { return c.window.Rate.IsLimit() }) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"fogsum.example/fogsum/internal/fog/liveness"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
@@ -24,8 +25,8 @@ type Source interface {
 	MayLackReceiptedReports(interval uint32) bool
 	// HasFencedMajority reports whether a majority of the replicas has ever answered this leader.
 	HasFencedMajority() bool
-	// GetDetour returns the time that a request and its answer spend between replicas.
-	GetDetour(meter *Meter) time.Duration
+	// GetForwardingDelay returns the time that a request and its answer spend between replicas.
+	GetForwardingDelay(meter *Meter) time.Duration
 	SendRequest(meter *Meter, request wire.ReportRequest)
 	// SendAck sends the next ack that the meter is owed, if any.
 	SendAck(meter *Meter)
@@ -67,7 +68,7 @@ type Epoch struct {
 // NewEpoch returns an epoch without meters.
 func (m *Mesh) NewEpoch(config EpochConfig, source Source) *Epoch {
 	return &Epoch{
-		EpochConfig: config, mesh: m, source: source, resumedUntil: longAgo, drain: newDrain(),
+		EpochConfig: config, mesh: m, source: source, resumedUntil: minTime, drain: newDrain(),
 		createdAt: m.now, unpausedAt: map[uint16]time.Duration{},
 	}
 }
@@ -76,9 +77,7 @@ func (m *Mesh) NewEpoch(config EpochConfig, source Source) *Epoch {
 func (e *Epoch) Grow(slotCount int) {
 	added := make([]Meter, max(slotCount-len(e.meters), 0))
 	for index := range added {
-		added[index] = Meter{
-			Epoch: e, Slot: uint16(len(e.meters)), heardAt: longAgo, checkedAt: longAgo, setupSeenAt: longAgo,
-		}
+		added[index] = Meter{Epoch: e, Slot: uint16(len(e.meters)), liveness: liveness.NewDetector()}
 		e.meters = append(e.meters, &added[index])
 	}
 }
@@ -130,36 +129,46 @@ func (e *Epoch) resume() {
 	wasSuspended := !e.isResumed()
 	e.mesh.retries.arrivedAt = e.mesh.now
 	if e.resumedUntil = e.mesh.now + e.mesh.Timing.Cutoff; wasSuspended {
-		e.forgetSilence(nil)
+		e.resetMisses()
 	}
 }
 
-// forgetSilence makes the meters of c, or all if it is nil, due as if they had never been asked.
-// After an outage of c, a meter that was dark before it is only asked once more: requests to dark
-// meters can block a multi-hop mesh for seconds, which looks like the next outage. So is one that was silent
-// before it, on a link that has never queued.
-func (e *Epoch) forgetSilence(c *Collector) {
+// resetMisses makes every meter that has had a miss due, as if it had never had a request.
+func (e *Epoch) resetMisses() {
 	for _, meter := range e.meters {
-		// The timeout of an echo has reset missCount of a meter that waits for its reading, whose report may be lost.
-		isPostponed := c != nil && meter.timeoutCount > 0 && meter.heap != nil && meter.dueAt > e.mesh.now
-		if meter.collector == c {
-			meter.timeoutCount = 0
+		if meter.collector == nil {
+			meter.liveness.ResetTimeouts()
 		}
-		switch isProbed := meter.heap != nil && meter.heap == &meter.collector.due[ClassProbes]; {
-		case meter.missCount == 0 && !isProbed && !isPostponed || c != nil && meter.collector != c:
-			continue
-		case c != nil && meter.missCount >= darkMissCount:
-			meter.missCount = min(meter.missCount, deadMissCount-1)
-		case c != nil && meter.isSilent() && meter.silentAt < c.answeredAt && !c.window.Rate.IsLimit():
-			meter.missCount = silentMissCount - 1
-		default:
-			meter.missCount = 0
+		if meter.getState() != liveness.Responsive || meter.isProbed() {
+			meter.liveness.ResetMisses()
+			meter.schedule(e.mesh.now)
 		}
-		meter.schedule(e.mesh.now)
 	}
 }
 
-func (e *Epoch) forgetLacking(slot int) {
+// resetAfterOutage makes the meters of c due whose misses or backoff the outage of c may have caused.
+func (e *Epoch) resetAfterOutage(c *Collector) {
+	for _, meter := range e.meters {
+		if meter.collector != c {
+			continue
+		}
+		// resetBurstMisses has made such a meter Responsive at the timeout of an echo, but its report may be lost.
+		isPostponed := meter.GetTimeoutCount() > 0 && meter.heap != nil && meter.dueAt > e.mesh.now
+		meter.liveness.ResetTimeouts()
+		if meter.getState() != liveness.Responsive || meter.isProbed() || isPostponed {
+			meter.liveness.ResetAfterOutage(liveness.Outage{
+				StartAt: c.answeredAt, IsLinkLossy: meter.isLinkLossy(), HasLinkQueued: c.window.Rate.IsLimit(),
+			})
+			meter.schedule(e.mesh.now)
+		}
+	}
+}
+
+func (meter *Meter) isProbed() bool {
+	return meter.heap != nil && meter.heap == &meter.collector.due[ClassProbes]
+}
+
+func (e *Epoch) clearNoReading(slot int) {
 	for _, t := range e.Totals {
 		if t.noReadingSlots.Contains(slot) {
 			t.noReadingSlots.Remove(slot)

@@ -5,12 +5,13 @@ package collection
 import (
 	"time"
 
+	"fogsum.example/fogsum/internal/fog/liveness"
 	"fogsum.example/fogsum/internal/fog/total"
 )
 
 // Each bounds the gap between two delayed reports. It exceeds a silent meter's backoff, so that a meter that has
 // returned is asked within it.
-const maxQuietTicks, lateQuietTicks = maxBackoffTicks + 4, resumedBackoffTicks + 4
+const maxIdleTicks, lateIdleTicks = liveness.MaxBackoffTicks + 4, liveness.ResumedBackoffTicks + 4
 
 // maxOverloadIntervals bounds the time for which a late total waits for requests that the link has no room for.
 const maxOverloadIntervals = 16
@@ -26,7 +27,7 @@ func (t *TotalLink) AwaitsLink(lastAt time.Duration) bool {
 	}
 	for meter := range t.iterateMissing {
 		isRequestPending := meter.heap != nil || meter.isAsked
-		if isRequestPending && !meter.isSilent() && !meter.isHead() && !t.hasNoReading(meter) {
+		if isRequestPending && !meter.isUnresponsive() && !meter.isHead() && !t.hasNoReading(meter) {
 			return true
 		}
 	}
@@ -38,7 +39,7 @@ func (t *TotalLink) GetBurstEnd() time.Duration {
 	if m := t.epoch.mesh; m.HasNAT {
 		return m.GetCloseTime(m.closedInterval) + m.getBurstEnd()
 	}
-	return longAgo
+	return minTime
 }
 
 // AreMissingSilent implements total.Evidence.
@@ -47,7 +48,7 @@ func (t *TotalLink) AreMissingSilent() bool {
 		return false
 	}
 	for meter := range t.iterateMissing {
-		if !t.isSilent(meter, t.getFinalRoundTime()) {
+		if !t.isAbsent(meter, t.getFinalRoundTime()) {
 			return false
 		}
 	}
@@ -59,27 +60,27 @@ func (t *TotalLink) hasNoReading(meter *Meter) bool {
 	return t.noReadingSlots.Contains(int(meter.Slot)) && t.recheckedSlots.Contains(int(meter.Slot))
 }
 
-// forgetEarlyAnswers precedes a timeout. A meter that had no reading within the burst was not silent.
-func (meter *Meter) forgetEarlyAnswers() {
-	if t, _ := meter.findMissingTotal(); meter.timeoutCount == 0 && t != nil &&
+// resetBurstMisses precedes a timeout. A meter that had no reading within the burst was not silent.
+func (meter *Meter) resetBurstMisses() {
+	if t, _ := meter.findMissingTotal(); meter.GetTimeoutCount() == 0 && t != nil &&
 		t.noReadingSlots.Contains(int(meter.Slot)) && !t.hasNoReading(meter) {
-		meter.missCount = 0
+		meter.liveness.ResetMisses()
 	}
 }
 
-// isSilent reports whether waiting for meter is useless, by evidence no older than since.
-func (t *TotalLink) isSilent(meter *Meter, since time.Duration) bool {
+// isAbsent reports whether waiting for meter is useless, by evidence no older than since.
+func (t *TotalLink) isAbsent(meter *Meter, since time.Duration) bool {
 	m := t.epoch.mesh
-	// A slow link needs minutes to ask every dark meter silentMissCount times.
-	switch isQuiet := t.IsLate() && m.now-m.reportedAt > maxQuietTicks*m.Timing.Tick(); {
+	// A slow link needs minutes to ask every dark meter four times.
+	switch isIdle := t.IsLate() && m.now-m.reportedAt > maxIdleTicks*m.Timing.Tick(); {
 	case t.hasNoReading(meter):
 		return true
-	case t.IsLate() && meter.missCount < darkMissCount &&
-		meter.heardAt > t.GetCloseTime() && m.now < meter.getAbsenceTime():
+	case t.IsLate() && meter.getState() < liveness.Dormant &&
+		meter.liveness.GetLastReceiveTime() > t.GetCloseTime() && m.now < meter.getAbsenceTime():
 		return false // A congested mesh loses four requests in a row to some live meters.
-	case t.IsLate() && m.now-meter.setupSeenAt < total.GetLateTimeout(m.Timing):
+	case t.IsLate() && m.now-meter.liveness.GetKeySetupTime() < total.GetLateTimeout(m.Timing):
 		return false // On a full link, its key setup takes minutes, in which requests are lost too.
-	case meter.checkedAt >= since && (meter.isSilent() || meter.missCount > 0 && isQuiet):
+	case meter.liveness.GetLastResultTime() >= since && (meter.isUnresponsive() || meter.getState() != liveness.Responsive && isIdle):
 		return !t.IsLate() || !t.awaitsRetries() || m.now >= t.GetRetryEnd()
 	}
 	return meter.IsCutOff() && m.now >= t.GetRetryEnd()
@@ -91,7 +92,7 @@ func (t *TotalLink) HasEnoughHolders() bool {
 	enrolledCount, liveCount := 0, 0
 	for _, slot := range t.epoch.Committee {
 		if meter := t.epoch.meters[slot]; t.IsEnrolled(slot) {
-			if enrolledCount++; meter.isExpected() && (meter.isHeard || !meter.isSilent()) {
+			if enrolledCount++; meter.isExpected() && (meter.liveness.HasReceivedSinceTimeout() || !meter.isUnresponsive()) {
 				liveCount++
 			}
 		}

@@ -46,7 +46,7 @@ func (meter *Meter) GetNextGatewayIndex() int {
 	if meter.collector == nil || meter.collector.monitor.IsSilent() {
 		return meter.GetGatewayIndex()
 	}
-	offset := max(int(meter.timeoutCount)+1-defaultGatewayAttempts, 0)
+	offset := max(meter.GetTimeoutCount()+1-defaultGatewayAttempts, 0)
 	// A full link has time for few requests, so the replicas that have failed for the whole collector come last.
 	c, count := meter.collector, meter.Epoch.mesh.ReplicaCount
 	if failedCount := int(c.gateway.index); failedCount < count && !meter.hasOwnGateway && offset <= count &&
@@ -62,7 +62,8 @@ func (meter *Meter) confirmGateway(gatewayIndex uint8) {
 	if c.monitor.IsDown() && gatewayIndex-c.gateway.index < uint8(c.mesh.ReplicaCount/2) {
 		c.gateway.index = gatewayIndex
 	}
-	meter.gatewayIndex, meter.hasOwnGateway, meter.timeoutCount = gatewayIndex, gatewayIndex != c.gateway.index, 0
+	meter.gatewayIndex, meter.hasOwnGateway = gatewayIndex, gatewayIndex != c.gateway.index
+	meter.liveness.ResetTimeouts()
 	c.gateway.activeAt = c.mesh.now
 }
 

@@ -45,8 +45,8 @@ func (m *Mesh) AddStatus(status *rpc.LeaderStatus) {
 	}
 }
 
-// isPlausible reports whether new samples would correct state. A successor hands on what they cannot, like NaN.
-func (m *Mesh) isPlausible(state *rpc.CollectorState) bool {
+// isValidWindowState reports whether new samples would correct state. A successor hands on what they cannot, like NaN.
+func (m *Mesh) isValidWindowState(state *rpc.CollectorState) bool {
 	const maxRate = 1e9
 	roundTripUs := max(state.BaseUs, state.SmoothedUs, state.DeviationUs, state.IdleMeanUs)
 	return min(state.Rate, state.PeakRate) >= 0 && max(state.Rate, state.PeakRate) < maxRate &&
@@ -90,7 +90,7 @@ func (t *TotalLink) addAbsence(status *rpc.LeaderStatus) {
 	}
 	var slots slotset.Set
 	for meter := range t.iterateMissing {
-		if t.isSilent(meter, t.GetCloseTime()) {
+		if t.isAbsent(meter, t.GetCloseTime()) {
 			slots.Add(int(meter.Slot))
 		}
 	}
@@ -106,7 +106,7 @@ func (t *TotalLink) addAbsence(status *rpc.LeaderStatus) {
 func (m *Mesh) Inherit(status *rpc.LeaderStatus, receivedAt time.Duration) {
 	for _, state := range status.GetCollectors() {
 		var prefix netip.Prefix
-		if prefix.UnmarshalBinary(state.Prefix) == nil && prefix.IsValid() != m.HasNAT && m.isPlausible(state) {
+		if prefix.UnmarshalBinary(state.Prefix) == nil && prefix.IsValid() != m.HasNAT && m.isValidWindowState(state) {
 			m.addCollector(prefix, state)
 		}
 	}
@@ -161,7 +161,7 @@ func (t *TotalLink) inheritAbsence(absence *rpc.Absence, receivedAt time.Duratio
 	}
 	for slot := range slotset.Set(absence.Slots).All() {
 		if meter := t.epoch.GetMeter(slot); meter != nil {
-			meter.missCount, meter.checkedAt = silentMissCount, receivedAt
+			meter.liveness.InheritUnresponsive(receivedAt)
 		}
 	}
 }

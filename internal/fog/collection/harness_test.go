@@ -118,7 +118,7 @@ func (h *harness) HasFencedMajority() bool { return true }
 
 func (h *harness) MayLackReceiptedReports(uint32) bool { return false }
 
-func (h *harness) GetDetour(*collection.Meter) time.Duration { return 0 }
+func (h *harness) GetForwardingDelay(*collection.Meter) time.Duration { return 0 }
 
 func (h *harness) SendAck(*collection.Meter) {}
 

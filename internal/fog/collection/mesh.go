@@ -5,21 +5,17 @@
 package collection
 
 import (
-	"math"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"time"
 
 	"fogsum.example/fogsum/internal/fog/link"
+	"fogsum.example/fogsum/internal/fog/wakeup"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 )
 
-const (
-	never = time.Duration(math.MaxInt64)
-	// longAgo precedes every time, with room for arithmetic.
-	longAgo = -never / 4
-)
+const never, minTime = wakeup.Never, wakeup.MinTime
 
 // Config describes the mesh of one leader.
 type Config struct {
@@ -52,14 +48,14 @@ type Mesh struct {
 	heads      []*Meter
 	// answeredAt is the time of the last answer to any request.
 	answeredAt time.Duration
-	// heardAt is the time of the last datagram on a collector that was not silent.
-	heardAt time.Duration
+	// lastReceivedAt is the time of the last datagram on a collector that was not silent.
+	lastReceivedAt time.Duration
 	// These are the times of the last echoes of ReadClocks, confirmLink and monitorBurst.
 	clockReadAt, confirmedAt, monitoredAt time.Duration
 	// isClockDisputed means that a meter outside the sample has stated another time than Clock.
 	isClockDisputed bool
 	random          *rand.Rand
-	// No leader could hear the meters from downSince, which is longAgo if unknown, until upSince.
+	// No leader could hear the meters from downSince, which is minTime if unknown, until upSince.
 	downSince, upSince time.Duration
 	retries            retries
 	// reportedAt is the time of the last new report, and currentReportedAt that of the last that was not overdue.
@@ -71,8 +67,8 @@ type Mesh struct {
 // NewMesh returns a mesh without epochs, whose leader starts at now.
 func NewMesh(config Config, now time.Duration) *Mesh {
 	return &Mesh{
-		Config: config, now: now, downSince: longAgo, upSince: now, retries: newRetries(),
-		reportedAt: longAgo, answeredAt: longAgo, heardAt: longAgo, clockReadAt: longAgo,
+		Config: config, now: now, downSince: minTime, upSince: now, retries: newRetries(),
+		reportedAt: minTime, answeredAt: minTime, lastReceivedAt: minTime, clockReadAt: minTime,
 		random: rand.New(rand.NewPCG(uint64(config.Seed), 0)),
 	}
 }

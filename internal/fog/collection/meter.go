@@ -8,19 +8,9 @@ import (
 
 	"fogsum.example/fogsum/internal/fog/congestion"
 	"fogsum.example/fogsum/internal/fog/link"
+	"fogsum.example/fogsum/internal/fog/liveness"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/wire"
-)
-
-const (
-	// silentMissCount is the number of consecutive misses that make a meter silent.
-	silentMissCount, lossySilentMissCount = 4, 6
-	// From then on its backoff doubles from minBackoffTicks to maxBackoffTicks.
-	// While meters are returning, the limit is resumedBackoffTicks.
-	minBackoffTicks, maxBackoffTicks, resumedBackoffTicks = 2, 16, 8
-	// After darkMissCount misses, about two minutes, the backoff is about darkBackoffTicks. After
-	// deadMissCount, a quarter of an hour, the meter is asked only for totals that are not overdue.
-	darkMissCount, deadMissCount, darkBackoffTicks = 11, 28, 60
 )
 
 // Meter is what the leader knows of the meter in one slot of an Epoch.
@@ -30,16 +20,11 @@ type Meter struct {
 	// rank is the meter's position among those of its collector.
 	rank uint32
 
-	// missCount is the number of consecutive requests that brought no report.
-	missCount uint8
-	// timeoutCount is the number of consecutive requests of any kind without an answer.
-	timeoutCount uint8
+	liveness liveness.Detector
 	// hasOwnGateway means that the meter has answered through gatewayIndex, which was not that of its collector.
 	hasOwnGateway bool
 	gatewayIndex  uint8
-	// isHeard means that a datagram has arrived since the last timeout. It may be a replay.
-	isHeard bool
-	isAsked bool
+	isAsked       bool
 	// isSyncReplyQueued means that a reply to its sync request waits for the window.
 	isSyncReplyQueued bool
 	// awaitsRoster means that its last answer to a report request had that flag, and no report.
@@ -50,11 +35,6 @@ type Meter struct {
 	heapIndex int32
 	heap      *meterHeap
 	dueAt     time.Duration
-	// heardAt is the time of the last datagram, checkedAt that of the last miss, and silentAt that of
-	// the miss that made it silent.
-	heardAt, checkedAt, silentAt time.Duration
-	// setupSeenAt is the last time at which it had a reading, but no roster or no stored share offsets for it.
-	setupSeenAt time.Duration
 	// replyDueAt limits the rate of the replies that need no window.
 	replyDueAt time.Duration
 	// collector is nil while the address is unknown.
@@ -103,7 +83,7 @@ func (meter *Meter) IsReachable() bool {
 	if meter.collector == nil {
 		meter.Locate() // another replica may have supplied the address
 	}
-	return meter.collector != nil && (!m.HasNAT || m.now-meter.heardAt < m.Timing.BindingTime() || m.mayHaveOldRoutes())
+	return meter.collector != nil && (!m.HasNAT || m.now-meter.liveness.GetLastReceiveTime() < m.Timing.BindingTime() || m.mayHaveOldRoutes())
 }
 
 // mayHaveOldRoutes reports whether some meters may not know yet that HasNAT is set. They send each report once and rely
@@ -113,19 +93,21 @@ func (m *Mesh) mayHaveOldRoutes() bool {
 }
 
 // IsAnswering reports whether the meter is reachable, and has been heard since its last timeout.
-func (meter *Meter) IsAnswering() bool { return meter.isHeard && meter.IsReachable() }
+func (meter *Meter) IsAnswering() bool {
+	return meter.liveness.HasReceivedSinceTimeout() && meter.IsReachable()
+}
 
 // GetTimeoutCount returns the number of consecutive requests without an answer.
-func (meter *Meter) GetTimeoutCount() int { return int(meter.timeoutCount) }
+func (meter *Meter) GetTimeoutCount() int { return meter.liveness.GetTimeoutCount() }
 
-func (meter *Meter) isSilent() bool { return meter.missCount >= meter.getSilentMissCount() }
+func (meter *Meter) getState() liveness.State { return meter.liveness.GetState(meter.isLinkLossy()) }
 
-// getSilentMissCount is higher on a lossy link with spare capacity. With 14% loss, one live meter in 200 misses four.
-func (meter *Meter) getSilentMissCount() uint8 {
-	if c := meter.collector; c != nil && c.mesh.now < c.lossyUntil && !c.window.Rate.IsLimit() {
-		return lossySilentMissCount
-	}
-	return silentMissCount
+func (meter *Meter) isUnresponsive() bool { return meter.getState() >= liveness.Unresponsive }
+
+// isLinkLossy is false on a link that has queued, where further requests to absent meters would delay the others.
+func (meter *Meter) isLinkLossy() bool {
+	c := meter.collector
+	return c != nil && c.mesh.now < c.lossyUntil && !c.window.Rate.IsLimit()
 }
 
 // HandleDatagram records an authentic datagram of size bytes. Call it after the datagram's
@@ -136,26 +118,25 @@ func (meter *Meter) HandleDatagram(size int, isFresh bool) {
 		size = min(size, wire.RelayedReportSize) // The rate is that of single reports and shares.
 	}
 	// A flood of replays need not have crossed the link. A meter's own retries are seconds apart.
-	if meter.collector != nil && (isFresh || m.now-meter.heardAt >= m.Timing.Tick()/2) {
+	if meter.collector != nil && (isFresh || m.now-meter.liveness.GetLastReceiveTime() >= m.Timing.Tick()/2) {
 		meter.collector.window.CountTraffic(m.now, congestion.GetCost(size))
 	}
 	if c := meter.collector; c != nil {
-		if c.heardAt = m.now; !c.IsSilent() {
-			m.heardAt = m.now
+		if c.lastReceivedAt = m.now; !c.IsSilent() {
+			m.lastReceivedAt = m.now
 		}
 	}
 	if isFresh && meter.collector != nil {
-		meter.timeoutCount = 0
+		meter.liveness.ResetTimeouts()
 		meter.collector.addCandidate(meter)
 	}
-	meter.Wake()
+	meter.RecordActivity()
 }
 
-// Wake makes the meter due, if it has been heard since its last timeout for the first time.
-func (meter *Meter) Wake() {
-	now := meter.Epoch.mesh.now
-	wasHeard := meter.isHeard
-	if meter.heardAt, meter.isHeard = now, true; !wasHeard || meter.heap == nil {
+// RecordActivity follows a datagram from the meter in any epoch. The first since a timeout ends the meter's backoff.
+// Later ones do not, because replays could then cause any number of requests.
+func (meter *Meter) RecordActivity() {
+	if now := meter.Epoch.mesh.now; meter.liveness.RecordDatagram(now) || meter.heap == nil {
 		meter.schedule(now)
 	}
 }
@@ -164,10 +145,10 @@ func (meter *Meter) Wake() {
 // for which the meter has said that it has no report yet comes last, except for one request after the burst.
 func (meter *Meter) findMissingTotal() (found *TotalLink, position int) {
 	e, slot := meter.Epoch, int(meter.Slot)
-	isAnswering := meter.isHeard || meter.missCount < deadMissCount || e.isResumed()
+	isAnswering := meter.liveness.HasReceivedSinceTimeout() || meter.getState() < liveness.Offline || e.isResumed()
 	for index, t := range e.iterateByUrgency {
 		switch {
-		case !t.IsRequesting() || !t.IsMissing(slot) || !isAnswering && !t.awaitsSilent(meter):
+		case !t.IsRequesting() || !t.IsMissing(slot) || !isAnswering && !t.needsRequestTo(meter):
 		case found != nil && e.mesh.IsBacklog(t.Interval) && found.hasBurstEnded() &&
 			!found.recheckedSlots.Contains(slot):
 			return found, position // Its answers for the backlog would pass for having no current reading.
@@ -189,24 +170,24 @@ func (meter *Meter) schedule(dueAt time.Duration) {
 	t, _ := meter.findMissingTotal()
 	class := ClassRetries
 	switch isHead := meter.isHead(); {
-	case t == nil && (!isHead || meter.missCount >= darkMissCount) || !meter.IsReachable():
+	case t == nil && (!isHead || meter.getState() >= liveness.Dormant) || !meter.IsReachable():
 		return
 	case meter.isPreferredHead():
 		class = ClassHeads
 	case isHead:
-	case !meter.isHeard && meter.missCount > 0 && t.IsOverdue() && !t.MeetsFloor() && !meter.Epoch.isResumed():
+	case !meter.liveness.HasReceivedSinceTimeout() && meter.getState() != liveness.Responsive && t.IsOverdue() && !t.MeetsFloor() && !meter.Epoch.isResumed():
 		class = ClassProbes
 	case !isHead && (meter.Epoch.mesh.IsBacklog(t.Interval) || t.hasNoReading(meter)):
 		class = ClassBacklog
-	case meter.missCount == 0:
+	case meter.getState() == liveness.Responsive:
 		class = ClassReports
 	}
 	meter.dueAt = dueAt
 	heap.Push(&meter.collector.due[class], meter)
 }
 
-// ask requests the newest run of reports that the fog lacks, and those that the meter holds as a head.
-func (meter *Meter) ask() {
+// requestReports requests the newest run of reports that the fog lacks, and those that the meter holds as a head.
+func (meter *Meter) requestReports() {
 	e, m := meter.Epoch, meter.Epoch.mesh
 	t, position := meter.findMissingTotal()
 	isHead := meter.isHead()
@@ -227,7 +208,7 @@ func (meter *Meter) ask() {
 	if meter.isPreferredHead() { // Heads cannot hear each other, so two answers at once take longer than in turn.
 		cost = congestion.WholeWindow
 		meter.head.unproductiveCount++
-	} else if !isHead && meter.missCount > 0 && !t.IsOverdue() {
+	} else if !isHead && meter.getState() != liveness.Responsive && !t.IsOverdue() {
 		// It is probably dark, and holds its cost for a timeout.
 		cost = meter.collector.window.DiscountUrgent(cost)
 	}
@@ -236,7 +217,7 @@ func (meter *Meter) ask() {
 	body.Sequence = meter.startRequest(r, cost)
 	e.source.SendRequest(meter, body)
 	// So near the cutoff, this request decides whether the meter is left out. Outside a storm a copy costs little.
-	if !isHead && meter.missCount == silentMissCount-1 && !t.IsOverdue() && 50*t.CountMissing() <= t.CountEnrolled() &&
+	if !isHead && meter.liveness.IsNextMissDecisive() && !t.IsOverdue() && 50*t.CountMissing() <= t.CountEnrolled() &&
 		m.now+2*m.GetTimeout() >= t.GetCloseTime()+m.Timing.Cutoff {
 		e.source.SendRequest(meter, body)
 	}
@@ -263,7 +244,7 @@ func (meter *Meter) startRequest(r request, cost float64) (sequence uint32) {
 	m := meter.Epoch.mesh
 	r.meter, r.gatewayIndex = meter, uint8(meter.GetNextGatewayIndex())
 	meter.collector.monitor.AddRequest(m.now)
-	return meter.collector.window.SendRequest(m.now, r, cost, meter.Epoch.source.GetDetour(meter))
+	return meter.collector.window.SendRequest(m.now, r, cost, meter.Epoch.source.GetForwardingDelay(meter))
 }
 
 // StartExchange records a share or diagnosis request to a reachable meter, and returns its sequence number.
@@ -279,7 +260,7 @@ func (meter *Meter) GetExpiry() time.Duration {
 	if meter.collector == nil {
 		return meter.Epoch.mesh.now + meter.Epoch.mesh.GetTimeout()
 	}
-	return meter.Epoch.mesh.now + meter.collector.window.GetTimeout() + meter.Epoch.source.GetDetour(meter)
+	return meter.Epoch.mesh.now + meter.collector.window.GetTimeout() + meter.Epoch.source.GetForwardingDelay(meter)
 }
 
 // QueueAck makes the Source's SendAck be called for the meter when the link is idle.
@@ -291,32 +272,20 @@ func (meter *Meter) QueueAck() {
 
 // AwaitOffsets follows a request for the meter's share offsets, without which a report is of no use.
 func (meter *Meter) AwaitOffsets() {
-	meter.isHeard, meter.missCount, meter.setupSeenAt = true, max(meter.missCount, 2), meter.Epoch.mesh.now
+	meter.liveness.RecordMissingOffsets(meter.Epoch.mesh.now)
 	meter.addMiss(true)
 }
 
-// addMiss records a request that brought no report, and schedules the next. hasAnswered means that
-// the meter is alive, so that asking again at once would gain nothing.
+// addMiss records a request that brought no report, and schedules the next. hasAnswered is that of liveness.Miss.
 func (meter *Meter) addMiss(hasAnswered bool) {
 	m := meter.Epoch.mesh
-	meter.missCount, meter.checkedAt = min(meter.missCount+1, deadMissCount), m.now
-	if meter.missCount == silentMissCount {
-		meter.silentAt = m.now
+	meter.liveness.RecordMiss(m.now)
+	tickCount := meter.liveness.GetBackoffTicks(liveness.Miss{
+		HasAnswered: hasAnswered, IsLinkLossy: meter.isLinkLossy(), IsResumed: meter.Epoch.isResumed(), Slot: meter.Slot,
+	})
+	if tickCount > 0 {
+		meter.schedule(m.now + time.Duration(tickCount)*m.Timing.Tick())
+	} else { // A deferred meter's route is repaired later, so its retry precedes the others to meet the same seal.
+		meter.schedule(m.now - meter.getDeferral())
 	}
-	doublingCount := int(meter.missCount) - int(meter.getSilentMissCount())
-	if hasAnswered {
-		doublingCount = int(meter.missCount) - 1
-	}
-	var backoff time.Duration
-	if doublingCount >= 0 && meter.Epoch.isResumed() {
-		backoff = time.Duration(min(minBackoffTicks<<doublingCount, resumedBackoffTicks)) * m.Timing.Tick()
-	} else if meter.missCount >= darkMissCount {
-		// The slot varies it, so that the first of many meters that return is noticed early.
-		backoff = time.Duration(darkBackoffTicks/2+int(meter.Slot)%(darkBackoffTicks/2)) * m.Timing.Tick()
-	} else if doublingCount >= 0 {
-		backoff = time.Duration(min(minBackoffTicks<<doublingCount, maxBackoffTicks)) * m.Timing.Tick()
-	} else { // The route of a deferred meter heals later, so it is asked again before the others.
-		backoff = -meter.getDeferral()
-	}
-	meter.schedule(m.now + backoff)
 }

@@ -12,7 +12,7 @@ import (
 // getMinorityWaitEnd returns the time by which every missing meter that is alive has called this leader, or a past
 // time once a majority has answered it.
 func (t *TotalLink) getMinorityWaitEnd() time.Duration {
-	end, e, m := longAgo, t.epoch, t.epoch.mesh
+	end, e, m := minTime, t.epoch, t.epoch.mesh
 	if !m.HasNAT || e.source.HasFencedMajority() {
 		return end
 	} else if !e.source.MayLackReceiptedReports(t.Interval) {
@@ -21,7 +21,7 @@ func (t *TotalLink) getMinorityWaitEnd() time.Duration {
 	contactPeriod := (roster.MinLead + 1) * m.Timing.Interval
 	for meter := range t.iterateMissing {
 		if !t.hasNoReading(meter) {
-			end = max(end, max(meter.heardAt, e.createdAt)+contactPeriod)
+			end = max(end, max(meter.liveness.GetLastReceiveTime(), e.createdAt)+contactPeriod)
 		}
 	}
 	// A faulty meter could call for ever without a report.
@@ -33,9 +33,9 @@ func (t *TotalLink) getMinorityWaitEnd() time.Duration {
 func (t *TotalLink) getRecentMeterWaitEnd() time.Duration {
 	m := t.epoch.mesh
 	for meter := range t.iterateMissing {
-		if !t.hasNoReading(meter) && meter.heardAt >= m.GetCloseTime(t.Interval-1) {
+		if !t.hasNoReading(meter) && meter.liveness.GetLastReceiveTime() >= m.GetCloseTime(t.Interval-1) {
 			return m.GetCloseTime(t.Interval+1) + m.getBurstEnd()
 		}
 	}
-	return longAgo
+	return minTime
 }

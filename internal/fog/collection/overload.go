@@ -48,10 +48,10 @@ func (t *TotalLink) awaitsAnnouncements() bool {
 func (t *TotalLink) hasUnaskedMeters() bool {
 	unaskedCount := 0
 	for meter := range t.iterateMissing {
-		if meter.heap == nil || meter.isSilent() || t.hasNoReading(meter) {
+		if meter.heap == nil || meter.isUnresponsive() || t.hasNoReading(meter) {
 			continue
 		}
-		wasAskedEarly := meter.isHeard && t.noReadingSlots.Contains(int(meter.Slot))
+		wasAskedEarly := meter.liveness.HasReceivedSinceTimeout() && t.noReadingSlots.Contains(int(meter.Slot))
 		if wasAskedEarly || len(meter.collector.due[ClassReports]) >= minOverloadCount {
 			unaskedCount++
 		}

@@ -53,7 +53,7 @@ func (c *Collector) getMaxPollDelay() time.Duration {
 // apart than Timing.BindingTime, so a total that waited for enough reachable holders would never be sealed.
 func (meter *Meter) isExpected() bool {
 	c := meter.collector
-	return meter.IsReachable() || c != nil && c.mesh.now-meter.heardAt < c.getMaxPollDelay()*5/4
+	return meter.IsReachable() || c != nil && c.mesh.now-meter.liveness.GetLastReceiveTime() < c.getMaxPollDelay()*5/4
 }
 
 // GetMinRoundTime returns the least round time for an ack behind a NAT. storageTime is the time that a report spends

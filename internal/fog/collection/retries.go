@@ -48,7 +48,7 @@ func (p *retryPeriod) add(meter *Meter, delay time.Duration) {
 func (p *retryPeriod) get() time.Duration { return cmp.Or(p.second, p.longest) }
 
 func newRetries() retries {
-	return retries{arrivedAt: longAgo}
+	return retries{arrivedAt: minTime}
 }
 
 func (r *retries) addMove(meter *Meter) {

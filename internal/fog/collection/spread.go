@@ -83,7 +83,7 @@ func (meter *Meter) computeNATSendDelay(spread time.Duration) time.Duration {
 // slow the current reports, so on a link near its capacity those requests, and the holders' polls, would collapse it.
 func (m *Mesh) GetBacklogStartTime() time.Duration {
 	if !m.defersBacklog() || !m.isCollecting() {
-		return longAgo
+		return minTime
 	}
 	return m.GetCloseTime(m.closedInterval) + min(m.Timing.RetryLimit(), m.Timing.Interval/2)
 }

@@ -11,5 +11,5 @@ func (meter *Meter) SetSyncReplyQueued(isQueued bool) { meter.isSyncReplyQueued 
 func (meter *Meter) awaitsSyncReply() bool {
 	m := meter.Epoch.mesh
 	return meter.isSyncReplyQueued && meter.awaitsRoster && !meter.isHead() &&
-		meter.setupSeenAt >= max(m.GetCloseTime(m.closedInterval), m.now-m.Timing.Interval/2)
+		meter.liveness.GetKeySetupTime() >= max(m.GetCloseTime(m.closedInterval), m.now-m.Timing.Interval/2)
 }

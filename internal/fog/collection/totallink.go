@@ -43,24 +43,25 @@ func (t *TotalLink) iterateMissing(yield func(*Meter) bool) {
 // HandleReport implements total.Link.
 func (t *TotalLink) HandleReport(slot int, isFirstAttempt, wasBelowFloor bool) (isDelayed bool) {
 	m, meter := t.epoch.mesh, t.epoch.meters[slot]
-	hasReturned := meter.missCount > silentMissCount && wasBelowFloor
+	hasReturned := meter.liveness.HasMissedAfterBackoff() && wasBelowFloor
 	t.recordReturn(slot)
 	t.addArrival()
-	if m.reportedAt, meter.missCount = m.now, 0; !t.IsOverdue() {
+	meter.liveness.ResetMisses()
+	if m.reportedAt = m.now; !t.IsOverdue() {
 		m.currentReportedAt = m.now
 	}
 	if t.IsOverdue() || hasReturned {
 		t.epoch.resume()
 	}
 	if t.IsOverdue() && t.noReadingSlots.Contains(slot) { // The meter has recorded its backlog since it was asked.
-		t.epoch.forgetLacking(slot)
+		t.epoch.clearNoReading(slot)
 	}
 	// Behind a NAT, a meter that returns from an outage has not been asked, and makes its first attempt.
-	isDelayed = !isFirstAttempt || meter.checkedAt > t.GetCloseTime() ||
+	isDelayed = !isFirstAttempt || meter.liveness.GetLastResultTime() > t.GetCloseTime() ||
 		m.now-t.GetCloseTime() > max(m.Timing.Cutoff, m.getSpreadEnd())
 	// A reading that was taken late says nothing of the link, so the seal waits for no others like it.
 	isLateReading := t.noReadingSlots.Contains(slot) &&
-		(isFirstAttempt || meter.checkedAt >= t.GetCloseTime()+m.Timing.Burst())
+		(isFirstAttempt || meter.liveness.GetLastResultTime() >= t.GetCloseTime()+m.Timing.Burst())
 	meter.schedule(m.now)
 	return t.IsOverdue() || isDelayed && !isLateReading
 }
@@ -98,8 +99,8 @@ func (t *TotalLink) RequestMissing() {
 // confirms a meter's roster. One that has just had a request for its backlog therefore comes last: its report
 // can travel in a bundle, while each of the others needs an exchange of its own.
 func (t *TotalLink) getRequestPosition(meter *Meter) uint32 {
-	isConfirmed := meter.checkedAt < t.GetCloseTime() && meter.heardAt >= meter.checkedAt &&
-		meter.checkedAt > t.GetCloseTime()-t.epoch.mesh.Timing.Deadline
+	isConfirmed := meter.liveness.GetLastResultTime() < t.GetCloseTime() && meter.liveness.GetLastReceiveTime() >= meter.liveness.GetLastResultTime() &&
+		meter.liveness.GetLastResultTime() > t.GetCloseTime()-t.epoch.mesh.Timing.Deadline
 	if isConfirmed && meter.collector != nil && len(t.epoch.Totals) > 1 {
 		return meter.rank + uint32(meter.collector.MeterCount)
 	}
@@ -121,10 +122,10 @@ func (t *TotalLink) getFinalRoundTime() time.Duration {
 	return startedAt
 }
 
-// awaitsSilent reports whether a silent meter is asked for this total, although no meter has returned.
-func (t *TotalLink) awaitsSilent(meter *Meter) bool {
+// needsRequestTo reports whether a silent meter is asked for this total, although no meter has returned.
+func (t *TotalLink) needsRequestTo(meter *Meter) bool {
 	return t.IsCollecting() &&
-		(!t.IsOverdue() || t.getFinalRoundTime() != never && meter.checkedAt < t.getFinalRoundTime())
+		(!t.IsOverdue() || t.getFinalRoundTime() != never && meter.liveness.GetLastResultTime() < t.getFinalRoundTime())
 }
 
 // IsBehind reports whether the link, as opposed to dark meters, keeps the total from being published.

@@ -29,8 +29,8 @@ func (s source) MayBePaused(slot int, interval uint32) bool {
 	return metersync.MayBePaused(s.GetMember(slot).Meter, interval)
 }
 
-// GetDetour implements collection.Source.
-func (s source) GetDetour(state *collection.Meter) time.Duration {
+// GetForwardingDelay implements collection.Source.
+func (s source) GetForwardingDelay(state *collection.Meter) time.Duration {
 	return s.Mesh.EstimateRoundTrip(s.router.SelectPath(s.GetMember(int(state.Slot))).Gateway)
 }
 

@@ -65,7 +65,7 @@ func (u Uplink) RecordActivity(isFresh bool) {
 		if alias.Epoch == u.Epoch {
 			state.HandleDatagram(wire.Overhead+len(u.Body), isFresh)
 		} else {
-			state.Wake()
+			state.RecordActivity()
 		}
 		// A holder that syncs has kept the share request, and another one would only delay the sync's replies.
 		if !wasReachable && u.Header.Type != wire.TypeSyncRequest {

@@ -9,6 +9,9 @@ import (
 // Never is later than every deadline.
 const Never = time.Duration(math.MaxInt64)
 
+// MinTime precedes every time, and leaves room for arithmetic without an overflow.
+const MinTime = -Never / 4
+
 // Timer is shared by the components of one node. The node resets WakeAt in each step, so a component
 // states its next deadline in every step.
 type Timer struct {
