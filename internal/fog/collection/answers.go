@@ -6,56 +6,53 @@ import (
 	"slices"
 	"time"
 
-	"fogsum.example/fogsum/internal/fog/congestion"
 	"fogsum.example/fogsum/internal/fog/liveness"
+	"fogsum.example/fogsum/internal/fog/scheduler"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
-func (m *Mesh) handleTimeout(r request) {
-	meter := r.meter
-	if r.kind == requestShare && meter.getState() == liveness.Responsive ||
-		r.kind != requestEcho && meter.liveness.HasReceivedSinceTimeout() && m.now-meter.liveness.GetLastReceiveTime() < m.Timing.Cutoff {
-		meter.collector.window.HandleLoss()
+func (meter *Meter) handleTimeout(r scheduler.Request) {
+	m, c, detector := meter.Epoch.mesh, meter.collector, &meter.liveness
+	// Any other timeout may be that of an absent meter, and shrinking for those would slow the live ones in a storm.
+	isRecentlyActive := detector.HasReceivedSinceTimeout() && m.now-detector.GetLastReceiveTime() < m.Timing.Cutoff
+	if r.Kind == scheduler.KindExchange && meter.getState() == liveness.Responsive || r.Kind != scheduler.KindEcho && isRecentlyActive {
+		c.RecordLoss()
 	}
 	// Behind a NAT echoes are the only requests until the seal, and the rate sets the backoff of every meter.
-	if c := meter.collector; m.HasNAT && r.kind >= requestEcho && m.now-c.lastReceivedAt < c.window.GetTimeout() {
-		c.window.Rate.AddLostEcho()
+	if m.HasNAT && r.Kind.IsEcho() && m.now-c.lastReceivedAt < c.GetTimeout() {
+		c.RecordLostEcho()
 	}
 	meter.resetBurstMisses()
-	if meter.liveness.RecordTimeout(); r.kind == requestReports {
-		meter.isAsked = false
+	if detector.RecordTimeout(); r.Kind == scheduler.KindReports {
 		meter.missHead()
 		meter.addMiss(false)
 	}
 }
 
-// finishRequest returns the request that sequence answers, and when it was sent. found is false for a
-// replay, and for an answer of the wrong type.
-func (meter *Meter) finishRequest(sequence uint32, isShare bool) (r request, sentAt time.Duration, found bool) {
+// finishRequest returns the request that sequence answers, and when it was sent. found is false for a replay, and if
+// isExchange does not match the request's kind.
+func (meter *Meter) finishRequest(
+	sequence uint32, isExchange bool,
+) (r scheduler.Request, sentAt time.Duration, found bool) {
 	m := meter.Epoch.mesh
-	for _, c := range m.collectors { // the meter may have changed its collector since
-		sent := c.window.FindRequest(sequence)
-		if sequence == 0 || sent == nil || sent.Owner.meter != meter || (sent.Owner.kind == requestShare) != isShare {
+	for _, c := range m.collectors { // The meter may have changed its collector since the request.
+		r, sentAt, found = c.FindRequest(&meter.entry, sequence)
+		if sequence == 0 || !found || (r.Kind == scheduler.KindExchange) != isExchange {
 			continue
 		}
-		r, sentAt = sent.Owner, sent.SentAt
 		if meter.liveness.ShowsLossyLink() {
 			c.lossyUntil = m.now + m.Timing.Interval + m.Timing.Deadline
 		}
-		meter.confirmGateway(r.gatewayIndex)
-		isInTime := c.window.HandleAnswer(m.now, sent)
-		if isInTime && r.kind == requestReports {
-			meter.isAsked = false
-		}
-		c.window.CountTraffic(m.now, congestion.GetCost(wire.Overhead+wire.ReportRequestSize))
+		meter.confirmGateway(r.GatewayIndex)
+		isInTime := c.FinishRequest(sequence)
 		wasDown := m.IsLinkDown()
-		if m.answeredAt = m.now; c.monitor.AddAnswer(isInTime) {
+		if m.answeredAt = m.now; c.AddAnswer(isInTime) {
 			c.recoverFromOutage(wasDown)
 		}
 		c.answeredAt = m.now
 		return r, sentAt, true
 	}
-	return request{}, 0, false
+	return scheduler.Request{}, 0, false
 }
 
 // recoverFromOutage discards what was concluded from the silence of a failed link.
@@ -80,27 +77,18 @@ func (meter *Meter) FinishExchange(sequence uint32) (isFresh bool) {
 	return isFresh
 }
 
-// CancelExchange follows a sync request. A holder that lacks a roster answers only after the sync, whose
-// replies need the window.
-func (meter *Meter) CancelExchange() {
-	window := meter.collector.window
-	if sent := window.FindRequest(meter.exchangeSequence); sent != nil && sent.Owner.meter == meter {
-		window.Cancel(sent)
-	}
-}
-
 // HandleAnswer reports whether answer is the first to some request. Call it after the answer's
 // reports have been added.
 func (meter *Meter) HandleAnswer(answer *wire.Answer) (isFresh bool) {
 	m := meter.Epoch.mesh
 	m.retries.period.add(meter, time.Duration(answer.RetryDelay)*m.Timing.Tick())
 	r, sentAt, isFresh := meter.finishRequest(answer.Sequence, false)
-	if isFresh && r.kind != requestReports {
-		m.addClockSample(r, sentAt, answer.Time)
+	if isFresh && r.Kind != scheduler.KindReports {
+		meter.addClockSample(r, sentAt, answer.Time)
 		return true
 	}
 	if isFresh {
-		answer.Interval = r.interval // A head that names another would never be done.
+		answer.Interval = r.Interval // A head that names another would never be done.
 	}
 	meter.updateHead(answer, isFresh)
 	if isFresh {
@@ -116,11 +104,11 @@ func (meter *Meter) HandleAnswer(answer *wire.Answer) (isFresh bool) {
 
 // noteMissingReports records for which totals the meter has no report, so that a meter without a
 // backlog is asked only once.
-func (meter *Meter) noteMissingReports(r request, answer *wire.Answer) {
+func (meter *Meter) noteMissingReports(r scheduler.Request, answer *wire.Answer) {
 	e, slot, isMiss := meter.Epoch, int(meter.Slot), false
 	for _, t := range e.Totals {
-		isRequested := r.interval-t.Interval < uint32(r.ownCount)
-		if t.Interval > r.interval || !t.IsMissing(slot) || r.ownCount == 0 {
+		isRequested := r.Interval-t.Interval < uint32(r.OwnCount)
+		if t.Interval > r.Interval || !t.IsMissing(slot) || r.OwnCount == 0 {
 			continue
 		} else if !isRequested && t.Interval <= answer.Previous {
 			break
@@ -138,13 +126,13 @@ func (meter *Meter) noteMissingReports(r request, answer *wire.Answer) {
 		isMiss = isMiss || isRequested && (hasReading || !t.IsOverdue())
 	}
 	if next, _ := meter.findMissingTotal(); isMiss && !meter.isHead() &&
-		(answer.AwaitsRoster || next == nil || next.Interval == r.interval) {
+		(answer.AwaitsRoster || next == nil || next.Interval == r.Interval) {
 		if answer.AwaitsRoster {
 			meter.liveness.RecordMissingRoster(e.mesh.now)
 		}
 		meter.addMiss(true)
 		if next != nil && !next.MeetsFloor() {
-			meter.schedule(max(meter.dueAt, next.GetCloseTime()+e.mesh.Timing.Burst()))
+			meter.schedule(max(meter.entry.GetDueTime(), next.GetCloseTime()+e.mesh.Timing.Burst()))
 		}
 	} else {
 		meter.liveness.RecordSuccess(e.mesh.now)

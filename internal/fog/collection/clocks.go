@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/fog/link"
+	"fogsum.example/fogsum/internal/fog/scheduler"
 )
 
 // ReadClocks sends a round of echoes once the last sample of the meters' time is older than maxAge, and
@@ -33,7 +34,7 @@ func (m *Mesh) sampleClocks() {
 	for _, e := range m.epochs {
 		for _, meter := range e.meters {
 			switch {
-			case !meter.IsReachable() || meter.collector.monitor.IsSilent():
+			case !meter.IsReachable() || meter.collector.IsSilent():
 			case meter.liveness.HasReceivedSinceTimeout() || e.isInForce && meter.GetTimeoutCount() == 0:
 				live = append(live, meter)
 			default:
@@ -45,7 +46,7 @@ func (m *Mesh) sampleClocks() {
 	for _, meters := range [][]*Meter{live, others} {
 		for ; count > 0 && len(meters) > 0; count-- {
 			index := m.random.IntN(len(meters))
-			meters[index].sendEcho(requestClock)
+			meters[index].sendEcho(scheduler.KindClockSample)
 			meters[index] = meters[0]
 			meters = meters[1:]
 		}
@@ -55,15 +56,16 @@ func (m *Mesh) sampleClocks() {
 	}
 }
 
-// addClockSample records that the clock of the meter of r showed stated between sentAt and now. An echo that
+// addClockSample records that the meter's clock showed stated between sentAt and now. An echo that
 // checks the link counts only until the sample is complete. After that, another time in it causes a new sample.
-func (m *Mesh) addClockSample(r request, sentAt time.Duration, stated time.Time) {
+func (meter *Meter) addClockSample(r scheduler.Request, sentAt time.Duration, stated time.Time) {
+	m := meter.Epoch.mesh
 	maxError := (m.now - sentAt) / 2 // A queue may delay only the request, or only the answer.
 	at := sentAt + maxError
 	switch expected, _ := m.Clock.GetTime(at); {
-	case r.kind == requestEcho || stated.IsZero():
-	case r.kind == requestClock || !m.Clock.HasAllSamples():
-		m.Clock.AddSample(r.meter.GetID(), at, stated)
+	case r.Kind == scheduler.KindEcho || stated.IsZero():
+	case r.Kind == scheduler.KindClockSample || !m.Clock.HasAllSamples():
+		m.Clock.AddSample(meter.GetID(), at, stated)
 	case stated.Sub(expected).Abs() > m.Timing.RadioTimeout()+maxError:
 		m.isClockDisputed = true
 	}

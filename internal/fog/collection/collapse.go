@@ -25,7 +25,7 @@ type statusRound struct {
 // NAT no ack would reach the meters that have not been heard.
 func (c *Collector) isCollapsed() bool {
 	m := c.mesh
-	return !m.HasNAT && c.monitor.IsDown() && c.window.Rate.IsLimit() &&
+	return !m.HasNAT && c.IsDown() && c.HasQueued() &&
 		m.now-c.lastReceivedAt <= m.Timing.Cutoff && m.now-c.answeredAt >= m.Timing.MaxBackoff()/2
 }
 

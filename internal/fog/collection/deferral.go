@@ -19,7 +19,7 @@ const (
 func (c *Collector) countDeferred(rate float64) int {
 	m := c.mesh
 	burstCapacity := rate * m.Timing.Burst().Seconds()
-	if !c.window.Rate.IsLimit() || m.HasNAT || len(m.heads) > 0 ||
+	if !c.HasQueued() || m.HasNAT || len(m.heads) > 0 ||
 		float64(c.MeterCount) > maxRoundBursts*burstCapacity {
 		return 0
 	}
@@ -42,5 +42,5 @@ func (meter *Meter) getDeferral() time.Duration {
 	if meter.collector == nil {
 		return 0
 	}
-	return meter.computeDeferral(meter.collector.window.Rate.Previous)
+	return meter.computeDeferral(meter.collector.GetPreviousRate())
 }

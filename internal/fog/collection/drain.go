@@ -49,7 +49,7 @@ func (meter *Meter) getAbsenceTime() time.Duration {
 	}
 	burstEnd := m.GetCloseTime(m.Timing.IntervalAt(m.origin.Add(meter.liveness.GetLastReceiveTime()))) + m.getBurstEnd()
 	// A fast link queues too, under the share requests of a backlog.
-	if c := meter.collector; c.window.Rate.IsLimit() && max(c.GetRoundTime(), c.getPollTime()) > m.Timing.Burst()/2 {
+	if c := meter.collector; c.HasQueued() && max(c.GetRoundTime(), c.getPollTime()) > m.Timing.Burst()/2 {
 		return max(absentAt, burstEnd)
 	}
 	return burstEnd

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/fog/liveness"
+	"fogsum.example/fogsum/internal/fog/scheduler"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
@@ -78,6 +79,7 @@ func (e *Epoch) Grow(slotCount int) {
 	added := make([]Meter, max(slotCount-len(e.meters), 0))
 	for index := range added {
 		added[index] = Meter{Epoch: e, Slot: uint16(len(e.meters)), liveness: liveness.NewDetector()}
+		added[index].entry = scheduler.NewEntry(scheduledMeter{&added[index]})
 		e.meters = append(e.meters, &added[index])
 	}
 }
@@ -139,7 +141,7 @@ func (e *Epoch) resetMisses() {
 		if meter.collector == nil {
 			meter.liveness.ResetTimeouts()
 		}
-		if meter.getState() != liveness.Responsive || meter.isProbed() {
+		if meter.getState() != liveness.Responsive || meter.isQueuedAs(scheduler.ClassProbes) {
 			meter.liveness.ResetMisses()
 			meter.schedule(e.mesh.now)
 		}
@@ -153,19 +155,15 @@ func (e *Epoch) resetAfterOutage(c *Collector) {
 			continue
 		}
 		// resetBurstMisses has made such a meter Responsive at the timeout of an echo, but its report may be lost.
-		isPostponed := meter.GetTimeoutCount() > 0 && meter.heap != nil && meter.dueAt > e.mesh.now
+		isPostponed := meter.GetTimeoutCount() > 0 && meter.isQueued() && meter.entry.GetDueTime() > e.mesh.now
 		meter.liveness.ResetTimeouts()
-		if meter.getState() != liveness.Responsive || meter.isProbed() || isPostponed {
+		if meter.getState() != liveness.Responsive || meter.isQueuedAs(scheduler.ClassProbes) || isPostponed {
 			meter.liveness.ResetAfterOutage(liveness.Outage{
-				StartAt: c.answeredAt, IsLinkLossy: meter.isLinkLossy(), HasLinkQueued: c.window.Rate.IsLimit(),
+				StartAt: c.answeredAt, IsLinkLossy: meter.isLinkLossy(), HasLinkQueued: c.HasQueued(),
 			})
 			meter.schedule(e.mesh.now)
 		}
 	}
-}
-
-func (meter *Meter) isProbed() bool {
-	return meter.heap != nil && meter.heap == &meter.collector.due[ClassProbes]
 }
 
 func (e *Epoch) clearNoReading(slot int) {
@@ -179,7 +177,7 @@ func (e *Epoch) clearNoReading(slot int) {
 // Reschedule follows a change of what the Source can store or reach.
 func (e *Epoch) Reschedule() {
 	for _, meter := range e.meters {
-		if meter.heap == nil {
+		if !meter.isQueued() {
 			meter.schedule(e.mesh.now)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/fog/liveness"
+	"fogsum.example/fogsum/internal/fog/scheduler"
 	"fogsum.example/fogsum/internal/fog/total"
 )
 
@@ -26,7 +27,7 @@ func (t *TotalLink) AwaitsLink(lastAt time.Duration) bool {
 		return false
 	}
 	for meter := range t.iterateMissing {
-		isRequestPending := meter.heap != nil || meter.isAsked
+		isRequestPending := meter.entry.GetState() != scheduler.Idle
 		if isRequestPending && !meter.isUnresponsive() && !meter.isHead() && !t.hasNoReading(meter) {
 			return true
 		}

@@ -17,7 +17,7 @@ type collectorGateway struct {
 
 // rotateGateway selects the next replica, unless the current one has had less than two timeouts.
 func (c *Collector) rotateGateway() {
-	if now := c.mesh.now; now >= c.gateway.activeAt+2*c.window.GetTimeout() {
+	if now := c.mesh.now; now >= c.gateway.activeAt+2*c.GetTimeout() {
 		c.gateway = collectorGateway{index: c.gateway.index + 1, activeAt: now}
 	}
 }
@@ -26,7 +26,7 @@ func (c *Collector) rotateGateway() {
 // ones, so that a majority has failed before the collector counts as cut off.
 func (c *Collector) probeFurtherGateways() {
 	first := c.gateway.index
-	for offset := 1; offset < c.mesh.ReplicaCount/2 && c.monitor.IsDown(); offset++ {
+	for offset := 1; offset < c.mesh.ReplicaCount/2 && c.IsDown(); offset++ {
 		c.gateway.index++
 		c.sendEchoes(1)
 	}
@@ -35,7 +35,7 @@ func (c *Collector) probeFurtherGateways() {
 
 // GetGatewayIndex returns the index of the replica that is expected to reach the meter.
 func (meter *Meter) GetGatewayIndex() int {
-	if c := meter.collector; c != nil && (!meter.hasOwnGateway || c.monitor.IsSilent()) {
+	if c := meter.collector; c != nil && (!meter.hasOwnGateway || c.IsSilent()) {
 		return int(c.gateway.index)
 	}
 	return int(meter.gatewayIndex)
@@ -43,14 +43,14 @@ func (meter *Meter) GetGatewayIndex() int {
 
 // GetNextGatewayIndex returns the index of the replica that sends the next datagram to the meter.
 func (meter *Meter) GetNextGatewayIndex() int {
-	if meter.collector == nil || meter.collector.monitor.IsSilent() {
+	if meter.collector == nil || meter.collector.IsSilent() {
 		return meter.GetGatewayIndex()
 	}
 	offset := max(meter.GetTimeoutCount()+1-defaultGatewayAttempts, 0)
 	// A full link has time for few requests, so the replicas that have failed for the whole collector come last.
 	c, count := meter.collector, meter.Epoch.mesh.ReplicaCount
 	if failedCount := int(c.gateway.index); failedCount < count && !meter.hasOwnGateway && offset <= count &&
-		c.window.Rate.IsLimit() {
+		c.HasQueued() {
 		offset %= count - failedCount
 	}
 	return int(uint8(meter.GetGatewayIndex() + offset))
@@ -59,7 +59,7 @@ func (meter *Meter) GetNextGatewayIndex() int {
 // confirmGateway follows the answer to a request that the replica with gatewayIndex has sent.
 func (meter *Meter) confirmGateway(gatewayIndex uint8) {
 	c := meter.collector
-	if c.monitor.IsDown() && gatewayIndex-c.gateway.index < uint8(c.mesh.ReplicaCount/2) {
+	if c.IsDown() && gatewayIndex-c.gateway.index < uint8(c.mesh.ReplicaCount/2) {
 		c.gateway.index = gatewayIndex
 	}
 	meter.gatewayIndex, meter.hasOwnGateway = gatewayIndex, gatewayIndex != c.gateway.index

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"fogsum.example/fogsum/internal/fog/congestion"
 	"fogsum.example/fogsum/internal/fog/link"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/slotset"
@@ -20,16 +19,9 @@ const headEntrySize = 3
 // AddStatus fills the fields of status that belong to the collection.
 func (m *Mesh) AddStatus(status *rpc.LeaderStatus) {
 	for _, c := range m.collectors {
-		prefix, _ := c.Prefix.MarshalBinary() // it never fails
-		w := c.window
-		status.Collectors = append(status.Collectors, &rpc.CollectorState{
-			Prefix: prefix, Window: float32(w.GetProvenSize()),
-			Rate: float32(w.Rate.Previous), IsRateLimit: w.Rate.WasCongested,
-			PeakRate: float32(w.Rate.Peak), IsCongested: w.Rate.IsCongested,
-			BaseUs: uint32(w.Base.Microseconds()), SmoothedUs: uint32(w.Smoothed.Microseconds()),
-			DeviationUs: uint32(w.Deviation.Microseconds()),
-			IdleMeanUs:  uint32(w.Jitter.GetIdleMean().Microseconds()),
-		})
+		state := c.EncodeState()
+		state.Prefix, _ = c.Prefix.MarshalBinary() // It never fails.
+		status.Collectors = append(status.Collectors, state)
 	}
 	for _, e := range m.epochs {
 		e.addHeads(status)
@@ -42,30 +34,6 @@ func (m *Mesh) AddStatus(status *rpc.LeaderStatus) {
 	}
 	if stated, found := m.Clock.GetTime(m.now); found && m.isCollecting() {
 		status.MeterTimeUnixMs = stated.UnixMilli()
-	}
-}
-
-// isValidWindowState reports whether new samples would correct state. A successor hands on what they cannot, like NaN.
-func (m *Mesh) isValidWindowState(state *rpc.CollectorState) bool {
-	const maxRate = 1e9
-	roundTripUs := max(state.BaseUs, state.SmoothedUs, state.DeviationUs, state.IdleMeanUs)
-	return min(state.Rate, state.PeakRate) >= 0 && max(state.Rate, state.PeakRate) < maxRate &&
-		time.Duration(roundTripUs)*time.Microsecond < m.Timing.Deadline
-}
-
-func decodeWindowState(state *rpc.CollectorState) congestion.State {
-	return congestion.State{
-		Size: float64(state.GetWindow()),
-		RoundTrip: congestion.RoundTrip{
-			Base:      time.Duration(state.GetBaseUs()) * time.Microsecond,
-			Smoothed:  time.Duration(state.GetSmoothedUs()) * time.Microsecond,
-			Deviation: time.Duration(state.GetDeviationUs()) * time.Microsecond,
-			Jitter:    congestion.NewJitter(time.Duration(state.GetIdleMeanUs()) * time.Microsecond),
-		},
-		Rate: congestion.Rate{
-			Previous: float64(state.GetRate()), WasCongested: state.GetIsRateLimit(),
-			Peak: float64(state.GetPeakRate()), IsCongested: state.GetIsCongested(),
-		},
 	}
 }
 
@@ -106,7 +74,7 @@ func (t *TotalLink) addAbsence(status *rpc.LeaderStatus) {
 func (m *Mesh) Inherit(status *rpc.LeaderStatus, receivedAt time.Duration) {
 	for _, state := range status.GetCollectors() {
 		var prefix netip.Prefix
-		if prefix.UnmarshalBinary(state.Prefix) == nil && prefix.IsValid() != m.HasNAT && m.isValidWindowState(state) {
+		if prefix.UnmarshalBinary(state.Prefix) == nil && prefix.IsValid() != m.HasNAT && m.Scheduler.IsValidState(state) {
 			m.addCollector(prefix, state)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/fog/collection"
+	"fogsum.example/fogsum/internal/fog/scheduler"
 	"fogsum.example/fogsum/internal/fog/total"
 	"fogsum.example/fogsum/internal/fog/total/totaltest"
 	"fogsum.example/fogsum/internal/protocol/deployment"
@@ -38,7 +39,8 @@ var (
 )
 
 // harness plays a leader's wiring, its center and the meters of one neighborhood. Time advances only to the
-// wake times that the package returns, so a missing one fails a test. It implements collection.Source.
+// wake times that the package returns, so a missing one fails a test. It implements collection.Source and
+// scheduler.Producer.
 type harness struct {
 	*testing.T
 	now    time.Duration
@@ -124,6 +126,10 @@ func (h *harness) SendAck(*collection.Meter) {}
 
 func (h *harness) SendStatus(*collection.Meter, uint32) {}
 
+func (h *harness) IsRecovering() bool { return false }
+
+func (h *harness) SendRequests(scheduler.Class) {}
+
 func (h *harness) SendRequest(meter *collection.Meter, request wire.ReportRequest) {
 	if request.IsEcho() {
 		h.echoCounts[h.now]++
@@ -198,14 +204,15 @@ func (h *harness) step() (wakeAt time.Duration) {
 		wakeAt = min(wakeAt, h.advanceTotal(t))
 		isAsking = isAsking || t.IsRequesting() && !t.IsSuspended()
 	}
-	h.mesh.Send(collection.ClassHeads, collection.ClassSetup)
+	h.mesh.Scheduler.SendDue(h)
+	schemetest.Must(0, h.mesh.CheckInvariants())
 	if isAsking {
 		wakeAt = min(wakeAt, h.mesh.ReadClocks(4*timing.Interval))
 	}
-	if isAsking || h.mesh.NeedsLink() {
+	if isAsking || h.mesh.Scheduler.NeedsLink() {
 		wakeAt = min(wakeAt, h.mesh.CheckLink())
 	}
-	if wakeAt = min(wakeAt, h.mesh.GetWakeTime()); wakeAt <= h.now {
+	if wakeAt = min(wakeAt, h.mesh.Scheduler.GetWakeTime()); wakeAt <= h.now {
 		h.Fatalf("the wake time is %s at %s, expected a later one", wakeAt-closeAt, h.now-closeAt)
 	}
 	return wakeAt

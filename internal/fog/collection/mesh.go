@@ -5,12 +5,14 @@
 package collection
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"time"
 
 	"fogsum.example/fogsum/internal/fog/link"
+	"fogsum.example/fogsum/internal/fog/scheduler"
 	"fogsum.example/fogsum/internal/fog/wakeup"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 )
@@ -33,6 +35,7 @@ type Config struct {
 // Mesh is the collection state of one leader. Its successor needs none of it.
 type Mesh struct {
 	Config
+	Scheduler *scheduler.Scheduler
 	// Clock holds the meters' time.
 	Clock link.MeterClock
 
@@ -67,7 +70,8 @@ type Mesh struct {
 // NewMesh returns a mesh without epochs, whose leader starts at now.
 func NewMesh(config Config, now time.Duration) *Mesh {
 	return &Mesh{
-		Config: config, now: now, downSince: minTime, upSince: now, retries: newRetries(),
+		Scheduler: scheduler.New(config.Timing, config.Seed, now),
+		Config:    config, now: now, downSince: minTime, upSince: now, retries: newRetries(),
 		reportedAt: minTime, answeredAt: minTime, lastReceivedAt: minTime, clockReadAt: minTime,
 		random: rand.New(rand.NewPCG(uint64(config.Seed), 0)),
 	}
@@ -76,6 +80,7 @@ func NewMesh(config Config, now time.Duration) *Mesh {
 // SetTime sets the time for the calls that follow.
 func (m *Mesh) SetTime(now time.Duration, origin time.Time, centerTimeout time.Duration) {
 	m.now, m.origin, m.centerTimeout = now, origin, centerTimeout
+	m.Scheduler.SetTime(now)
 	closed := m.Timing.IntervalAt(origin.Add(now)) - 1
 	if closed == m.closedInterval {
 		return
@@ -84,8 +89,8 @@ func (m *Mesh) SetTime(now time.Duration, origin time.Time, centerTimeout time.D
 	if m.closedInterval = closed; isFirst {
 		return
 	}
+	m.Scheduler.StartInterval()
 	for _, c := range m.collectors {
-		c.window.StartInterval()
 		c.Completion = 0
 	}
 	// A late total may still wait for such retries.
@@ -134,7 +139,7 @@ func (m *Mesh) SetEpochs(epochs []*Epoch) {
 func (m *Mesh) GetTimeout() (timeout time.Duration) {
 	for _, c := range m.collectors {
 		if c.MeterCount > 0 {
-			timeout = max(timeout, c.window.GetTimeout())
+			timeout = max(timeout, c.GetTimeout())
 		}
 	}
 	if timeout == 0 {
@@ -146,9 +151,7 @@ func (m *Mesh) GetTimeout() (timeout time.Duration) {
 // Advance handles the timeouts. currentCount is the number of unsettled totals that are not backlog.
 func (m *Mesh) Advance(currentCount int) {
 	for _, c := range m.collectors {
-		c.window.MeterCount = c.MeterCount
-		c.window.Expire(m.now, m.handleTimeout)
-		c.sendReplies()
+		c.Advance(c.MeterCount)
 	}
 	m.recoveryTime = m.estimateRecoveryTime(currentCount)
 }
@@ -165,61 +168,16 @@ func (m *Mesh) estimateRecoveryTime(totalCount int) time.Duration {
 	for _, c := range m.collectors {
 		rate := c.GetRate()
 		if len(m.heads) > 0 { // The bundles of this interval do not show how many shares the link carries.
-			rate = max(rate, c.window.Rate.Previous)
-		} else if c.countDeferred(c.window.Rate.Previous) > 0 { // In a storm, too few answers may follow the burst.
-			rate = max(rate, c.window.Rate.Previous*2/3)
+			rate = max(rate, c.GetPreviousRate())
+		} else if c.countDeferred(c.GetPreviousRate()) > 0 { // In a storm, too few answers may follow the burst.
+			rate = max(rate, c.GetPreviousRate()*2/3)
 		}
-		if rate > 0 && c.window.Rate.IsLimit() && c.MeterCount > 0 {
+		if rate > 0 && c.HasQueued() && c.MeterCount > 0 {
 			seconds = max(seconds, float64(totalCount*exchangeCount*c.MeterCount)/float64(meterCount)/rate)
 		}
 	}
 	exchangeTime, timeout := time.Duration(seconds*float64(time.Second)), m.GetTimeout()
 	return max(exchangeTime+timeout*3/2, 3*timeout) + 2*m.centerTimeout
-}
-
-// Send uses the open windows for the classes from first to last.
-func (m *Mesh) Send(first, last Class) {
-	for _, c := range m.collectors {
-		for class := first; class <= last && c.IsOpen(); {
-			if !c.sendNext(class) {
-				class++
-			}
-		}
-	}
-}
-
-// hasReplies reports whether an ack or a sync reply waits for the window.
-func (c *Collector) hasReplies() bool {
-	return len(c.acks) > 0 || !c.excessReplies.IsEmpty() || !c.UrgentSetup.IsEmpty() || !c.Setup.IsEmpty()
-}
-
-// IsIdle reports whether no reply waits and no request is in flight. A collector that is down may stay so,
-// and does not count.
-func (m *Mesh) IsIdle() bool {
-	return !slices.ContainsFunc(m.collectors, func(c *Collector) bool {
-		return !c.monitor.HasNextGatewayFailed() && (c.hasReplies() || !c.window.IsIdle())
-	})
-}
-
-// NeedsLink reports whether a datagram is in flight, or a request or a reply is waiting.
-func (m *Mesh) NeedsLink() bool {
-	return m.AwaitsAnswer() || slices.ContainsFunc(m.collectors, func(c *Collector) bool {
-		return c.hasReplies() || slices.ContainsFunc(c.due[:], func(due meterHeap) bool { return len(due) > 0 })
-	})
-}
-
-// AwaitsAnswer reports whether a request is in flight.
-func (m *Mesh) AwaitsAnswer() bool {
-	return slices.ContainsFunc(m.collectors, func(c *Collector) bool { return !c.window.IsIdle() })
-}
-
-// GetWakeTime returns the next time at which Advance or Send has new work without any input.
-func (m *Mesh) GetWakeTime() time.Duration {
-	wakeAt := never
-	for _, c := range m.collectors {
-		wakeAt = min(wakeAt, c.getWakeTime())
-	}
-	return wakeAt
 }
 
 // ListCollectors returns the collectors, which the caller must not modify.
@@ -261,4 +219,18 @@ func (m *Mesh) findCollector(address netip.Addr) *Collector {
 		m.addCollector(prefix, nil)
 	}
 	return m.collectors[len(m.collectors)-1]
+}
+
+// CheckInvariants returns an error if the state of the scheduler or of a meter is inconsistent.
+func (m *Mesh) CheckInvariants() error {
+	for _, e := range m.epochs {
+		for _, meter := range e.meters {
+			if err := meter.liveness.CheckInvariants(m.now); err != nil {
+				return fmt.Errorf("meter %v: %w", meter.GetID(), err)
+			} else if meter.collector == nil && meter.entry.GetState() != scheduler.Idle {
+				return fmt.Errorf("meter %v has a report request, but no collector", meter.GetID())
+			}
+		}
+	}
+	return m.Scheduler.CheckInvariants()
 }

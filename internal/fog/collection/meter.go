@@ -1,14 +1,12 @@
 package collection
 
 import (
-	"container/heap"
-	"math"
 	"slices"
 	"time"
 
-	"fogsum.example/fogsum/internal/fog/congestion"
 	"fogsum.example/fogsum/internal/fog/link"
 	"fogsum.example/fogsum/internal/fog/liveness"
+	"fogsum.example/fogsum/internal/fog/scheduler"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
@@ -21,27 +19,19 @@ type Meter struct {
 	rank uint32
 
 	liveness liveness.Detector
+	entry    scheduler.Entry
 	// hasOwnGateway means that the meter has answered through gatewayIndex, which was not that of its collector.
 	hasOwnGateway bool
 	gatewayIndex  uint8
-	isAsked       bool
 	// isSyncReplyQueued means that a reply to its sync request waits for the window.
 	isSyncReplyQueued bool
 	// awaitsRoster means that its last answer to a report request had that flag, and no report.
 	awaitsRoster bool
 	// exchangeSequence is that of the last share or diagnosis request.
 	exchangeSequence uint32
-	// heapIndex is the meter's position in heap, which is nil unless a request is due at dueAt.
-	heapIndex int32
-	heap      *meterHeap
-	dueAt     time.Duration
-	// replyDueAt limits the rate of the replies that need no window.
-	replyDueAt time.Duration
 	// collector is nil while the address is unknown.
 	collector *Collector
 	head      *head
-	// ackCollector is the last in whose queue of acks the meter waits, or nil.
-	ackCollector *Collector
 }
 
 // GetID returns the name of the meter in a datagram's header.
@@ -55,7 +45,7 @@ func (meter *Meter) GetCollector() *Collector { return meter.collector }
 // HandleMove follows a change of the meter's stored address.
 func (meter *Meter) HandleMove() {
 	meter.Epoch.mesh.retries.addMove(meter)
-	if meter.Locate(); meter.ackCollector != nil {
+	if meter.Locate(); meter.entry.HasQueuedAck() {
 		meter.QueueAck()
 	}
 }
@@ -107,7 +97,7 @@ func (meter *Meter) isUnresponsive() bool { return meter.getState() >= liveness.
 // isLinkLossy is false on a link that has queued, where further requests to absent meters would delay the others.
 func (meter *Meter) isLinkLossy() bool {
 	c := meter.collector
-	return c != nil && c.mesh.now < c.lossyUntil && !c.window.Rate.IsLimit()
+	return c != nil && c.mesh.now < c.lossyUntil && !c.HasQueued()
 }
 
 // HandleDatagram records an authentic datagram of size bytes. Call it after the datagram's
@@ -119,7 +109,7 @@ func (meter *Meter) HandleDatagram(size int, isFresh bool) {
 	}
 	// A flood of replays need not have crossed the link. A meter's own retries are seconds apart.
 	if meter.collector != nil && (isFresh || m.now-meter.liveness.GetLastReceiveTime() >= m.Timing.Tick()/2) {
-		meter.collector.window.CountTraffic(m.now, congestion.GetCost(size))
+		meter.collector.CountDatagram(size)
 	}
 	if c := meter.collector; c != nil {
 		if c.lastReceivedAt = m.now; !c.IsSilent() {
@@ -128,7 +118,7 @@ func (meter *Meter) HandleDatagram(size int, isFresh bool) {
 	}
 	if isFresh && meter.collector != nil {
 		meter.liveness.ResetTimeouts()
-		meter.collector.addCandidate(meter)
+		meter.collector.echoTargets.addCandidate(meter)
 	}
 	meter.RecordActivity()
 }
@@ -136,7 +126,7 @@ func (meter *Meter) HandleDatagram(size int, isFresh bool) {
 // RecordActivity follows a datagram from the meter in any epoch. The first since a timeout ends the meter's backoff.
 // Later ones do not, because replays could then cause any number of requests.
 func (meter *Meter) RecordActivity() {
-	if now := meter.Epoch.mesh.now; meter.liveness.RecordDatagram(now) || meter.heap == nil {
+	if now := meter.Epoch.mesh.now; meter.liveness.RecordDatagram(now) || !meter.isQueued() {
 		meter.schedule(now)
 	}
 }
@@ -163,27 +153,25 @@ func (meter *Meter) findMissingTotal() (found *TotalLink, position int) {
 
 // schedule makes the meter due at dueAt, if there is anything to ask of it.
 func (meter *Meter) schedule(dueAt time.Duration) {
-	meter.unschedule()
-	if meter.isAsked {
+	if meter.entry.Dequeue(); meter.entry.GetState() == scheduler.InFlight {
 		return
 	}
 	t, _ := meter.findMissingTotal()
-	class := ClassRetries
+	class := scheduler.ClassRetries
 	switch isHead := meter.isHead(); {
 	case t == nil && (!isHead || meter.getState() >= liveness.Dormant) || !meter.IsReachable():
 		return
 	case meter.isPreferredHead():
-		class = ClassHeads
+		class = scheduler.ClassHeads
 	case isHead:
 	case !meter.liveness.HasReceivedSinceTimeout() && meter.getState() != liveness.Responsive && t.IsOverdue() && !t.MeetsFloor() && !meter.Epoch.isResumed():
-		class = ClassProbes
+		class = scheduler.ClassProbes
 	case !isHead && (meter.Epoch.mesh.IsBacklog(t.Interval) || t.hasNoReading(meter)):
-		class = ClassBacklog
+		class = scheduler.ClassBacklog
 	case meter.getState() == liveness.Responsive:
-		class = ClassReports
+		class = scheduler.ClassReports
 	}
-	meter.dueAt = dueAt
-	heap.Push(&meter.collector.due[class], meter)
+	meter.collector.QueueRequest(&meter.entry, class, dueAt)
 }
 
 // requestReports requests the newest run of reports that the fog lacks, and those that the meter holds as a head.
@@ -206,14 +194,13 @@ func (meter *Meter) requestReports() {
 	// A run counts as its reports, because long frames collide far more often than short ones.
 	cost := max(float64(body.OwnCount)-1, 1)
 	if meter.isPreferredHead() { // Heads cannot hear each other, so two answers at once take longer than in turn.
-		cost = congestion.WholeWindow
+		cost = scheduler.WholeWindow
 		meter.head.unproductiveCount++
 	} else if !isHead && meter.getState() != liveness.Responsive && !t.IsOverdue() {
 		// It is probably dark, and holds its cost for a timeout.
-		cost = meter.collector.window.DiscountUrgent(cost)
+		cost = meter.collector.DiscountUrgent(cost)
 	}
-	meter.isAsked = true
-	r := request{kind: requestReports, interval: body.Interval, ownCount: body.OwnCount}
+	r := scheduler.Request{Kind: scheduler.KindReports, Interval: body.Interval, OwnCount: body.OwnCount}
 	body.Sequence = meter.startRequest(r, cost)
 	e.source.SendRequest(meter, body)
 	// So near the cutoff, this request decides whether the meter is left out. Outside a storm a copy costs little.
@@ -233,41 +220,6 @@ func (meter *Meter) countMissingRun(totals []*TotalLink) int {
 		count++
 	}
 	return count
-}
-
-func (meter *Meter) sendRequest(r request, body wire.ReportRequest, cost float64) {
-	body.Sequence = meter.startRequest(r, cost)
-	meter.Epoch.source.SendRequest(meter, body)
-}
-
-func (meter *Meter) startRequest(r request, cost float64) (sequence uint32) {
-	m := meter.Epoch.mesh
-	r.meter, r.gatewayIndex = meter, uint8(meter.GetNextGatewayIndex())
-	meter.collector.monitor.AddRequest(m.now)
-	return meter.collector.window.SendRequest(m.now, r, cost, meter.Epoch.source.GetForwardingDelay(meter))
-}
-
-// StartExchange records a share or diagnosis request to a reachable meter, and returns its sequence number.
-func (meter *Meter) StartExchange(requestSize, answerSize int) (sequence uint32) {
-	cost := math.Round(congestion.GetCost(requestSize) + congestion.GetCost(answerSize))
-	meter.exchangeSequence = meter.startRequest(request{kind: requestShare},
-		meter.collector.window.DiscountUrgent(cost))
-	return meter.exchangeSequence
-}
-
-// GetExpiry returns the time at which a request sent now counts as lost.
-func (meter *Meter) GetExpiry() time.Duration {
-	if meter.collector == nil {
-		return meter.Epoch.mesh.now + meter.Epoch.mesh.GetTimeout()
-	}
-	return meter.Epoch.mesh.now + meter.collector.window.GetTimeout() + meter.Epoch.source.GetForwardingDelay(meter)
-}
-
-// QueueAck makes the Source's SendAck be called for the meter when the link is idle.
-func (meter *Meter) QueueAck() {
-	if meter.IsReachable() && meter.ackCollector != meter.collector {
-		meter.ackCollector, meter.collector.acks = meter.collector, append(meter.collector.acks, meter)
-	}
 }
 
 // AwaitOffsets follows a request for the meter's share offsets, without which a report is of no use.

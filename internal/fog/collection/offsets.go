@@ -5,7 +5,7 @@ package collection
 import (
 	"fmt"
 
-	"fogsum.example/fogsum/internal/fog/congestion"
+	"fogsum.example/fogsum/internal/fog/scheduler"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
@@ -25,7 +25,7 @@ func (meter *Meter) RequestOffsets(offsetsSize int, sendRequest func()) {
 		meter.AddOneWay(ackSize)
 		meter.AddOneWay(uploadSize)
 		// The upload is followed by its ack, a report and a receipt.
-		c.window.LimitRate(c.mesh.now, congestion.GetCost(uploadSize)+4*congestion.GetCost(ackSize))
+		c.LimitRate(scheduler.GetDatagramCost(uploadSize) + 4*scheduler.GetDatagramCost(ackSize))
 		meter.AwaitOffsets()
 	})
 }

@@ -3,7 +3,11 @@ package collection
 // A congested link may still be delivering reports at the last moment that meets the deadline. A seal would then be
 // final without many live meters, so the total becomes late instead. See journal/bug-seal-on-overloaded-link.md.
 
-import "slices"
+import (
+	"slices"
+
+	"fogsum.example/fogsum/internal/fog/scheduler"
+)
 
 // A link is overloaded if overloadTicks have brought one in overloadDivisor of a total's reports, and minOverloadCount.
 const overloadDivisor, minOverloadCount, overloadTicks = 50, 8, 8
@@ -30,7 +34,7 @@ func (t *TotalLink) IsOverloaded() bool {
 	m := t.epoch.mesh
 	isDelivering := t.isReceiving() && (m.HasNAT || m.retries.haveMoved(2, t.GetCloseTime())) || t.awaitsAnnouncements()
 	return t.hasUnaskedMeters() || isDelivering &&
-		slices.ContainsFunc(t.epoch.collectors, func(c *Collector) bool { return c.window.Rate.IsLimit() })
+		slices.ContainsFunc(t.epoch.collectors, func(c *Collector) bool { return c.HasQueued() })
 }
 
 // awaitsAnnouncements reports whether over 0.5% of the total's meters are missing while the meters of the mesh are
@@ -48,11 +52,11 @@ func (t *TotalLink) awaitsAnnouncements() bool {
 func (t *TotalLink) hasUnaskedMeters() bool {
 	unaskedCount := 0
 	for meter := range t.iterateMissing {
-		if meter.heap == nil || meter.isUnresponsive() || t.hasNoReading(meter) {
+		if !meter.isQueued() || meter.isUnresponsive() || t.hasNoReading(meter) {
 			continue
 		}
 		wasAskedEarly := meter.liveness.HasReceivedSinceTimeout() && t.noReadingSlots.Contains(int(meter.Slot))
-		if wasAskedEarly || len(meter.collector.due[ClassReports]) >= minOverloadCount {
+		if wasAskedEarly || meter.collector.CountQueued(scheduler.ClassReports) >= minOverloadCount {
 			unaskedCount++
 		}
 	}

@@ -13,7 +13,7 @@ import (
 // capacity is known, and the neighborhoods are so small that those polls outnumber the reports.
 func (c *Collector) getPollTime() time.Duration {
 	m, rate, holderCount := c.mesh, c.GetRate(), 0
-	if !m.HasNAT || !c.window.Rate.IsLimit() || rate == 0 {
+	if !m.HasNAT || !c.HasQueued() || rate == 0 {
 		return 0
 	}
 	for _, e := range m.epochs {
@@ -43,7 +43,7 @@ func (c *Collector) getPollPeriod() time.Duration {
 
 // getMaxPollDelay returns the longest time between the polls of a holder while a late total needs it.
 func (c *Collector) getMaxPollDelay() time.Duration {
-	if c.window.Rate.IsLimit() {
+	if c.HasQueued() {
 		return max(c.getPollPeriod(), c.GetRoundTime())
 	}
 	return c.getPollPeriod()
@@ -63,6 +63,6 @@ func (meter *Meter) GetMinRoundTime(storageTime time.Duration) time.Duration {
 	if c == nil {
 		return 0
 	}
-	receiptTime := min(c.window.GetTimeout()+storageTime, c.mesh.Timing.RadioTimeout())
+	receiptTime := min(c.GetTimeout()+storageTime, c.mesh.Timing.RadioTimeout())
 	return max(c.getPollTime(), deployment.TimeoutsPerRound*receiptTime)
 }

@@ -172,13 +172,13 @@ func (t *TotalLink) estimateSealTime(c *Collector) time.Duration {
 		return m.now
 	case m.now < limit || !t.IsLate():
 		const attemptsPerReport = 1.5
-		seconds := attemptsPerReport * float64(m.countMissing(t.Interval)) / max(c.window.Rate.Peak, 1)
+		seconds := attemptsPerReport * float64(m.countMissing(t.Interval)) / max(c.GetPeakRate(), 1)
 		sealAt := m.now + time.Duration(seconds*float64(time.Second))
-		if c.window.Rate.IsLimit() && t.CountMissing() > 0 { // First attempts last until the end of the spread.
+		if c.HasQueued() && t.CountMissing() > 0 { // First attempts last until the end of the spread.
 			return min(max(sealAt, t.GetCloseTime()+c.getSpread()+m.getRetryTime()/4), limit)
 		}
 		return min(sealAt, twiceTheAge, limit)
-	case !c.window.Rate.IsCongested && !c.monitor.IsSilent() || t.CountMissing() == 0:
+	case !c.HasQueuedInInterval() && !c.IsSilent() || t.CountMissing() == 0:
 		return m.now
 	case !t.MeetsFloor():
 		return min(twiceTheAge, latestAt)

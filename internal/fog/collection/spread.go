@@ -20,7 +20,7 @@ func (c *Collector) GetRoundTime() time.Duration {
 	if rate == 0 {
 		return limit
 	}
-	if c.window.Rate.IsLimit() {
+	if c.HasQueued() {
 		limit = max(c.mesh.Timing.Interval/2, c.mesh.Timing.Deadline)
 	}
 	return min(time.Duration(float64(c.MeterCount)/rate*float64(time.Second)), limit)
@@ -55,7 +55,7 @@ func (meter *Meter) GetSchedule() (roundTime, sendDelay time.Duration) {
 	} else if deferral := meter.computeDeferral(c.GetRate()); deferral > 0 {
 		sendDelay = c.mesh.Timing.Burst() + deferral
 	}
-	return max(c.GetRoundTime(), deployment.TimeoutsPerRound*c.window.GetTimeout()), sendDelay
+	return max(c.GetRoundTime(), deployment.TimeoutsPerRound*c.GetTimeout()), sendDelay
 }
 
 // computeNATSendDelay returns the meter's time within spread. See journal/bug-nat-mesh-collapses.md.

@@ -69,13 +69,10 @@ func (t *TotalLink) HandleReport(slot int, isFirstAttempt, wasBelowFloor bool) (
 // HandleDeadline implements total.Link. A meter may have taken its reading since it said that it had none.
 func (t *TotalLink) HandleDeadline() { t.noReadingSlots = nil }
 
-// PrepareShares implements total.Link. Requests to dark meters may have let the window grow far beyond the number of
-// shares that the link carries.
+// PrepareShares implements total.Link.
 func (t *TotalLink) PrepareShares() {
 	for _, c := range t.epoch.collectors {
-		if c.window.Rate.IsLimit() {
-			c.window.Size = c.window.GetProvenSize()
-		}
+		c.ShrinkToProvenSize()
 	}
 }
 
@@ -86,10 +83,10 @@ func (t *TotalLink) RequestHeads() { t.epoch.mesh.scheduleHeads() }
 // That keeps a total's meters together, so that an overloaded link finishes whole totals.
 func (t *TotalLink) RequestMissing() {
 	for meter := range t.iterateMissing {
-		if !t.IsOverdue() || meter.heap == nil {
+		if !t.IsOverdue() || !meter.isQueued() {
 			meter.schedule(min(t.GetCloseTime()+time.Duration(t.getRequestPosition(meter)), t.epoch.mesh.now))
 		} else {
-			meter.schedule(meter.dueAt) // Its class may have changed.
+			meter.schedule(meter.entry.GetDueTime()) // Its class may have changed.
 		}
 	}
 	t.RequestHeads()

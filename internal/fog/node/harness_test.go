@@ -200,6 +200,7 @@ func (h *harness) runSteps() (wakeAt time.Duration) {
 		for _, n := range h.nodes {
 			output := n.Step()
 			schemetest.Must(0, n.CheckInvariants())
+			schemetest.Must(0, n.CheckMeterInvariants())
 			h.applyOutput(n, output)
 			if wakeAt = min(wakeAt, output.WakeAt); output.WakeAt < h.now {
 				h.Fatalf("node %d wakes at %s, expected %s or later", n.Node, output.WakeAt, h.now)

@@ -1,18 +1,15 @@
 package node
 
 import (
-	"slices"
 	"time"
 
 	"fogsum.example/fogsum/internal/fog/ack"
 	"fogsum.example/fogsum/internal/fog/address"
-	"fogsum.example/fogsum/internal/fog/collection"
 	"fogsum.example/fogsum/internal/fog/leadership"
 	"fogsum.example/fogsum/internal/fog/metersync"
 	"fogsum.example/fogsum/internal/fog/quarantine"
 	"fogsum.example/fogsum/internal/fog/served"
 	"fogsum.example/fogsum/internal/fog/settlement"
-	"fogsum.example/fogsum/internal/fog/total"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
@@ -32,8 +29,7 @@ type leader struct {
 	// predecessor is the previous leader's last status, until the totals have taken it over.
 	predecessor   *rpc.LeaderStatus
 	predecessorAt time.Duration
-	// isSetupSelected alternates in each step. It lets urgent sync replies precede the share requests.
-	isSetupSelected bool
+	producer      producer
 }
 
 func (n *Node) newLeader(m *mesh) *leader {
@@ -62,7 +58,7 @@ func (l *leader) advance() {
 	if l.incumbent.IsReplaced() {
 		return
 	}
-	if m.Timer.Now >= m.Collection.GetWakeTime() {
+	if m.Timer.Now >= m.Collection.Scheduler.GetWakeTime() {
 		l.settler.HandleLinkActivity()
 	}
 	m.Collection.Advance(len(m.Totals.GetCurrent()))
@@ -74,13 +70,14 @@ func (l *leader) advance() {
 
 	l.acks.SendPrematureReplies()
 	m.CheckLink(!l.quarantine.IsEmpty()) // An echo that is due takes the place of a request.
-	l.sendDue()
+	l.producer = producer{leader: l}
+	m.Collection.Scheduler.SendDue(&l.producer)
 	m.CheckLink(!l.quarantine.IsEmpty()) // The requests have moved the time of the next echo.
 	m.CheckCenter()
 	l.reporter.Report(m)
 	l.router.BackUp()
 	l.quarantine.Record()
-	m.Timer.WakeBy(max(m.Collection.GetWakeTime(), m.Timer.Now+m.GetTolerance()))
+	m.Timer.WakeBy(max(m.Collection.Scheduler.GetWakeTime(), m.Timer.Now+m.GetTolerance()))
 }
 
 func (l *leader) updateTime() {
@@ -108,37 +105,10 @@ func (l *leader) applyTermEvents() {
 	l.mesh.Term.Changed = nil
 }
 
-// sendDue offers the open windows to each kind of traffic, in order of priority.
-func (l *leader) sendDue() {
-	// A holder may need a roster before it can answer. Alternating keeps replayed syncs from starving the requests.
-	l.isSetupSelected = !l.isSetupSelected
-	if l.isSetupSelected && slices.ContainsFunc(l.mesh.Totals.GetCurrent(), (*total.Total).IsRecovering) {
-		l.mesh.Collection.Send(collection.ClassUrgentSetup, collection.ClassUrgentSetup)
-	}
-	l.shares.Request(l.mesh.Totals.GetCurrent())
-	l.mesh.Collection.Send(collection.ClassHeads, collection.ClassReports)
-	if l.isSetupSelected {
-		l.mesh.Collection.Send(collection.ClassUrgentSetup, collection.ClassUrgentSetup)
-	}
-	l.quarantine.SendRequests(true)
-	l.mesh.Collection.Send(collection.ClassRetries, collection.ClassUrgentSetup)
-	var stalled []*total.Total
-	if startAt := l.mesh.Collection.GetBacklogStartTime(); l.mesh.Timer.Now >= startAt {
-		stalled = l.shares.Request(l.mesh.Totals.GetBacklog())
-	} else if len(l.mesh.Totals.GetBacklog()) > 0 {
-		l.mesh.Timer.WakeBy(startAt)
-	}
-	l.mesh.Collection.Send(collection.ClassBacklog, collection.ClassAcks)
-	l.shares.RequestStalled(stalled)
-	l.mesh.Collection.Send(collection.ClassProbes, collection.ClassProbes)
-	l.quarantine.SendRequests(false)
-	l.mesh.Collection.Send(collection.ClassSetup, collection.ClassSetup)
-}
-
 func (l *leader) getStatus() *rpc.LeaderStatus {
 	status := &rpc.LeaderStatus{
 		Mesh: l.mesh.Number, Fence: l.mesh.Term.Fence, Members: l.incumbent.ListSynced(),
-		Idle: !l.mesh.IsCollecting() && l.mesh.Collection.IsIdle() && l.acks.IsIdle(),
+		Idle: !l.mesh.IsCollecting() && l.mesh.Collection.Scheduler.IsIdle() && l.acks.IsIdle(),
 	}
 	l.mesh.Collection.AddStatus(status)
 	return status

@@ -167,3 +167,16 @@ func (n *Node) CheckInvariants() error {
 	}
 	return nil
 }
+
+// CheckMeterInvariants is CheckInvariants for the state of each meter and its requests. It visits every meter.
+func (n *Node) CheckMeterInvariants() error {
+	for _, m := range n.meshes {
+		if m.leader == nil {
+			continue
+		}
+		if err := m.leader.mesh.Collection.CheckInvariants(); err != nil {
+			return err
+		}
+	}
+	return nil
+}

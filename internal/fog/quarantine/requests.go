@@ -46,7 +46,7 @@ func (q *Set) sendDiagnosisRequests(
 		}
 		return state.GetExpiry()
 	}
-	for isSent := !q.mesh.Collection.IsPaused(); isSent; {
+	for isSent := !q.mesh.Collection.Scheduler.IsPaused(); isSent; {
 		isSent = sendNext(canSend, send)
 	}
 }

@@ -29,7 +29,7 @@ func (m *Mesh) CheckLink(hasDiagnoses bool) {
 		m.Timer.WakeBy(c.ReadClocks(clockSampleIntervals * m.Timing.Interval))
 	}
 	// No total opens while the meters' time is behind, and only CheckLink asks a silent collector for it again.
-	if isSkewed || len(m.Totals.GetAll()) > 0 || c.NeedsLink() || hasDiagnoses {
+	if isSkewed || len(m.Totals.GetAll()) > 0 || c.Scheduler.NeedsLink() || hasDiagnoses {
 		m.Timer.WakeBy(c.CheckLink())
 	}
 }
@@ -37,7 +37,7 @@ func (m *Mesh) CheckLink(hasDiagnoses bool) {
 // GetTolerance returns how late the link may be served. It is shorter during a recovery, because a total
 // waits for each delay of its share exchanges.
 func (m *Mesh) GetTolerance() time.Duration {
-	tolerance := m.Collection.GetTolerance()
+	tolerance := m.Collection.Scheduler.GetTolerance()
 	if slices.ContainsFunc(m.Totals.GetAll(), (*total.Total).IsRecovering) {
 		return min(tolerance, 2*m.Collection.GetTimeout()/readsPerTimeout)
 	}
@@ -51,7 +51,7 @@ func (m *Mesh) GetReadDelay() time.Duration {
 
 // AwaitsDatagram reports whether the next datagram may decide a total, or is being timed.
 func (m *Mesh) AwaitsDatagram() bool {
-	return m.Collection.AwaitsAnswer() || slices.ContainsFunc(m.Totals.GetAll(), func(t *total.Total) bool {
+	return m.Collection.Scheduler.AwaitsAnswer() || slices.ContainsFunc(m.Totals.GetAll(), func(t *total.Total) bool {
 		return t.IsRecovering() || t.CountMissing() <= unbatchedReportCount && t.MeetsFloor()
 	})
 }
@@ -59,7 +59,7 @@ func (m *Mesh) AwaitsDatagram() bool {
 // CheckCenter polls the center often while a collecting leader lacks a majority or its meters. The same failure may
 // have cut it off from the center, and only an unanswered exchange shows that.
 func (m *Mesh) CheckCenter() {
-	if m.IsCollecting() && (!m.ReachesMajority() || m.Collection.IsPaused()) {
+	if m.IsCollecting() && (!m.ReachesMajority() || m.Collection.Scheduler.IsPaused()) {
 		m.Center.LimitPollDelay(m.Delays.StallTimeout / 3)
 	}
 }

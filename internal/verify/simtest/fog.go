@@ -104,6 +104,9 @@ func (f *fogNode) receiveDatagram(deliver func()) {
 	}
 }
 
+// maxCheckedMeterCount keeps the checks of every meter in every step out of the full-size radio cases.
+const maxCheckedMeterCount = 100
+
 func (f *fogNode) stepMachine() {
 	f.machine.SetTime(f.getWallTime(), f.getMonotonicTime())
 	for _, deliver := range f.unread {
@@ -111,6 +114,9 @@ func (f *fogNode) stepMachine() {
 	}
 	output := f.machine.Step()
 	requireValue(0, f.machine.CheckInvariants())
+	if len(f.sim.meters) <= maxCheckedMeterCount {
+		requireValue(0, f.machine.CheckMeterInvariants())
+	}
 	f.unread, f.canDatagramsWait = nil, output.DatagramsCanWait
 	for _, exchange := range output.Exchanges {
 		f.startExchange(exchange)

@@ -1,4 +1,4 @@
-package collection
+package scheduler
 
 // maxQueueLength bounds the memory that replayed datagrams can claim. A meter whose
 // reply does not fit asks again.
