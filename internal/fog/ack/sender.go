@@ -84,14 +84,14 @@ func (a *Sender) sendAck(m served.Meter, to gateway.Path, ack wire.Ack) {
 	ack.Generation = m.Neighborhood.GetGeneration(ack.Interval)
 	gatewayIndex := m.GetState().GetGatewayIndex()
 	selected := a.router.FindGateway(gatewayIndex)
-	if a.mesh.Collection.HasNAT && gatewayIndex > 0 { // Only the meter's own datagram shows which replica it reaches.
+	if a.mesh.HasNAT() && gatewayIndex > 0 { // Only the meter's own datagram shows which replica it reaches.
 		selected = to.Gateway
 	}
 	ack.Leader = uint8(max(slices.IndexFunc(config.Route.Replicas, func(e roster.Endpoint) bool {
 		return e.Node == selected
 	}), 0))
 	roundTime, sendDelay := m.GetState().GetSchedule()
-	if a.mesh.Collection.HasNAT {
+	if a.mesh.HasNAT() {
 		roundTime = max(roundTime, m.GetState().GetMinRoundTime(a.estimateStorageTime()))
 		ack.PollDelay = uint8(min((a.getPollDelay(m, ack)+tick-1)/tick, math.MaxUint8))
 	} else if !address.IsStored(m, to.Address) {

@@ -36,7 +36,7 @@ func (b *backup) schedule() {
 func (b *backup) advance() {
 	now, period := b.mesh.Timer.Now, b.mesh.Timing.Interval/2
 	switch {
-	case b.mesh.Collection.HasNAT:
+	case b.mesh.HasNAT():
 		return
 	case now/period != b.comparedAt/period:
 		b.earlyCount = 0

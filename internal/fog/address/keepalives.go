@@ -60,7 +60,7 @@ func (r *Router) ApplyKeepalives(s *served.Epoch) {
 // ApplyKeepalive makes a holder reachable that this leader has heard only through a recent keepalive.
 func (r *Router) ApplyKeepalive(m served.Meter) {
 	keepalives := r.keepalives.getSources(m.Meter)
-	if !r.mesh.Collection.HasNAT || m.GetState().IsReachable() {
+	if !r.mesh.HasNAT() || m.GetState().IsReachable() {
 		return
 	}
 	for _, keepalive := range []contact{keepalives.primary, keepalives.alternate} {

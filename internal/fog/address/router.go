@@ -70,7 +70,7 @@ func (r *Router) RecordSource(u served.Uplink) {
 			}
 		}
 	}
-	if r.mesh.Collection.HasNAT {
+	if r.mesh.HasNAT() {
 		for alias := range u.IterateActiveAliases {
 			known := r.getSources(alias)
 			known[alias.Slot] = known[alias.Slot].add(contact{u.From, r.mesh.Timer.Now}, r.mesh.Timing.BindingTime())
@@ -80,7 +80,7 @@ func (r *Router) RecordSource(u served.Uplink) {
 
 // ConfirmSource follows a datagram that cannot be a replay. version is the time of an announcement, or 0.
 func (r *Router) ConfirmSource(u served.Uplink, version uint32) {
-	if r.mesh.Collection.HasNAT {
+	if r.mesh.HasNAT() {
 		for alias := range u.IterateActiveAliases {
 			known := r.getSources(alias)
 			known[alias.Slot] = known[alias.Slot].confirm(contact{u.From, r.mesh.Timer.Now})

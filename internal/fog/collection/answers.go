@@ -15,16 +15,19 @@ func (meter *Meter) handleTimeout(r scheduler.Request) {
 	m, c, detector := meter.Epoch.mesh, meter.collector, &meter.liveness
 	// Any other timeout may be that of an absent meter, and shrinking for those would slow the live ones in a storm.
 	isRecentlyActive := detector.HasReceivedSinceTimeout() && m.now-detector.GetLastReceiveTime() < m.Timing.Cutoff
-	if r.Kind == scheduler.KindExchange && meter.getState() == liveness.Responsive || r.Kind != scheduler.KindEcho && isRecentlyActive {
+	isLiveHolder := r.Kind == scheduler.KindExchange && meter.getState() == liveness.Responsive
+	if isLiveHolder || r.Kind != scheduler.KindEcho && isRecentlyActive {
 		c.RecordLoss()
 	}
 	// Behind a NAT echoes are the only requests until the seal, and the rate sets the backoff of every meter.
-	if m.HasNAT && r.Kind.IsEcho() && m.now-c.lastReceivedAt < c.GetTimeout() {
+	if m.policy.NeedsBinding() && r.Kind.IsEcho() && m.now-c.lastReceivedAt < c.GetTimeout() {
 		c.RecordLostEcho()
 	}
 	meter.resetBurstMisses()
 	if detector.RecordTimeout(); r.Kind == scheduler.KindReports {
-		meter.missHead()
+		if h := meter.findHead(); h != nil {
+			h.HandleTimeout(meter.isUnresponsive())
+		}
 		meter.addMiss(false)
 	}
 }
@@ -55,7 +58,8 @@ func (meter *Meter) finishRequest(
 	return scheduler.Request{}, 0, false
 }
 
-// recoverFromOutage discards what was concluded from the silence of a failed link.
+// recoverFromOutage discards the final rounds and misses that fell into the outage of c. A seal on them would leave
+// out live meters.
 func (c *Collector) recoverFromOutage(wasMeshDown bool) {
 	m := c.mesh
 	if wasMeshDown {
@@ -81,14 +85,14 @@ func (meter *Meter) FinishExchange(sequence uint32) (isFresh bool) {
 // reports have been added.
 func (meter *Meter) HandleAnswer(answer *wire.Answer) (isFresh bool) {
 	m := meter.Epoch.mesh
-	m.retries.period.add(meter, time.Duration(answer.RetryDelay)*m.Timing.Tick())
+	m.policy.Retries.AddDelay(meter.GetID(), time.Duration(answer.RetryDelay)*m.Timing.Tick())
 	r, sentAt, isFresh := meter.finishRequest(answer.Sequence, false)
 	if isFresh && r.Kind != scheduler.KindReports {
 		meter.addClockSample(r, sentAt, answer.Time)
 		return true
 	}
 	if isFresh {
-		answer.Interval = r.Interval // A head that names another would never be done.
+		answer.Interval = r.Interval // A head that names another interval would get requests for ever.
 	}
 	meter.updateHead(answer, isFresh)
 	if isFresh {
@@ -117,7 +121,7 @@ func (meter *Meter) noteMissingReports(r scheduler.Request, answer *wire.Answer)
 		hasReading := answer.AwaitsRoster ||
 			slices.ContainsFunc(answer.Reports, func(report wire.Report) bool { return report.Interval == t.Interval })
 		if !hasReading {
-			// The burst ends later for a meter whose clock is slow.
+			// A meter with a slow clock takes its reading up to RadioTimeout after the burst.
 			timing := e.mesh.Timing
 			if t.noReadingSlots.Add(slot); e.mesh.now >= t.GetCloseTime()+timing.Burst()+timing.RadioTimeout() {
 				t.recheckedSlots.Add(slot)

@@ -1,6 +1,6 @@
 package collection
 
-// The meters' time is the median of a uniform sample of the whole mesh. The meters heard last are no such sample:
+// The meters' time is the median of a uniform sample of the whole mesh. The last senders are no such sample:
 // those with a slow clock lack their readings, and are asked until the seal.
 
 import (

@@ -22,11 +22,13 @@ type statusRound struct {
 
 // isCollapsed reports whether the link answers no echo, although it has queued and has recently carried a datagram.
 // A late answer counts too: the acks themselves delay echoes, and would otherwise keep the requests paused. Behind a
-// NAT no ack would reach the meters that have not been heard.
+// NAT no ack would reach the meters whose datagrams are being lost.
 func (c *Collector) isCollapsed() bool {
 	m := c.mesh
-	return !m.HasNAT && c.IsDown() && c.HasQueued() &&
-		m.now-c.lastReceivedAt <= m.Timing.Cutoff && m.now-c.answeredAt >= m.Timing.MaxBackoff()/2
+	if m.policy.NeedsBinding() || !c.IsDown() || !c.HasQueued() {
+		return false
+	}
+	return m.now-c.lastReceivedAt <= m.Timing.Cutoff && m.now-c.answeredAt >= m.Timing.MaxBackoff()/2
 }
 
 // sendStatusRound sends the next ack to a collapsed link if that is due, and returns the time of the next call.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"fogsum.example/fogsum/internal/fog/linkmode"
 	"fogsum.example/fogsum/internal/fog/scheduler"
 )
 
@@ -49,16 +50,16 @@ func (m *Mesh) CheckLink() (wakeAt time.Duration) {
 	return wakeAt
 }
 
-// monitorBurst sends an echo when a fast link falls quiet during the burst, and returns the time of the next call.
-// No request is due then, so a cut that loses the reports would be found only after the burst.
+// monitorBurst sends an echo when a fast link is idle while reports should be arriving, and returns the time of the
+// next call. On a slow or full link the echoes would cost more than the earlier failover gains.
 func (m *Mesh) monitorBurst() (wakeAt time.Duration) {
-	period, closeAt := m.Timing.RadioTimeout()/3, m.GetCloseTime(m.closedInterval)
-	endAt, activeAt := closeAt+m.Timing.Burst(), max(closeAt, m.reportedAt, m.answeredAt)
-	if m.HasNAT { // No request precedes the seal, and an echo needs a meter that has just sent.
-		endAt, activeAt = min(closeAt+m.Timing.Cutoff, m.lastReceivedAt+m.Timing.RadioTimeout()), max(closeAt, m.lastReceivedAt)
-	}
-	if len(m.heads) > 0 || m.GetTimeout() > period/2 || !m.isCollecting() ||
-		slices.ContainsFunc(m.collectors, func(c *Collector) bool { return c.HasQueued() }) {
+	period := m.Timing.RadioTimeout() / 3
+	activeAt, endAt, isMonitored := m.policy.GetMonitoredPeriod(linkmode.Activity{
+		CloseAt: m.GetCloseTime(m.closedInterval), ProgressAt: max(m.reportedAt, m.answeredAt),
+		LastReceivedAt: m.lastReceivedAt,
+	})
+	isFast := m.GetTimeout() <= period/2 && !slices.ContainsFunc(m.collectors, (*Collector).HasQueued)
+	if !isMonitored || !isFast || !m.isCollecting() {
 		return never
 	}
 	if m.now < endAt && m.now >= max(activeAt, m.monitoredAt)+period {
@@ -83,16 +84,16 @@ func (m *Mesh) confirmLink() {
 func (m *Mesh) sendEchoes(count int) {
 	for _, c := range m.collectors {
 		if !c.IsSilent() {
-			c.AddRequest(m.now) // even if no meter is reachable
+			c.AddRequest(m.now) // A link without a reachable meter must become silent too.
 			c.sendEchoes((count-1)/len(m.collectors) + 1)
 		}
 	}
 }
 
-// sendEchoes selects count meters. It prefers those that were heard since their last timeout. On a silent link
-// every other call does not, because the candidates may all be dark, and seem heard through replays.
+// sendEchoes selects count meters. It prefers the candidates that have sent since their last timeout. On a silent link
+// every other call skips them, because they may all be absent, and seem alive only through replays.
 func (c *Collector) sendEchoes(count int) {
-	if c.mesh.HasNAT && c.IsSilent() && c.gateway.index > 0 && c.sendEchoToHolder() {
+	if c.mesh.policy.NeedsBinding() && c.IsSilent() && c.gateway.index > 0 && c.sendEchoToHolder() {
 		return
 	}
 	t := &c.echoTargets
@@ -111,7 +112,7 @@ func (c *Collector) sendEchoes(count int) {
 }
 
 // sendEchoToHolder reports whether it has found a reachable one. Behind a NAT only holders keep a binding to
-// another gateway. Every fourth call finds none, because they may all be dark.
+// another gateway. Every fourth call finds none, because the holders may all be absent.
 func (c *Collector) sendEchoToHolder() (isSent bool) {
 	t := &c.echoTargets
 	if t.holderCursor++; t.holderCursor%4 == 0 {
@@ -130,7 +131,7 @@ func (c *Collector) sendEchoToHolder() (isSent bool) {
 	return false
 }
 
-// sendEchoToAnyMeter selects distant slots in consecutive calls, because a dark street has adjacent ones.
+// sendEchoToAnyMeter selects distant slots in consecutive calls, because a street without power has adjacent ones.
 func (c *Collector) sendEchoToAnyMeter() {
 	const primeStride = 8419
 	m, t := c.mesh, &c.echoTargets

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"fogsum.example/fogsum/internal/fog/linkmode"
 	"fogsum.example/fogsum/internal/fog/liveness"
 	"fogsum.example/fogsum/internal/fog/scheduler"
 	"fogsum.example/fogsum/internal/protocol/deployment"
@@ -13,19 +14,13 @@ import (
 
 // Source connects an Epoch to its roster, its records and the meter link.
 type Source interface {
+	linkmode.Replicas
 	// IsInForce reports whether the epoch is the one of interval.
 	IsInForce(interval uint32) bool
 	// GetAddress returns the zero value if the meter's address is unknown.
 	GetAddress(slot int) netip.AddrPort
 	// CanStore reports whether there is memory for the backlog reports of interval.
 	CanStore(interval uint32) bool
-	// MayBePaused reports whether the meter in slot may send nothing until its reading of interval.
-	MayBePaused(slot int, interval uint32) bool
-	// MayLackReceiptedReports reports whether an earlier leader may have stored reports of interval on replicas that
-	// this one has never reached.
-	MayLackReceiptedReports(interval uint32) bool
-	// HasFencedMajority reports whether a majority of the replicas has ever answered this leader.
-	HasFencedMajority() bool
 	// GetForwardingDelay returns the time that a request and its answer spend between replicas.
 	GetForwardingDelay(meter *Meter) time.Duration
 	SendRequest(meter *Meter, request wire.ReportRequest)
@@ -56,21 +51,17 @@ type Epoch struct {
 	source    Source
 	meters    []*Meter
 	isInForce bool
-	createdAt time.Duration
-	// unpausedAt holds, by slot, the time of the last manifest behind a NAT, unless one has been withheld since.
-	unpausedAt map[uint16]time.Duration
+	modeState *linkmode.Epoch
 	// collectors lists those of the meters.
 	collectors []*Collector
-	// resumedUntil is the time until which silent meters are asked for overdue reports.
+	// resumedUntil is the time until which offline meters are asked for overdue reports, and backoffs are short.
 	resumedUntil time.Duration
-	drain        drain
 }
 
 // NewEpoch returns an epoch without meters.
 func (m *Mesh) NewEpoch(config EpochConfig, source Source) *Epoch {
 	return &Epoch{
-		EpochConfig: config, mesh: m, source: source, resumedUntil: minTime, drain: newDrain(),
-		createdAt: m.now, unpausedAt: map[uint16]time.Duration{},
+		EpochConfig: config, mesh: m, source: source, modeState: m.policy.NewEpoch(source), resumedUntil: minTime,
 	}
 }
 
@@ -126,10 +117,11 @@ func (e *Epoch) iterateByUrgency(yield func(int, *TotalLink) bool) {
 
 func (e *Epoch) isResumed() bool { return e.mesh.now < e.resumedUntil }
 
-// resume follows a report that is overdue, or from a silent meter. Others have probably returned too.
+// resume follows a report that is overdue, or from an unresponsive meter. The other missing meters have probably
+// returned too, and their backoff would delay the total by up to a minute.
 func (e *Epoch) resume() {
 	wasSuspended := !e.isResumed()
-	e.mesh.retries.arrivedAt = e.mesh.now
+	e.mesh.policy.Retries.AddArrival(e.mesh.now)
 	if e.resumedUntil = e.mesh.now + e.mesh.Timing.Cutoff; wasSuspended {
 		e.resetMisses()
 	}

@@ -10,7 +10,7 @@ import (
 	"fogsum.example/fogsum/internal/fog/total"
 )
 
-// Each bounds the gap between two delayed reports. It exceeds a silent meter's backoff, so that a meter that has
+// Each bounds the gap between two delayed reports. It exceeds an unresponsive meter's backoff, so that one that has
 // returned is asked within it.
 const maxIdleTicks, lateIdleTicks = liveness.MaxBackoffTicks + 4, liveness.ResumedBackoffTicks + 4
 
@@ -36,12 +36,13 @@ func (t *TotalLink) AwaitsLink(lastAt time.Duration) bool {
 }
 
 // GetBurstEnd implements total.Evidence.
-func (t *TotalLink) GetBurstEnd() time.Duration {
-	if m := t.epoch.mesh; m.HasNAT {
-		return m.GetCloseTime(m.closedInterval) + m.getBurstEnd()
-	}
-	return minTime
-}
+func (t *TotalLink) GetBurstEnd() time.Duration { return t.epoch.mesh.policy.GetBurstEnd() }
+
+// GetRetryEnd implements total.Evidence.
+func (t *TotalLink) GetRetryEnd() time.Duration { return t.epoch.mesh.policy.GetRetryEnd(t) }
+
+// GetPauseEnd implements total.Evidence.
+func (t *TotalLink) GetPauseEnd() time.Duration { return t.epoch.mesh.policy.GetPauseEnd(t) }
 
 // AreMissingSilent implements total.Evidence.
 func (t *TotalLink) AreMissingSilent() bool {
@@ -61,7 +62,8 @@ func (t *TotalLink) hasNoReading(meter *Meter) bool {
 	return t.noReadingSlots.Contains(int(meter.Slot)) && t.recheckedSlots.Contains(int(meter.Slot))
 }
 
-// resetBurstMisses precedes a timeout. A meter that had no reading within the burst was not silent.
+// resetBurstMisses precedes a timeout. The misses of a meter that has answered within the burst, before its reading,
+// must not count toward Unresponsive, or a single lost request would leave it out.
 func (meter *Meter) resetBurstMisses() {
 	if t, _ := meter.findMissingTotal(); meter.GetTimeoutCount() == 0 && t != nil &&
 		t.noReadingSlots.Contains(int(meter.Slot)) && !t.hasNoReading(meter) {
@@ -69,22 +71,39 @@ func (meter *Meter) resetBurstMisses() {
 	}
 }
 
-// isAbsent reports whether waiting for meter is useless, by evidence no older than since.
+// isAbsent reports whether waiting for meter is useless, by results of requests no older than since.
 func (t *TotalLink) isAbsent(meter *Meter, since time.Duration) bool {
 	m := t.epoch.mesh
-	// A slow link needs minutes to ask every dark meter four times.
-	switch isIdle := t.IsLate() && m.now-m.reportedAt > maxIdleTicks*m.Timing.Tick(); {
-	case t.hasNoReading(meter):
+	if t.hasNoReading(meter) {
 		return true
-	case t.IsLate() && meter.getState() < liveness.Dormant &&
-		meter.liveness.GetLastReceiveTime() > t.GetCloseTime() && m.now < meter.getAbsenceTime():
-		return false // A congested mesh loses four requests in a row to some live meters.
-	case t.IsLate() && m.now-meter.liveness.GetKeySetupTime() < total.GetLateTimeout(m.Timing):
-		return false // On a full link, its key setup takes minutes, in which requests are lost too.
-	case meter.liveness.GetLastResultTime() >= since && (meter.isUnresponsive() || meter.getState() != liveness.Responsive && isIdle):
-		return !t.IsLate() || !t.awaitsRetries() || m.now >= t.GetRetryEnd()
+	} else if t.IsLate() && t.hasRecentContact(meter) {
+		return false
 	}
-	return meter.IsCutOff() && m.now >= t.GetRetryEnd()
+	// A slow link needs minutes to make every absent meter Unresponsive. Once reports have stopped, one miss does.
+	minState := liveness.Unresponsive
+	if t.IsLate() && m.now-m.reportedAt > maxIdleTicks*m.Timing.Tick() {
+		minState = liveness.Suspected
+	}
+	if meter.liveness.GetLastResultTime() < since || meter.getState() < minState {
+		return meter.IsCutOff() && m.now >= t.GetRetryEnd()
+	}
+	awaitsRetries := t.IsLate() && m.policy.MayMissRequests(t.GetCloseTime()+m.Timing.Cutoff)
+	return !awaitsRetries || m.now >= t.GetRetryEnd()
+}
+
+// hasRecentContact reports whether a late total waits for meter despite its misses. A congested mesh loses four
+// requests in a row to some live meters, and a key setup on it takes minutes.
+func (t *TotalLink) hasRecentContact(meter *Meter) bool {
+	m, lastReceivedAt := t.epoch.mesh, meter.liveness.GetLastReceiveTime()
+	timeout := total.GetLateTimeout(m.Timing)
+	if m.now-meter.liveness.GetKeySetupTime() < timeout {
+		return true
+	} else if meter.getState() >= liveness.Dormant || lastReceivedAt <= t.GetCloseTime() {
+		return false
+	} else if meter.collector == nil {
+		return m.now < lastReceivedAt+timeout
+	}
+	return m.now < m.policy.GetAbsenceTime(meter.collector.getLoad(), lastReceivedAt, timeout)
 }
 
 // HasEnoughHolders reports whether a recovery would probably finish. A late total stays withheld
@@ -93,7 +112,8 @@ func (t *TotalLink) HasEnoughHolders() bool {
 	enrolledCount, liveCount := 0, 0
 	for _, slot := range t.epoch.Committee {
 		if meter := t.epoch.meters[slot]; t.IsEnrolled(slot) {
-			if enrolledCount++; meter.isExpected() && (meter.liveness.HasReceivedSinceTimeout() || !meter.isUnresponsive()) {
+			mayBeAlive := meter.liveness.HasReceivedSinceTimeout() || !meter.isUnresponsive()
+			if enrolledCount++; meter.isExpected() && mayBeAlive {
 				liveCount++
 			}
 		}

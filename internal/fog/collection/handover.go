@@ -1,7 +1,7 @@
 package collection
 
 // A leader's heartbeats carry what it has learned, so that its successor neither measures the link
-// again nor repeats the requests to silent meters.
+// again nor repeats the requests to unresponsive meters.
 
 import (
 	"net/netip"
@@ -11,7 +11,6 @@ import (
 	"fogsum.example/fogsum/internal/fog/link"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/slotset"
-	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
 const headEntrySize = 3
@@ -40,9 +39,8 @@ func (m *Mesh) AddStatus(status *rpc.LeaderStatus) {
 func (e *Epoch) addHeads(status *rpc.LeaderStatus) {
 	var entries []uint32
 	for _, meter := range e.mesh.heads {
-		if h := meter.head; meter.Epoch == e && h.heldCount+h.expectedCount > 0 {
-			heldCount := max(h.heldCount, h.cursor+h.expectedCount)
-			entries = append(entries, uint32(meter.Slot), uint32(h.cursor), uint32(heldCount))
+		if cursor, heldCount, isKnown := meter.head.GetHandover(); meter.Epoch == e && isKnown {
+			entries = append(entries, uint32(meter.Slot), cursor, heldCount)
 		}
 	}
 	if entries != nil {
@@ -74,14 +72,17 @@ func (t *TotalLink) addAbsence(status *rpc.LeaderStatus) {
 func (m *Mesh) Inherit(status *rpc.LeaderStatus, receivedAt time.Duration) {
 	for _, state := range status.GetCollectors() {
 		var prefix netip.Prefix
-		if prefix.UnmarshalBinary(state.Prefix) == nil && prefix.IsValid() != m.HasNAT && m.Scheduler.IsValidState(state) {
+		// A prefix that is valid in the wrong mode is from before a change of the NAT setting.
+		isValidPrefix := prefix.UnmarshalBinary(state.Prefix) == nil && prefix.IsValid() != m.policy.NeedsBinding()
+		if isValidPrefix && m.Scheduler.IsValidState(state) {
 			m.addCollector(prefix, state)
 		}
 	}
 	if status != nil {
 		m.downSince = receivedAt
 	}
-	// A delayed envelope states an earlier time, so it cannot confirm a clock that is ahead.
+	// The stated time is a sample only if it agrees with m.origin. A delayed status states an earlier time, so it
+	// cannot confirm a clock that is ahead, which would cause an early seal.
 	if stated := time.UnixMilli(status.GetMeterTimeUnixMs()); stated.Sub(m.origin.Add(receivedAt)).Abs() <=
 		m.Timing.RadioTimeout() {
 		m.Clock.AddSample(link.Meter{}, receivedAt, stated)
@@ -107,22 +108,16 @@ func (m *Mesh) InheritTotals(status *rpc.LeaderStatus, receivedAt time.Duration)
 
 func (e *Epoch) inheritHeads(heads *rpc.Heads) {
 	for entry := range slices.Chunk(heads.Entries, headEntrySize) {
-		meter := e.GetMeter(int(entry[0]))
-		if meter == nil || len(entry) < headEntrySize {
-			continue
+		if meter := e.GetMeter(int(entry[0])); meter != nil && len(entry) == headEntrySize {
+			meter.ensureHead().Inherit(heads.Interval, entry[1], entry[2])
 		}
-		h, heldCount := meter.ensureHead(), uint16(min(entry[2], wire.MaxHeldCount))
-		if heads.Interval == h.interval && entry[1] > 0 { // Without a cursor the count may be a guess.
-			h.cursor, h.heldCount = min(uint16(entry[1]), heldCount), heldCount
-		}
-		h.expectedCount = heldCount - h.cursor
 	}
 }
 
 func (t *TotalLink) inheritAbsence(absence *rpc.Absence, receivedAt time.Duration) {
 	t.InheritDelayedReportTime(t.GetCloseTime() + time.Duration(absence.ArrivalMs)*time.Millisecond)
 	if m := t.epoch.mesh; m.upSince-m.downSince >= 2*m.Timing.RadioTimeout() {
-		return // A silent meter may have returned since.
+		return // An absent meter may have returned while no leader received.
 	}
 	if absence.IsLastRound {
 		t.InheritFinalRound(receivedAt)

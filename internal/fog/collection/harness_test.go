@@ -12,6 +12,7 @@ import (
 
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/fog/collection"
+	"fogsum.example/fogsum/internal/fog/linkmode"
 	"fogsum.example/fogsum/internal/fog/scheduler"
 	"fogsum.example/fogsum/internal/fog/total"
 	"fogsum.example/fogsum/internal/fog/total/totaltest"
@@ -143,7 +144,7 @@ func (h *harness) SendRequest(meter *collection.Meter, request wire.ReportReques
 // startLeader replaces the leader. status is the last of its predecessor, and may be nil.
 func (h *harness) startLeader(status *rpc.LeaderStatus) {
 	h.mesh = collection.NewMesh(collection.Config{
-		Timing: timing, HasNAT: h.hasNAT, Seed: uint32(h.now.Milliseconds()) << 12,
+		Mode: linkmode.Config{Timing: timing, HasNAT: h.hasNAT}, Seed: uint32(h.now.Milliseconds()) << 12,
 	}, h.now)
 	h.mesh.SetTime(h.now, origin, centerTimeout)
 	h.mesh.Inherit(status, h.now)

@@ -1,7 +1,8 @@
 // Package collection requests the reports of one mesh. It decides which meter to ask for what, and gives each total the
-// evidence for its seal. It does no I/O, and its times are monotonic.
+// evidence for its seal. For that it connects each meter's liveness.Detector, the scheduler.Scheduler and the
+// linkmode.Policy. It does no I/O, and its times are monotonic.
 //
-// No guess here is final. A wrong one leaves a meter out of a total, or delays the total.
+// A wrong estimate here leaves a meter out of a total or delays that total, and never falsifies one.
 package collection
 
 import (
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/fog/link"
+	"fogsum.example/fogsum/internal/fog/linkmode"
 	"fogsum.example/fogsum/internal/fog/scheduler"
 	"fogsum.example/fogsum/internal/fog/wakeup"
 	"fogsum.example/fogsum/internal/protocol/deployment"
@@ -21,25 +23,24 @@ const never, minTime = wakeup.Never, wakeup.MinTime
 
 // Config describes the mesh of one leader.
 type Config struct {
-	Timing deployment.Timing
-	// HasNAT means that a meter can be reached only soon after it has sent.
-	HasNAT bool
-	// NATSetAt is the time at which HasNAT was set on a running mesh, or 0.
-	NATSetAt time.Duration
+	Mode linkmode.Config
 	// ReplicaCount is the number of possible gateways.
 	ReplicaCount int
 	// Seed makes the sequence numbers differ from those of other leaders.
 	Seed uint32
 }
 
-// Mesh is the collection state of one leader. Its successor needs none of it.
+// Mesh is the collection state of one leader. The next leader can do without any of it.
 type Mesh struct {
-	Config
-	Scheduler *scheduler.Scheduler
+	Timing deployment.Timing
+	// ReplicaCount is the number of possible gateways.
+	ReplicaCount int
+	Scheduler    *scheduler.Scheduler
 	// Clock holds the meters' time.
 	Clock link.MeterClock
 
-	now time.Duration
+	policy *linkmode.Policy
+	now    time.Duration
 	// origin is the time at monotonic time 0. closedInterval is the last that has closed by it.
 	origin         time.Time
 	closedInterval uint32
@@ -60,7 +61,6 @@ type Mesh struct {
 	random          *rand.Rand
 	// No leader could hear the meters from downSince, which is minTime if unknown, until upSince.
 	downSince, upSince time.Duration
-	retries            retries
 	// reportedAt is the time of the last new report, and currentReportedAt that of the last that was not overdue.
 	reportedAt, currentReportedAt time.Duration
 	// recoveryTime is the time that the current totals need from their seals on.
@@ -69,12 +69,14 @@ type Mesh struct {
 
 // NewMesh returns a mesh without epochs, whose leader starts at now.
 func NewMesh(config Config, now time.Duration) *Mesh {
-	return &Mesh{
-		Scheduler: scheduler.New(config.Timing, config.Seed, now),
-		Config:    config, now: now, downSince: minTime, upSince: now, retries: newRetries(),
+	m := &Mesh{
+		Timing: config.Mode.Timing, ReplicaCount: config.ReplicaCount,
+		Scheduler: scheduler.New(config.Mode.Timing, config.Seed, now), now: now, downSince: minTime, upSince: now,
 		reportedAt: minTime, answeredAt: minTime, lastReceivedAt: minTime, clockReadAt: minTime,
 		random: rand.New(rand.NewPCG(uint64(config.Seed), 0)),
 	}
+	m.policy = linkmode.NewPolicy(config.Mode, meshView{m})
+	return m
 }
 
 // SetTime sets the time for the calls that follow.
@@ -93,10 +95,7 @@ func (m *Mesh) SetTime(now time.Duration, origin time.Time, centerTimeout time.D
 	for _, c := range m.collectors {
 		c.Completion = 0
 	}
-	// A late total may still wait for such retries.
-	if period := m.retries.period.get(); now-m.retries.arrivedAt >= period || period > m.Timing.Interval {
-		m.retries.period = retryPeriod{}
-	}
+	m.policy.StartInterval()
 	m.resetGateways()
 	m.locateMeters()
 	m.expectHeads()
@@ -135,7 +134,8 @@ func (m *Mesh) SetEpochs(epochs []*Epoch) {
 	m.locateMeters()
 }
 
-// GetTimeout returns the request timeout of the slowest collector. One that its meters have left has a stale one.
+// GetTimeout returns the request timeout of the slowest collector. It ignores a collector without meters, whose
+// timeout no answer updates any more.
 func (m *Mesh) GetTimeout() (timeout time.Duration) {
 	for _, c := range m.collectors {
 		if c.MeterCount > 0 {
@@ -166,13 +166,7 @@ func (m *Mesh) estimateRecoveryTime(totalCount int) time.Duration {
 		meterCount += c.MeterCount
 	}
 	for _, c := range m.collectors {
-		rate := c.GetRate()
-		if len(m.heads) > 0 { // The bundles of this interval do not show how many shares the link carries.
-			rate = max(rate, c.GetPreviousRate())
-		} else if c.countDeferred(c.GetPreviousRate()) > 0 { // In a storm, too few answers may follow the burst.
-			rate = max(rate, c.GetPreviousRate()*2/3)
-		}
-		if rate > 0 && c.HasQueued() && c.MeterCount > 0 {
+		if rate := m.policy.GetShareRate(c.getLoad()); rate > 0 && c.HasQueued() && c.MeterCount > 0 {
 			seconds = max(seconds, float64(totalCount*exchangeCount*c.MeterCount)/float64(meterCount)/rate)
 		}
 	}
@@ -203,13 +197,8 @@ func (m *Mesh) locateMeters() {
 // findCollector returns the collector of address. Meters beyond maxCollectorCount prefixes, as on a
 // cellular network that gives each its own, share the last one.
 func (m *Mesh) findCollector(address netip.Addr) *Collector {
-	const maxCollectorCount, ipv4PrefixBits, ipv6PrefixBits = 32, 16, 64
-	var prefix netip.Prefix
-	if !m.HasNAT && address.Is4() {
-		prefix, _ = address.Prefix(ipv4PrefixBits) // the length is valid
-	} else if !m.HasNAT {
-		prefix, _ = address.Prefix(ipv6PrefixBits)
-	}
+	const maxCollectorCount = 32
+	prefix := m.policy.GetCollectorPrefix(address)
 	for _, c := range m.collectors {
 		if c.Prefix == prefix {
 			return c
@@ -225,10 +214,8 @@ func (m *Mesh) findCollector(address netip.Addr) *Collector {
 func (m *Mesh) CheckInvariants() error {
 	for _, e := range m.epochs {
 		for _, meter := range e.meters {
-			if err := meter.liveness.CheckInvariants(m.now); err != nil {
+			if err := meter.checkInvariants(); err != nil {
 				return fmt.Errorf("meter %v: %w", meter.GetID(), err)
-			} else if meter.collector == nil && meter.entry.GetState() != scheduler.Idle {
-				return fmt.Errorf("meter %v has a report request, but no collector", meter.GetID())
 			}
 		}
 	}

@@ -1,13 +1,13 @@
 package collection
 
 import (
+	"errors"
 	"slices"
-	"time"
 
 	"fogsum.example/fogsum/internal/fog/link"
+	"fogsum.example/fogsum/internal/fog/linkmode"
 	"fogsum.example/fogsum/internal/fog/liveness"
 	"fogsum.example/fogsum/internal/fog/scheduler"
-	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
@@ -31,7 +31,7 @@ type Meter struct {
 	exchangeSequence uint32
 	// collector is nil while the address is unknown.
 	collector *Collector
-	head      *head
+	head      *linkmode.Head
 }
 
 // GetID returns the name of the meter in a datagram's header.
@@ -44,7 +44,8 @@ func (meter *Meter) GetCollector() *Collector { return meter.collector }
 
 // HandleMove follows a change of the meter's stored address.
 func (meter *Meter) HandleMove() {
-	meter.Epoch.mesh.retries.addMove(meter)
+	m := meter.Epoch.mesh
+	m.policy.Retries.AddMove(meter.GetID(), m.now)
 	if meter.Locate(); meter.entry.HasQueuedAck() {
 		meter.QueueAck()
 	}
@@ -71,18 +72,12 @@ func (meter *Meter) Locate() {
 func (meter *Meter) IsReachable() bool {
 	m := meter.Epoch.mesh
 	if meter.collector == nil {
-		meter.Locate() // another replica may have supplied the address
+		meter.Locate() // Another replica may have supplied the address.
 	}
-	return meter.collector != nil && (!m.HasNAT || m.now-meter.liveness.GetLastReceiveTime() < m.Timing.BindingTime() || m.mayHaveOldRoutes())
+	return meter.collector != nil && m.policy.IsReachable(meter.liveness.GetLastReceiveTime())
 }
 
-// mayHaveOldRoutes reports whether some meters may not know yet that HasNAT is set. They send each report once and rely
-// on requests, so without those one lost datagram would leave a meter out of its total.
-func (m *Mesh) mayHaveOldRoutes() bool {
-	return m.NATSetAt > 0 && m.now < m.NATSetAt+deployment.RouteDelayIntervals*m.Timing.Interval+m.Timing.Deadline
-}
-
-// IsAnswering reports whether the meter is reachable, and has been heard since its last timeout.
+// IsAnswering reports whether the meter is reachable, and has sent a datagram since its last timeout.
 func (meter *Meter) IsAnswering() bool {
 	return meter.liveness.HasReceivedSinceTimeout() && meter.IsReachable()
 }
@@ -105,9 +100,9 @@ func (meter *Meter) isLinkLossy() bool {
 func (meter *Meter) HandleDatagram(size int, isFresh bool) {
 	m := meter.Epoch.mesh
 	if meter.findHead() != nil {
-		size = min(size, wire.RelayedReportSize) // The rate is that of single reports and shares.
+		size = min(size, wire.RelayedReportSize) // A bundle would inflate the rate, which sizes single exchanges.
 	}
-	// A flood of replays need not have crossed the link. A meter's own retries are seconds apart.
+	// A flood of replays need not have crossed the link, and would inflate its rate. Real retries are seconds apart.
 	if meter.collector != nil && (isFresh || m.now-meter.liveness.GetLastReceiveTime() >= m.Timing.Tick()/2) {
 		meter.collector.CountDatagram(size)
 	}
@@ -131,113 +126,13 @@ func (meter *Meter) RecordActivity() {
 	}
 }
 
-// findMissingTotal returns the most urgent total for which to ask the meter, and its position. One
-// for which the meter has said that it has no report yet comes last, except for one request after the burst.
-func (meter *Meter) findMissingTotal() (found *TotalLink, position int) {
-	e, slot := meter.Epoch, int(meter.Slot)
-	isAnswering := meter.liveness.HasReceivedSinceTimeout() || meter.getState() < liveness.Offline || e.isResumed()
-	for index, t := range e.iterateByUrgency {
-		switch {
-		case !t.IsRequesting() || !t.IsMissing(slot) || !isAnswering && !t.needsRequestTo(meter):
-		case found != nil && e.mesh.IsBacklog(t.Interval) && found.hasBurstEnded() &&
-			!found.recheckedSlots.Contains(slot):
-			return found, position // Its answers for the backlog would pass for having no current reading.
-		case !t.noReadingSlots.Contains(slot) && (!e.mesh.IsBacklog(t.Interval) || e.source.CanStore(t.Interval)):
-			return t, index
-		case found == nil && !t.IsOverdue() && t.IsCollecting():
-			found, position = t, index
+func (meter *Meter) checkInvariants() error {
+	if meter.collector == nil && meter.entry.GetState() != scheduler.Idle {
+		return errors.New("it has a report request, but no collector")
+	} else if meter.head != nil {
+		if err := meter.head.CheckInvariants(); err != nil {
+			return err
 		}
 	}
-	return found, position
-}
-
-// schedule makes the meter due at dueAt, if there is anything to ask of it.
-func (meter *Meter) schedule(dueAt time.Duration) {
-	if meter.entry.Dequeue(); meter.entry.GetState() == scheduler.InFlight {
-		return
-	}
-	t, _ := meter.findMissingTotal()
-	class := scheduler.ClassRetries
-	switch isHead := meter.isHead(); {
-	case t == nil && (!isHead || meter.getState() >= liveness.Dormant) || !meter.IsReachable():
-		return
-	case meter.isPreferredHead():
-		class = scheduler.ClassHeads
-	case isHead:
-	case !meter.liveness.HasReceivedSinceTimeout() && meter.getState() != liveness.Responsive && t.IsOverdue() && !t.MeetsFloor() && !meter.Epoch.isResumed():
-		class = scheduler.ClassProbes
-	case !isHead && (meter.Epoch.mesh.IsBacklog(t.Interval) || t.hasNoReading(meter)):
-		class = scheduler.ClassBacklog
-	case meter.getState() == liveness.Responsive:
-		class = scheduler.ClassReports
-	}
-	meter.collector.QueueRequest(&meter.entry, class, dueAt)
-}
-
-// requestReports requests the newest run of reports that the fog lacks, and those that the meter holds as a head.
-func (meter *Meter) requestReports() {
-	e, m := meter.Epoch, meter.Epoch.mesh
-	t, position := meter.findMissingTotal()
-	isHead := meter.isHead()
-	if t == nil && !isHead || !meter.IsReachable() {
-		return
-	}
-	body := wire.ReportRequest{Interval: m.closedInterval}
-	if t != nil && (!isHead || t.Interval == body.Interval) {
-		body.Interval, body.OwnCount = t.Interval, uint8(meter.countMissingRun(e.Totals[position:]))
-	} else if current := e.FindTotal(body.Interval); current != nil && current.IsMissing(int(meter.Slot)) {
-		body.OwnCount = 1
-	}
-	if body.Interval == m.closedInterval {
-		meter.addRelayedRange(&body)
-	}
-	// A run counts as its reports, because long frames collide far more often than short ones.
-	cost := max(float64(body.OwnCount)-1, 1)
-	if meter.isPreferredHead() { // Heads cannot hear each other, so two answers at once take longer than in turn.
-		cost = scheduler.WholeWindow
-		meter.head.unproductiveCount++
-	} else if !isHead && meter.getState() != liveness.Responsive && !t.IsOverdue() {
-		// It is probably dark, and holds its cost for a timeout.
-		cost = meter.collector.DiscountUrgent(cost)
-	}
-	r := scheduler.Request{Kind: scheduler.KindReports, Interval: body.Interval, OwnCount: body.OwnCount}
-	body.Sequence = meter.startRequest(r, cost)
-	e.source.SendRequest(meter, body)
-	// So near the cutoff, this request decides whether the meter is left out. Outside a storm a copy costs little.
-	if !isHead && meter.liveness.IsNextMissDecisive() && !t.IsOverdue() && 50*t.CountMissing() <= t.CountEnrolled() &&
-		m.now+2*m.GetTimeout() >= t.GetCloseTime()+m.Timing.Cutoff {
-		e.source.SendRequest(meter, body)
-	}
-}
-
-// countMissingRun returns for how many consecutive intervals, from that of totals[0] backward, one
-// answer should bring reports. A report of the last interval travels alone, so that no backlog delays it.
-func (meter *Meter) countMissingRun(totals []*TotalLink) int {
-	count, limit := 1, min(len(totals), wire.GetMaxOwnCount(meter.Epoch.ReportSize))
-	isBacklog := meter.Epoch.mesh.IsBacklog(totals[0].Interval)
-	for isBacklog && count < limit && totals[count].Interval+uint32(count) == totals[0].Interval &&
-		totals[count].IsMissing(int(meter.Slot)) && meter.Epoch.source.CanStore(totals[count].Interval) {
-		count++
-	}
-	return count
-}
-
-// AwaitOffsets follows a request for the meter's share offsets, without which a report is of no use.
-func (meter *Meter) AwaitOffsets() {
-	meter.liveness.RecordMissingOffsets(meter.Epoch.mesh.now)
-	meter.addMiss(true)
-}
-
-// addMiss records a request that brought no report, and schedules the next. hasAnswered is that of liveness.Miss.
-func (meter *Meter) addMiss(hasAnswered bool) {
-	m := meter.Epoch.mesh
-	meter.liveness.RecordMiss(m.now)
-	tickCount := meter.liveness.GetBackoffTicks(liveness.Miss{
-		HasAnswered: hasAnswered, IsLinkLossy: meter.isLinkLossy(), IsResumed: meter.Epoch.isResumed(), Slot: meter.Slot,
-	})
-	if tickCount > 0 {
-		meter.schedule(m.now + time.Duration(tickCount)*m.Timing.Tick())
-	} else { // A deferred meter's route is repaired later, so its retry precedes the others to meet the same seal.
-		meter.schedule(m.now - meter.getDeferral())
-	}
+	return meter.liveness.CheckInvariants(meter.Epoch.mesh.now)
 }

@@ -35,3 +35,9 @@ func (meter *Meter) RequestOffsets(offsetsSize int, sendRequest func()) {
 func (c *Collector) isOffsetsRequestQueued(meter *Meter) bool {
 	return c.lackingOffsets[meter] && !c.UrgentSetup.IsEmpty()
 }
+
+// AwaitOffsets follows a request for the meter's share offsets, without which a report is of no use.
+func (meter *Meter) AwaitOffsets() {
+	meter.liveness.RecordMissingOffsets(meter.Epoch.mesh.now)
+	meter.addMiss(true)
+}

@@ -12,7 +12,8 @@ func (m *Mesh) IsLinkDown() bool {
 // HasNeverAnswered reports whether this leader has had no datagram from the meter in its epoch, although the meter or
 // its whole collector has been asked in vain. A collector that is down gets only echoes, which count no miss.
 func (meter *Meter) HasNeverAnswered() bool {
-	return meter.liveness.GetLastReceiveTime() == minTime && (meter.isUnresponsive() || meter.collector.IsDown())
+	hasReceived := meter.liveness.GetLastReceiveTime() != minTime
+	return !hasReceived && (meter.isUnresponsive() || meter.collector.IsDown())
 }
 
 // IsCutOff reports whether a request to the meter should count as lost without being sent: it is not

@@ -6,6 +6,7 @@ package collection
 import (
 	"slices"
 
+	"fogsum.example/fogsum/internal/fog/linkmode"
 	"fogsum.example/fogsum/internal/fog/scheduler"
 )
 
@@ -32,9 +33,8 @@ func (t *TotalLink) isReceiving() bool {
 // its reports from meters that no request may reach: behind a NAT, or after several have moved.
 func (t *TotalLink) IsOverloaded() bool {
 	m := t.epoch.mesh
-	isDelivering := t.isReceiving() && (m.HasNAT || m.retries.haveMoved(2, t.GetCloseTime())) || t.awaitsAnnouncements()
-	return t.hasUnaskedMeters() || isDelivering &&
-		slices.ContainsFunc(t.epoch.collectors, func(c *Collector) bool { return c.HasQueued() })
+	isDelivering := t.isReceiving() && m.policy.MayMissRequests(t.GetCloseTime()) || t.awaitsAnnouncements()
+	return t.hasUnaskedMeters() || isDelivering && slices.ContainsFunc(t.epoch.collectors, (*Collector).HasQueued)
 }
 
 // awaitsAnnouncements reports whether over 0.5% of the total's meters are missing while the meters of the mesh are
@@ -43,12 +43,12 @@ func (t *TotalLink) IsOverloaded() bool {
 func (t *TotalLink) awaitsAnnouncements() bool {
 	m := t.epoch.mesh
 	return 200*t.CountMissing() > t.CountEnrolled() &&
-		m.retries.haveMoved(minOverloadCount, m.now-2*overloadTicks*m.Timing.Tick())
+		m.policy.Retries.HaveMoved(linkmode.MaxMoveCount, m.now-2*overloadTicks*m.Timing.Tick())
 }
 
 // hasUnaskedMeters reports whether over 0.5% of the total's meters wait for a request, behind others that still bring
-// reports. Those count that were asked only before their reading, and all while first requests keep their retries
-// waiting. Other retries do not, because in a storm they go to dark meters.
+// reports. It counts the meters that were asked only before their reading, and every queued meter while first requests
+// keep the retries waiting. It counts no other retries, which in a storm go to absent meters.
 func (t *TotalLink) hasUnaskedMeters() bool {
 	unaskedCount := 0
 	for meter := range t.iterateMissing {

@@ -1,7 +1,7 @@
 package collection
 
-// Behind a NAT no window limits what meters send. Their timeouts, their backoff and their keepalives follow the round
-// time in an ack, so that must reflect all of their traffic. See journal/bug-nat-polls-after-outage.md.
+// Behind a NAT, each ack tells its meter when to poll: for the outcome, for the next part of a backlog, or because a
+// total will need its share. See journal/meters-behind-a-nat.md.
 
 import (
 	"time"
@@ -9,51 +9,125 @@ import (
 	"fogsum.example/fogsum/internal/protocol/deployment"
 )
 
-// getPollTime returns the time that the link needs for the holders' polls of one deadline. It is 0 unless its
-// capacity is known, and the neighborhoods are so small that those polls outnumber the reports.
-func (c *Collector) getPollTime() time.Duration {
-	m, rate, holderCount := c.mesh, c.GetRate(), 0
-	if !m.HasNAT || !c.HasQueued() || rate == 0 {
-		return 0
-	}
-	for _, e := range m.epochs {
-		if e.isInForce {
-			holderCount += len(e.Committee)
+// GetHolderDelay returns the time after which a holder behind a NAT should poll, or 0 if no total needs it. On a
+// congested link it stays away until the seal, because the holders' keepalives can take all of the airtime.
+func (meter *Meter) GetHolderDelay() time.Duration {
+	m, neededAt := meter.Epoch.mesh, never
+	for _, t := range meter.Epoch.Totals {
+		if meter.collector != nil && neededAt > m.now && t.needsHolders() {
+			sealAt := t.estimateSealTime(meter.collector)
+			if t.IsMissing(int(meter.Slot)) { // The receipt for the holder's own report will set another delay.
+				sealAt = max(sealAt, t.GetCloseTime()+m.Timing.Cutoff)
+			}
+			if m.IsBacklog(t.Interval) {
+				sealAt = max(sealAt, m.GetBacklogStartTime())
+			}
+			neededAt = min(neededAt, sealAt)
 		}
 	}
-	pollCount := holderCount * m.countPollsPerDeadline()
-	if pollCount <= c.MeterCount {
+	if neededAt == never {
 		return 0
 	}
-	// After a stall of the host, the rate of a fast link is only its demand. Its round trip shows that.
-	exchangeTime := min(time.Duration(float64(time.Second)/rate), 2*c.GetRoundTrip())
-	return min(time.Duration(pollCount)*exchangeTime, m.Timing.Deadline)
+	// meter.Slot varies the delay, so that the holders do not all return at once.
+	const stepCount = 16
+	delay := neededAt - m.now - m.Timing.KeepalivePeriod()/2*time.Duration(meter.Slot%stepCount)/stepCount
+	return max(delay, m.policy.GetPollPeriod(meter.collector.getLoad()))
 }
 
-func (m *Mesh) countPollsPerDeadline() int {
-	return int(m.Timing.Deadline / m.Timing.KeepalivePeriod())
-}
-
-// getPollPeriod returns the least time between a holder's polls, which may take a third of the link. Beyond
-// KeepalivePeriod its binding expires, and it is asked for its share when it polls.
-func (c *Collector) getPollPeriod() time.Duration {
-	m := c.mesh
-	return max(m.Timing.KeepalivePeriod(), headroom*c.getPollTime()/time.Duration(m.countPollsPerDeadline()))
-}
-
-// getMaxPollDelay returns the longest time between the polls of a holder while a late total needs it.
-func (c *Collector) getMaxPollDelay() time.Duration {
-	if c.HasQueued() {
-		return max(c.getPollPeriod(), c.GetRoundTime())
+// needsHolders reports whether a recovery may begin soon.
+func (t *TotalLink) needsHolders() bool {
+	m, previous := t.epoch.mesh, t.epoch.FindTotal(t.Interval-1)
+	isWithheldAgain := t.HasCount() && !t.MeetsFloor() && previous != nil && previous.IsSuspended()
+	switch {
+	case !m.IsOverdue(t.Interval) && !isWithheldAgain || m.now < t.epoch.resumedUntil+m.Timing.Cutoff:
+		return true
+	case !t.MeetsFloor() && !t.IsFrozen():
+		return false
 	}
-	return c.getPollPeriod()
+	// A deferred backlog has had little of the time until the deadline, so it gets as much again.
+	pollEnd := m.GetCloseTime(m.closedInterval) + m.Timing.Deadline
+	if m.policy.DefersBacklog() {
+		pollEnd += m.Timing.Deadline
+	}
+	return m.now < pollEnd || !m.IsBacklog(t.Interval) && t.IsFrozen() ||
+		t.MeetsFloor() && m.now < t.GetRetryEnd()+m.Timing.Cutoff
+}
+
+// estimateSealTime returns a time before which the total is unlikely to need its holders. It uses only this
+// interval's rate, because a short queue behind much jitter can be full without counting as congested.
+func (t *TotalLink) estimateSealTime(c *Collector) time.Duration {
+	m := t.epoch.mesh
+	twiceTheAge := 2*m.now - m.GetCloseTime(m.closedInterval)
+	// The last report of a late total may arrive at any time, and its seal then waits for the holders.
+	latestAt := m.now + m.policy.GetMaxPollDelay(c.getLoad())
+	switch limit := t.GetCloseTime() + m.Timing.RetryLimit() + 2*m.Timing.RadioTimeout(); {
+	case t.IsSealed():
+		return m.now
+	case m.now < limit || !t.IsLate():
+		const attemptsPerReport = 1.5
+		seconds := attemptsPerReport * float64(m.countMissing(t.Interval)) / max(c.GetPeakRate(), 1)
+		sealAt := m.now + time.Duration(seconds*float64(time.Second))
+		if c.HasQueued() && t.CountMissing() > 0 { // First attempts last until the end of the spread.
+			spreadEnd := t.GetCloseTime() + m.policy.GetSpread(c.getLoad())
+			return min(max(sealAt, spreadEnd+m.policy.GetRetryTime()/4), limit)
+		}
+		return min(sealAt, twiceTheAge, limit)
+	case !c.HasQueuedInInterval() && !c.IsSilent() || t.CountMissing() == 0:
+		return m.now
+	case !t.MeetsFloor():
+		return min(twiceTheAge, latestAt)
+	}
+	retries := &m.policy.Retries
+	return min(max(t.GetRetryEnd(), retries.GetArrivalTime()+retries.GetStatedPeriod()/3), latestAt)
 }
 
 // isExpected reports whether a holder is reachable, or will be at its next poll. On a slow link the polls are further
 // apart than Timing.BindingTime, so a total that waited for enough reachable holders would never be sealed.
 func (meter *Meter) isExpected() bool {
-	c := meter.collector
-	return meter.IsReachable() || c != nil && c.mesh.now-meter.liveness.GetLastReceiveTime() < c.getMaxPollDelay()*5/4
+	if meter.IsReachable() {
+		return true
+	}
+	m, c := meter.Epoch.mesh, meter.collector
+	return c != nil && m.now-meter.liveness.GetLastReceiveTime() < m.policy.GetMaxPollDelay(c.getLoad())*5/4
+}
+
+// GetOutcomeDelay returns the time after a receipt for interval at which the meter should poll for its ack. It is 0
+// unless the reports arrive about as fast as meters send them, and the meter then waits for the deadline.
+func (meter *Meter) GetOutcomeDelay(interval uint32) time.Duration {
+	const minFraction = 0.8
+	m := meter.Epoch.mesh
+	age := m.now - m.GetCloseTime(interval)
+	// A meter sends at the later of two times within the burst: that of its reading, and the assigned one.
+	progress := min(max((age-m.Timing.RadioTimeout()).Seconds()/m.Timing.Burst().Seconds(), 0), 1)
+	if c := meter.collector; c == nil || age > m.Timing.Cutoff || m.policy.GetSpread(c.getLoad()) > m.Timing.Cutoff ||
+		float64(m.countMissing(interval)) > float64(c.MeterCount)*(1-minFraction*progress*progress) {
+		return 0
+	}
+	return m.Timing.Cutoff + m.recoveryTime
+}
+
+// countMissing returns the number of reports of interval that all totals still wait for.
+func (m *Mesh) countMissing(interval uint32) (count int) {
+	for _, e := range m.epochs {
+		if t := e.FindTotal(interval); t != nil && t.IsCollecting() {
+			count += t.CountMissing()
+		}
+	}
+	return count
+}
+
+// IsNeededForDrain reports whether the meter should keep its binding open, because it will be asked for a later part.
+func (meter *Meter) IsNeededForDrain() bool {
+	e, m, slot := meter.Epoch, meter.Epoch.mesh, int(meter.Slot)
+	isDraining := m.now < e.resumedUntil+m.Timing.Cutoff || !m.IsOverdue(m.closedInterval)
+	hasUnfetchedReport, hasRecoverableTotal := false, false
+	for _, t := range e.Totals {
+		if isDraining && m.IsBacklog(t.Interval) {
+			hasUnfetchedReport = hasUnfetchedReport || t.IsMissing(slot) && !t.noReadingSlots.Contains(slot)
+			hasRecoverableTotal = hasRecoverableTotal || t.MeetsFloor()
+		}
+	}
+	return hasUnfetchedReport && (hasRecoverableTotal || e.isResumed())
 }
 
 // GetMinRoundTime returns the least round time for an ack behind a NAT. storageTime is the time that a report spends
@@ -64,5 +138,5 @@ func (meter *Meter) GetMinRoundTime(storageTime time.Duration) time.Duration {
 		return 0
 	}
 	receiptTime := min(c.GetTimeout()+storageTime, c.mesh.Timing.RadioTimeout())
-	return max(c.getPollTime(), deployment.TimeoutsPerRound*receiptTime)
+	return max(c.mesh.policy.GetPollTime(c.getLoad()), deployment.TimeoutsPerRound*receiptTime)
 }

@@ -44,7 +44,7 @@ func (t *TotalLink) iterateMissing(yield func(*Meter) bool) {
 func (t *TotalLink) HandleReport(slot int, isFirstAttempt, wasBelowFloor bool) (isDelayed bool) {
 	m, meter := t.epoch.mesh, t.epoch.meters[slot]
 	hasReturned := meter.liveness.HasMissedAfterBackoff() && wasBelowFloor
-	t.recordReturn(slot)
+	m.policy.RecordReport(t, slot)
 	t.addArrival()
 	meter.liveness.ResetMisses()
 	if m.reportedAt = m.now; !t.IsOverdue() {
@@ -58,7 +58,7 @@ func (t *TotalLink) HandleReport(slot int, isFirstAttempt, wasBelowFloor bool) (
 	}
 	// Behind a NAT, a meter that returns from an outage has not been asked, and makes its first attempt.
 	isDelayed = !isFirstAttempt || meter.liveness.GetLastResultTime() > t.GetCloseTime() ||
-		m.now-t.GetCloseTime() > max(m.Timing.Cutoff, m.getSpreadEnd())
+		m.now-t.GetCloseTime() > max(m.Timing.Cutoff, m.policy.GetSpreadEnd())
 	// A reading that was taken late says nothing of the link, so the seal waits for no others like it.
 	isLateReading := t.noReadingSlots.Contains(slot) &&
 		(isFirstAttempt || meter.liveness.GetLastResultTime() >= t.GetCloseTime()+m.Timing.Burst())
@@ -96,8 +96,9 @@ func (t *TotalLink) RequestMissing() {
 // confirms a meter's roster. One that has just had a request for its backlog therefore comes last: its report
 // can travel in a bundle, while each of the others needs an exchange of its own.
 func (t *TotalLink) getRequestPosition(meter *Meter) uint32 {
-	isConfirmed := meter.liveness.GetLastResultTime() < t.GetCloseTime() && meter.liveness.GetLastReceiveTime() >= meter.liveness.GetLastResultTime() &&
-		meter.liveness.GetLastResultTime() > t.GetCloseTime()-t.epoch.mesh.Timing.Deadline
+	resultAt, closeAt := meter.liveness.GetLastResultTime(), t.GetCloseTime()
+	isRecent := closeAt-t.epoch.mesh.Timing.Deadline < resultAt && resultAt < closeAt
+	isConfirmed := isRecent && meter.liveness.GetLastReceiveTime() >= resultAt
 	if isConfirmed && meter.collector != nil && len(t.epoch.Totals) > 1 {
 		return meter.rank + uint32(meter.collector.MeterCount)
 	}
@@ -119,10 +120,11 @@ func (t *TotalLink) getFinalRoundTime() time.Duration {
 	return startedAt
 }
 
-// needsRequestTo reports whether a silent meter is asked for this total, although no meter has returned.
-func (t *TotalLink) needsRequestTo(meter *Meter) bool {
-	return t.IsCollecting() &&
-		(!t.IsOverdue() || t.getFinalRoundTime() != never && meter.liveness.GetLastResultTime() < t.getFinalRoundTime())
+// needsOfflineRequest reports whether an Offline meter gets a request for this total: before the deadline, or once in
+// the final round. More would fill the link with requests to meters that have been removed.
+func (t *TotalLink) needsOfflineRequest(meter *Meter) bool {
+	roundAt := t.getFinalRoundTime()
+	return t.IsCollecting() && (!t.IsOverdue() || roundAt != never && meter.liveness.GetLastResultTime() < roundAt)
 }
 
 // IsBehind reports whether the link, as opposed to dark meters, keeps the total from being published.

@@ -3,15 +3,16 @@ package liveness
 // Backoffs, in ticks of deployment.Timing.
 const (
 	minBackoffTicks = 2
-	// MaxBackoffTicks bounds the backoff of an Unresponsive meter, and ResumedBackoffTicks that of any meter while
-	// others are returning.
-	MaxBackoffTicks, ResumedBackoffTicks = 16, 8
-	dormantBackoffTicks                  = 60
+	// MaxBackoffTicks bounds the backoff of an Unresponsive meter.
+	MaxBackoffTicks = 16
+	// ResumedBackoffTicks bounds that of any meter while others are returning.
+	ResumedBackoffTicks = 8
+	dormantBackoffTicks = 60
 )
 
 // Miss describes the circumstances of the last RecordMiss.
 type Miss struct {
-	// HasAnswered means that the meter has answered without a report. Another request at once would get the same answer.
+	// HasAnswered means that the meter has answered without a report. An immediate retry would get the same answer.
 	HasAnswered bool
 	// IsLinkLossy is the argument of GetState.
 	IsLinkLossy bool

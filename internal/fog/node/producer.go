@@ -25,7 +25,8 @@ func (p *producer) SendRequests(class scheduler.Class) {
 	case scheduler.ClassCurrentShares:
 		p.shares.Request(m.Totals.GetCurrent())
 	case scheduler.ClassBacklogShares:
-		if backlog := m.Totals.GetBacklog(); len(backlog) > 0 && !m.Timer.WaitUntil(m.Collection.GetBacklogStartTime()) {
+		backlog := m.Totals.GetBacklog()
+		if len(backlog) > 0 && !m.Timer.WaitUntil(m.Collection.GetBacklogStartTime()) {
 			p.stalled = p.shares.Request(backlog)
 		}
 	case scheduler.ClassStalledShares:

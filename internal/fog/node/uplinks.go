@@ -36,7 +36,7 @@ func (l *leader) dispatchUplink(u served.Uplink) (_ gateway.Disposition, isFresh
 	case wire.TypeReport:
 		if report, err := wire.ParseReport(u.Body); err == nil && len(report.Payload) == sizes.Report {
 			disposition := l.settler.AcceptReport(u.Meter, u.From, report, true)
-			needsReply := l.mesh.Collection.HasNAT || l.mesh.Collection.IsOverdue(report.Interval)
+			needsReply := l.mesh.HasNAT() || l.mesh.Collection.IsOverdue(report.Interval)
 			l.acks.ReplyToReport(u, report.Interval, disposition, needsReply)
 			return disposition, disposition == gateway.Accepted
 		}
@@ -82,7 +82,7 @@ func (l *leader) handleAnswer(u served.Uplink, answer *wire.Answer) (disposition
 		if isFresh = isFresh || result == gateway.Accepted; index == 0 {
 			disposition = result
 			needsReply := answer.RetryDelay > 0 ||
-				l.mesh.Collection.HasNAT && !l.mesh.Collection.IsOverdue(report.Interval)
+				l.mesh.HasNAT() && !l.mesh.Collection.IsOverdue(report.Interval)
 			l.acks.ReplyToReport(u, report.Interval, result, needsReply)
 		}
 	}

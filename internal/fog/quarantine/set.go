@@ -118,7 +118,7 @@ func (q *Set) startDiagnosis(s *served.Epoch, record *rpc.Diagnosis) *epochDiagn
 		SlotCount: len(e.Roster.Members), NonceKey: keys.Secret(q.mesh.Keys.Key.Bytes()).DeriveKey(nonceKeyLabel, nil),
 		RetryDelay: q.mesh.Timing.MaxBackoff(), FirstID: q.mesh.DrawSeed(uint64(n.Number), uint64(e.Roster.Epoch)),
 		IsReachable: d.isReachable, IsSettled: func(interval uint32) bool { return n.State.IsSettled(interval) },
-		PollTimeout: 2 * q.mesh.Timing.Deadline, HasNAT: q.mesh.Collection.HasNAT,
+		PollTimeout: 2 * q.mesh.Timing.Deadline, HasNAT: q.mesh.HasNAT(),
 		GetGrant: func(slot int) []byte {
 			return d.epoch.Latest.Grants[slot*centerlink.GrantSize:][:centerlink.GrantSize]
 		},

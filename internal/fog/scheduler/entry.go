@@ -23,8 +23,8 @@ type Meter interface {
 // second request for the same report.
 type RequestState uint8
 
-// The states. Link.QueueRequest leads to Queued, and Link.StartRequest to InFlight. Entry.Dequeue, an answer in time and
-// a timeout lead back to Idle.
+// The states. Link.QueueRequest leads to Queued, and Link.StartRequest to InFlight. Entry.Dequeue, an answer in time
+// and a timeout lead back to Idle.
 const (
 	Idle RequestState = iota
 	Queued

@@ -31,7 +31,7 @@ const (
 	ClassSetup
 	ClassAcks
 
-	// The Producer sends these. A backlog total is stalled once too few of its holders have responded to their requests.
+	// The Producer sends these. A backlog total is stalled once too few of its holders have responded.
 	ClassCurrentShares
 	ClassBacklogShares
 	ClassStalledShares
@@ -160,8 +160,9 @@ func (s *Scheduler) AwaitsAnswer() bool {
 
 // NeedsLink reports whether a request is in flight, or a request or a reply is queued.
 func (s *Scheduler) NeedsLink() bool {
+	hasRequests := func(q requestQueue) bool { return len(q) > 0 }
 	return s.AwaitsAnswer() || slices.ContainsFunc(s.links, func(l *Link) bool {
-		return l.hasQueuedReplies() || slices.ContainsFunc(l.requests[:], func(q requestQueue) bool { return len(q) > 0 })
+		return l.hasQueuedReplies() || slices.ContainsFunc(l.requests[:], hasRequests)
 	})
 }
 

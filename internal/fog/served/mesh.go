@@ -10,6 +10,7 @@ import (
 
 	"fogsum.example/fogsum/internal/fog/centerclient"
 	"fogsum.example/fogsum/internal/fog/collection"
+	"fogsum.example/fogsum/internal/fog/linkmode"
 	"fogsum.example/fogsum/internal/fog/replica"
 	"fogsum.example/fogsum/internal/fog/rostercache"
 	"fogsum.example/fogsum/internal/fog/total"
@@ -46,8 +47,8 @@ type Config struct {
 func StartTerm(mesh *replica.Mesh, config Config) *Mesh {
 	m := &Mesh{Mesh: mesh, Term: mesh.StartTerm(), config: config}
 	m.Collection = collection.NewMesh(collection.Config{
-		Timing: m.Timing, HasNAT: m.HasNAT(), NATSetAt: m.NATSetAt, Seed: uint32(m.DrawSeed()),
-		ReplicaCount: len(m.State.Mesh.Replicas),
+		Mode: linkmode.Config{Timing: m.Timing, HasNAT: m.HasNAT(), NATSetAt: m.NATSetAt},
+		Seed: uint32(m.DrawSeed()), ReplicaCount: len(m.State.Mesh.Replicas),
 	}, m.Timer.Now)
 	m.Term.MeterClock = &m.Collection.Clock
 	return m

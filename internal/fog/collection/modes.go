@@ -1,0 +1,87 @@
+package collection
+
+// The inputs of the mesh's linkmode.Policy, and the rules that it decides alone.
+
+import (
+	"time"
+
+	"fogsum.example/fogsum/internal/fog/linkmode"
+	"fogsum.example/fogsum/internal/protocol/deployment"
+)
+
+// meshView implements linkmode.Mesh, whose methods would otherwise be part of the interface of Mesh.
+type meshView struct{ *Mesh }
+
+// GetIntervalAt implements linkmode.Mesh.
+func (v meshView) GetIntervalAt(at time.Duration) uint32 {
+	return v.Timing.IntervalAt(v.origin.Add(at))
+}
+
+// GetLastOutage implements linkmode.Mesh.
+func (v meshView) GetLastOutage() (startAt, endAt time.Duration) { return v.downSince, v.upSince }
+
+// CountHolders implements linkmode.Mesh.
+func (v meshView) CountHolders() (count int) {
+	for _, e := range v.epochs {
+		if e.isInForce {
+			count += len(e.Committee)
+		}
+	}
+	return count
+}
+
+// CountCollectors implements linkmode.Mesh.
+func (v meshView) CountCollectors() int { return len(v.collectors) }
+
+// GetLoad implements linkmode.Mesh.
+func (v meshView) GetLoad(index int) linkmode.Load { return v.collectors[index].getLoad() }
+
+func (c *Collector) getLoad() linkmode.Load {
+	return linkmode.Load{
+		MeterCount: c.MeterCount, Rate: c.GetRate(), PreviousRate: c.GetPreviousRate(), HasQueued: c.HasQueued(),
+		RoundTrip: c.GetRoundTrip(),
+	}
+}
+
+// GetInterval implements linkmode.Total.
+func (t *TotalLink) GetInterval() uint32 { return t.Interval }
+
+// GetEpoch implements linkmode.Total.
+func (t *TotalLink) GetEpoch() *linkmode.Epoch { return t.epoch.modeState }
+
+// IterateAwaited implements linkmode.Total.
+func (t *TotalLink) IterateAwaited(yield func(slot int, lastReceivedAt time.Duration) bool) {
+	for meter := range t.iterateMissing {
+		if !t.hasNoReading(meter) && !yield(int(meter.Slot), meter.liveness.GetLastReceiveTime()) {
+			return
+		}
+	}
+}
+
+// GetRoundTime returns the time that the link needs for one report of each meter.
+func (c *Collector) GetRoundTime() time.Duration { return c.mesh.policy.GetRoundTime(c.getLoad()) }
+
+// GetSchedule returns the fields of an ack that tell the meter when to send. roundTime also sets the meter's timeouts,
+// so it is at least what makes those as long as the leader's.
+func (meter *Meter) GetSchedule() (roundTime, sendDelay time.Duration) {
+	c := meter.collector
+	if c == nil {
+		return 0, 0
+	}
+	return max(c.GetRoundTime(), deployment.TimeoutsPerRound*c.GetTimeout()),
+		c.mesh.policy.GetSendDelay(c.getLoad(), meter.rank)
+}
+
+// GetBacklogStartTime returns the time from which backlog totals may request shares. The limit of half an interval
+// keeps a mesh that is always collecting from starving them.
+func (m *Mesh) GetBacklogStartTime() time.Duration {
+	if !m.policy.DefersBacklog() || !m.isCollecting() {
+		return minTime
+	}
+	return m.GetCloseTime(m.closedInterval) + min(m.Timing.RetryLimit(), m.Timing.Interval/2)
+}
+
+// HandleManifestRequest records whether the reply to the meter is a manifest, which ends its pause.
+func (meter *Meter) HandleManifestRequest(isWithheld bool) {
+	meter.Epoch.mesh.policy.RecordManifest(meter.Epoch.modeState, int(meter.Slot), isWithheld)
+}

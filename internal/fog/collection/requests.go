@@ -1,0 +1,146 @@
+package collection
+
+// Which reports a meter is asked for, and when.
+
+import (
+	"time"
+
+	"fogsum.example/fogsum/internal/fog/liveness"
+	"fogsum.example/fogsum/internal/fog/scheduler"
+	"fogsum.example/fogsum/internal/protocol/wire"
+)
+
+// findMissingTotal returns the most urgent total for which to ask the meter, and its index in Epoch.Totals. A current
+// total for which the meter has said that it has no reading yet comes last, except for one request after the burst.
+func (meter *Meter) findMissingTotal() (found *TotalLink, foundIndex int) {
+	e, slot := meter.Epoch, int(meter.Slot)
+	isOffline := meter.getState() == liveness.Offline && !meter.liveness.HasReceivedSinceTimeout() && !e.isResumed()
+	for index, t := range e.iterateByUrgency {
+		switch {
+		case !t.IsRequesting() || !t.IsMissing(slot) || isOffline && !t.needsOfflineRequest(meter):
+		case found != nil && e.mesh.IsBacklog(t.Interval) && found.hasBurstEnded() &&
+			!found.recheckedSlots.Contains(slot):
+			// A long backlog would otherwise delay that request until found had been sealed without the reading.
+			return found, foundIndex
+		case !t.noReadingSlots.Contains(slot) && (!e.mesh.IsBacklog(t.Interval) || e.source.CanStore(t.Interval)):
+			return t, index
+		case found == nil && !t.IsOverdue() && t.IsCollecting():
+			found, foundIndex = t, index
+		}
+	}
+	return found, foundIndex
+}
+
+// schedule queues the meter's next report request for dueAt, unless one is in flight or none is needed.
+func (meter *Meter) schedule(dueAt time.Duration) {
+	if meter.entry.Dequeue(); meter.entry.GetState() == scheduler.InFlight {
+		return
+	}
+	t, _ := meter.findMissingTotal()
+	isNeeded := t != nil || meter.isHead() && meter.getState() < liveness.Dormant
+	if isNeeded && meter.IsReachable() {
+		meter.collector.QueueRequest(&meter.entry, meter.selectClass(t), dueAt)
+	}
+}
+
+// selectClass returns the class of the request for t, which is nil only for a head.
+func (meter *Meter) selectClass(t *TotalLink) scheduler.Class {
+	isResponsive := meter.getState() == liveness.Responsive
+	hasTimedOut := !isResponsive && !meter.liveness.HasReceivedSinceTimeout()
+	switch {
+	case meter.isPreferredHead():
+		return scheduler.ClassHeads
+	case meter.isHead():
+		return scheduler.ClassRetries
+	case hasTimedOut && t.IsOverdue() && !t.MeetsFloor() && !meter.Epoch.isResumed():
+		return scheduler.ClassProbes
+	case meter.Epoch.mesh.IsBacklog(t.Interval) || t.hasNoReading(meter):
+		return scheduler.ClassBacklog
+	case isResponsive:
+		return scheduler.ClassReports
+	}
+	return scheduler.ClassRetries
+}
+
+// requestReports requests the newest run of reports that the fog lacks, and those that the meter holds as a head.
+func (meter *Meter) requestReports() {
+	e := meter.Epoch
+	t, index := meter.findMissingTotal()
+	isHead := meter.isHead()
+	if t == nil && !isHead || !meter.IsReachable() {
+		return
+	}
+	body := wire.ReportRequest{Interval: e.mesh.closedInterval}
+	if t != nil && (!isHead || t.Interval == body.Interval) {
+		body.Interval, body.OwnCount = t.Interval, uint8(meter.countMissingRun(e.Totals[index:]))
+	} else if current := e.FindTotal(body.Interval); current != nil && current.IsMissing(int(meter.Slot)) {
+		body.OwnCount = 1
+	}
+	if body.Interval == e.mesh.closedInterval {
+		meter.addRelayedRange(&body)
+	}
+	// A run costs as much as its reports, because long frames collide far more often than short ones.
+	cost := max(float64(body.OwnCount)-1, 1)
+	if meter.isPreferredHead() { // Heads cannot sense each other, so two answers at once take longer than in turn.
+		cost = scheduler.WholeWindow
+		meter.head.CountPreferredRequest()
+	} else if !isHead && meter.getState() != liveness.Responsive && !t.IsOverdue() {
+		// The meter is probably absent, and its request would hold the full cost for a timeout.
+		cost = meter.collector.DiscountUrgent(cost)
+	}
+	r := scheduler.Request{Kind: scheduler.KindReports, Interval: body.Interval, OwnCount: body.OwnCount}
+	body.Sequence = meter.startRequest(r, cost)
+	e.source.SendRequest(meter, body)
+	if !isHead && meter.needsDuplicateRequest(t) {
+		e.source.SendRequest(meter, body)
+	}
+}
+
+// needsDuplicateRequest reports whether the loss of this request would leave the meter out of t, because the cutoff is
+// near and no retry would follow. In a storm, with over 2% missing, the copies would cost too much airtime.
+func (meter *Meter) needsDuplicateRequest(t *TotalLink) bool {
+	m := meter.Epoch.mesh
+	if !meter.liveness.IsNextMissDecisive() || t.IsOverdue() {
+		return false
+	}
+	return 50*t.CountMissing() <= t.CountEnrolled() && m.now+2*m.GetTimeout() >= t.GetCloseTime()+m.Timing.Cutoff
+}
+
+// countMissingRun returns for how many consecutive intervals, from that of totals[0] backward, one answer should bring
+// reports. A report of the last interval travels alone, so that no backlog delays it.
+func (meter *Meter) countMissingRun(totals []*TotalLink) int {
+	e, count := meter.Epoch, 1
+	if !e.mesh.IsBacklog(totals[0].Interval) {
+		return count
+	}
+	for limit := min(len(totals), wire.GetMaxOwnCount(e.ReportSize)); count < limit; count++ {
+		t := totals[count]
+		isConsecutive := t.Interval+uint32(count) == totals[0].Interval
+		if !isConsecutive || !t.IsMissing(int(meter.Slot)) || !e.source.CanStore(t.Interval) {
+			break
+		}
+	}
+	return count
+}
+
+// addMiss records a request that brought no report, and schedules the next. hasAnswered is that of liveness.Miss.
+func (meter *Meter) addMiss(hasAnswered bool) {
+	m := meter.Epoch.mesh
+	meter.liveness.RecordMiss(m.now)
+	tickCount := meter.liveness.GetBackoffTicks(liveness.Miss{
+		HasAnswered: hasAnswered, IsLinkLossy: meter.isLinkLossy(), IsResumed: meter.Epoch.isResumed(),
+		Slot: meter.Slot,
+	})
+	if tickCount > 0 {
+		meter.schedule(m.now + time.Duration(tickCount)*m.Timing.Tick())
+	} else { // A deferred meter's route is repaired later, so its retry precedes the others to meet the same seal.
+		meter.schedule(m.now - meter.getDeferral())
+	}
+}
+
+func (meter *Meter) getDeferral() time.Duration {
+	if c := meter.collector; c != nil {
+		return c.mesh.policy.GetDeferral(c.getLoad(), meter.rank)
+	}
+	return 0
+}

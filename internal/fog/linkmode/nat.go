@@ -1,0 +1,175 @@
+package linkmode
+
+import (
+	"net/netip"
+	"time"
+
+	"fogsum.example/fogsum/internal/protocol/deployment"
+)
+
+// NAT is the Mode of a mesh whose meters send first, and retry until they have a receipt. No window limits those
+// datagrams. Only the send delay and the round time in an ack do. See journal/bug-nat-mesh-collapses.md.
+type NAT struct {
+	p *Policy
+	// setAt is Config.NATSetAt.
+	setAt time.Duration
+}
+
+// NeedsBinding implements Mode.
+func (NAT) NeedsBinding() bool { return true }
+
+// IsReachable implements Mode. Until a meter has the route that follows setAt, it sends each report once and relies on
+// requests. Without those, one lost datagram would leave it out of its total.
+func (n NAT) IsReachable(lastReceivedAt time.Duration) bool {
+	now, timing := n.p.mesh.GetTime(), n.p.timing
+	return now-lastReceivedAt < timing.BindingTime() ||
+		n.setAt > 0 && now < n.setAt+deployment.RouteDelayIntervals*timing.Interval+timing.Deadline
+}
+
+// GetCollectorPrefix implements Mode. The NAT's addresses do not show the border routers.
+func (NAT) GetCollectorPrefix(netip.Addr) netip.Prefix { return netip.Prefix{} }
+
+// GetSpread implements Mode. It leaves time for retries whatever the rate: a spread that missed the deadline could not
+// show that the capacity has returned.
+func (n NAT) GetSpread(load Load) time.Duration {
+	timing := n.p.timing
+	return min(headroom*n.p.GetRoundTime(load), max(timing.Burst(), timing.RetryLimit()*3/4))
+}
+
+// GetSendDelay implements Mode.
+func (n NAT) GetSendDelay(load Load, rank uint32) time.Duration {
+	// A NAT can hide several border routers, each with a range of ranks. In the order of rank, each would get the rate
+	// of all in turn. Multiples of the golden ratio distribute every range evenly.
+	const goldenRatio = 0x9e3779b9
+	fraction := float64(rank*goldenRatio) / (1 << 32)
+	delay := computeLevelDelay(fraction, float64(n.GetSpread(load)), float64(n.p.timing.Burst()))
+	return max(time.Duration(delay), n.p.timing.Tick())
+}
+
+// computeLevelDelay returns the delay within spread before which fraction of the meters send. A meter whose reading is
+// later than its delay sends with that reading, so uniform delays would double the rate at the end of burst. Fewer
+// delays in its second half keep the rate level, whether the readings come at once or throughout burst.
+func computeLevelDelay(fraction, spread, burst float64) float64 {
+	switch uniform := fraction * (spread - burst/4); {
+	case spread <= burst:
+		return fraction * spread
+	case uniform <= burst/2:
+		return uniform
+	case uniform <= burst*3/4:
+		return burst * burst / 4 / (burst - uniform)
+	default:
+		return uniform + burst/4
+	}
+}
+
+// GetDeferral implements Mode.
+func (NAT) GetDeferral(Load, uint32) time.Duration { return 0 }
+
+// GetPollTime implements Mode. It is 0 unless the neighborhoods are so small that the polls outnumber the reports. The
+// meters' timeouts follow the round time in an ack, which must then cover the polls.
+// See journal/bug-nat-polls-after-outage.md.
+func (n NAT) GetPollTime(load Load) time.Duration {
+	if !load.HasQueued || load.Rate == 0 {
+		return 0
+	}
+	pollCount := n.p.mesh.CountHolders() * n.p.countPollsPerDeadline()
+	if pollCount <= load.MeterCount {
+		return 0
+	}
+	// After a stall of the host, the rate of a fast link is only its demand. Its round trip shows that.
+	exchangeTime := min(time.Duration(float64(time.Second)/load.Rate), 2*load.RoundTrip)
+	return min(time.Duration(pollCount)*exchangeTime, n.p.timing.Deadline)
+}
+
+func (p *Policy) countPollsPerDeadline() int {
+	return int(p.timing.Deadline / p.timing.KeepalivePeriod())
+}
+
+// GetPollPeriod returns the least time between a holder's polls, which may take a third of the link. Beyond
+// Timing.KeepalivePeriod the holder's binding expires, and it gets its share request when it polls.
+func (p *Policy) GetPollPeriod(load Load) time.Duration {
+	return max(p.timing.KeepalivePeriod(), headroom*p.GetPollTime(load)/time.Duration(p.countPollsPerDeadline()))
+}
+
+// GetMaxPollDelay returns the longest time between the polls of a holder while a late total needs it.
+func (p *Policy) GetMaxPollDelay(load Load) time.Duration {
+	if load.HasQueued {
+		return max(p.GetPollPeriod(load), p.GetRoundTime(load))
+	}
+	return p.GetPollPeriod(load)
+}
+
+// GetShareRate implements Mode.
+func (NAT) GetShareRate(load Load) float64 { return load.Rate }
+
+// DefersBacklog implements Mode. On a link near its capacity, share requests and the holders' polls on top of the
+// current reports would collapse it.
+func (n NAT) DefersBacklog() bool {
+	for index := range n.p.mesh.CountCollectors() {
+		if n.p.GetRoundTime(n.p.mesh.GetLoad(index)) > n.p.timing.Burst()/2 {
+			return true
+		}
+	}
+	return false
+}
+
+// GetMonitoredPeriod implements Mode. No request precedes the seal, and an echo needs a meter that has just sent.
+func (n NAT) GetMonitoredPeriod(a Activity) (activeAt, endAt time.Duration, isMonitored bool) {
+	timing := n.p.timing
+	return max(a.CloseAt, a.LastReceivedAt), min(a.CloseAt+timing.Cutoff, a.LastReceivedAt+timing.RadioTimeout()), true
+}
+
+// MayMissRequests implements Mode.
+func (NAT) MayMissRequests(time.Duration) bool { return true }
+
+// GetRetryEnd implements Mode.
+func (n NAT) GetRetryEnd(t Total) time.Duration {
+	p := n.p
+	period := p.getRetryPeriod()
+	if !t.IsLate() {
+		// A floor that is met this late shows that meters are returning, unless a new leader has loaded the reports.
+		retryEnd, floorAt := t.GetCloseTime()+p.getAttemptsEnd(), t.GetFloorTime()
+		if _, outageEnd := p.mesh.GetLastOutage(); floorAt > max(retryEnd, outageEnd) &&
+			t.GetDelayedReportTime() >= floorAt {
+			retryEnd = floorAt + period
+		}
+		return max(retryEnd, p.getOutageRetryEnd(t))
+	}
+	since := p.getWaitStart(n.getReturnTime(t))
+	if p.Retries.period.second == 0 { // No second meter confirms period. This is the most that a correct one states.
+		period = min(period, max((since-t.GetCloseTime())*5/8, 3*p.timing.MaxBackoff()))
+	}
+	return p.getLateRetryEnd(t, since, period)
+}
+
+// GetBurstEnd implements Mode.
+func (n NAT) GetBurstEnd() time.Duration {
+	return n.p.mesh.GetCloseTime(n.getClosedInterval()) + n.p.getAttemptsEnd()
+}
+
+func (n NAT) getClosedInterval() uint32 { return n.p.mesh.GetIntervalAt(n.p.mesh.GetTime()) - 1 }
+
+// GetAbsenceTime implements Mode. A meter whose report the leader could not store sends again only with its next
+// reading. On a link near its capacity, even those attempts may all be lost.
+func (n NAT) GetAbsenceTime(load Load, lastReceivedAt, lateTimeout time.Duration) time.Duration {
+	p := n.p
+	attemptsEnd := p.mesh.GetCloseTime(p.mesh.GetIntervalAt(lastReceivedAt)) + p.getAttemptsEnd()
+	// load.HasQueued alone also holds for a fast link, after the share requests of a backlog.
+	if load.HasQueued && max(p.GetRoundTime(load), n.GetPollTime(load)) > p.timing.Burst()/2 {
+		return max(lastReceivedAt+lateTimeout, attemptsEnd)
+	}
+	return attemptsEnd
+}
+
+// LimitLateIdleTime implements Mode.
+func (n NAT) LimitLateIdleTime(limit time.Duration) time.Duration {
+	return min(limit, n.p.getRetryPeriod()/retryGapDivisor)
+}
+
+// GetSealReserve implements Mode. recoveryTime was measured under the meters' retries, which stop soon after
+// Timing.RetryLimit.
+func (n NAT) GetSealReserve(recoveryTime time.Duration) time.Duration {
+	timing := n.p.timing
+	remaining := timing.Deadline - timing.RetryLimit() - 3*timing.RadioTimeout()
+	return min(recoveryTime, max(recoveryTime*2/3, remaining))
+}

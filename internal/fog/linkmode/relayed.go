@@ -1,0 +1,22 @@
+package linkmode
+
+import "time"
+
+// Relayed is the Mode of a mesh that has a Head. It is Direct but for the methods below.
+type Relayed struct{ Direct }
+
+// GetSendDelay implements Mode. No meter is deferred, because handoffs do not pass the border router.
+func (r Relayed) GetSendDelay(load Load, rank uint32) time.Duration {
+	return r.getSpreadDelay(load, rank)
+}
+
+// GetDeferral implements Mode.
+func (Relayed) GetDeferral(Load, uint32) time.Duration { return 0 }
+
+// GetShareRate implements Mode. The bundles of this interval do not show how many single exchanges the link carries.
+func (Relayed) GetShareRate(load Load) float64 { return max(load.Rate, load.PreviousRate) }
+
+// GetMonitoredPeriod implements Mode. Nothing arrives during the burst until the leader requests it.
+func (Relayed) GetMonitoredPeriod(Activity) (activeAt, endAt time.Duration, isMonitored bool) {
+	return 0, 0, false
+}
