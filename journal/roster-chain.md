@@ -45,8 +45,8 @@ Lines of `internal/authority` and `internal/operator/enrollment`, without tests:
 
 | | Before | After |
 | --- | --- | --- |
-| Authority | 4,283 | 2,949 |
-| Planner, without the restore's 213 lines before, and without `roster sync` and the feeder check after | 1,301 | 1,277 |
+| Authority | 4,283 | 2,992 |
+| Planner, without the restore, `roster sync` and the feeder check | 1,301 | 1,286 |
 
 The planner did not shrink: it lost the schedule and the replay of the queue, and gained the merging of operations. An operator has three rules instead of a table of 13 situations,
 and `roster cancel` and `--cancel-scheduled` are gone. What it loses is a change that is scheduled weeks ahead, and signing two proposals for one neighborhood in one session.
