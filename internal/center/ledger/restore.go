@@ -34,7 +34,7 @@ const (
 	// maxHistorySeconds, in 2097, keeps a wrong clock from using up the route versions.
 	maxHistorySeconds = 1<<32 - 1<<28
 	// MaxHistory bounds the argument of FindNextHistory that an operator states.
-	MaxHistory = (maxHistorySeconds + 1<<27) << historyShift
+	MaxHistory uint64 = (maxHistorySeconds + 1<<27) << historyShift
 )
 
 // RestorePhase is the state of a center with respect to its latest restore.
