@@ -111,6 +111,12 @@ var mutations = []mutation{
 		NoFailure, // The total's invariant fails before the total is lost.
 	},
 	{
+		"ignore_the_reports_of_a_suspended_total", "fog/total/reports.go",
+		"report := t.getStoredReport(arrival.Slot)",
+		"if t.state == Suspended { return false, nil }; report := t.getStoredReport(arrival.Slot)",
+		NoLostTotal,
+	},
+	{
 		"ignore_one_meter", "fog/settlement/reports.go",
 		"case s.mesh.IsBeforeAcceptWindow(report.Interval) ||",
 		"case m.Slot == 9 || s.mesh.IsBeforeAcceptWindow(report.Interval) ||",
