@@ -11,4 +11,4 @@ faults:
   - {interval: 0, at: 49500ms, for: 500ms, action: kill, center: [leader], disk: empty}
   - {interval: 1, at: 49500ms, for: 500ms, action: kill, center: [leader], disk: old, disk_age: 135s}
   - {interval: 2, at: 49500ms, for: 500ms, action: kill, center: [leader], disk: corrupt}
-expect: {published: 12}
+expect: {published: 12, max_added: 12s}

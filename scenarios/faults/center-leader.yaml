@@ -12,4 +12,4 @@ faults:
   - {interval: 1, at: 46200ms, for: 75s, action: pause, center: [leader]}
   - {interval: 2, at: 43500ms, for: 75s, action: partition, center: [leader]}
   - {interval: 3, at: 43500ms, for: 75s, action: partition, center: [leader], from: [center], one_way: true}
-expect: {published: 12}
+expect: {published: 12, max_added: 12s}

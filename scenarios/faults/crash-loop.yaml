@@ -10,4 +10,4 @@ faults:
   - {interval: 0, at: -1500ms, action: meters_dark, count: 2} # so that sealing waits for the cutoff
   - {interval: 0, at: 3s, for: 300ms, repeat: 240, every: 900ms, action: kill, fog: [0]}
   - {interval: 2, at: 3s, for: 300ms, repeat: 150, every: 1300ms, action: kill, center: [1]}
-expect: {published: 12}
+expect: {published: 12, max_added: 12s}

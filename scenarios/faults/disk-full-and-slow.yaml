@@ -17,4 +17,4 @@ faults:
   - {interval: 4, at: -1500ms, for: 15s, action: disk_slow, fog: [1], delay: 1200ms}
   - {interval: 4, at: 10500ms, for: 1s, action: kill, fog: [1]}
   - {interval: 4, at: 10500ms, for: 1s, action: kill, fog: [0, 2], disk: empty}
-expect: {published: 15}
+expect: {published: 15, max_added: 12s}

@@ -13,4 +13,4 @@ faults:
   - {interval: 0, at: 10500ms, for: 60s, action: kill, fog: [0, 1], center: [3, 4]}
   - {interval: 1, at: 45s, for: 30s, action: kill, fog: [2, 3], disk: empty}
   - {interval: 2, at: 10500ms, action: partition, fog: [4, 0]}
-expect: {published: 9}
+expect: {published: 9, max_added: 12s}

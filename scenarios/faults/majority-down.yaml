@@ -10,4 +10,4 @@ faults:
   - {interval: 0, at: -1500ms, action: meters_dark, count: 2} # so that sealing waits for the cutoff
   - {interval: 0, at: 10500ms, for: 255s, action: kill, fog: [0]}
   - {interval: 0, at: 10500ms, for: 255s, action: pause, fog: [1]}
-expect: {published: 12}
+expect: {published: 12, max_added: 12s}

@@ -13,4 +13,4 @@ faults:
   - {interval: 0, at: -1s, action: wrong_holders, neighborhoods: [3], count: 7}
   - {interval: 0, at: -1s, action: wrong_holders, neighborhoods: [4], count: 10}
   - {interval: 0, at: -1s, action: wrong_holders, neighborhoods: [5], count: 21}
-expect: {published: 18}
+expect: {published: 18, max_added: 15s}

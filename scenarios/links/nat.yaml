@@ -10,4 +10,4 @@ backhaul: {round_trip: 1200ms}
 faults:
   - {interval: 1, at: -3s, action: meters_dark, fraction: 0.08}
   - {interval: 1, at: 40s, action: kill, fog: [0]}
-expect: {published: 8, on_time_fraction: 1, min_live_included_fraction: 0.995, max_added: 10s}
+expect: {published: 8, on_time_fraction: 1, min_live_included_fraction: 0.995, max_added: 8s}

@@ -54,7 +54,7 @@ func TestFormerReplicaThatIgnoresASyncDelaysNoTotal(t *testing.T) {
 
 // The leader loses its disk in the millisecond in which the last meter gets the ack that ends its key setup.
 func TestMeterJoinsItsFirstTotalIfItsFogNodeFailsJustAfterKeySetup(t *testing.T) {
-	runForSeeds(t, "empty disk", 4, func(t *testing.T, plan Plan) {
+	runForSeeds(t, "empty disk", 10, func(t *testing.T, plan Plan) {
 		plan.Timing, plan.MeterCounts, plan.IntervalCount, plan.HasScriptedFailure = longTiming, []int{12}, 1, true
 		s := newTestSimulation(plan)
 		var failAfterKeySetup func()

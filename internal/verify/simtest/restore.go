@@ -253,7 +253,8 @@ func (s *simulation) hasSecondFrozenSet(t *total) bool {
 
 // isHeld reports whether id can be neither withheld nor expired, because of a restore.
 func (s *simulation) isHeld(id totalID) bool {
-	return s.history.state.GetGroup(id.neighborhood).IsHeld(id.interval)
+	// A hold excuses a pending total, so the ledger's word counts only in a run with a restore.
+	return s.RestoreCount > 0 && s.history.state.GetGroup(id.neighborhood).IsHeld(id.interval)
 }
 
 // isOutcomeUnrecoverable reports whether fog nodes have received the copy of an outcome

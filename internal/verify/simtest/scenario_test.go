@@ -48,6 +48,10 @@ func TestScenarios(t *testing.T) {
 				if err := sim.CheckSummary(summary, loaded.Expect); err != nil {
 					t.Fatalf("%v\n%s", err, &text)
 				}
+				if strings.HasPrefix(filepath.Base(path), "fog-") && summary.Eligible != summary.Published {
+					t.Errorf("expect.max_added covers %d of %d totals, expected all",
+						summary.Eligible, summary.Published)
+				}
 				t.Logf("slowest total: %d ms after its close, %d ms added; %.2f%% of live meters included",
 					summary.PublishMaxMs, summary.AddedMaxMs, 100*summary.LiveIncludedFraction)
 			})
