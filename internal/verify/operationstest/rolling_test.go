@@ -29,7 +29,7 @@ var upgradeSeed = flag.Uint64("upgrade-seed", 1, "seed of the order of the resta
 // buildPreviousRelease returns a directory with the fogsum and the fogsum-trial of previousRelease.
 func buildPreviousRelease(t *testing.T) string {
 	// A mistyped previousRelease would otherwise skip the test in every copy of the source.
-	schemetest.Must(os.Stat(filepath.Join(repositoryRoot, "internal/verify/compatibilitytest/testdata", previousRelease)))
+	schemetest.Must(os.Stat(filepath.Join("../compatibilitytest/testdata", previousRelease)))
 	if exec.Command("git", "-C", repositoryRoot, "cat-file", "-e", previousRelease+"^{commit}").Run() != nil {
 		t.Skipf("this copy of the source lacks commit %s: use a clone with its history", previousRelease)
 	}
