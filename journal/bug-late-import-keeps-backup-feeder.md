@@ -1,5 +1,7 @@
 # A total that is published again before its import gets the backup's feeder (partly open)
 
+A restore from the [log archive](log-archive.md) has every change of a feeder, so this remains only for a backup file.
+
 - **Found by** the model that fixed [the drill](bug-drill-holds-provisional-totals.md), as a cost of that fix.
 - **Symptom.** Four intervals after a restore, a fog node that still has the reports gets their total published again. Its value, list and signature are the same. Its `settled_at` is new, and its feeder is the backup's.
 - **Cause.** Only the export had the grid changes since the backup.

@@ -1,5 +1,7 @@
 # Machines that a restore had left out formed a second center
 
+An archive now stops the old nodes that it reaches: see the [log archive](log-archive.md).
+
 - **Found by** the fourth model that tested the center. `f674837` has it too.
 - **Symptom.** One node of four was restored alone. The other three booted later with their disks, and elected a leader. When the restored node restarted, the fog nodes failed over to them and stayed. That center published 22 totals, of which the restored one never got 14.
 - **Cause.** A fog node accepted any center with a valid certificate.

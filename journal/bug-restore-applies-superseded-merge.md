@@ -1,5 +1,7 @@
 # A restore applied a merge that a reset had superseded
 
+The restore no longer infers an order: see the [log archive](log-archive.md).
+
 - **Found by** the model that wrote the [random sequences](bug-random-roster-sequences.md).
 - **How it shows:** a merge is signed, a reset carries it, and the merge's own file adds nothing. A restore that is given both fails: "its intervals can have no gap". It succeeds without the merge's file.
 - **Cause:** signed files do not show the order in which they were applied, so the restore closes the source at the merge's time, and refuses the reset's later closure.

@@ -1,5 +1,7 @@
 # A restore forgot a quarantine
 
+The [log archive](log-archive.md) has replaced this fix and its tests. `TestReplayReturnsEveryKindOfState` covers it now.
+
 - **Found by:** the model that tested the center.
 - **Symptom:** a meter that was quarantined after the backup spoiled two more totals after the restore.
 - **Cause:** only the ledger stores a diagnosis, and a fog node deleted its copy when it registered with the restored center.

@@ -1,5 +1,7 @@
 # A restore lost a late key
 
+The [log archive](log-archive.md) has replaced this fix and its tests. `TestReplayReturnsEveryKindOfState` covers it now.
+
 - **Found by:** the model that tested the center.
 - **Symptom:** totals omitted the receipted reports of a dark meter that had uploaded its late key after the backup.
 - **Cause:** only the ledger stores a late key, and a fog node deleted its copy when it registered with the restored center.

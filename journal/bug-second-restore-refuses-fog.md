@@ -1,5 +1,7 @@
 # After two restores, one under a wrong clock, the center refused its fog nodes
 
+The counter of the [log archive](log-archive.md) has replaced this fix, and its test passes whole.
+
 - **Found by** the model that tested the last clock, register and restore fixes.
 - **Symptom.** With a center clock 45 s off during one restore, no total followed the second.
 - **Cause.** The second restore has the lower history, so it looked [superseded](bug-old-majority-returns.md). A history was exempt only while it was in the future.
