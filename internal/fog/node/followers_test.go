@@ -25,11 +25,11 @@ func (h *harness) alterEnvelopeTo(receiver uint32, alter func(*rpc.Envelope)) {
 // alterFollowerEnvelope applies alter to the next envelope from node 2 to the leader.
 func (h *harness) alterFollowerEnvelope(alter func(*rpc.Envelope)) { h.alterEnvelopeTo(0, alter) }
 
+// buildSyncAndAppend repeats the Sync, upon which a follower applies the SettledBefore of an accepted message at once.
 func buildSyncAndAppend(fence uint64, message *rpc.Append) []*rpc.GroupMessage {
-	return []*rpc.GroupMessage{
-		{Neighborhood: neighborhood, Kind: &rpc.GroupMessage_Sync{Sync: &rpc.Sync{Fence: fence}}},
-		{Neighborhood: neighborhood, Kind: &rpc.GroupMessage_Append{Append: message}},
-	}
+	sync := &rpc.GroupMessage{Neighborhood: neighborhood, Kind: &rpc.GroupMessage_Sync{Sync: &rpc.Sync{Fence: fence}}}
+	return []*rpc.GroupMessage{sync, {Neighborhood: neighborhood, Kind: &rpc.GroupMessage_Append{Append: message}},
+		sync}
 }
 
 // injectAppend makes node 2 send message to the leader, after a Sync under fence.
@@ -211,5 +211,19 @@ func TestLeaderMergesARejectedRecordOnceItHasItsRoster(t *testing.T) {
 	h.advanceTime(time.Minute)
 	if h.stores[0].Group(neighborhood).Table(key).Count() != 1 {
 		t.Error("the leader lacks the follower's report")
+	}
+}
+
+func TestFollowerDeletesSettledReportsAfterItsNextResponseFromTheCenter(t *testing.T) {
+	h := newHarness(t, meterCount, nil)
+	h.HandleDatagram(meterAddress, h.buildReport(0, interval))
+	h.advanceTime(time.Second)
+	h.state = &rpc.GroupState{Revision: h.state.Revision + 1, SettledBefore: interval + 1}
+	h.runUntil(func() bool { return h.stores[0].ReportSize() == 0 }, nil)
+	if h.advanceTime(time.Second); h.stores[1].ReportSize() == 0 {
+		t.Error("the follower has deleted the report before it can have the outcome's copy")
+	}
+	if h.advanceTime(time.Minute); h.stores[1].ReportSize() != 0 {
+		t.Error("the follower keeps the settled report")
 	}
 }

@@ -31,6 +31,8 @@ type Neighborhood struct {
 	// isRemoved means that a later assignment lacks this replica, so that its results are discarded.
 	isRemoved  bool
 	operations centerclient.Operations
+	// announcement is the leader's watermark that deleteAnnouncedReports has yet to apply, or zero.
+	announcement announcement
 	// polledTableCount is the lowest number of report tables since the last poll of pollSettledReports.
 	polledTableCount int
 	filterVersion    replication.FilterVersion
@@ -45,6 +47,7 @@ func newNeighborhood(h *Host, number uint32) *Neighborhood {
 
 func (n *Neighborhood) advance() {
 	n.operations.ExpireRetries()
+	n.deleteAnnouncedReports()
 	n.pollSettledReports()
 	if !n.HasCurrentConfig() && n.unusableConfigVersion < n.latestConfigVersion {
 		n.Request(centerclient.Key{Kind: centerclient.GetConfig}, func() *rpc.Operation {
@@ -84,6 +87,30 @@ func (n *Neighborhood) applyConfig(encoded *rpc.NeighborhoodConfig) {
 	n.restoreAddresses(encoded.AddressBackups)
 	n.Host.HasUnderivedLinkKeys = true
 	n.handleChange()
+}
+
+type announcement struct {
+	settledBefore uint32
+	receivedAt    time.Duration
+}
+
+// deleteAnnouncedReports applies the leader's watermark once a later response of the center has brought the copies
+// of those outcomes. If the center and the leader's disk are lost before that, the reports are all that is left.
+func (n *Neighborhood) deleteAnnouncedReports() {
+	center, pending, announced := n.Host.Center, &n.announcement, n.GetAnnouncedBefore()
+	hasCopies := center.GetResponseTime() > pending.receivedAt+center.GetTimeout()
+	// A follower that is cut off from the center must not keep every report.
+	isOvertaken := announced != pending.settledBefore &&
+		n.Host.Timer.Now > pending.receivedAt+n.Host.Deployment.Timing.Interval/2
+	if pending.settledBefore != 0 && (hasCopies || isOvertaken) {
+		if !n.Mesh.IsLeading() {
+			n.SetSettledBefore(pending.settledBefore)
+		}
+		*pending = announcement{}
+	}
+	if pending.settledBefore == 0 && announced != n.GetSettledBefore() {
+		*pending = announcement{announced, n.Host.Timer.Now}
+	}
 }
 
 // pollSettledReports lets a follower delete the reports of outcomes that follow an unsettled interval.

@@ -21,8 +21,8 @@ type Group struct {
 	// fence is the highest known, and leader is the peer that has synced under it, or nil.
 	fence  uint64
 	leader *peer.Peer
-	// settledBefore is the interval below which reports are obsolete.
-	settledBefore uint32
+	// settledBefore is the interval below which reports are obsolete, and announcedBefore that of the leader.
+	settledBefore, announcedBefore uint32
 	// supplied holds the slots of the reports that came from other replicas.
 	supplied map[supplyKey]slotset.Set
 
@@ -141,7 +141,10 @@ func (g *Group) Put(record store.Record) (isNew bool, err error) {
 // GetSettledBefore returns the interval below which a leader has seen every outcome.
 func (g *Group) GetSettledBefore() uint32 { return g.settledBefore }
 
-// SetSettledBefore deletes the reports below interval, here and on the followers.
+// GetAnnouncedBefore returns the GetSettledBefore of this follower's leader. The caller decides when to delete.
+func (g *Group) GetAnnouncedBefore() uint32 { return g.announcedBefore }
+
+// SetSettledBefore deletes the reports below interval, and announces that to the followers.
 func (g *Group) SetSettledBefore(interval uint32) {
 	if interval != g.settledBefore {
 		g.settledBefore = interval
@@ -220,6 +223,9 @@ func (g *Group) handleSync(p *peer.Peer, sync *rpc.Sync) {
 	}
 	g.RaiseFence(sync.GetFence())
 	g.leader = p
+	if g.announcedBefore > g.settledBefore {
+		g.SetSettledBefore(g.announcedBefore) // The merge must not wait for settled reports.
+	}
 	g.ReplyToSync(p, sync)
 }
 
@@ -284,7 +290,7 @@ func (g *Group) handleAppend(p *peer.Peer, message *rpc.Append) error {
 		p.ResetSession()
 		return err
 	}
-	g.SetSettledBefore(message.GetSettledBefore())
+	g.announcedBefore = message.GetSettledBefore()
 	return nil
 }
 

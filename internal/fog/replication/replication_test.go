@@ -172,13 +172,15 @@ func TestNewLeaderMergesMoreThanOneMessageHolds(t *testing.T) {
 	c.requireReportCount(1, reportCount)
 }
 
-func TestFollowersDeleteSettledReports(t *testing.T) {
+func TestFollowersLearnOfSettledReports(t *testing.T) {
 	c := newCluster(t)
 	c.putReport(0, 5)
 	c.exchange(0, 1)
 	c.requireReportCount(1, 1)
 	c.replicas[0].SetSettledBefore(reportKey.Interval + 1)
 	c.exchange(0, 1)
+	c.requireReportCount(1, 1)
+	c.replicas[1].SetSettledBefore(c.replicas[1].GetAnnouncedBefore())
 	c.requireReportCount(1, 0)
 }
 

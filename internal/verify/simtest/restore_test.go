@@ -119,3 +119,25 @@ func TestFrozenSetThatTheArchiveLacksOutlivesTheFogDisks(t *testing.T) {
 		})
 	})
 }
+
+// The followers learn from the leader that the total is settled, before the center has sent them its copy.
+func TestPublishedTotalThatTheArchiveLacksOutlivesTheDiskOfTheLeader(t *testing.T) {
+	for _, seed := range listSeeds(8) {
+		plan := NewFaultFreePlan(seed)
+		plan.MeterCounts, plan.IntervalCount = []int{20}, 3
+		s := newRestoreRun(plan)
+		s.recovery.requiresEveryTotal = true
+		s.scheduleFault(MeterDark, s.getCloseTime(firstInterval)-time.Second,
+			s.getCloseTime(firstInterval)+15*time.Second, 0)
+		s.network.interceptEnvelope = func(leader *fogNode, envelope *rpc.Envelope) {
+			if slices.ContainsFunc(envelope.Messages, func(m *rpc.GroupMessage) bool {
+				return m.GetAppend().GetSettledBefore() > firstInterval
+			}) {
+				s.network.interceptEnvelope = nil
+				s.scheduleAfter(0, func() { s.destroyCenter(s.Timing.Cutoff, 20*time.Second) })
+				s.scheduleFault(FogEmptyDisk, s.now+5*time.Millisecond, s.now+time.Second, int(leader.number))
+			}
+		}
+		requireAllPublished(t, s)
+	}
+}
