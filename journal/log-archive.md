@@ -62,6 +62,8 @@ Six of the first nine were a mistake of the checker, which took a held interval'
 Keeping the generation gains little on a healthy link. With 1,000 relaying meters on 150 kbit/s, the three totals after the first took
 49–59 s with it and 52–66 s without (one neighborhood, three seeds). We first measured that on a mesh without relays, which cannot carry 1,000 meters at all.
 
+After all fixes, 4 of 3,000 new seeds (4,375 restores) miss a deadline or omit a healthy meter, all on 50 kbit/s meshes with 10 s intervals. We did not trace them. None lost a total or gave a second answer.
+
 ## What testing on real processes found
 
 All by the model that tested restores, and all fixed.

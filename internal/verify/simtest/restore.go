@@ -301,7 +301,10 @@ func (s *simulation) returnCopies(f *fogNode) {
 	}
 	var copies []*rpc.OutcomeCopy
 	for _, stored := range f.copies.stored {
-		if f.keepsCopy(stored) {
+		isSame := func(other *rpc.OutcomeCopy) bool { // Concurrent exchanges carry the same page.
+			return other.Neighborhood == stored.Neighborhood && other.Interval == stored.Interval
+		}
+		if f.keepsCopy(stored) && !slices.ContainsFunc(copies, isSame) {
 			copies = append(copies, stored.OutcomeCopy)
 		}
 	}
