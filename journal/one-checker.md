@@ -21,4 +21,4 @@ The digests of seeds 0 to 199, and the digests and result lines of `multihop-50`
 
 The search of `-mutations` could not pass in the release, because its pattern no longer matched the line of a failed seed. CI runs only the part that applies each mutation, so nobody saw it.
 With the pattern corrected, all 22 mutations are detected, and `clip_negative_totals` by the shared checker. One no longer compiled. `never_resume_a_total` now breaks an invariant of the total first,
-so it expects `no_failure`, and no mutation shows `no_lost_total` at present.
+so it expects `no_failure`, and [another mutation](loosened-tests.md) shows `no_lost_total`.

@@ -48,6 +48,7 @@ Seeds, sizes, fractions, loss and flood rates are unchanged. These are all the e
 
 **What is weaker.** With real processes, work that does not scale has 15 times as long before it misses a deadline: a diagnosis (`wrong-holders` had 0.6 s to spare), a slow start of Pebble, or a gRPC
 reconnection. Outside the files with `max_added`, only the benchmarks would now show such a regression. CI runs `long/` in virtual time only. `-long` runs it with processes, which we have not done.
+The [second reading](loosened-tests.md) added `max_added` to seven files and lowered that of `nat`, which the table below does not show.
 
 ## Old and new limits
 

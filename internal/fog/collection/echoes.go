@@ -41,6 +41,9 @@ func (m *Mesh) CheckLink() (wakeAt time.Duration) {
 				if c.rotateGateway(); m.now >= m.answeredAt+2*timeout {
 					m.sendEchoes(1) // The other collectors show whether the whole link is down.
 				}
+				if !c.HasQueued() { // The loss of a single echo through the next gateway would cost a whole period.
+					c.sendEchoes(1)
+				}
 			}
 			c.sendEchoes(1)
 			c.probeFurtherGateways()
