@@ -7,6 +7,7 @@ import (
 	"fogsum.example/fogsum/internal/fog/peer"
 	"fogsum.example/fogsum/internal/fog/replica"
 	"fogsum.example/fogsum/internal/fog/wakeup"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 // Follower turns a replica's view of its mesh into an Observation, and asks for the leadership when its Elector says
@@ -88,16 +89,32 @@ func (f *Follower) classifyLeader() Leader {
 	return LeaderWorking
 }
 
-// getRank returns the number of preferred replicas that should get to ask first. Before the
-// first leader, that includes those that may still be starting.
+// getRank returns the number of replicas that should get to ask first. Before the first leader, that includes the
+// preferred ones that may still be starting. A recorded leader that has restarted yields to a follower that has not,
+// because only that one has its last rpc.LeaderStatus. Without it, each dark meter needs all of its timeouts again.
 func (f *Follower) getRank() (rank int) {
-	replicas := f.mesh.State.Mesh.Replicas
+	replicas, recorded := f.mesh.State.Mesh.Replicas, f.mesh.GetRecordedLeader()
+	hasStatus := f.isRecordedMember(f.mesh.Node, f.mesh.Center.GetIncarnation())
 	for _, node := range replicas[:max(slices.Index(replicas, f.mesh.Node), 0)] {
-		if p := f.mesh.Peers.Find(node); f.mesh.GetRecordedLeader() == nil || hasCenter(p) {
+		isPreferred := !hasStatus || node != recorded.GetNode()
+		if recorded == nil || isPreferred && hasCenter(f.mesh.Peers.Find(node)) {
 			rank++
 		}
 	}
+	isSuccessor := func(p *peer.Peer) bool {
+		return hasCenter(p) && f.isRecordedMember(p.Node, p.GetRegisteredIncarnation())
+	}
+	if recorded != nil && recorded.Node == f.mesh.Node && slices.ContainsFunc(f.mesh.Replicas, isSuccessor) {
+		return max(rank, 1)
+	}
 	return rank
+}
+
+// isRecordedMember reports whether node, at incarnation, had caught up with the recorded leader.
+func (f *Follower) isRecordedMember(node uint32, incarnation uint64) bool {
+	return slices.ContainsFunc(f.mesh.State.Members, func(member *rpc.Member) bool {
+		return member.Node == node && member.Incarnation == incarnation
+	})
 }
 
 // hasCenter reports whether p is reachable and reaches the center.
