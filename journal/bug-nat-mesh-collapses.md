@@ -27,10 +27,12 @@ The figures of the single changes are from 10 to 16 seeds, on the way to the fin
 - A backoff of half the age on every link, or of 2.5 round times, ends a collapse sooner. The fog must then wait twice as long for a dark meter, and the totals after an outage took up to 1,100 s.
 - Level send times that assume late readings (a part of the meters sends at once) would collapse a mesh whose readings all come in the first seconds. They were not built.
 - A spread beyond the deadline for a link that stays overloaded would raise the goodput. A new leader could not know that spread, and would seal without the meters that have yet to send. It was not built.
+- The first version of the holders' delay dropped its bound of twice the total's age. Early in the burst the measured rate is nearly 0, so those holders stayed away until 101 s on any link that had queued once. A run with real processes on an overloaded host showed it: two totals of a fast link took 59 and 62 s, not 48. Virtual time has no such stalls.
+- With longer backoffs, the period that a meter states covered only two attempts, and the late totals of `channel-overload-nat` included 99.93% of their meters instead of 99.98%. It now covers three, and they include all. Their goodput falls from 40 to 35% of the best, and was 24% before.
 
 ## What is left
 
-A total that is late behind a NAT, and lacks a dark meter, waits for two more attempts of every meter. That is 150 to 250 s after its floor, and at most until the next burst.
+A total that is late behind a NAT, and lacks a dark meter, waits for three more attempts of every meter, which usually means until the next burst.
 At twice the capacity, every interval collapses and recovers: 700 meters on one border router take about 600 s, where the link would need 130 s. With shorter intervals than that, the backlog does not drain.
 
 **Tests.** `TestOverloadedMeshesRecover` in `internal/verify/simtest`, and `internal/fog/collection/spread_test.go`.

@@ -20,6 +20,9 @@ The timeline showed the way out. In a collapse nearly every datagram *from* the 
 
 The first interval suffers from acks that are too early or too fast: they queue at the border router, the echoes behind them time out, and the link stays down. Its measured rate is from key setup, and can be 30 times too high.
 
+`multihop-50` seemed to lose by these acks, with 186 of 200 totals passing instead of 190. Sending them before the deadline only after a meter's retry restored that, but left 3 of 18 totals of `activation` unpublished. On 600 further seeds the first version passed 572, against 570 without it, so the loss was noise.
+That experiment showed another bug. A late total took a collapsed collector for one that is cut off, because the other collector answered, and left out 80 live meters. It now waits while that collector still delivers datagrams.
+
 ## Restarts at new ports
 
 An ack to the old address does not arrive, so these meters still depend on their own backoff.

@@ -252,9 +252,12 @@ func (m *Meter) isAwaited(now Time, interval uint32) bool {
 func (m *Meter) scheduleOverdueRetry(now Time, timer *retryTimer, interval uint32) uint16 {
 	const groupSize = 3
 	backoff, timeout := m.getOverdueBackoff(now, interval), m.getRetryTimeout()
-	if !m.isAwaited(now, interval) || !m.isKnownFast() { // On a full link a group is lost as a whole.
+	if !m.isAwaited(now, interval) {
 		timer.due = now.Monotonic + m.drawUpTo(backoff)
 		return m.getRetryDelay(now, *timer)
+	} else if !m.isKnownFast() { // A full link loses a group as a whole, and often two single attempts.
+		timer.due = now.Monotonic + m.drawUpTo(backoff)
+		return m.countTicks(groupSize * (timer.due - now.Monotonic))
 	}
 	pause := backoff * (2*groupSize - 1) / 2
 	if timer.due = now.Monotonic + timeout; timer.attemptCount%groupSize == 0 {

@@ -20,21 +20,21 @@ type statusRound struct {
 	dueAt     time.Duration
 }
 
-// isCollapsed reports whether the link answers no echo, although it has queued and has recently carried a datagram.
-// A late answer counts too: the acks themselves delay echoes, and would otherwise keep the requests paused. Behind a
-// NAT no ack would reach the meters whose datagrams are being lost.
-func (c *Collector) isCollapsed() bool {
+// mayBeCollapsed reports whether the link answers no echo, although it has queued and has recently carried a datagram.
+// Behind a NAT it is false, because no ack would reach the meters whose datagrams are being lost.
+func (c *Collector) mayBeCollapsed() bool {
 	m := c.mesh
-	if m.policy.NeedsBinding() || !c.IsDown() || !c.HasQueued() {
+	if m.policy.NeedsBinding() || !c.IsDown() {
 		return false
 	}
-	return m.now-c.lastReceivedAt <= m.Timing.Cutoff && m.now-c.answeredAt >= m.Timing.MaxBackoff()/2
+	return c.HasQueued() && m.now-c.lastReceivedAt <= m.Timing.Cutoff
 }
 
 // sendStatusRound sends the next ack to a collapsed link if that is due, and returns the time of the next call.
 func (c *Collector) sendStatusRound() (wakeAt time.Duration) {
 	m, round := c.mesh, &c.statusRound
-	if !c.isCollapsed() {
+	// A late answer pauses the round too: the acks delay the echoes, and would otherwise keep the link down.
+	if !c.mayBeCollapsed() || m.now-c.answeredAt < m.Timing.MaxBackoff()/2 {
 		return never
 	}
 	if isOverdue := m.IsOverdue(m.closedInterval); round.interval != m.closedInterval || round.isOverdue != isOverdue {

@@ -85,7 +85,9 @@ func (t *TotalLink) isAbsent(meter *Meter, since time.Duration) bool {
 		minState = liveness.Suspected
 	}
 	if meter.liveness.GetLastResultTime() < since || meter.getState() < minState {
-		return meter.IsCutOff() && m.now >= t.GetRetryEnd()
+		// The live meters of a collapsed collector get no requests either, but a late total can wait for its recovery.
+		isCollapsed := t.IsLate() && meter.collector != nil && meter.collector.mayBeCollapsed()
+		return meter.IsCutOff() && !isCollapsed && m.now >= t.GetRetryEnd()
 	}
 	awaitsRetries := t.IsLate() && m.policy.MayMissRequests(t.GetCloseTime()+m.Timing.Cutoff)
 	return !awaitsRetries || m.now >= t.GetRetryEnd()

@@ -2,10 +2,13 @@ package collection_test
 
 import (
 	"fmt"
+	"net/netip"
 	"testing"
 	"time"
 
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/fog/link"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
@@ -54,4 +57,14 @@ func TestQueueDelayCausesNoFurtherClockSamples(t *testing.T) {
 	if roundCount > maxRoundCount {
 		t.Errorf("the clocks are sampled %d times in an hour, expected at most %d", roundCount, maxRoundCount)
 	}
+}
+
+// The second collector answers no request, but one of its meters still gets a datagram through every 10 s.
+func TestLateTotalWaitsForTheMetersOfACollapsedCollector(t *testing.T) {
+	s := &script{harness: newHarness(t), interval: firstInterval}
+	s.now = closeAt + timing.Deadline
+	s.runCommands("collector 89-99 1")
+	prefix := schemetest.Must(netip.MustParsePrefix("10.1.0.0/16").MarshalBinary())
+	s.startLeader(&rpc.LeaderStatus{Collectors: []*rpc.CollectorState{{Prefix: prefix, Rate: 5, IsRateLimit: true}}})
+	s.runCommands("report 89", "dark 89-99", "replay 89 10s", "skip 5m", "live 89-99", "reach seal 100 5m 6m")
 }

@@ -66,12 +66,13 @@ func (t *TotalLink) estimateSealTime(c *Collector) time.Duration {
 	case m.now < limit || !t.IsLate():
 		const attemptsPerReport = 1.5
 		seconds := attemptsPerReport * float64(m.countMissing(t.Interval)) / max(c.GetPeakRate(), 1)
-		sealAt := m.now + time.Duration(seconds*float64(time.Second))
+		// Early in the burst the rate is far too low, and without twiceTheAge those holders would miss the cutoff.
+		sealAt := min(m.now+time.Duration(seconds*float64(time.Second)), twiceTheAge)
 		if c.HasQueued() && t.CountMissing() > 0 { // First attempts last until the end of the spread.
 			spreadEnd := t.GetCloseTime() + m.policy.GetSpread(c.getLoad())
-			return min(max(sealAt, spreadEnd+m.policy.GetRetryTime()/4), limit)
+			sealAt = max(sealAt, spreadEnd+m.policy.GetRetryTime()/4)
 		}
-		return min(sealAt, twiceTheAge, limit)
+		return min(sealAt, limit)
 	case !c.HasQueuedInInterval() && !c.IsSilent() || t.CountMissing() == 0:
 		return m.now
 	case !t.MeetsFloor():

@@ -68,3 +68,17 @@ func TestCompleteLateTotalIsSealedWithoutOpenBindings(t *testing.T) {
 	s := &script{harness: h, interval: firstInterval}
 	s.runCommands("skip 130s", "report 16-99 1s", "report 0-15 5s", "reach seal 100 213s 213s")
 }
+
+// A stall of the host has made a fast link queue once. Early in the burst, this interval's rate is still nearly 0.
+func TestEarlyHolderOnAFastLinkReturnsBeforeTheCutoff(t *testing.T) {
+	h := newHarness(t)
+	h.hasNAT = true
+	h.startLeader(&rpc.LeaderStatus{Collectors: []*rpc.CollectorState{{
+		Prefix: schemetest.Must(netip.Prefix{}.MarshalBinary()), Rate: 30, IsRateLimit: true,
+	}}})
+	h.runUntil(closeAt+time.Second, func() bool { return false })
+	h.sendReport(0, firstInterval)
+	if delay := h.epoch.GetMeter(0).GetHolderDelay(); delay >= timing.Cutoff {
+		t.Errorf("the holder's delay is %s, expected under the cutoff", delay)
+	}
+}
