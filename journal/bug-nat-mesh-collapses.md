@@ -35,4 +35,6 @@ The figures of the single changes are from 10 to 16 seeds, on the way to the fin
 A total that is late behind a NAT, and lacks a dark meter, waits for three more attempts of every meter, which usually means until the next burst.
 At twice the capacity, every interval collapses and recovers: 700 meters on one border router take about 600 s, where the link would need 130 s. With shorter intervals than that, the backlog does not drain.
 
+The scenario's first interval still collapses, because its schedule is from a key setup on an unlimited link, and is published after about 420 s. Of the 48 totals of its storm in 16 seeds, 22 pass, 17 are late, and 9 wait for the next burst. They include 99.89% of the live meters.
+
 **Tests.** `TestOverloadedMeshesRecover` in `internal/verify/simtest`, and `internal/fog/collection/spread_test.go`.

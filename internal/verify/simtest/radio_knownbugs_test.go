@@ -16,11 +16,13 @@ func TestKnownFailingRadioCases(t *testing.T) {
 		"multihop-dark-after-report": "totals fail|is published after",
 		"multihop-hidden-addresses":  "totals fail|is published after|is not published",
 		"multihop-overload":          "the goodput is",
+		"nat-multihop-overload":      "is published after",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			index := slices.IndexFunc(radioCases, func(c radioCase) bool { return c.name == name })
-			knownbug.Expect(t, name, errorPattern, radioCases[index].checkSeeds)
+			cases := slices.Concat(radioCases, recoveryCases)
+			index := slices.IndexFunc(cases, func(c radioCase) bool { return c.name == name })
+			knownbug.Expect(t, name, errorPattern, cases[index].checkSeeds)
 		})
 	}
 }
