@@ -22,7 +22,15 @@ Its checker is unchanged. Its source now stamps late lines with `closed_at_s`, a
 
 ## Counts
 
-COUNTS
+| Build | Runs | Published totals | Judged for freshness | Readings | Acks | API requests | Faults |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `797b722d` | 12 | 1,360 | 559 | 30,232 | 29,383 | 31,408 | 413 |
+| An upgrade from the release to `797b722d` | 5 | 623 | 371 | 13,595 | 13,311 | 13,553 | 212 |
+| `c2a573b1` | 7 | 821 | 363 | 15,200 | 14,661 | 19,298 | 217 |
+| An upgrade to `c2a573b1` | 2 | 229 | 119 | 4,894 | 4,740 | 5,290 | 121 |
+| `59f07b7f` | 3 | 338 | 175 | 5,881 | 5,755 | 7,934 | 75 |
+| `7cd789ed`, with faults for 60 s instead of 130 | 4 | 248 | 131 | 4,548 | 4,376 | 5,984 | 57 |
+| Sum | 33 | 3,619 | 1,718 | 74,350 | 72,226 | 83,467 | 1,095 |
 
 Faults are kills with kept, old or empty disks, pauses, one-way and partial partitions, and dark, paused or rebooted meters, beside roster and mesh changes.
 The checker judged freshness only where the servers had a majority and the meters' processes answered in time. Its self-test detected all 27 alterations of a record.
@@ -34,7 +42,7 @@ The three scripts that showed bugs of the release pass, once each at `797b722d`:
 | | Trigger | Effect | State |
 | --- | --- | --- | --- |
 | 1 | A punctual source writes lines without `closed_at_s`, and the meters' processes are paused for eight intervals (seed 201000). | Each queued line was refused as late, and five totals were lost. | Fixed. The seed passes at `c2a573b1`. |
-| 2 | A leader is killed just before the cutoff, restarts within 0.9 s, and wins its mesh back. | It lacks the followers' evidence of dark meters, and needs four timeouts for it: 2.7 to 3.2 s added. | FIND2 |
+| 2 | A leader is killed just before the cutoff, restarts within 0.9 s, and wins its mesh back. | It lacks the followers' evidence of dark meters, and needs four timeouts for it: 2.7 to 3.2 s added. | Fixed: a follower replaces it. `fog-disks` and `fog-disks-at-cutoff` now add at most 0.4 s in 12 seeds. |
 | 3 | A leader loses its meters at the freeze, and the one echo through the next gateway is lost. | 5 of 32 seeds added 2.6 to 3.01 s. | Fixed: an idle link gets two echoes. The worst of 32 seeds is 2.2 s. `TestOneLostEchoDoesNotDelayTheChangeOfAGateway` fails without it. |
 | 4 | 72 of a collector's 84 meters are dark, and two of five replicas fail at the close (seed 201001). | The new leader's smallest window went to the dark neighborhood, in the order of its slots. The healthy one was published at 134 of 120 s. | Open. 33 similar runs in virtual time added at most 18 s, so it has no test. Asking the meters of a total without any report last would probably bound it. |
 | 5 | A multi-hop mesh whose link is first limited after key setup, in its first interval and without a fault. | See the next table. | Open at that build. No total was lost or wrong. |
@@ -50,13 +58,13 @@ The two mesh scenarios ran with real processes at `1a4ab75b`, as given and with 
 
 | Flag | Seeds | Verdict |
 | --- | --- | --- |
-| A total 7% late | 212000 | The center elected two leaders in 2.6 s, of a deadline of 4 s. An election does not scale with the timing. |
+| A total 7% late | 212000 | The center lost its leader to a partition, and had a stable one after 2.8 s, of a deadline of 4 s. An election does not scale with the timing. |
 | A healthy meter is missing from one total | 203000, 212001 | It had been dark since before its key setup, and had just returned. The release's check had the same flag. |
 | `withheld`, `pending`, and `withheld` with a lower count | 212001 | Two leaders alternated after a pause of all replicas. No row was final. The release's check had the same flag. |
 | A meter has no final ack for nine totals | 202002 | It was getting the acks of its backlog, newest first, shortly before the run's end. Not traced further. |
 | A meter drops readings of final totals | 201000 | It was dark while the fog dropped their epoch, which is documented. |
-MOREFLAGS
+
 ## Not tested
 
 A restore, `upgrade finalize`, wrong clocks, faulty meters, outages of over 672 intervals, the loss of unsynced writes (disks were on tmpfs), and a delay on the backhaul. The random runs had up to about 100 meters, intervals of 3 to 7 s and no relays.
-Only two used `paillier`, on cores too busy to judge most of their freshness. We did not run the flagged seeds on the release. A client's history cannot show what a server could decrypt.
+The collection changed again after `7cd789ed`. Only two runs used `paillier`, on cores too busy to judge most of their freshness. We did not run the flagged seeds on the release. A client's history cannot show what a server could decrypt.

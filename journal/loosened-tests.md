@@ -58,6 +58,6 @@ These are runs in virtual time, which has no cost of CPU and no pause of the hos
 | `fog-partition-asymmetric-at-cutoff` | 3 s added | 32 | 3.01 s | 1 |
 | The other five `fog-*` | 3 s added | 29 to 31 each | 1.9 s | 0 |
 
-The tight `fog-*` cases were weaknesses of the product. The [history check](independent-check-growth.md#finds) lists them.
+The tight `fog-*` cases were weaknesses of the product. The [history check](independent-check-growth.md#finds) lists them. With both fixes, the worst of 12 seeds adds 0.4 s in the two disk files, and 2.2 s in the two asymmetric ones.
 
 On two cores, twelve of about 90 clusters run at once, for about 8 minutes each. The scenarios alone would then take an hour. That is an estimate.
