@@ -32,6 +32,10 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 
 | Entry | Decision |
 | --- | --- |
+| [fog-components](fog-components.md) | A fog node is components that hold only the layers below them, and package `node` only connects them. |
+| [total-states](total-states.md) | One type owns a total, with one transition table and a pure seal policy that reports its reason. |
+| [totals-by-events](totals-by-events.md) | A total advances for an event, a deadline or an awaited input, and not in every step. |
+| [collection-packages](collection-packages.md) | Liveness, scheduling and the link modes are packages of their own. |
 | [leadership-model](leadership-model.md) | A new leader merges from every replica that it reaches, and a model checks what a receipt means. |
 | [late-totals](late-totals.md) | A total below the floor stays open, and is sealed when its meters return. |
 | [replication](replication.md) | Views with a leader. Superseded by acks after the freeze. |
@@ -47,6 +51,9 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 
 | Entry | Decision |
 | --- | --- |
+| [rolling-upgrades](rolling-upgrades.md) | A replicated cluster version gates each new command and format, until the operator finalizes. |
+| [log-archive](log-archive.md) | An archive pulls the center's log, operators' changes wait for it, and its counter orders restores. |
+| [site-withdrawals](site-withdrawals.md) | An update always sets an entry, and only `withdraw` deletes one. |
 | [center-consensus](center-consensus.md) | The ledger is Raft over Pebble. |
 | [restart-gate](restart-gate.md) | A restarted node learns from its peers what its disk may have lost, before it votes. |
 | [cold-start](cold-start.md) | Four and six nodes resume with one absent. |
@@ -58,7 +65,7 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 | [cutoff-burst](cutoff-burst.md) | Flushes and garbage collection happen before the burst. |
 | [secret-cache](secret-cache.md) | Agreed secrets are cached on disk, encrypted. |
 | [meter-lookup](meter-lookup.md) | An index of ID hashes finds one of 2.4 million meters in 4 ms instead of 2 s. |
-| [restore](restore.md) | A restored center holds every interval that could have settled, until its outcome is imported. |
+| [restore](restore.md) | A restored center holds every interval that could have settled, until its outcome is imported. Its imports are superseded by log-archive. |
 | [restore-drill](restore-drill.md) | The drill checks its preconditions instead of relying on timing. |
 
 ## Cryptography
@@ -82,10 +89,13 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 
 | Entry | Decision |
 | --- | --- |
+| [roster-chain](roster-chain.md) | A proposal names the center's roster, and a missed file is superseded. |
+| [roster-chain-review](roster-chain-review.md) | An independent review found ten defects in the chain. A backfill's members must not follow the operator's claim. |
+| [roster-sync](roster-sync.md) | The day's changes come from a full export, and a doubtful row retires nobody. |
 | [separated-trust](separated-trust.md) | The operator proposes rosters, and an offline authority signs them. |
 | [authority-refusals](authority-refusals.md) | The authority refuses by default the rosters that would isolate a home. |
 | [committee-exposure](committee-exposure.md) | Retired holders and newcomers are limited to 6 seats each. |
-| [roster-queue](roster-queue.md) | The authority merges outstanding changes, and an epoch may have the keys of one that had not begun. |
+| [roster-queue](roster-queue.md) | The authority merges outstanding changes, and an epoch may have the keys of one that had not begun. Superseded by roster-chain. |
 | [roster-order](roster-order.md) | Rosters are ordered by certificate and within an epoch; epoch keys attest the root, which can hand over once. |
 | [route-keys](route-keys.md) | The mesh key derives from the set of replicas, and routes are ordered by their key's serial first. |
 | [trust-root](trust-root.md) | Meters pin a root of two of three keys, and every key below it rotates. |
@@ -97,9 +107,10 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 
 | Entry | Decision |
 | --- | --- |
+| [meter-clocks](meter-clocks.md) | A meter verifies a label against the center's time, or holds the reading. It never relabels one. |
 | [meter-clock-steps](meter-clock-steps.md) | A meter syncs after each start. Its clock monitor is superseded by live sources. |
 | [meter-flash-wear](meter-flash-wear.md) | A commit no longer rewrites the whole state. |
-| [meter-input](meter-input.md) | Readings are limited to 250 kWh, and registers and fractions are accepted. |
+| [meter-input](meter-input.md) | Lines and files give interval energy only, and P1 has one rule against the last accepted telegram. |
 | [bad-samples](bad-samples.md) | A reading is refused if one bad sample of a register could explain it. |
 | [live-sources](live-sources.md) | A live source states each length, or the meter times a P1 port itself. |
 | [grid-changes](grid-changes.md) | A new epoch can close a neighborhood or supersede scheduled changes. |
@@ -113,11 +124,17 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 
 | Entry | Decision or finding |
 | --- | --- |
+| [production-timing-tests](production-timing-tests.md) | Real processes run at production timing, all at once, and the same files run in virtual time. |
+| [one-checker](one-checker.md) | Both simulators share one checker of totals and one radio front end. |
+| [reproduction-scripts](reproduction-scripts.md) | Go tests replace the scripts that CI never ran. |
+| [independent-check-meters](independent-check-meters.md) | An independent check found eight defects in the label gate and meter input. |
+| [independent-check-restore-and-upgrade](independent-check-restore-and-upgrade.md) | Random runs lost nothing, and directed cases found lost totals and commands. |
+| [independent-check-growth](independent-check-growth.md) | The history check after the restructuring of the fog found no wrong total. |
 | [simulator](simulator.md) | Simulated meters share event loops and sockets. |
 | [deterministic-simulation](deterministic-simulation.md) | Seeded runs use the real state machines and real cryptography. |
 | [radio-simulation](radio-simulation.md) | Full-size radio runs start from a copy of one key setup. |
 | [unreachable-meters](unreachable-meters.md) | Silence counts only for meters that the fog could reach, or that have retried. Its probes and final dropouts are superseded by late totals. |
-| [test-stages](test-stages.md) | Tests with real-time deadlines do not run beside the simulations. |
+| [test-stages](test-stages.md) | Tests with short real-time deadlines do not run beside the simulations. |
 | [fault-scenarios](fault-scenarios.md) | What the checkers count as a violation on real processes. |
 | [link-models](link-models.md) | The multi-hop model, what a border router can receive, protocol version 2 on it, and the check against the Linux kernel. |
 | [outcome-times](outcome-times.md) | The checkers compare every outcome in the feed with real time. |
