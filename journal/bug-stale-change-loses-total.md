@@ -17,4 +17,5 @@ At the default timing this needs a `roster apply` whose entry is over half an ho
 | The ledger also uses the times of earlier entries | It narrows the race. The change can still be the first entry after the outage. |
 | A response states the last interval that the *log* has reached. The fog confirms only from that, and the ledger counts the notice from it. | It closes the race, because both then read one ordered value. It needs an entry in each interval, a bound against a fast clock, and cluster version 5. Not built. |
 
-**Test.** `TestChangeWithAnOutdatedTimeLosesNoTotal` in `internal/verify/simtest` is expected to fail. It uses the seed, and needs a script.
+**Test.** `TestChangeWithAnOutdatedTimeLosesNoTotal` in `internal/verify/simtest` is expected to fail. It scripts the delayed entry, because the seed stopped showing the bug after an unrelated change.
+With the present time in its entry, the same script has the change refused and loses nothing.
