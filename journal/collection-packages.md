@@ -8,7 +8,7 @@
 - The order of traffic was spread over a method of the leader and the order of constants, and seven files used the congestion window.
 - `HasNAT` was tested in 25 places of this package. To learn how a mesh behind a NAT works, one had to read all of them.
 
-The fixes for [overloaded meshes](bug-nat-mesh-collapses.md) showed the cost: one scenario needed changes in eight files of the package.
+The fixes for [overloaded meshes](bugs/collection/nat-mesh-collapses.md) showed the cost: one scenario needed changes in eight files of the package.
 
 ## Decision
 

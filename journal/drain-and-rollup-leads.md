@@ -7,4 +7,4 @@ their totals, so in that run the refusal was needless. But the center sees no si
 route file with the original replicas. The guard therefore stays. Its message, which asked for three intervals of reports, now says that the meters have not reported yet.
 
 **After moves, an open roll-up reads `complete: false` with an empty `missing`.** Every neighborhood has left the group, so no total is missing, but another can
-[still join it](bug-final-rollup-changes.md) in that period. docs/api.md says so, and `TestRollupIsNotFinalWhileANeighborhoodCanJoinItsGroup` holds it.
+[still join it](bugs/api/final-rollup-changes.md) in that period. docs/api.md says so, and `TestRollupIsNotFinalWhileANeighborhoodCanJoinItsGroup` holds it.

@@ -62,7 +62,7 @@ Each fix of the product was verified by repeating its case, except R5, R7 and R1
 | R5 to R8, R10 | `--after-history` overflowed; a command outlasted `--timeout`; `status` denied an archive in a mixed center; holds began only at the first command; `standby` took no comma list | Minor | Fixed, and the timeout is documented |
 | R9 | The newest log file is truncated or missing | The restore cannot tell that from an older archive | Documented |
 | R11 | The directory is emptied under a running archive | It confirmed changes from an unlinked file | Fixed: it exits |
-| R12 | The center and the fog leader's disk are lost just after a publication that the archive lacks | A total that a client had read was lost ([why](bug-followers-delete-before-copy.md)) | Fixed |
+| R12 | The center and the fog leader's disk are lost just after a publication that the archive lacks | A total that a client had read was lost ([why](bugs/restore/followers-delete-before-copy.md)) | Fixed |
 | R13 | The same, with the reports kept | The total is published again, with another `settled_at` | Documented |
 | R14 | A gap of the log, and a damaged later snapshot | After the fix of R2, every `--until` failed | Fixed |
 | R15 | A drill starts an archive on its copy, and the center in service elects a leader | That archive superseded the center in service, for good | Fixed: `--drill` |

@@ -13,7 +13,7 @@ The models that tested the fixes left these. The scripts of their finds are [now
 - One campaign with relays omitted three readings, two of a meter that was briefly dark before its move. Another time, a restarted lone leader omitted two meters from an epoch's first total. Neither repeated.
 - Seen once: `roster cancel` of an epoch that carries a missed retirement needs the exception `retired`. That may be right, because the authority cannot know that the meter stayed.
 - The authority signs a move into a closed neighborhood if the planner passes it, which only that of an earlier release does. `roster apply` refuses the whole file. In process, the source's next rotation then also had to name the neighborhood into which the closed one was merged, and every meter stayed enrolled once.
-- From the code: a reset that is planned for a time before a scheduled closure, and signed so late that it follows it, may still [carry a missed cancellation](bug-reset-across-closure.md) across it.
+- From the code: a reset that is planned for a time before a scheduled closure, and signed so late that it follows it, may still [carry a missed cancellation](bugs/authority/reset-across-closure.md) across it.
 - From the code: repeating a move during a restore needs `--force` if the destination shares no replica that the backup counts as known. Three moves that shared one were repeated without it on real processes.
 - From the code: keys that the fourth release marked as used after a missed reset still need `stale-key`.
 - From the code: a power loss may make a restored center node count its next run as its first, in which it accepts a fog node of a later restore.
@@ -22,7 +22,7 @@ The models that tested the fixes left these. The scripts of their finds are [now
 - From the code: if most meter clocks are wrong and one is only partly corrected, that meter may send a mislabelled reading.
 - In a unit test, a stale or replayed run in short register files with large loads gave wrong readings that `f79cc81e` refused.
 - With five replicas behind a NAT and meters that reach only the replaced leader, totals take 7.2 s, against 3.4 s at `f79cc81e`, for a deadline of 9 s.
-- One of 18 simulated seeds with a NAT, 2% loss and intervals of 2 s omitted a meter after an outage. It had only the first fix of [short-interval-seals-early](bug-short-interval-seals-early.md).
+- One of 18 simulated seeds with a NAT, 2% loss and intervals of 2 s omitted a meter after an outage. It had only the first fix of [short-interval-seals-early](bugs/collection/short-interval-seals-early.md).
 - Nobody has run a restore across `center rotate-keys`, or a late-signed change with `--cancel-scheduled` before a split.
 - When the two halves of a neighborhood's holders swapped their silence, no stalled total was published within 20 intervals, also at `f79cc81e`.
 - Three sequences of postponed and withdrawn feeder changes leave a feeder that was not meant, also at `f79cc81e`. Each is also a valid postponement.

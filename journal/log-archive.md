@@ -73,7 +73,7 @@ All by the model that tested restores, and all fixed.
 - A superseded center forgot that at its next restart. The mark is now a file. Fog nodes do not take a history from their peers, because one faulty node could then lock the others out.
 - The archive of a drill, started on a copy, followed production, fell through to the drill center, and stopped production. No input tells that from a real restore from a copy, so `--drill` supplies it.
 - If only the operator had lost the site, the old center published after the new one's holds had ended. A hold now lasts until its mesh's first leader.
-- Followers deleted a total's reports at the leader's word, before they had its copy: see [that entry](bug-followers-delete-before-copy.md).
+- Followers deleted a total's reports at the leader's word, before they had its copy: see [that entry](bugs/restore/followers-delete-before-copy.md).
 
 ## What was deleted, and what came back
 

@@ -27,7 +27,7 @@ and `wrong-holders` 4.4 and 8.3 s. These limits still leave unscaled work up to 
 | One minute's wait for the last acks | An unanswered reading never failed a real run, so only the latest acks of those runs go unchecked. The virtual run checks each one as it is sent. |
 | One checker | `CheckTotal` has the old sum, the floor and the check for an unsent report, and adds duplicates. The floor is the same for every count. |
 | The radio front end | The link's code has only new names. A partition still drops an uplink datagram after its airtime. |
-| `lost_ack_test.go` for a fixed seed | Without the fix, 10 of 10 seeds fail. Its [entry](bug-relay-lacks-final-ack.md) names a remaining case, which has no test: its two seeds now draw other runs, and pass. |
+| `lost_ack_test.go` for a fixed seed | Without the fix, 10 of 10 seeds fail. Its [entry](bugs/collection/relay-lacks-final-ack.md) names a remaining case, which has no test: its two seeds now draw other runs, and pass. |
 | `replica_replacement_test.go` for a fixed seed | Without the fix, 10 of 20 seeds fail. It ran four, and runs ten now. |
 | Three expected failures as scripts or over 40 seeds | Each still fails CI if its bug disappears or its message changes. |
 | `multihop-reboot` left the expected failures | `TestRestartOfAMultihopMeshOmitsNoMeter` requires its meters, but not its deadline. |

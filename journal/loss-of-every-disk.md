@@ -27,7 +27,7 @@ waits a cutoff for the dark meters, which it cannot ask. The round time does not
 Twice per interval the leader sends the center the blocks of 128 addresses that have changed, unless there is a NAT. They return with the neighborhood's config, and fill only the slots
 without an address. A stale one costs what any unnoticed change of address costs.
 
-Three rules keep the uploads from wasting the link, and [two followed](bug-lost-disks-recover-late.md). Each row removes one of them:
+Three rules keep the uploads from wasting the link, and [two followed](bugs/fog-replication/lost-disks-recover-late.md). Each row removes one of them:
 
 | Without | 505 meters, 12 seeds | 100 meters on 30 kbit/s, 4 seeds |
 | --- | --- | --- |

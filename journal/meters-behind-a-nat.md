@@ -65,4 +65,4 @@ On a congested link the groups lowered the goodput from 37-40% to 26-33%, so att
   In the product, polls take another 100 s from the shares at the end. Answering a holder's poll with its share request is untried.
 - That link (2,000 meters at 100 kbit/s) misses its very first interval, with 92% of its meters.
 - `congested-cell-new-limit` also restarts every holder just before the close, and includes only 98.5%.
-- 30 holders on a multi-hop mesh of 50 kbit/s behind a NAT fill it with their polls, and a backlog may never drain. No single rule helped much: of 200 such seeds 22 failed, 16 with polls that back off further, 11 without keepalives to the next replica, and 9 with five such rules. The cause was [the round time](bug-nat-polls-after-outage.md).
+- 30 holders on a multi-hop mesh of 50 kbit/s behind a NAT fill it with their polls, and a backlog may never drain. No single rule helped much: of 200 such seeds 22 failed, 16 with polls that back off further, 11 without keepalives to the next replica, and 9 with five such rules. The cause was [the round time](bugs/collection/nat-polls-after-outage.md).

@@ -2,7 +2,7 @@
 
 The [log archive](log-archive.md) has since replaced the import of exports, and orders restores by a counter.
 
-The hold and the counters have changed since: see [provisional totals](bug-drill-holds-provisional-totals.md) and [the stop time](bug-restore-stop-time.md).
+The hold and the counters have changed since: see [provisional totals](bugs/restore/drill-holds-provisional-totals.md) and [the stop time](bugs/restore/restore-stop-time.md).
 
 ## The problem
 

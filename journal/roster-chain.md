@@ -85,7 +85,7 @@ also crash or cut off servers. On 300 seeds every total was published, and the c
 
 My first version never listed one key in two neighborhoods, and refused a missed merge of an expired neighborhood, because the firmware of `f674837`
 refuses such a key. The fog nodes then stopped serving that firmware. With sharing allowed, "rotate first" and the wait of a day after a renewal both went, which closed
-[merge-after-renewal](bug-merge-after-renewal.md) and [merge-backfill-old-firmware](bug-merge-backfill-old-firmware.md). The destination inherits each committee of which it lists enough keys to expose it.
+[merge-after-renewal](bugs/authority/merge-after-renewal.md) and [merge-backfill-old-firmware](bugs/authority/merge-backfill-old-firmware.md). The destination inherits each committee of which it lists enough keys to expose it.
 
 ## Speed
 

@@ -3,7 +3,7 @@
 ## Problem
 
 A scheduled change of a feeder, name or substation was withdrawn by repeating it with the previous value. The return from a temporary change is the same input, so the ledger guessed from the neighboring
-entries. Four bugs in a row put final rows on a wrong feeder, each in another sequence. The last was [repeated-return-dropped](bug-repeated-return-dropped.md). Its fix had two more: an unrelated
+entries. Four bugs in a row put final rows on a wrong feeder, each in another sequence. The last was [repeated-return-dropped](bugs/sites/repeated-return-dropped.md). Its fix had two more: an unrelated
 withdrawn rename dropped a return, and a rename at the time of a switch kept one.
 
 ## Decision

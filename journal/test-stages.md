@@ -13,7 +13,7 @@ To rule out a regression, we paused every process of `links/nat.yaml` for half o
 Two more runs of `e760521` ended early together with their shell. No run repeated the 11 s of the CI run, which remains untraced.
 
 [.ci/test](../.ci/test) therefore runs the packages in stages. No limit, timing, workload or seed has changed.
-[Builds](bug-builds-delay-real-time-tests.md) had the same effect, and no longer run beside a cluster either.
+[Builds](bugs/tests/builds-delay-real-time-tests.md) had the same effect, and no longer run beside a cluster either.
 
 ## The stages overlap again
 

@@ -1,6 +1,6 @@
 # A total is advanced for a cause, not in every step
 
-**Problem.** Each step of a node advanced every total of every mesh that it led, whatever had caused the step. Beyond 256 totals [a throttle](bug-backlog-cpu-collapse.md) spaced those scans,
+**Problem.** Each step of a node advanced every total of every mesh that it led, whatever had caused the step. Beyond 256 totals [a throttle](bugs/collection/backlog-cpu-collapse.md) spaced those scans,
 so a share or a frozen set for one total then waited for the next scan of all.
 
 **Decision.** Totals wait in a heap. A report, a share or a count makes only its own total due. Each advance returns a deadline, and the shared inputs that it awaits: the link, the center, a merge,

@@ -1,7 +1,7 @@
 package meter
 
 // Encrypting and storing a week's readings takes many seconds, in which the meter would neither send nor answer.
-// It therefore pauses between batches. See journal/bug-backlog-encryption-blocks-meter.md.
+// It therefore pauses between batches. See journal/bugs/meter/backlog-encryption-blocks-meter.md.
 
 import "time"
 

@@ -37,7 +37,7 @@ func (n *network) startRoundTrip() (home, away *group, dropped *roster.Roster) {
 	return home, away, dropped
 }
 
-// See journal/bug-restart-revives-dropped-epoch.md.
+// See journal/bugs/roster-delivery/restart-revives-dropped-epoch.md.
 func TestReadingOfARoundTripWaitsForItsOwnEpoch(t *testing.T) {
 	for _, name := range []string{"restart", "restart before an ack", "slow clock", "outdated replica"} {
 		t.Run(name, func(t *testing.T) {
@@ -84,7 +84,7 @@ func TestMeterThatFollowsARoundTripReportsNoLackOfEnrollment(t *testing.T) {
 	}
 }
 
-// See journal/bug-forged-manifest-silences-meter.md.
+// See journal/bugs/roster-delivery/forged-manifest-silences-meter.md.
 func TestMeterRecoversFromAManifestWithAFalseFirstInterval(t *testing.T) {
 	const addressSize, prefixSize = 7, 11
 	for _, servedFrom := range []uint32{math.MaxUint32 - 1, math.MaxUint32} {

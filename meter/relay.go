@@ -263,7 +263,7 @@ func (r *relay) needsNotice() bool {
 }
 
 // sendUnaskedReport sends the report of a head that no request has reached. The fog may be asking at an old address,
-// which the report replaces. See journal/bug-unnoticed-address-change.md.
+// which the report replaces. See journal/bugs/collection/unnoticed-address-change.md.
 func (r *relay) sendUnaskedReport(m *Meter, now Time, e *epoch, out *Output) {
 	if r.wasAsked || r.parent.IsValid() || !r.holdsOwnReport(m, r.interval) { // A restarted head may have been asked.
 		return

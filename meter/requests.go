@@ -121,7 +121,7 @@ const maxOrdinaryStep = wire.ResetGenerationStep/2 - 1
 
 // isUnrevokedAt reports whether the number of e, which a reset can reuse, still names e at a fog node with generation.
 // A meter that was in contact shortly before interval can tell a rotation from a reset, and so need not wait for its
-// manifest: see journal/bug-rotation-stalls-congested-link.md.
+// manifest: see journal/bugs/collection/rotation-stalls-congested-link.md.
 func (e *epoch) isUnrevokedAt(interval uint32, generation uint8) bool {
 	n := e.neighborhood
 	known := n.generation

@@ -1,7 +1,7 @@
 package meter
 
 // A reset revokes a forged epoch without notice, and a reading that is encrypted under it is lost.
-// See journal/bug-reset-loses-its-interval.md.
+// See journal/bugs/authority/reset-loses-its-interval.md.
 
 import (
 	"slices"

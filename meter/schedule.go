@@ -226,7 +226,8 @@ func (m *Meter) getOverdueBackoff(now Time, interval uint32) time.Duration {
 }
 
 // getAwaitedBackoff returns the delay of a report with age for which a late total waits. Below roundTime, the retries
-// of all meters would exceed the link's capacity, and keep it collapsed. See journal/bug-nat-mesh-collapses.md.
+// of all meters would exceed the link's capacity, and keep it collapsed.
+// See journal/bugs/collection/nat-mesh-collapses.md.
 func (m *Meter) getAwaitedBackoff(age time.Duration) time.Duration {
 	delay := m.link.roundTime * 6 / 5
 	switch {

@@ -36,7 +36,7 @@ func (m *Meter) expireOrArmSetupTimer(now Time, timer *setupTimer, isUrgent bool
 }
 
 // canDeferSync reports whether the sync of n can wait for an idle period, on a link without spare capacity.
-// It can while the fog's requests confirm the epoch. See journal/bug-roster-change-collapses-mesh.md.
+// It can while the fog's requests confirm the epoch. See journal/bugs/collection/roster-change-collapses-mesh.md.
 func (m *Meter) canDeferSync(n *neighborhood) bool {
 	s := n.sync
 	if s.onlyConfirms || s.request != nil || m.getFallbackSpread() == 0 || m.countEnrolledEpochs() == 0 {

@@ -205,7 +205,7 @@ func TestBackfillExposesNoCommitteeWithoutAnException(t *testing.T) {
 	f.requireBackfill(third)
 }
 
-// No default keeps both the totals and privacy: see journal/bug-late-closure-lacks-backfill.md.
+// No default keeps both the totals and privacy: see journal/bugs/authority/late-closure-lacks-backfill.md.
 func TestLateClosureLosesNoTotalWithoutADecision(t *testing.T) {
 	f := newFixture(t)
 	expired := f.findRoster("small")

@@ -209,7 +209,7 @@ func (f *fixture) proposeRotationWithKeysOf(r *roster.Roster) *enrollmentpb.Rost
 	return rotation
 }
 
-// See journal/bug-relisted-key-outlasts-holder-rule.md.
+// See journal/bugs/authority/relisted-key-outlasts-holder-rule.md.
 func TestHoldersCountWhileALaterEpochListsTheirUnusedKeys(t *testing.T) {
 	for _, pauseDayCounts := range [][]int{{20}, {46}, {11, 35}} {
 		t.Run(fmt.Sprint("pauses=", pauseDayCounts), func(t *testing.T) {

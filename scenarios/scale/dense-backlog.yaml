@@ -1,5 +1,5 @@
 # Each mesh has 167 neighborhoods, and a backlog of 20 intervals after one pause. On 3 cores some totals are late: see
-# journal/bug-backlog-cpu-collapse.md.
+# journal/bugs/collection/backlog-cpu-collapse.md.
 seed: 1
 neighborhoods: [{count: 500, meters: 5}]
 fog_nodes: 3

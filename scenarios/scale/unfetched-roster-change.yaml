@@ -1,4 +1,4 @@
-# Meters cannot sync between a swap and the next close. See journal/bug-roster-change-collapses-mesh.md.
+# Meters cannot sync between a swap and the next close. See journal/bugs/collection/roster-change-collapses-mesh.md.
 arrivals: {burst: 400ms}
 center_nodes: 1
 clock_skew: 200ms

@@ -21,7 +21,7 @@ const (
 	// minFlushBytes is about a third of what one interval of the fleet writes.
 	minFlushBytes = 4 << 20
 	// Pebble deducts the current and one recycled memtable from the block cache.
-	// The cache takes about twice its size in resident memory: see journal/bug-exporting-node-memory.md.
+	// The cache takes about twice its size in resident memory: see journal/bugs/export/exporting-node-memory.md.
 	blockCacheBytes = 32<<20 + 2*memTableBytes
 )
 

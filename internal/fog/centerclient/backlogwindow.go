@@ -2,7 +2,7 @@ package centerclient
 
 // Without a limit, the operations for a backlog of totals can fill a slow backhaul for longer than Client.GetTimeout.
 // The node would then lose its leadership, and each successor would repeat them.
-// See journal/bug-freezes-fill-slow-backhaul.md.
+// See journal/bugs/fog-replication/freezes-fill-slow-backhaul.md.
 
 import "time"
 

@@ -3,7 +3,7 @@ package collection
 // A multi-hop mesh that gets too many unasked datagrams delivers almost none of them, and so ends none of the retries
 // that cause them. It still carries datagrams away from its border router. While its requests pause, the leader
 // therefore sends each meter an ack, which needs no answer, and ends the meter's announcements and retries.
-// See journal/bug-restart-collapses-mesh.md.
+// See journal/bugs/collection/restart-collapses-mesh.md.
 
 import "time"
 

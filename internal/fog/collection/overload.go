@@ -1,7 +1,8 @@
 package collection
 
 // A congested link may still be delivering reports at the last moment that meets the deadline. A seal would then be
-// final without many live meters, so the total becomes late instead. See journal/bug-seal-on-overloaded-link.md.
+// final without many live meters, so the total becomes late instead.
+// See journal/bugs/collection/seal-on-overloaded-link.md.
 
 import (
 	"slices"

@@ -1,7 +1,8 @@
 package collection
 
 // A meter that awaits a roster has no report until its sync ends. Requests precede sync replies, so on a slow link
-// those to such meters could keep the replies waiting for ever. See journal/bug-requests-starve-sync-replies.md.
+// those to such meters could keep the replies waiting for ever.
+// See journal/bugs/collection/requests-starve-sync-replies.md.
 
 // SetSyncReplyQueued records whether a sync reply to the meter waits for the window.
 func (meter *Meter) SetSyncReplyQueued(isQueued bool) { meter.isSyncReplyQueued = isQueued }

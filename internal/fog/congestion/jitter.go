@@ -1,7 +1,7 @@
 package congestion
 
 // Three times the lowest round trip can be less than the mean of an idle link. A smaller window then lowers no
-// delay, so the target follows the mean instead. See journal/bug-jitter-collapses-window.md.
+// delay, so the target follows the mean instead. See journal/bugs/collection/jitter-collapses-window.md.
 
 import (
 	"cmp"

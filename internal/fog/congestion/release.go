@@ -1,7 +1,7 @@
 package congestion
 
 // The window of a multi-hop mesh holds one or two requests, and its timeout is over ten round trips. Requests to dark
-// meters would leave the link idle for most of a storm. See journal/bug-dark-meters-block-small-window.md.
+// meters would leave the link idle for most of a storm. See journal/bugs/collection/dark-meters-block-small-window.md.
 
 import "time"
 

@@ -11,7 +11,7 @@ import (
 //
 // On a link without spare capacity, only as many meters send within the burst as it carries. The others are deferred:
 // they get the first requests after the burst, and send unasked only if none has come.
-// See journal/bug-burst-collapses-mesh.md.
+// See journal/bugs/collection/burst-collapses-mesh.md.
 type Direct struct{ p *Policy }
 
 const (

@@ -8,7 +8,7 @@ import (
 )
 
 // NAT is the Mode of a mesh whose meters send first, and retry until they have a receipt. No window limits those
-// datagrams. Only the send delay and the round time in an ack do. See journal/bug-nat-mesh-collapses.md.
+// datagrams. Only the send delay and the round time in an ack do. See journal/bugs/collection/nat-mesh-collapses.md.
 type NAT struct {
 	p *Policy
 	// setAt is Config.NATSetAt.
@@ -67,7 +67,7 @@ func (NAT) GetDeferral(Load, uint32) time.Duration { return 0 }
 
 // GetPollTime implements Mode. It is 0 unless the neighborhoods are so small that the polls outnumber the reports. The
 // meters' timeouts follow the round time in an ack, which must then cover the polls.
-// See journal/bug-nat-polls-after-outage.md.
+// See journal/bugs/collection/nat-polls-after-outage.md.
 func (n NAT) GetPollTime(load Load) time.Duration {
 	if !load.HasQueued || load.Rate == 0 {
 		return 0

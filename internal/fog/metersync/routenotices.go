@@ -20,7 +20,8 @@ type routeNotices struct {
 }
 
 // NotifySilentMeter sends one notice per interval to a meter that may have been dark while all of its replicas were
-// replaced. It can then verify the signed route, but no request. See journal/bug-k3-dark-meter-stays-missing.md.
+// replaced. It can then verify the signed route, but no request.
+// See journal/bugs/roster-delivery/k3-dark-meter-stays-missing.md.
 func (q *Queue) NotifySilentMeter(m served.Meter) {
 	if !m.GetState().HasNeverAnswered() {
 		return

@@ -1,7 +1,7 @@
 package scheduler
 
 // A meter in its first key setup cannot tell random loss from congestion, and backs off for minutes. An echo ends that
-// backoff, so the fog sends one when the link has room. See journal/bug-setup-backoff-on-idle-link.md.
+// backoff, so the fog sends one when the link has room. See journal/bugs/collection/setup-backoff-on-idle-link.md.
 
 import (
 	"time"

@@ -48,7 +48,7 @@ func (i *inputMonitor) takeChanges(m *served.Mesh, q *quarantine.Set) (changed t
 
 // pass batches the changes of shared inputs for one list of totals. One change can make thousands of totals due, as
 // with a week's backlog, and doing that in every step would slow the steps that drain it. A list of up to maxStepTotals
-// gets each change at once. See journal/bug-backlog-cpu-collapse.md.
+// gets each change at once. See journal/bugs/collection/backlog-cpu-collapse.md.
 type pass struct {
 	// isPending means that a pass is needed, and changed holds the inputs that have changed since lastRunAt.
 	isPending bool

@@ -78,7 +78,7 @@ func DecideSeal(o Observation) Decision {
 	if pauseEnd := o.Evidence.GetPauseEnd(); o.Now < pauseEnd {
 		return wait(ReasonPausedMeters, pauseEnd)
 	}
-	// A seal on an overloaded link would omit many live meters. See journal/bug-seal-on-overloaded-link.md.
+	// A seal on an overloaded link would omit many live meters. See journal/bugs/collection/seal-on-overloaded-link.md.
 	isLastSealDue := o.Now >= o.LastSealAt
 	if isLastSealDue && !o.IsLate && o.Evidence.IsOverloaded() {
 		return decide(Postpone, ReasonLink)

@@ -4,7 +4,7 @@ package fleet
 // trusts its roster only for one interval after it has heard from the fog, which a real one
 // would have done after each reading, last in the first interval. This file stands in for that contact,
 // with an echo request from the replica that served the manifest, which takes no airtime.
-// See journal/bug-simulated-confirmation-ends-early.md.
+// See journal/bugs/tests/simulated-confirmation-ends-early.md.
 
 import (
 	"slices"

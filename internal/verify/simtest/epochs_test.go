@@ -292,7 +292,7 @@ func TestResetKeepsTheTotalOfItsOwnInterval(t *testing.T) {
 	})
 }
 
-// See journal/bug-reset-loses-its-interval.md.
+// See journal/bugs/authority/reset-loses-its-interval.md.
 func TestResetBehindANATKeepsTheTotalOfItsOwnInterval(t *testing.T) {
 	plan := NewFaultFreePlan(0)
 	plan.Mesh.NATTimeout = plan.Timing.Cutoff * 2 / 3
@@ -328,7 +328,7 @@ func TestResetWithoutItsFirstNoticeKeepsItsTotal(t *testing.T) {
 }
 
 // The reports under the forged epoch have been sent. A total needs either a second report, which the simulation counts
-// as a violation, or the thief's members. See journal/bug-reset-loses-its-interval.md.
+// as a violation, or the thief's members. See journal/bugs/authority/reset-loses-its-interval.md.
 func TestResetDuringACollectionLosesOnlyThatTotal(t *testing.T) {
 	runEpochScript(t, NewFaultFreePlan(0), func(s *simulation) {
 		s.resetBeforeClose(-s.Timing.Burst()/2, func() {})

@@ -2,7 +2,7 @@ package simtest
 
 import "testing"
 
-// See journal/bug-echo-timeout-postpones-request.md.
+// See journal/bugs/collection/echo-timeout-postpones-request.md.
 func TestMeterThatMissedAnEchoIsAskedThroughTheNextGateway(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{8309440, 8342454} {

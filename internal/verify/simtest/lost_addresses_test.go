@@ -1,6 +1,6 @@
 package simtest
 
-// See journal/bug-relay-address-stays-lost.md.
+// See journal/bugs/collection/relay-address-stays-lost.md.
 
 import (
 	"testing"

@@ -118,7 +118,7 @@ func TestMeterBehindANATReturnsToNewNodesAtTheOldAddresses(t *testing.T) {
 	})
 }
 
-// See journal/bug-k3-dark-meter-stays-missing.md.
+// See journal/bugs/roster-delivery/k3-dark-meter-stays-missing.md.
 func TestMeterBehindANATReturnsAfterAllItsFogNodesHaveStopped(t *testing.T) {
 	plan := NewFaultFreePlan(0)
 	plan.FogCount, plan.MeshCount, plan.Mesh.NATTimeout = 6, 1, plan.Timing.Cutoff*2/3

@@ -1,7 +1,7 @@
 package simtest
 
 // These tests follow scenarios/links/short-interval.yaml. The meters' retries after the outage are spread over several
-// intervals. See journal/bug-short-interval-seals-early.md.
+// intervals. See journal/bugs/collection/short-interval-seals-early.md.
 
 import (
 	"slices"

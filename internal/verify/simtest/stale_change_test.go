@@ -12,7 +12,7 @@ import (
 )
 
 // A change is stamped while the fog lacks the center, and commits after the fog has confirmed the old epoch again.
-// See journal/bug-stale-change-loses-total.md.
+// See journal/bugs/roster-delivery/stale-change-loses-total.md.
 func TestChangeWithAnOutdatedTimeLosesNoTotal(t *testing.T) {
 	t.Parallel()
 	plan := NewFaultFreePlan(0)

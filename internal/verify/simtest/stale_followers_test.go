@@ -8,7 +8,8 @@ import (
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
-// With 12% loss, a meter needs the followers to pass on its retries. See journal/bug-nat-retries-avoid-leader.md.
+// With 12% loss, a meter needs the followers to pass on its retries.
+// See journal/bugs/fog-replication/nat-retries-avoid-leader.md.
 func TestRotationWithStaleFollowersBehindANATOmitsNoMeter(t *testing.T) {
 	for name, connectedCount := range map[string]int{"connected": 3, "stale": 1} {
 		runForSeeds(t, name, 1, func(t *testing.T, seeded Plan) {

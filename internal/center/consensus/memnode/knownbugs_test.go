@@ -7,7 +7,7 @@ import (
 	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
-// See journal/bug-odd-cluster-cold-start.md.
+// See journal/bugs/center/odd-cluster-cold-start.md.
 func TestOddClusterStartsWithOneVoterAbsent(t *testing.T) {
 	for _, size := range []int{3, 5} {
 		knownbug.Expect(t, "K15", "no leader", func() error {
@@ -22,7 +22,7 @@ func TestOddClusterStartsWithOneVoterAbsent(t *testing.T) {
 	}
 }
 
-// See journal/bug-old-majority-returns.md.
+// See journal/bugs/restore/old-majority-returns.md.
 func TestMajorityThatARestoreLeftOutElectsNoLeader(t *testing.T) {
 	knownbug.Expect(t, "old-majority-returns", "superseded cluster has a leader", func() error {
 		c, _ := startCluster(t, 1, 4)

@@ -1,0 +1,26 @@
+# Bugs: center administration and upgrades
+
+| Entry | Bug |
+| --- | --- |
+| [certificate-rotate-interrupted](certificate-rotate-interrupted.md) | An interrupted `certificate rotate` locked the operator out |
+| [concurrent-center-changes](concurrent-center-changes.md) | Overlapping changes of center nodes left a wrong list in every `config.yaml` |
+| [concurrent-fog-replacements](concurrent-fog-replacements.md) | Overlapping `node replace` commands chose the same fog number |
+| [concurrent-mesh-changes](concurrent-mesh-changes.md) | Of two concurrent `mesh set` commands, one confirmed change could be lost |
+| [drain-counts-dead-node](drain-counts-dead-node.md) | `node drain` counted a voter without power as connected, and destroyed the quorum |
+| [drain-keeps-only-dead-replica](drain-keeps-only-dead-replica.md) | `node drain` left a mesh with only a dead replica that its meters knew |
+| [drain-repeated-skips-handover](drain-repeated-skips-handover.md) | A repeated `node drain` did not wait for the new replica |
+| [learners-block-readiness](learners-block-readiness.md) | Center nodes that were added and not started kept every restarted voter unready |
+| [odd-cluster-cold-start](odd-cluster-cold-start.md) | After a cold start, 3 or 5 center nodes need every voter (K15, open) |
+| [paused-center-delays-commands](paused-center-delays-commands.md) | A paused center node delayed each operator command by 30 s |
+| [paused-center-delays-status](paused-center-delays-status.md) | A paused center node delayed `status` by 16 s, and its drain by 30 s |
+| [paused-center-replays-change](paused-center-replays-change.md) | A paused center node applied an abandoned change, and revived a revoked token |
+| [readded-fog-node-never-registers](readded-fog-node-never-registers.md) | A running fog node that was added again after a restore never registered |
+| [replaced-centers-strand-fog](replaced-centers-strand-fog.md) | Replacing every center node cut the running fog nodes off |
+| [revocation-after-interrupted-rotation](revocation-after-interrupted-rotation.md) | After an interrupted `rotate-keys`, `revoke-keys` revoked the keys in use |
+| [roster-stops-every-center-node](roster-stops-every-center-node.md) | One `roster apply` stopped every center node for good |
+| [secret-cache-stale-center-key](secret-cache-stale-center-key.md) | The secret cache returned secrets of the previous center key |
+| [stopped-fog-misses-new-centers](stopped-fog-misses-new-centers.md) | A fog node that missed the replacement of every center node stayed cut off |
+| [timing-edit-diverges-replicas](timing-edit-diverges-replicas.md) | An edited `timing.cutoff` gave one total two final outcomes |
+| [two-learners-cannot-be-drained](two-learners-cannot-be-drained.md) | Two added center nodes that never started blocked each other's `node drain` |
+| [upgrade-v1-dead-primary](upgrade-v1-dead-primary.md) | The upgrade from format 1 cut off a neighborhood whose primary was dead |
+| [upgrade-v1-neighborhood-never-rotates](upgrade-v1-neighborhood-never-rotates.md) | After the upgrade from format 1, a neighborhood with dark meters never got its new epoch |

@@ -1,0 +1,25 @@
+# Bugs: clocks
+
+| Entry | Bug |
+| --- | --- |
+| [clock-step-evicts-newest-page](clock-step-evicts-newest-page.md) | A short clock error made a meter refuse up to 32 intervals |
+| [downtime-hides-correction](downtime-hides-correction.md) | A downtime cancelled the correction of a fast clock |
+| [fast-boot-drops-backlog](fast-boot-drops-backlog.md) | A boot with a fast clock drops a true backlog |
+| [fast-clock-reading-published](fast-clock-reading-published.md) | A reading from a fast clock was published later, in place of the right one |
+| [future-counts-read-withheld](future-counts-read-withheld.md) | After center clocks were ahead, healthy totals read `withheld` from their close on |
+| [learner-gives-time-to-fog](learner-gives-time-to-fog.md) | Fog clocks set the center's time while a dead center node's successor was not started |
+| [minority-clock-expires-totals](minority-clock-expires-totals.md) | Wrong center clocks and one meter that shared them expired future totals |
+| [mislabelled-reading](mislabelled-reading.md) | A meter reported the readings of a wrong clock after that clock was corrected |
+| [queue-delay-disputes-clocks](queue-delay-disputes-clocks.md) | A queue made the meters' clocks look wrong, and their samples slowed a backlog |
+| [restart-before-first-ack](restart-before-first-ack.md) | A restart before the first final ack still revived a dropped epoch |
+| [restart-restores-mislabelled-reading](restart-restores-mislabelled-reading.md) | A restart restored readings that were rightly dropped |
+| [second-restart-restores-reading](second-restart-restores-reading.md) | A second restart restored readings that the first had forgotten |
+| [slow-clock-revives-dropped-epoch](slow-clock-revives-dropped-epoch.md) | A sync under a slow clock revived a dropped epoch |
+| [slow-clock-sample-blocks-announcements](slow-clock-sample-blocks-announcements.md) | An outdated sample of the meters' time stopped a mesh for good |
+| [slow-meter-clocks](slow-meter-clocks.md) | Sixteen meters with a slow clock stopped the totals of their mesh |
+| [small-clock-steps](small-clock-steps.md) | A clock that was corrected in small steps left its readings mislabelled |
+| [true-report-called-premature](true-report-called-premature.md) | Meters dropped true reports while most clocks were behind |
+| [two-wrong-clocks-drop-reading](two-wrong-clocks-drop-reading.md) | Two clocks that contradicted each other made a meter drop a true reading |
+| [unpowered-meter-refuses-readings](unpowered-meter-refuses-readings.md) | A meter that was off for a week refuses its readings long after an expiry (open) |
+| [unsynchronized-node-expires-token](unsynchronized-node-expires-token.md) | A cut-off node with a fast clock called a valid token expired |
+| [upgrade-drops-doubts](upgrade-drops-doubts.md) | The upgrade from format 1 could publish a total without an acked reading |

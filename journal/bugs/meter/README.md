@@ -1,0 +1,12 @@
+# Bugs: the meter process and its storage
+
+| Entry | Bug |
+| --- | --- |
+| [backlog-encryption-blocks-meter](backlog-encryption-blocks-meter.md) | A meter encrypted its whole backlog before it sent or answered anything |
+| [closed-event-pipe](closed-event-pipe.md) | The meter died when the reader of its events exited |
+| [final-event-lost](final-event-lost.md) | A reading had no final event if the meter was killed while it settled |
+| [full-stdout-pipe](full-stdout-pipe.md) | A meter whose output was not read stopped, and ignored SIGTERM |
+| [reading-survives-erasure](reading-survives-erasure.md) | The last reading of a register source outlived its erasure |
+| [refused-keygen-changes-owner](refused-keygen-changes-owner.md) | A refused `meter keygen` by root made the state unreadable |
+| [restart-erases-bundles](restart-erases-bundles.md) | A restart of all relays after the burst erased the bundles |
+| [torn-meter-sector](torn-meter-sector.md) | A torn sector cost a meter its identity (K16) |

@@ -1,0 +1,43 @@
+# Bugs: backup and restore
+
+| Entry | Bug |
+| --- | --- |
+| [copy-backlog-repeats-pages](copy-backlog-repeats-pages.md) | A backlog of outcome copies crossed the backhaul once for each exchange |
+| [dismissed-hold-skips-copies](dismissed-hold-skips-copies.md) | A restore lost the late totals of a dismissed hold |
+| [drain-after-restore-fails](drain-after-restore-fails.md) | A drain that a restore had undone could not be repeated |
+| [drill-holds-provisional-totals](drill-holds-provisional-totals.md) | A restore lost every provisional total |
+| [empty-majority-resumes](empty-majority-resumes.md) | A center whose disks were mostly empty resumed from a survivor that lagged |
+| [followers-delete-before-copy](followers-delete-before-copy.md) | A published total existed only at the center and on one fog disk |
+| [held-totals-coverage-100](held-totals-coverage-100.md) | A held total had `enrolled_count` 0 |
+| [import-changes-rollup-outside-hold](import-changes-rollup-outside-hold.md) | An import changed a final roll-up outside the hold |
+| [import-drops-missing-meters](import-drops-missing-meters.md) | An imported withheld row lost its missing meters |
+| [late-import-keeps-backup-feeder](late-import-keeps-backup-feeder.md) | A total that is published again before its import gets the backup's feeder (partly open) |
+| [offline-backup-lacks-applied-roster](offline-backup-lacks-applied-roster.md) | An offline backup lacked a confirmed roster |
+| [offline-backup-prefers-stale-node](offline-backup-prefers-stale-node.md) | The rule for choosing an offline backup selected a disk from before a restore |
+| [offline-backup-prints-old-history](offline-backup-prints-old-history.md) | `center backup-offline` printed the history from before its log replay |
+| [old-hold-has-final-rollups](old-hold-has-final-rollups.md) | Roll-ups were final inside a hold that an earlier release had begun |
+| [old-majority-returns](old-majority-returns.md) | Machines that a restore had left out formed a second center |
+| [repeated-restore-keeps-cursors](repeated-restore-keeps-cursors.md) | A repeated restore kept feed cursors valid |
+| [restarted-fog-skips-copies](restarted-fog-skips-copies.md) | A restarted fog node never fetched the outcome copies that it had missed |
+| [restore-after-two-replacements](restore-after-two-replacements.md) | After a restore, `node replace` advised using `node replace` |
+| [restore-applies-abandoned-roster](restore-applies-abandoned-roster.md) | A restore put an abandoned roster in force |
+| [restore-applies-superseded-merge](restore-applies-superseded-merge.md) | A restore applied a merge that a reset had superseded |
+| [restore-as-root](restore-as-root.md) | A restore as root left a node that could not start |
+| [restore-drops-revoked-roster](restore-drops-revoked-roster.md) | A restore across a reset lost the totals of the revoked epoch |
+| [restore-forgets-quarantine](restore-forgets-quarantine.md) | A restore forgot a quarantine |
+| [restore-keeps-generation](restore-keeps-generation.md) | After 1 restore in 256, no meter synced |
+| [restore-loses-late-key](restore-loses-late-key.md) | A restore lost a late key |
+| [restore-loses-unexported-totals](restore-loses-unexported-totals.md) | A restore lost the totals that were published after the last export |
+| [restore-needs-every-center](restore-needs-every-center.md) | A restored center of six had no quorum with one machine gone |
+| [restore-orders-reset-by-version](restore-orders-reset-by-version.md) | A restore refused the files from before and after a reset |
+| [restore-refuses-newer-replica](restore-refuses-newer-replica.md) | A restore refused a newer fog node, and one row ended the import |
+| [restore-refuses-superseded-roster](restore-refuses-superseded-roster.md) | A restore refused a file with a superseded roster |
+| [restore-revives-old-cluster](restore-revives-old-cluster.md) | The empty nodes of a restore gave the old cluster a quorum |
+| [restore-revives-split](restore-revives-split.md) | A restore recreated a discarded split |
+| [restore-seals-second-set](restore-seals-second-set.md) | A total that was being recovered when the center was lost was never published |
+| [restore-skips-copy-backfill](restore-skips-copy-backfill.md) | A fog node that was cut off across a restore never fetched the copies that it had missed |
+| [restore-stop-time](restore-stop-time.md) | Too early a `--stopped-at` gave a total a second outcome |
+| [restore-wrong-mesh-number](restore-wrong-mesh-number.md) | A restore put a new neighborhood into another substation's mesh |
+| [rollup-final-before-import](rollup-final-before-import.md) | A feeder's roll-up was final before the import had moved a neighborhood to it |
+| [second-late-key-after-restore](second-late-key-after-restore.md) | A restore could give a slot a second late key, which holders ignored |
+| [second-restore-refuses-fog](second-restore-refuses-fog.md) | After two restores, one under a wrong clock, the center refused its fog nodes |
