@@ -124,6 +124,7 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 
 | Entry | Decision or finding |
 | --- | --- |
+| [runs-after-the-redesigns](runs-after-the-redesigns.md) | The fog needs about 6% more CPU and the center 28%, and one of 45,000 seeds loses a total. |
 | [production-timing-tests](production-timing-tests.md) | Real processes run at production timing, all at once, and the same files run in virtual time. |
 | [one-checker](one-checker.md) | Both simulators share one checker of totals and one radio front end. |
 | [reproduction-scripts](reproduction-scripts.md) | Go tests replace the scripts that CI never ran. |
