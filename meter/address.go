@@ -95,7 +95,7 @@ func (m *Meter) expediteAnnouncement(now Time, a *announcement) {
 		return
 	}
 	timing, limit := m.getTiming(), never
-	if m.relay.isHead() && m.relay.held.Count() > 0 {
+	if m.relay.IsAwaitingFetch() {
 		limit, a.minBackoff = 1, min(a.minBackoff, 2*timing.RadioTimeout())
 	} else if m.hasUnencryptedReading() {
 		limit = timing.Burst()
@@ -113,11 +113,11 @@ func (m *Meter) expediteAnnouncement(now Time, a *announcement) {
 func (m *Meter) needsRequests(now Time) bool {
 	interval := m.getOpenInterval(now) - 1
 	e, r := m.findEpoch(interval), m.relay
-	if r == nil || !e.canRelay() || e.isHolder() || m.hasUnencryptedReading() || r.isHead() && r.held.Count() > 0 {
+	if r == nil || !e.canRelay() || e.isHolder() || m.hasUnencryptedReading() || r.IsAwaitingFetch() {
 		return true
 	}
 	_, isPending := m.findPendingReport(interval)
-	return isPending && !r.holdsOwnReport(m, interval)
+	return isPending && !r.Holds(relayHost{m: m}.GetOwnPayload(interval))
 }
 
 // sendAnnouncement adds the report of the last interval, which the fog would otherwise have to request.

@@ -42,6 +42,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/rostersync"
 	"fogsum.example/fogsum/internal/protocol/wire"
+	"fogsum.example/fogsum/meter/internal/relay"
 )
 
 // Deployment holds the public constants of an installation: its ID, its trust
@@ -116,7 +117,10 @@ type Meter struct {
 
 	holder holderState
 	link   linkState
-	relay  *relay
+	// relay is nil without a Topology.
+	relay *relay.Relay
+	// requestedInterval is that of the own report which the request being handled asks for, or 0.
+	requestedInterval uint32
 	// setupLossScore is that of startSetupAttempt.
 	setupLossScore uint16
 	// address is not valid before SetLocalAddress.
@@ -163,7 +167,7 @@ func New(config Config) (*Meter, error) {
 	}
 	m.link.sendDelay = m.drawJitter(config.ReportSpread)
 	if config.Topology != nil {
-		m.relay = &relay{topology: config.Topology}
+		m.relay = relay.New(config.Topology)
 	}
 	for _, load := range []func() error{
 		m.loadKey, m.upgradeState, m.checkDeployment, m.loadUptime, m.loadNeighborhoods, m.loadEpochs, m.loadHistory,
@@ -256,7 +260,9 @@ func (m *Meter) performDueWork(now Time, out *Output) error {
 		m.sendAnchorRequest(now, out)
 		m.sendReports(now, out)
 	}
-	m.relay.send(m, now, out)
+	if m.relay != nil {
+		m.relay.Send(relayHost{m, now, out})
+	}
 	for _, n := range m.neighborhoods {
 		m.expediteAnnouncement(now, n.announcement)
 	}

@@ -28,7 +28,9 @@ func (m *Meter) handleReportRequest(
 		answer.Time = now.Wall
 	} else {
 		m.addRequestedReports(now, n.findEpochByNumber(header.Epoch), request, &answer)
-		m.relay.addToAnswer(m, now, request, &answer)
+		if m.relay != nil {
+			m.relay.AddToAnswer(relayHost{m, now, out}, request, &answer)
+		}
 	}
 	if len(answer.Reports) > 0 && m.isOverdue(now, request.Interval) {
 		m.postponeRetries(now, false)
@@ -50,9 +52,9 @@ func (m *Meter) handleReportRequest(
 // encryptForRequest encrypts the readings that request has confirmed. One that the answer carries is not relayed
 // too: after an outage that is every meter's, and fetching the duplicates would take a third of the link.
 func (m *Meter) encryptForRequest(now Time, request wire.ReportRequest, out *Output) error {
-	if r := m.relay; r != nil && request.OwnCount > 0 {
-		r.requestedInterval = request.Interval
-		defer func() { r.requestedInterval = 0 }()
+	if request.OwnCount > 0 {
+		m.requestedInterval = request.Interval
+		defer func() { m.requestedInterval = 0 }()
 	}
 	return m.encryptWaitingReadings(now, out)
 }

@@ -219,7 +219,7 @@ func (m *Meter) getOverdueBackoff(now Time, interval uint32) time.Duration {
 	} else if m.getLink().HasNAT {
 		delay = age / 2
 	}
-	if !m.relay.wasIsolated(interval) { // Only its own retry brings the ack of a total that lacks the meter.
+	if !m.relay.WasIsolated(interval) { // Only its own retry brings the ack of a total that lacks the meter.
 		delay = max(delay, 3*m.getFallbackSpread())
 	}
 	return max(delay, timing.MaxBackoff(), 2*m.getRetryTimeout())

@@ -40,7 +40,7 @@ func (m *Meter) scheduleFirstAttempt(now Time, report *pendingReport) {
 
 // relayReport replaces the first attempt of report by a handoff, if it can be relayed.
 func (m *Meter) relayReport(now Time, report *pendingReport) {
-	if m.relay.addOwnReport(m, now, report) {
+	if (relayHost{m: m, now: now}).addOwnReport(report) {
 		report.stage, report.due = stageSent, m.drawRetryTime(now, report.interval)
 	}
 }
