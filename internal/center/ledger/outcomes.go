@@ -83,7 +83,7 @@ func ScanOutcomes(
 	var parsed outcome.Outcome
 	return scanEncodedRecords(reader, neighborhoods, from, to,
 		func(neighborhood, interval uint32, value []byte) (err error) {
-			if parsed, err = outcome.Parse(neighborhood, interval, value); err == nil {
+			if _, err = parsed.Cut(neighborhood, interval, value); err == nil {
 				visit(&parsed)
 			}
 			return err

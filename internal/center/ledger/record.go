@@ -55,12 +55,13 @@ func (r *Record) Encode() []byte {
 }
 
 func parseRecord(neighborhood, interval uint32, data []byte) (*Record, error) {
-	parsed, err := outcome.Parse(neighborhood, interval, data)
+	var parsed outcome.Outcome
+	encodedDetail, err := parsed.Cut(neighborhood, interval, data)
 	if err != nil {
 		return nil, err
 	}
 	var detail ledgerpb.OutcomeDetail
-	if err := proto.Unmarshal(data[outcome.EncodedSize:], &detail); err != nil {
+	if err := proto.Unmarshal(encodedDetail, &detail); err != nil {
 		return nil, fmt.Errorf("outcome detail: %w", err)
 	}
 	slots, err := decodeSlots(&detail)

@@ -13,12 +13,20 @@ import (
 	"fmt"
 )
 
-const storageVersion = 1
+// The first byte of the stored form.
+const (
+	plainVersion = 1
+	// sectionsVersion appends a byte of section flags, and then each section in the order of its flag.
+	// It needs cluster version 5.
+	sectionsVersion = 2
+)
 
-// EncodedSize is the length in bytes of the stored form.
+const subtotalsSection = 1 << 0
+
+// EncodedSize is the length in bytes of the stored form of an outcome without subtotals.
 const EncodedSize = 3 + 4 + 4 + 8 + 8 + sha256.Size + ed25519.SignatureSize
 
-// Outcome is a published or withheld total. It contains no pointer. The API
+// Outcome is a published or withheld total. It is comparable. The API
 // also describes a pending or provisional total with an Outcome, which is never stored.
 type Outcome struct {
 	Neighborhood, Interval uint32
@@ -36,6 +44,7 @@ type Outcome struct {
 	// that every proposal of the same result has the same signature.
 	SettledUnixMs int64
 	Signature     [ed25519.SignatureSize]byte
+	Subtotals     Subtotals
 }
 
 // IncludedCount returns the number of readings in TotalWh.
@@ -60,6 +69,8 @@ func (o *Outcome) Validate() error {
 		return fmt.Errorf("reason %q does not apply to status %s", o.Reason, o.Status)
 	case o.Status == Withheld && o.TotalWh != 0:
 		return fmt.Errorf("total_wh is %d, expected none for status withheld", o.TotalWh)
+	case o.Subtotals.IsPresent():
+		return o.validateSubtotals()
 	}
 	return nil
 }
@@ -67,7 +78,15 @@ func (o *Outcome) Validate() error {
 // Append appends the stored form of o to dst. It omits Neighborhood and
 // Interval, which belong in the record's key.
 func (o *Outcome) Append(dst []byte) []byte {
-	dst = o.appendResult(append(dst, storageVersion))
+	if !o.Subtotals.IsPresent() {
+		return o.appendPlainFields(append(dst, plainVersion))
+	}
+	dst = append(o.appendPlainFields(append(dst, sectionsVersion)), subtotalsSection)
+	return append(o.Subtotals.appendResult(dst), o.Subtotals.Signature[:]...)
+}
+
+func (o *Outcome) appendPlainFields(dst []byte) []byte {
+	dst = o.appendResult(dst)
 	dst = binary.BigEndian.AppendUint64(dst, uint64(o.SettledUnixMs))
 	return append(dst, o.Signature[:]...)
 }
@@ -81,15 +100,18 @@ func (o *Outcome) appendResult(dst []byte) []byte {
 	return append(dst, o.IncludedHash[:]...)
 }
 
-// Parse decodes the first EncodedSize bytes of data, without allocating.
-func Parse(neighborhood, interval uint32, data []byte) (Outcome, error) {
+// Parse decodes the outcome at the start of data. It allocates only for the labels of subtotals.
+func Parse(neighborhood, interval uint32, data []byte) (parsed Outcome, err error) {
+	_, err = parsed.Cut(neighborhood, interval, data)
+	return parsed, err
+}
+
+// Cut sets o as Parse does, and returns the rest of data.
+func (o *Outcome) Cut(neighborhood, interval uint32, data []byte) (rest []byte, err error) {
 	if len(data) < EncodedSize {
-		return Outcome{}, fmt.Errorf("stored outcome has %d bytes, expected at least %d", len(data), EncodedSize)
+		return nil, fmt.Errorf("stored outcome has %d bytes, expected at least %d", len(data), EncodedSize)
 	}
-	if data[0] != storageVersion {
-		return Outcome{}, fmt.Errorf("stored outcome has version %d, expected %d", data[0], storageVersion)
-	}
-	parsed := Outcome{
+	*o = Outcome{
 		Neighborhood:  neighborhood,
 		Interval:      interval,
 		Status:        Status(data[1]),
@@ -101,5 +123,16 @@ func Parse(neighborhood, interval uint32, data []byte) (Outcome, error) {
 		SettledUnixMs: int64(binary.BigEndian.Uint64(data[51:])),
 		Signature:     [ed25519.SignatureSize]byte(data[59:]),
 	}
-	return parsed, parsed.Validate()
+	switch rest = data[EncodedSize:]; {
+	case data[0] == plainVersion:
+	case data[0] != sectionsVersion:
+		return nil, fmt.Errorf("stored outcome has version %d, expected at most %d", data[0], sectionsVersion)
+	case len(rest) == 0 || rest[0] != subtotalsSection:
+		return nil, fmt.Errorf("stored outcome has the section flags %.1x, expected %02x", rest, subtotalsSection)
+	default:
+		if rest, err = o.Subtotals.cut(rest[1:]); err != nil {
+			return nil, err
+		}
+	}
+	return rest, o.Validate()
 }

@@ -37,7 +37,8 @@ func TestSignatureFollowsSpecification(t *testing.T) {
 		"fffffffffffffffe")
 	message := "\x00\x00\x00\x11fogsum/v1/outcome0123456789abcdef\x00\x00\x00\x02n3" + string(numbers) + string(hash[:])
 	if !bytes.Equal(o.Signature[:], ed25519.Sign(signer.Key, []byte(message))) {
-		t.Errorf("signed message is %x, expected %x", o.encodeMessage(signer.Deployment, "n3"), message)
+		t.Errorf("signed message is %x, expected %x",
+			o.encodeMessage(signatureLabel, signer.Deployment, "n3"), message)
 	}
 }
 
@@ -81,11 +82,13 @@ func FuzzParse(f *testing.F) {
 	_, o := newSignedOutcome()
 	f.Add(o.Append(nil))
 	f.Add(o.Append(nil)[:EncodedSize-1])
+	_, split := newOutcomeWithSubtotals()
+	f.Add(split.Append(nil))
 	o.Reason = 200
 	f.Add(o.Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		parsed, err := Parse(0, 0, data)
-		if err == nil && (!bytes.Equal(parsed.Append(nil), data[:EncodedSize]) ||
+		if err == nil && (!bytes.HasPrefix(data, parsed.Append(nil)) ||
 			parsed.Reason.Status() != parsed.Status) {
 			t.Errorf("%x was parsed as %+v", data, parsed)
 		}

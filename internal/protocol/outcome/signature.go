@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"iter"
 	"slices"
 
@@ -13,9 +14,10 @@ import (
 )
 
 // The labels version the encodings, and separate them from other uses of the
-// center's signing key. docs/api.md specifies the first two.
+// center's signing key. docs/api.md specifies the first three.
 const (
 	signatureLabel = "fogsum/v1/outcome"
+	subtotalsLabel = "fogsum/v1/outcome-subtotals"
 	includedLabel  = "fogsum/v1/outcome-included"
 	saltLabel      = "fogsum/v1/outcome-salt"
 )
@@ -53,14 +55,17 @@ func (s Signer) FindSalt(o *Outcome, includedIDs []string) Salt {
 	return s.SelectKey(uint16(len(s.PreviousKeys)-1)).FindSalt(o, includedIDs)
 }
 
-// Sign sets o.IncludedHash and o.Signature, deterministically. includedIDs yields
+// Sign sets o.IncludedHash and the signatures, deterministically. includedIDs yields
 // the included meters in slot order, and is ignored unless o is published.
 func (s Signer) Sign(o *Outcome, neighborhoodID string, includedIDs iter.Seq[string]) {
 	o.IncludedHash = [sha256.Size]byte{}
 	if o.Status == Published {
 		o.IncludedHash = HashIncluded(s.DeriveSalt(o.Neighborhood, o.Interval), includedIDs)
 	}
-	copy(o.Signature[:], ed25519.Sign(s.Key, o.encodeMessage(s.Deployment, neighborhoodID)))
+	copy(o.Signature[:], ed25519.Sign(s.Key, o.encodeMessage(signatureLabel, s.Deployment, neighborhoodID)))
+	if o.Subtotals.IsPresent() {
+		copy(o.Subtotals.Signature[:], ed25519.Sign(s.Key, o.encodeSubtotalsMessage(s.Deployment, neighborhoodID)))
+	}
 }
 
 // DeriveSalt returns the salt of one outcome's included list.
@@ -87,23 +92,35 @@ func HashIncluded(salt Salt, meterIDs iter.Seq[string]) [sha256.Size]byte {
 	return [sha256.Size]byte(digest.Sum(chunk[:0]))
 }
 
-// Verify returns nil if the center of d signed o for neighborhoodID. It does not
+// Verify returns nil if the center of d signed o, and any subtotals, for neighborhoodID. It does not
 // use o.Neighborhood, which exports omit.
 func (o *Outcome) Verify(d *deployment.Deployment, neighborhoodID string) error {
 	if err := o.Validate(); err != nil {
 		return err
 	}
-	message := o.encodeMessage(d, neighborhoodID)
+	message := o.encodeMessage(signatureLabel, d, neighborhoodID)
 	for _, key := range d.ListCenterSigningKeys(d.Timing.StartTime(o.Interval)) {
 		if ed25519.Verify(key, message, o.Signature[:]) {
-			return nil
+			return o.verifySubtotals(key, d, neighborhoodID)
 		}
 	}
 	return ErrSignature
 }
 
-func (o *Outcome) encodeMessage(d *deployment.Deployment, neighborhoodID string) []byte {
-	message := appendString(make([]byte, 0, 192), signatureLabel)
+func (o *Outcome) verifySubtotals(key ed25519.PublicKey, d *deployment.Deployment, neighborhoodID string) error {
+	if o.Subtotals.IsPresent() &&
+		!ed25519.Verify(key, o.encodeSubtotalsMessage(d, neighborhoodID), o.Subtotals.Signature[:]) {
+		return fmt.Errorf("subtotals: %w", ErrSignature)
+	}
+	return nil
+}
+
+func (o *Outcome) encodeSubtotalsMessage(d *deployment.Deployment, neighborhoodID string) []byte {
+	return o.Subtotals.appendResult(o.encodeMessage(subtotalsLabel, d, neighborhoodID))
+}
+
+func (o *Outcome) encodeMessage(label string, d *deployment.Deployment, neighborhoodID string) []byte {
+	message := appendString(make([]byte, 0, 192), label)
 	message = appendString(append(message, d.ID...), neighborhoodID)
 	message = binary.BigEndian.AppendUint64(message, uint64(d.Timing.StartTime(o.Interval).UnixNano()))
 	message = binary.BigEndian.AppendUint64(message, uint64(d.Timing.CloseTime(o.Interval).UnixNano()))
