@@ -15,6 +15,7 @@
 | [paused-center-delays-status](paused-center-delays-status.md) | A paused center node delayed `status` by 16 s, and its drain by 30 s |
 | [paused-center-replays-change](paused-center-replays-change.md) | A paused center node applied an abandoned change, and revived a revoked token |
 | [readded-fog-node-never-registers](readded-fog-node-never-registers.md) | A running fog node that was added again after a restore never registered |
+| [reelected-leader-sends-snapshot](reelected-leader-sends-snapshot.md) | A re-elected leader sent a full snapshot to a healthy follower |
 | [replaced-centers-strand-fog](replaced-centers-strand-fog.md) | Replacing every center node cut the running fog nodes off |
 | [revocation-after-interrupted-rotation](revocation-after-interrupted-rotation.md) | After an interrupted `rotate-keys`, `revoke-keys` revoked the keys in use |
 | [roster-stops-every-center-node](roster-stops-every-center-node.md) | One `roster apply` stopped every center node for good |

@@ -158,8 +158,15 @@ func (c *Core) Step(m Message) {
 // stepRaft passes a peer's message to the library, if its type is in use.
 func (c *Core) stepRaft(m *raftpb.Message) {
 	switch m.GetType() {
-	case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgHeartbeatResp, raftpb.MsgSnap,
+	case raftpb.MsgApp, raftpb.MsgHeartbeatResp, raftpb.MsgSnap,
 		raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgReadIndexResp:
+	case raftpb.MsgAppResp:
+		// A follower answers a message of an earlier term with its own term and index 0. If the sender leads that
+		// term too, the library takes this for an accepted probe of an empty log, and sends a snapshot. No real
+		// probe has index 0, because every log starts after a checkpoint.
+		if !m.GetReject() && m.GetIndex() == 0 && m.GetTerm() == c.getTerm() {
+			return
+		}
 	case raftpb.MsgHeartbeat:
 		if m.GetTerm() >= c.getTerm() && m.GetCommit() > c.log.getLastPosition().Index {
 			// The leader's Progress.Match is beyond this log, on which the library

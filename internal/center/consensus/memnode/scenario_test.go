@@ -195,6 +195,35 @@ func TestLargeEntryIsNotRepeatedAsProbe(t *testing.T) {
 	c.requireLiveness(t)
 }
 
+// The control stream can overtake the entries stream, so a follower may get an entry of a term after its vote in a
+// later one. See journal/bugs/center/reelected-leader-sends-snapshot.md.
+func TestReelectedLeaderSendsNoSnapshotToCurrentFollower(t *testing.T) {
+	c, order := startCluster(t, 1, 3)
+	leader, follower := c.nodes[order[0]], uint32(order[1])
+	term := leader.GetStatus().Term
+	var delayed []core.Message
+	c.isBlocked = func(m core.Message) bool {
+		isAppend := m.To == follower && m.Raft.GetType() == raftpb.MsgApp
+		if isAppend {
+			delayed = append(delayed, m)
+		}
+		return isAppend
+	}
+	c.proposeCommand(leader)
+	c.runTick()
+	c.restartNode(order[2], c.disks[order[2]])
+	if c.runUntil(100, func() bool { return leader.GetStatus().IsLeader && leader.GetStatus().Term > term }) < 0 {
+		t.Fatal("the leader was not elected again")
+	}
+	if len(delayed) == 0 || delayed[0].Raft.GetTerm() != term {
+		t.Fatalf("no entry of term %d was delayed", term)
+	}
+	c.inflight, c.isBlocked, c.snapshotCount = append(delayed, c.inflight...), nil, 0
+	if c.requireLiveness(t); c.snapshotCount > 0 {
+		t.Errorf("the leader sent %d snapshots, expected none", c.snapshotCount)
+	}
+}
+
 // The limits are in simulated ticks, so they do not depend on the machine.
 func TestUnavailabilityIsShort(t *testing.T) {
 	for _, fault := range []struct {
