@@ -23,8 +23,10 @@ That is not traced. It now stores the meters' capabilities, which is the first t
 | --- | --- | --- | --- | --- | --- |
 | `997b51f9` | 15,000 from 21000000 | 1 | 4 | 1 | 0 |
 | `d2eb71f1` | 30,000 from 22000000 | 0 | 2 | 4 | 0 |
+| `5ce07f3b` | 100,000 from 23000000 | 1 | 21 | 17 | 0 |
 
-The lost total is [`stale-change-loses-total`](bugs/roster-delivery/stale-change-loses-total.md). The other eleven are not traced. Ten are on 50 kbit/s, and the other, seed 21008607, has relays on 150 kbit/s.
+The lost totals have the pattern of [`stale-change-loses-total`](bugs/roster-delivery/stale-change-loses-total.md). In the last run, four more seeds with relays lack a final ack, and 32 of the 43 are on 50 kbit/s.
+The other eleven of the first two runs were not traced. Ten are on 50 kbit/s, and the other, seed 21008607, has relays on 150 kbit/s.
 Nine of them fail in interval 1000007, which suggests one cause, and is the place to start.
 
 ## The full checks

@@ -82,7 +82,7 @@ func (s *exchangeServer) serveExchange(
 			return nil, err
 		}
 	}
-	command, err := s.service.Prepare(s.raft.Reader(), fogNode, request, s.now())
+	command, err := s.service.Prepare(s.raft.Reader(), fogNode, request, s.now)
 	if err != nil {
 		return nil, err
 	}

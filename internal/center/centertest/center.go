@@ -92,6 +92,9 @@ func (c *Center) ProposeCommand(_ context.Context, command *ledgerpb.Command) (*
 	return ledger.UnwrapResult(c.CommitEntry(c.Ledger().EncodeCommand(command, c.Now)))
 }
 
+// ReadClock returns c.Now.
+func (c *Center) ReadClock() time.Time { return c.Now }
+
 // ExpireIntervals commits one Expire command, and returns the number of intervals that it withheld.
 func (c *Center) ExpireIntervals() int {
 	command := &ledgerpb.Command{Kind: &ledgerpb.Command_Expire{Expire: &ledgerpb.Expire{}}}
@@ -104,7 +107,7 @@ func (c *Center) CommitChange(change *rpc.ApplyRequest) (int, error) {
 }
 
 func (c *Center) serveExchange(node uint32, request *rpc.ExchangeRequest) (*rpc.ExchangeResponse, error) {
-	entry, err := c.Prepare(c.Store, node, request, c.Now)
+	entry, err := c.Prepare(c.Store, node, request, c.ReadClock)
 	if err != nil {
 		return nil, err
 	}

@@ -40,6 +40,7 @@ func (u *update) identifyCaller(exchange *ledgerpb.Exchange) (*rpc.Member, error
 }
 
 func (u *update) applyExchange(exchange *ledgerpb.Exchange) error {
+	u.updateOpenInterval(exchange.RewoundInterval)
 	caller, err := u.identifyCaller(exchange)
 	response := &rpc.ExchangeResponse{StaleIncarnation: caller == nil}
 	if u.result.Exchange = response; caller == nil {

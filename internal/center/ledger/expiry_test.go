@@ -65,8 +65,8 @@ func TestMinorityWithAWrongClockDoesNotOutrunTheMajority(t *testing.T) {
 	}
 	count := c.ExpireIntervals()
 	c.SetClock(699, 0)
-	if earliest := c.GetGroup(0).FindEarliestChange(c.Deployment.Timing, c.Now); count > 0 ||
-		earliest != 700+roster.MinLead {
+	pollCenter(c)
+	if earliest := findEarliestChange(c, c.Now); count > 0 || earliest != 700+roster.MinLead {
 		t.Errorf("%d intervals expired and the earliest change is %d, expected 0 and %d",
 			count, earliest, 700+roster.MinLead)
 	}

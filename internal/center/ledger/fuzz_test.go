@@ -160,7 +160,7 @@ func FuzzApply(f *testing.F) {
 	}
 	for range 30 {
 		node, request := drawRequest(random, base)
-		if entry := schemetest.Must(base.Prepare(base.Store, node, request, base.Now)); entry != nil {
+		if entry := schemetest.Must(base.Prepare(base.Store, node, request, base.ReadClock)); entry != nil {
 			f.Add(entry[1:])
 		}
 	}

@@ -4,11 +4,9 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
-	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
@@ -113,15 +111,6 @@ func (g *Group) CountUnsettled(end uint32) uint32 {
 		return 0
 	}
 	return end - g.State.SettledBefore - countBelow(g.State.Settled, end)
-}
-
-// FindEarliestChange returns the lowest interval that a roster stored at now may
-// change. Meters get notice of it even if the center's time is behind theirs.
-func (g *Group) FindEarliestChange(timing deployment.Timing, now time.Time) uint32 {
-	if len(g.Rosters) == 0 {
-		return timing.IntervalAt(now)
-	}
-	return max(max(timing.IntervalAt(now), g.PassedBefore)+roster.MinLead, g.findFirstUnusedInterval())
 }
 
 // findFirstUnusedInterval returns the interval after the last one that is frozen or settled.

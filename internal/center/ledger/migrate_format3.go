@@ -101,7 +101,7 @@ func (u *update) replayRoster(next *roster.Roster, minInterval uint32) error {
 	if group == nil {
 		return err
 	}
-	earliestChange, isFirst := max(group.FindEarliestChange(u.timing, u.now), minInterval), len(group.Rosters) == 0
+	earliestChange, isFirst := max(u.FindEarliestChange(group, u.timing, u.now), minInterval), len(group.Rosters) == 0
 	group = group.clone()
 	if err := u.replayRevocation(group, next); err != nil {
 		return err

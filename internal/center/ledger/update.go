@@ -103,7 +103,7 @@ func (u *update) applyCommand(command *ledgerpb.Command) error {
 		if err := u.changeRecovery(change); err != nil {
 			return err
 		}
-		return u.applyChange(change, func(group *Group) uint32 { return group.FindEarliestChange(u.timing, u.now) })
+		return u.applyChange(change, func(group *Group) uint32 { return u.FindEarliestChange(group, u.timing, u.now) })
 	case *ledgerpb.Command_Expire:
 		return u.expireOverdue()
 	case *ledgerpb.Command_ImportOutcomes:

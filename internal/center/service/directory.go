@@ -86,7 +86,7 @@ func (s *Service) ListNeighborhoods(now time.Time) ([]*rpc.NeighborhoodStatus, e
 			Neighborhood: &rpc.Neighborhood{
 				Number: number, Id: group.Id, Feeder: feeder, Replicas: group.Replicas, Mesh: group.Mesh,
 			},
-			EarliestChange: group.FindEarliestChange(timing, now),
+			EarliestChange: state.FindEarliestChange(group, timing, now),
 			ReplicaSince:   group.ListReplicaSince(), SiteChanges: siteChanges,
 			ClosingInterval: group.GetClosingInterval(), PassedBefore: group.PassedBefore,
 		}

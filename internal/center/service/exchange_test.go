@@ -99,7 +99,7 @@ func TestLaggingNodeDoesNotMisreportAPublish(t *testing.T) {
 		t.Error("IsBehind does not tell the lagging node from the current one")
 	}
 
-	entry := schemetest.Must(lagging.Prepare(lagging.Store, 0, request, c.Now))
+	entry := schemetest.Must(lagging.Prepare(lagging.Store, 0, request, c.ReadClock))
 	lagging.CommitEntry(c.Log[len(c.Log)-1])
 	result := schemetest.Must(lagging.Respond(lagging.Store, 0, request, lagging.CommitEntry(entry))).Results[0]
 	if result.Code != rpc.Code_CODE_TOO_EARLY || !slices.Equal(result.State.Frozen, []uint32{100}) {
@@ -125,6 +125,7 @@ func TestRequestDecryptsEachIntervalOnce(t *testing.T) {
 
 func TestPollCarriesEachNewAssignmentWithoutALogEntry(t *testing.T) {
 	c := newServingCenter(20)
+	c.RunOperation(0, 0, &rpc.GetState{}) // The first exchange of an interval has an entry.
 	held := &rpc.Assignment{}
 	checkPoll := func(expected string) {
 		t.Helper()

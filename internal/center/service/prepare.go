@@ -44,9 +44,9 @@ func (s *Service) IsBehind(node uint32, request *rpc.ExchangeRequest) bool {
 
 // Prepare returns the log entry for the registration and the writes of a request
 // from the authenticated fog node, or nil if it changes nothing. It decrypts each
-// Publish. now is this node's wall clock.
+// Publish. readClock returns the center's time.
 func (s *Service) Prepare(
-	reader keyvalue.Reader, node uint32, request *rpc.ExchangeRequest, now time.Time,
+	reader keyvalue.Reader, node uint32, request *rpc.ExchangeRequest, readClock func() time.Time,
 ) ([]byte, error) {
 	if count := len(request.Operations); count > MaxOperationCount {
 		return nil, ledger.Rejectf("request has %d operations, expected at most %d", count, MaxOperationCount)
@@ -61,6 +61,8 @@ func (s *Service) Prepare(
 		exchange.Version = request.Version
 	}
 	state := s.ledger.GetState()
+	now := readClock() // A time from before state would look like a corrected clock after a pause of this process.
+	exchange.RewoundInterval = state.FindRewoundInterval(s.config.Deployment.Timing, now)
 	if err := checkFogSupport(state, node, request); err != nil {
 		return nil, err
 	}
@@ -87,7 +89,9 @@ func (s *Service) Prepare(
 			})
 		}
 	}
-	if isRedundant, err := isExchangeRedundant(reader, state, exchange); isRedundant || err != nil {
+	isRedundant, err := isExchangeRedundant(reader, state, exchange)
+	needsOpenInterval := request.MayConfirmRosters() && !state.HasOpenInterval(s.config.Deployment.Timing, now)
+	if isRedundant && !needsOpenInterval || err != nil {
 		return nil, err
 	}
 	if err := s.runEach(len(computations), func(index int) error { return computations[index]() }); err != nil {

@@ -37,7 +37,7 @@ func TestFinalizationNamesEveryNodeWithoutSupport(t *testing.T) {
 
 func TestFogNodeThatIsRolledBackAroundTheFinalizationIsRefused(t *testing.T) {
 	c := centertest.NewUnfinalizedCenter(centertest.NewSpec(0, 10))
-	delayed := schemetest.Must(c.Prepare(c.Store, 0, outdatedRegistration, c.Now))
+	delayed := schemetest.Must(c.Prepare(c.Store, 0, outdatedRegistration, c.ReadClock))
 	c.FinalizeUpgrade()
 	incarnation := schemetest.Must(c.Respond(c.Store, 0, outdatedRegistration, c.CommitEntry(delayed))).Incarnation
 	for _, request := range []*rpc.ExchangeRequest{{Incarnation: incarnation}, outdatedRegistration} {

@@ -140,7 +140,7 @@ func (c *centerNode) serveExchange(
 	propose := func(err error) {
 		var entry []byte
 		if err == nil {
-			entry, err = c.service.Prepare(c.raft.Reader(), fog, request, c.clock.Now())
+			entry, err = c.service.Prepare(c.raft.Reader(), fog, request, c.clock.Now)
 			if err != nil && c.sim.HasUpgrade && strings.Contains(err.Error(), "upgrade this node") {
 				c.sim.counts["outdated_fog_refusals"]++
 			} else {

@@ -269,8 +269,10 @@ type Exchange struct {
 	RegistrationNonce uint64                 `protobuf:"fixed64,4,opt,name=registration_nonce,json=registrationNonce,proto3" json:"registration_nonce,omitempty"`
 	Format2SigningKey []byte                 `protobuf:"bytes,5,opt,name=format2_signing_key,json=format2SigningKey,proto3" json:"format2_signing_key,omitempty"`
 	Version           string                 `protobuf:"bytes,6,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// If not 0, Metadata.open_interval as the proposer read it before its clock, which was behind that interval.
+	RewoundInterval uint32 `protobuf:"varint,7,opt,name=rewound_interval,json=rewoundInterval,proto3" json:"rewound_interval,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Exchange) Reset() {
@@ -343,6 +345,13 @@ func (x *Exchange) GetVersion() string {
 		return x.Version
 	}
 	return ""
+}
+
+func (x *Exchange) GetRewoundInterval() uint32 {
+	if x != nil {
+		return x.RewoundInterval
+	}
+	return 0
 }
 
 type Write struct {
@@ -934,6 +943,8 @@ type Metadata struct {
 	ImportDeadlineUnixMs int64  `protobuf:"varint,32,opt,name=import_deadline_unix_ms,json=importDeadlineUnixMs,proto3" json:"import_deadline_unix_ms,omitempty"`
 	// Absent before cluster version 5.
 	Recovery *rpc.Recovery `protobuf:"bytes,70,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	// The latest interval in which a fog node may have had a response. 0 before cluster version 5.
+	OpenInterval uint32 `protobuf:"varint,12,opt,name=open_interval,json=openInterval,proto3" json:"open_interval,omitempty"`
 	// Absent until a command of format 4 is applied.
 	Timing *Timing `protobuf:"bytes,20,opt,name=timing,proto3" json:"timing,omitempty"`
 	// By serial, from the first roster with that serial since format 4. Empty for another serial.
@@ -1075,6 +1086,13 @@ func (x *Metadata) GetRecovery() *rpc.Recovery {
 		return x.Recovery
 	}
 	return nil
+}
+
+func (x *Metadata) GetOpenInterval() uint32 {
+	if x != nil {
+		return x.OpenInterval
+	}
+	return 0
 }
 
 func (x *Metadata) GetTiming() *Timing {
@@ -1932,14 +1950,15 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"intervalNs\x12\x1b\n" +
 	"\tcutoff_ns\x18\x02 \x01(\x03R\bcutoffNs\x12\x1f\n" +
 	"\vdeadline_ns\x18\x03 \x01(\x03R\n" +
-	"deadlineNs\"\xea\x01\n" +
+	"deadlineNs\"\x95\x02\n" +
 	"\bExchange\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12/\n" +
 	"\x06writes\x18\x03 \x03(\v2\x17.fogsum.ledger.v1.WriteR\x06writes\x12-\n" +
 	"\x12registration_nonce\x18\x04 \x01(\x06R\x11registrationNonce\x12.\n" +
 	"\x13format2_signing_key\x18\x05 \x01(\fR\x11format2SigningKey\x12\x18\n" +
-	"\aversion\x18\x06 \x01(\tR\aversion\"\xd4\x04\n" +
+	"\aversion\x18\x06 \x01(\tR\aversion\x12)\n" +
+	"\x10rewound_interval\x18\a \x01(\rR\x0frewoundInterval\"\xd4\x04\n" +
 	"\x05Write\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12+\n" +
 	"\x06freeze\x18\x05 \x01(\v2\x11.fogsum.v1.FreezeH\x00R\x06freeze\x12O\n" +
@@ -1977,7 +1996,7 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x06feeder\x18\x05 \x01(\tR\x06feeder\x12\x1e\n" +
 	"\n" +
 	"substation\x18\x06 \x01(\tR\n" +
-	"substation\"\xef\x05\n" +
+	"substation\"\x94\x06\n" +
 	"\bMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\x04R\ahistory\x12'\n" +
@@ -1994,7 +2013,8 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x12is_restore_pending\x18\x1e \x01(\bR\x10isRestorePending\x12%\n" +
 	"\x0estopped_before\x18\x1f \x01(\rR\rstoppedBefore\x125\n" +
 	"\x17import_deadline_unix_ms\x18  \x01(\x03R\x14importDeadlineUnixMs\x12/\n" +
-	"\brecovery\x18F \x01(\v2\x13.fogsum.v1.RecoveryR\brecovery\x120\n" +
+	"\brecovery\x18F \x01(\v2\x13.fogsum.v1.RecoveryR\brecovery\x12#\n" +
+	"\ropen_interval\x18\f \x01(\rR\fopenInterval\x120\n" +
 	"\x06timing\x18\x14 \x01(\v2\x18.fogsum.ledger.v1.TimingR\x06timing\x12.\n" +
 	"\x13center_signing_keys\x18\x15 \x03(\fR\x11centerSigningKeys\"\xe5\x02\n" +
 	"\aFogNode\x122\n" +

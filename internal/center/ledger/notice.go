@@ -1,0 +1,53 @@
+package ledger
+
+// After a response of the center in interval n, a fog node confirms its rosters for the intervals below
+// n + roster.MinLead, and meters encrypt under them. No later roster may change those intervals. The time of the
+// change's own entry cannot ensure that, because the entry may commit long after it was stamped.
+//
+// Invariants, from cluster version 5 on:
+//   - Such a response in interval n comes from a state whose Metadata.OpenInterval is at least n.
+//   - A change that follows that state in the log counts its notice from Metadata.OpenInterval or later.
+//   - Metadata.OpenInterval falls only for a proposer that has read it, and then an earlier time. A corrected
+//     clock does that, and a delayed entry cannot.
+//
+// See journal/bugs/roster-delivery/stale-change-loses-total.md.
+
+import (
+	"time"
+
+	"fogsum.example/fogsum/internal/protocol/clusterversion"
+	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/roster"
+)
+
+// FindEarliestChange returns the lowest interval of g that a roster stored at now may change.
+// Meters get notice of it even if the center's time is behind theirs.
+func (s *State) FindEarliestChange(g *Group, timing deployment.Timing, now time.Time) uint32 {
+	if len(g.Rosters) == 0 {
+		return timing.IntervalAt(now)
+	}
+	openInterval := max(timing.IntervalAt(now), s.Metadata.OpenInterval, g.PassedBefore)
+	return max(openInterval+roster.MinLead, g.findFirstUnusedInterval())
+}
+
+// HasOpenInterval reports whether a response at now may come from s. If not, the exchange needs a log entry.
+func (s *State) HasOpenInterval(timing deployment.Timing, now time.Time) bool {
+	return !s.HasVersion(clusterversion.V5) ||
+		s.Metadata.OpenInterval >= timing.IntervalAt(now) && s.FindRewoundInterval(timing, now) == 0
+}
+
+// FindRewoundInterval returns the RewoundInterval of an exchange at now, which the caller has read after s.
+// The tolerance keeps center nodes whose times differ slightly from undoing each other's entries at a close.
+func (s *State) FindRewoundInterval(timing deployment.Timing, now time.Time) uint32 {
+	if timing.IntervalAt(now.Add(timing.Interval/2)) < s.Metadata.OpenInterval {
+		return s.Metadata.OpenInterval
+	}
+	return 0
+}
+
+func (u *update) updateOpenInterval(rewoundInterval uint32) {
+	interval, recorded := u.timing.IntervalAt(u.now), u.Metadata.OpenInterval
+	if u.HasVersion(clusterversion.V5) && (interval > recorded || rewoundInterval == recorded) {
+		u.Metadata.OpenInterval = interval
+	}
+}
