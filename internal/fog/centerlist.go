@@ -80,7 +80,7 @@ func newCenterList(c *config.Fog, h host.Host, logger *slog.Logger) (*centerList
 		conns: map[string]centerConn{}, storedMembers: c.Centers, peerMembers: map[uint32][]string{},
 	}
 	if err := l.setMembers(c.Centers); err != nil {
-		l.close()
+		l.Close()
 		return nil, fmt.Errorf("centers: %w", err)
 	}
 	if err := l.loadMembers(); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -243,7 +243,15 @@ func (l *centerList) recordFailure(address string) {
 	}
 }
 
-func (l *centerList) close() {
+// ConnectAll starts the connections that a fog node has after a failover through every center node.
+func (l *centerList) ConnectAll() {
+	for _, conn := range l.listInOrder() {
+		conn.Connect()
+	}
+}
+
+// Close closes every connection.
+func (l *centerList) Close() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, conn := range l.conns {

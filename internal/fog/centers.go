@@ -47,8 +47,8 @@ const (
 	failureLogInterval = time.Minute
 )
 
-// centerPool sends each exchange to one center node, and moves on when that one fails.
-type centerPool struct {
+// CenterPool sends each exchange to one center node, and moves on when that one fails.
+type CenterPool struct {
 	*centerList
 	// hedgeDelay is the silence of one center node, beyond the network delay, after
 	// which the next is asked too.
@@ -62,19 +62,20 @@ type centerPool struct {
 	isFailureLogged atomic.Bool
 }
 
-func newCenterPool(c *config.Fog, h host.Host, logger *slog.Logger) (*centerPool, error) {
+// NewCenterPool returns a pool that connects to each center node when it first needs that node.
+func NewCenterPool(c *config.Fog, h host.Host, logger *slog.Logger) (*CenterPool, error) {
 	list, err := newCenterList(c, h, logger)
 	if err != nil {
 		return nil, err
 	}
-	return &centerPool{
+	return &CenterPool{
 		centerList: list, failureLog: rate.Sometimes{Interval: failureLogInterval},
 		hedgeDelay: min(max(c.Deployment.Timing.Cutoff/5, 300*time.Millisecond), time.Second),
 	}, nil
 }
 
-// exchange returns the first response of any center node, or nil if all fail.
-func (p *centerPool) exchange(ctx context.Context, request *rpc.ExchangeRequest) *rpc.ExchangeResponse {
+// Exchange returns the first response of any center node, or nil if all fail.
+func (p *CenterPool) Exchange(ctx context.Context, request *rpc.ExchangeRequest) *rpc.ExchangeResponse {
 	if request.Incarnation == 0 {
 		request.RegistrationNonce = rand.Uint64()
 	}
@@ -155,13 +156,13 @@ func cancelWithoutProgress(
 }
 
 // getNetworkDelay returns the time that the network may add to a response.
-func (p *centerPool) getNetworkDelay() time.Duration {
+func (p *CenterPool) getNetworkDelay() time.Duration {
 	return responseRoundTripCount * time.Duration(p.roundTrip.Load())
 }
 
 // pollUntilFailure returns once the node stops answering polls. A node that answers
 // them is only busy, and a copy of the request sent to another would add to the load.
-func (p *centerPool) pollUntilFailure(ctx context.Context, conn centerConn, uploadTime time.Duration) error {
+func (p *CenterPool) pollUntilFailure(ctx context.Context, conn centerConn, uploadTime time.Duration) error {
 	for {
 		timeout := 2*p.hedgeDelay/3 + p.getNetworkDelay()
 		expired := time.After(timeout)
@@ -177,7 +178,7 @@ func (p *centerPool) pollUntilFailure(ctx context.Context, conn centerConn, uplo
 }
 
 // awaitPoll waits beyond timeout while other bytes arrive, because the response may be queued behind them.
-func (p *centerPool) awaitPoll(conn centerConn, timeout time.Duration) error {
+func (p *CenterPool) awaitPoll(conn centerConn, timeout time.Duration) error {
 	results := p.polls.DoChan(conn.address, func() (any, error) { return nil, p.sendPoll(conn.ClientConn) })
 	for remainingCount := 1; remainingCount > 0; remainingCount-- {
 		requiredSize := conn.traffic.GetReadSize() + minDownloadSize
@@ -197,7 +198,7 @@ func (p *centerPool) awaitPoll(conn centerConn, timeout time.Duration) error {
 }
 
 // sendPoll measures the round trip with a request that the center answers without work.
-func (p *centerPool) sendPoll(conn *grpc.ClientConn) error {
+func (p *CenterPool) sendPoll(conn *grpc.ClientConn) error {
 	ctx, cancel := context.WithTimeout(context.Background(), pollTimeout)
 	defer cancel()
 	start := time.Now()

@@ -61,7 +61,7 @@ func (c *scriptedCenter) Exchange(ctx context.Context, request *rpc.ExchangeRequ
 
 // poolFixture is a pool on an in-memory network, for use in a synctest bubble.
 type poolFixture struct {
-	*centerPool
+	*CenterPool
 	network *transporttest.Network
 	log     bytes.Buffer
 }
@@ -93,19 +93,19 @@ func startCenterPool(t *testing.T, centers ...*scriptedCenter) *poolFixture {
 func (f *poolFixture) startPool(t *testing.T, nodeConfig config.Fog, centers ...string) {
 	t.Helper()
 	nodeConfig.Centers = centers
-	pool, err := newCenterPool(&nodeConfig, host.Host{Dial: f.network.Dial}, slog.New(slog.NewTextHandler(&f.log, nil)))
+	pool, err := NewCenterPool(&nodeConfig, host.Host{Dial: f.network.Dial}, slog.New(slog.NewTextHandler(&f.log, nil)))
 	if err != nil {
 		t.Fatal(err)
 	}
-	f.centerPool = pool
-	t.Cleanup(pool.close)
+	f.CenterPool = pool
+	t.Cleanup(pool.Close)
 }
 
 // measureExchange returns the duration of an exchange that expected must answer.
 func (f *poolFixture) measureExchange(t *testing.T, expected *scriptedCenter) time.Duration {
 	t.Helper()
 	start := time.Now()
-	if response := f.exchange(t.Context(), &rpc.ExchangeRequest{}); response.GetIncarnation() != expected.incarnation {
+	if response := f.Exchange(t.Context(), &rpc.ExchangeRequest{}); response.GetIncarnation() != expected.incarnation {
 		t.Fatalf("response is %v, expected incarnation %d; log: %s", response, expected.incarnation, &f.log)
 	}
 	return time.Since(start)
@@ -165,7 +165,7 @@ func TestPoolTransfersALargeMessageOnceOnASlowBackhaul(t *testing.T) {
 				pool.network.SetRate(16_000)
 				freeze := &rpc.Operation_Freeze{Freeze: &rpc.Freeze{Aggregate: make([]byte, sizes.request)}}
 				request := &rpc.ExchangeRequest{Operations: []*rpc.Operation{{Kind: freeze}}}
-				response := pool.exchange(t.Context(), request)
+				response := pool.Exchange(t.Context(), request)
 				if response == nil || len(second.nonces) != 0 {
 					t.Errorf("has a response: %t, with %d copies, expected true and 0",
 						response != nil, len(second.nonces))
@@ -178,7 +178,7 @@ func TestPoolTransfersALargeMessageOnceOnASlowBackhaul(t *testing.T) {
 func TestPoolGivesUpARequestThatABusyNodeNeverAnswers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool, start := startCenterPool(t, &scriptedCenter{requestDelay: time.Hour}), time.Now()
-		response := pool.exchange(t.Context(), &rpc.ExchangeRequest{})
+		response := pool.Exchange(t.Context(), &rpc.ExchangeRequest{})
 		if response != nil || time.Since(start) > 15*time.Second {
 			t.Errorf("response is %v after %s, expected nil within 15s", response, time.Since(start))
 		}
@@ -189,12 +189,12 @@ func TestPoolFailsAfterOneRequestToEachFaultyNodeAndLogsTheCauses(t *testing.T) 
 	synctest.Test(t, func(t *testing.T) {
 		silent, failed := newSilentCenter(), newFailedCenter()
 		pool := startCenterPool(t, silent, failed)
-		response := pool.exchange(t.Context(), &rpc.ExchangeRequest{})
+		response := pool.Exchange(t.Context(), &rpc.ExchangeRequest{})
 		if response != nil || len(silent.nonces) != 1 || len(failed.nonces) != 1 {
 			t.Errorf("response is %v after %d and %d requests, expected nil after 1 and 1",
 				response, len(silent.nonces), len(failed.nonces))
 		}
-		pool.exchange(t.Context(), &rpc.ExchangeRequest{})
+		pool.Exchange(t.Context(), &rpc.ExchangeRequest{})
 		for _, cause := range []string{"center-0:1: no response", "no quorum"} {
 			if strings.Count(pool.log.String(), cause) != 1 {
 				t.Errorf("log is %q, expected %q once", &pool.log, cause)
@@ -207,7 +207,7 @@ func TestPoolLogsAnExpiredCertificate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool := startCenterPool(t, &scriptedCenter{})
 		time.Sleep(pki.DefaultValidity + time.Hour)
-		response := pool.exchange(t.Context(), &rpc.ExchangeRequest{})
+		response := pool.Exchange(t.Context(), &rpc.ExchangeRequest{})
 		if response != nil || !strings.Contains(pool.log.String(), "the local certificate expired") {
 			t.Errorf("response is %v and log is %q, expected nil and the expiry", response, &pool.log)
 		}
@@ -220,7 +220,7 @@ func TestPoolFollowsTheRoundTrip(t *testing.T) {
 		pool := startCenterPool(t, centers...)
 		pool.network.SetRoundTrip(transport.MaxRoundTrip)
 		for start := time.Now(); time.Since(start) < 10*time.Second; {
-			pool.exchange(t.Context(), &rpc.ExchangeRequest{})
+			pool.Exchange(t.Context(), &rpc.ExchangeRequest{})
 		}
 		preferred, next := centers[pool.preferredIndex], centers[(pool.preferredIndex+1)%3]
 		copyCount := len(next.nonces)
@@ -283,7 +283,7 @@ func TestPoolNeverReturnsToASupersededCenter(t *testing.T) {
 		pool.startPool(t, *pool.config, pool.config.Centers...)
 		pool.measureExchange(t, restored)
 		request := rpc.NewPollRequest()
-		if pool.exchange(t.Context(), request); request.History != restored.history {
+		if pool.Exchange(t.Context(), request); request.History != restored.history {
 			t.Errorf("the request has history %d, expected %d", request.History, restored.history)
 		}
 		if pool.updateHistory(0, 0) {

@@ -42,7 +42,7 @@ type server struct {
 	stopped  chan struct{}
 	writes   chan *store.Write
 	socket   meterSocket
-	centers  *centerPool
+	centers  *CenterPool
 	copies   *outcomecopy.Client
 	senders  map[uint32]*peerSender
 	receiver peerReceiver
@@ -78,11 +78,11 @@ func Run(ctx context.Context, c *config.Fog, h host.Host, logger *slog.Logger) (
 		logger.Error("log is damaged, and other replicas or meters must supply the lost records", "data_directory",
 			c.DataDirectory)
 	}
-	if s.centers, err = newCenterPool(c, h, logger); err != nil {
+	if s.centers, err = NewCenterPool(c, h, logger); err != nil {
 		return err
 	}
-	defer s.centers.close()
-	if s.copies, err = outcomecopy.NewClient(h.FS, c.DataDirectory, s.centers.exchange, logger); err != nil {
+	defer s.centers.Close()
+	if s.copies, err = outcomecopy.NewClient(h.FS, c.DataDirectory, s.centers.Exchange, logger); err != nil {
 		return err
 	}
 	s.socket.host = h

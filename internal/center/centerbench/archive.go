@@ -66,14 +66,14 @@ func (f *fleet) measureRestore(ctx context.Context) {
 	}
 	nodeConfig, h := c.nodes[0].config, host.System()
 	nodeConfig.Deployment, nodeConfig.Secrets, h.Now = f.Deployment, f.Secrets, func() time.Time { return c.now }
-	printDuration("restore", func() {
+	f.measurePhase("restore", func() {
 		result := schemetest.Must(restore.Run(&nodeConfig, h, c.getArchivePath(), restore.Options{KeepsTokens: true}))
 		if count := result.State.Metadata.PublishedCount; count != expectedCount {
 			panic(fmt.Sprintf("the restored center has %d totals, expected %d", count, expectedCount))
 		}
 	})
-	printDuration("from the start of the nodes to the end of the next burst", func() {
-		printDuration("start until ready", func() {
+	f.measurePhase("from the start of the nodes to the end of the next burst", func() {
+		f.measurePhase("start until ready", func() {
 			for _, n := range c.nodes {
 				c.startNode(ctx, n)
 			}
@@ -81,7 +81,7 @@ func (f *fleet) measureRestore(ctx context.Context) {
 				n.waitUntilReady(ctx)
 			}
 		})
-		f.leadMeshes(ctx)
+		f.leadMeshes()
 		fmt.Println("burst:", f.runBurst(ctx, c.nodes[0], nil))
 	})
 }

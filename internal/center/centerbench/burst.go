@@ -3,34 +3,33 @@ package main
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"fmt"
 	"os"
-	"runtime"
 	"slices"
 	"strconv"
 	"sync"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"fogsum.example/fogsum/client"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
-	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 // burstResult describes one interval. Latencies run from the instant at which
 // all fog nodes start to freeze until a total is read from the feed.
 type burstResult struct {
+	fogCounts
 	median, maximum time.Duration
-	// cpuPerTotal is summed over the nodes, and is zero for a burst with a fault.
+	// copyDuration is the time after the burst until every replica has its copies, if all poll at once.
+	copyDuration time.Duration
+	// cpuPerTotal is summed over the nodes, includes those polls, and is zero for a burst with a fault.
 	cpuPerTotal   time.Duration
 	electionCount uint64
 }
 
 func (r burstResult) String() string {
-	text := fmt.Sprintf("p50 %v, max %v, %d new terms",
-		r.median.Round(time.Millisecond), r.maximum.Round(time.Millisecond), r.electionCount)
+	text := fmt.Sprintf("p50 %v, max %v, copies after %v more, %d new terms, %d failed exchanges, "+
+		"%d fog nodes without the center", r.median.Round(time.Millisecond), r.maximum.Round(time.Millisecond),
+		r.copyDuration.Round(time.Millisecond), r.electionCount, r.FailedExchangeCount, r.UnreachableCount)
 	if r.cpuPerTotal > 0 {
 		text += fmt.Sprintf(", CPU %v per total on all nodes", r.cpuPerTotal.Round(time.Microsecond))
 	}
@@ -46,84 +45,72 @@ func checkTotal(total client.Total) uint32 {
 	return number
 }
 
-func (f *fleet) buildOperations(interval uint32) (freezes, publishes []proto.Message) {
-	freezes, publishes = make([]proto.Message, len(f.neighborhoods)), make([]proto.Message, len(f.neighborhoods))
-	runInParallel(len(f.neighborhoods), runtime.NumCPU(), func(number uint32) {
-		n := f.neighborhoods[number]
-		// The center stores the masked aggregate without interpreting it.
-		aggregate := make([]byte, n.epoch.Sizes().Report+n.epoch.Sizes().Offsets)
-		schemetest.Must(rand.Read(aggregate))
-		freezes[number] = &rpc.Freeze{
-			Fence: f.fogNodes[0].fence + 1, Interval: interval, Epoch: 1, Included: n.included, Aggregate: aggregate,
-		}
-		publishes[number] = &rpc.Publish{
-			Interval: interval,
-			Unmasked: schemetest.Must(n.epoch.Encrypt(nil, n.state, interval, computeTotalWh(number, interval))),
-		}
-	})
-	return freezes, publishes
-}
-
 // runBurst publishes the next interval, and follows the feed of observer. fault,
 // unless nil, runs as soon as the burst has started.
-func (f *fleet) runBurst(ctx context.Context, observer *nodeProcess, fault func()) burstResult {
-	interval, timing := f.nextInterval, f.Deployment.Timing
+func (f *fleet) runBurst(ctx context.Context, observer *nodeProcess, fault func()) (result burstResult) {
+	c, interval, timing := f.cluster, f.nextInterval, f.Deployment.Timing
 	f.nextInterval++
-	freezes, publishes := f.buildOperations(interval)
+	c.runFogStep(driverRequest{Step: stepCollect, Interval: interval})
 	term := observer.waitUntilReady(ctx).Term
 	cursor := schemetest.Must(observer.api.GetInfo(ctx)).FeedCursor
-	f.cluster.setClock(timing.CloseTime(interval))
+	c.setClock(timing.CloseTime(interval))
 	time.Sleep(*collectionDuration)
-	f.cluster.setClock(timing.CloseTime(interval).Add(timing.Cutoff))
-	f.cluster.waitForClock(ctx)
-	readCPUTime := func() (sum time.Duration) {
-		if fault == nil {
-			for _, n := range f.cluster.nodes {
-				sum += n.readCPUTime()
-			}
+	c.setClock(timing.CloseTime(interval).Add(timing.Cutoff))
+	c.waitForClock(ctx)
+	publish := func() {
+		var group sync.WaitGroup
+		group.Go(func() { result.fogCounts = c.runFogStep(driverRequest{Step: stepPublish}).fogCounts })
+		if fault != nil {
+			group.Go(fault)
 		}
-		return sum
-	}
-
-	start, startCPUTime := time.Now(), readCPUTime()
-	var group sync.WaitGroup
-	for node := range f.fogNodes {
-		group.Go(func() {
-			f.fogNodes[node].runSteps(ctx,
-				func(number uint32) proto.Message { return freezes[number] },
-				func(number uint32) proto.Message { return publishes[number] })
-		})
+		latencies := f.followFeed(ctx, observer, cursor, interval)
+		result.median, result.maximum = latencies[len(latencies)/2], latencies[len(latencies)-1]
+		group.Wait()
+		start := time.Now()
+		result.add(c.runFogStep(driverRequest{Step: stepFetchCopies}).fogCounts)
+		result.copyDuration = time.Since(start)
 	}
 	if fault != nil {
-		group.Go(fault)
+		publish()
+	} else {
+		c.profileNodes(fmt.Sprint("burst", interval), func() {
+			startCPUTime := c.readCPUTime()
+			publish()
+			result.cpuPerTotal = (c.readCPUTime() - startCPUTime) / time.Duration(f.NeighborhoodCount)
+		})
 	}
-	latencies, observedCount := make([]time.Duration, len(f.neighborhoods)), 0
+	c.runFogStep(driverRequest{Step: stepCheckCopies})
+	result.electionCount = observer.waitUntilReady(ctx).Term - term
+	return result
+}
+
+// followFeed checks each total of interval, and returns the times from the call until they arrived, ascending.
+func (f *fleet) followFeed(
+	ctx context.Context, observer *nodeProcess, cursor string, interval uint32,
+) (latencies []time.Duration) {
+	start, isObserved := time.Now(), make([]bool, f.NeighborhoodCount)
 	for batch, err := range observer.api.FollowFeed(ctx, client.FeedOptions{Cursor: cursor}) {
 		for _, total := range schemetest.Must(batch, err).Totals {
 			number := checkTotal(total)
-			if total.Interval != interval || latencies[number] != 0 {
+			if total.Interval != interval || isObserved[number] {
 				panic(fmt.Sprintf("the feed has %+v, expected interval %d once", total, interval))
 			}
-			latencies[number] = time.Since(start)
+			isObserved[number], latencies = true, append(latencies, time.Since(start))
 		}
-		if observedCount += len(batch.Totals); observedCount == len(latencies) {
+		if len(latencies) == len(isObserved) {
 			break
 		}
 	}
-	group.Wait()
-	cpuTime := readCPUTime() - startCPUTime
-	slices.Sort(latencies)
-	return burstResult{
-		latencies[observedCount/2], latencies[observedCount-1], cpuTime / time.Duration(observedCount),
-		observer.waitUntilReady(ctx).Term - term,
-	}
+	return latencies
 }
 
 func (f *fleet) measureLeaderFailure(ctx context.Context) {
 	leader, follower := f.cluster.findRoles(ctx)
-	fmt.Println("burst with the leader killed:", f.runBurst(ctx, follower, leader.kill))
-	printDuration("  restart until all keys are derived", func() {
-		printDuration("  restart until ready", func() {
+	result := f.runBurst(ctx, follower, leader.kill)
+	fmt.Println("burst with the leader killed:", result)
+	f.figures.LeaderKilledLastTotalSeconds = max(f.figures.LeaderKilledLastTotalSeconds, roundSeconds(result.maximum))
+	f.measurePhase("  restart until all keys are derived", func() {
+		f.measurePhase("  restart until ready", func() {
 			f.cluster.startNode(ctx, leader)
 			leader.waitUntilReady(ctx)
 		})
@@ -142,7 +129,7 @@ func (f *fleet) measureEmptyNode(ctx context.Context) {
 	results := []burstResult{f.runBurst(ctx, leader, func() {
 		f.cluster.startNode(ctx, follower)
 		go func() {
-			printDuration("empty node until ready", func() { follower.waitUntilReady(ctx) })
+			f.measurePhase("empty node until ready", func() { follower.waitUntilReady(ctx) })
 			ready <- struct{}{}
 		}()
 	})}
@@ -161,7 +148,7 @@ func (f *fleet) measureEmptyNode(ctx context.Context) {
 func (f *fleet) measureColdStart(ctx context.Context) {
 	c := f.cluster
 	c.killNodes()
-	printDuration("restart of all nodes until ready", func() {
+	f.measurePhase("restart of all nodes until ready", func() {
 		for _, n := range c.nodes {
 			c.startNode(ctx, n)
 		}

@@ -31,19 +31,21 @@ const (
 	retryTimeout = 10 * time.Minute
 )
 
-// cluster is the center's processes and their common clock.
+// cluster is the processes of the center and the fog nodes, and their common clock.
 type cluster struct {
 	directory string
 	ca        *pki.CA
 	operator  pki.Files
 	token     string
+	layout    layout
 	nodes     []*nodeProcess
+	drivers   []*child
 	now       time.Time
 }
 
 // newCluster takes two ports for each node.
-func newCluster(directory string, ports []uint16) *cluster {
-	c := &cluster{directory: directory, ca: schemetest.Must(pki.NewCA()), token: api.GenerateToken()}
+func newCluster(directory string, l layout, ports []uint16) *cluster {
+	c := &cluster{directory: directory, layout: l, ca: schemetest.Must(pki.NewCA()), token: api.GenerateToken()}
 	var addresses []string
 	for _, port := range ports {
 		addresses = append(addresses, fmt.Sprint("127.0.0.1:", port))
@@ -120,6 +122,7 @@ func (c *cluster) setClock(now time.Time) {
 	for _, n := range c.nodes {
 		n.setClock(now)
 	}
+	c.runFogStep(driverRequest{Step: stepSetClock})
 }
 
 // waitForClock returns once each running node has read the new clocks of its peers.
@@ -136,7 +139,7 @@ func (c *cluster) waitForClock(ctx context.Context) {
 }
 
 func (c *cluster) startNode(ctx context.Context, n *nodeProcess) {
-	n.start(ctx, c.now)
+	n.start(ctx, c.layout, c.now)
 	// The backoff of an old connection would count as start-up time.
 	n.admin = rpcgrpc.NewAdminClient(dialNode(n, c.operator))
 }
@@ -147,8 +150,27 @@ func (c *cluster) killNodes() {
 	}
 }
 
-func (c *cluster) applyChange(ctx context.Context, change *rpc.ApplyRequest) {
-	callUntilAvailable(func() (*rpc.ApplyResponse, error) { return rpcgrpc.ApplyParts(ctx, c.nodes[0].admin, change) })
+func (c *cluster) killProcesses() {
+	c.killNodes()
+	for _, d := range c.drivers {
+		d.kill()
+	}
+}
+
+// readCPUTime returns the sum over the running center nodes.
+func (c *cluster) readCPUTime() (sum time.Duration) {
+	for _, n := range c.nodes {
+		if n.child != nil {
+			sum += n.readCPUTime()
+		}
+	}
+	return sum
+}
+
+func (c *cluster) applyChange(ctx context.Context, parts ...*rpc.ApplyRequest) {
+	callUntilAvailable(func() (*rpc.ApplyResponse, error) {
+		return rpcgrpc.ApplyParts(ctx, c.nodes[0].admin, parts...)
+	})
 }
 
 // bootstrapFirstNode starts a center of one node, so that the history is written once.

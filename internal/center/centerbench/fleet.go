@@ -2,76 +2,60 @@ package main
 
 import (
 	"context"
-	"math"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"runtime"
-	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/protobuf/proto"
 
 	"fogsum.example/fogsum/internal/center/centertest"
-	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/center/secretcache"
+	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/platform/host"
 	"fogsum.example/fogsum/internal/platform/pki"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
-	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
 )
 
-const (
-	fogNodeCount = 1200
-	// batchLength bounds the rosters or operations in one request.
-	batchLength = 64
-)
+// changeLength is the number of neighborhoods in one change.
+const changeLength = 256
 
 // fleet stands in for everything outside the center.
 type fleet struct {
 	*centertest.Fleet
-	cluster       *cluster
-	neighborhoods []neighborhood
-	fogNodes      [fogNodeCount]fogNode
-	nextInterval  uint32
-}
-
-// fogNode is one client of the center. After a failure it moves to the next center node.
-type fogNode struct {
-	clients                        []rpcgrpc.CenterClient
-	clientIndex                    int
-	incarnation, assignmentVersion uint64
-	// mesh, which has the neighborhoods in led, is 0 if there are none.
-	mesh uint32
-	led  []uint32
-	// fence is that of mesh before this node led it. All meshes have the same.
-	fence uint64
+	layout
+	cluster      *cluster
+	epochCount   int
+	nextInterval uint32
+	figures      figures
 }
 
 func newFleet(c *cluster) *fleet {
 	f := &fleet{
-		Fleet: centertest.NewFleet(), cluster: c, neighborhoods: make([]neighborhood, *neighborhoodCount),
-		nextInterval: centertest.FirstInterval,
+		Fleet: c.layout.newTestFleet(), layout: c.layout, cluster: c, epochCount: 1,
+		nextInterval: centertest.FirstInterval, figures: figures{PhaseSeconds: map[string]float64{}},
 	}
-	for number := range uint32(*neighborhoodCount) {
-		leader := &f.fogNodes[chooseLeader(number)]
-		leader.led = append(leader.led, number)
+	if *schedulesNextEpoch {
+		f.epochCount++
+	}
+	for number := range f.NeighborhoodCount {
+		f.figures.MeterCount += countMeters(number)
 	}
 	c.setClock(f.Deployment.Timing.StartTime(f.nextInterval))
 	return f
 }
 
-// chooseLeader is skewed: fog node 0 leads ten times the mean.
-func chooseLeader(number uint32) uint32 {
-	return uint32(fogNodeCount * math.Pow(float64(number)/float64(*neighborhoodCount), 1.5))
-}
-
-func listReplicas(leader uint32) []uint32 {
-	return []uint32{leader, (leader + 1) % fogNodeCount, (leader + 2) % fogNodeCount}
-}
-
-// runInParallel calls run for each index below count, on up to limit goroutines.
-func runInParallel(count, limit int, run func(index uint32)) {
+// runInParallel calls run for each index below count, on every processor.
+func runInParallel(count uint32, run func(index uint32)) {
 	var group errgroup.Group
-	group.SetLimit(limit)
-	for index := range uint32(count) {
+	group.SetLimit(runtime.NumCPU())
+	for index := range count {
 		group.Go(func() error {
 			run(index)
 			return nil
@@ -80,88 +64,103 @@ func runInParallel(count, limit int, run func(index uint32)) {
 	requireNoError(group.Wait())
 }
 
-// enrollNeighborhoods reuses 500 meter keys, which saves the center no work.
+// buildTemplates returns the unsigned roster of each epoch for a size class.
+func (f *fleet) buildTemplates(pool keyPool, class uint32) (templates []*roster.Roster) {
+	length := uint32(epochLength / f.Interval)
+	for epoch := uint16(1); int(epoch) <= f.epochCount; epoch++ {
+		first := uint32(centertest.FirstInterval)
+		if epoch > 1 {
+			first += uint32(*historyLength) + length
+		}
+		templates = append(templates, schemetest.Must(roster.New(roster.Spec{
+			NeighborhoodID: "template", Epoch: epoch, Version: epoch, Scheme: scheme.ElGamal, FirstInterval: first,
+			ExpiryInterval: first + uint32(*historyLength) + length*4/3, IssuedInterval: centertest.FirstInterval,
+			Members: pool.listMembers(class, epoch),
+		}, rand.NewChaCha8([32]byte{byte(epoch)}))))
+	}
+	return templates
+}
+
+// enrollNeighborhoods also fills the secret caches, as they are on nodes that have run for a while.
+// The key agreements would take each node 15 core-minutes for 24 million meters.
 func (f *fleet) enrollNeighborhoods(ctx context.Context) {
-	f.cluster.applyChange(ctx, &rpc.ApplyRequest{FogNodes: centertest.NewFogNodes(fogNodeCount)})
-	template := centertest.NewSpec(0, meterCount)
-	var secrets []keys.Secret
-	for _, member := range template.Members {
-		secrets = append(secrets, schemetest.Must(f.Secrets.Agreement.Agree(member.EpochKey)))
+	f.cluster.applyChange(ctx, &rpc.ApplyRequest{FogNodes: centertest.NewFogNodes(f.FogNodeCount)})
+	var caches []*secretcache.Cache
+	for _, n := range f.cluster.nodes {
+		caches = append(caches, schemetest.Must(secretcache.New(host.System().FS, n.config.DataDirectory,
+			f.Secrets.Agreement, slog.Default())))
 	}
-	const concurrentRequests = 8
-	runInParallel((*neighborhoodCount+batchLength-1)/batchLength, min(concurrentRequests, runtime.NumCPU()),
-		func(batch uint32) {
-			change, spec := &rpc.ApplyRequest{}, template
-			for number := batch * batchLength; number < min((batch+1)*batchLength,
-				uint32(*neighborhoodCount)); number++ {
-				definition := centertest.NewNeighborhood(number, listReplicas(chooseLeader(number))...)
-				spec.Neighborhood, spec.NeighborhoodID = number, definition.Id
-				signed := f.SignRoster(spec)
-				f.neighborhoods[number] = newNeighborhood(f.Fleet, schemetest.Must(roster.Parse(signed)), secrets)
-				change.Neighborhoods, change.Rosters = append(change.Neighborhoods, definition),
-					append(change.Rosters, signed)
+	pool, templates := newKeyPool(f.Fleet), make([][]*roster.Roster, sizeClassCount)
+	runInParallel(min(sizeClassCount, f.NeighborhoodCount), func(number uint32) {
+		templates[getSizeClass(number)] = f.buildTemplates(pool, getSizeClass(number))
+	})
+	var applying sync.WaitGroup
+	defer applying.Wait()
+	for first := uint32(0); first < f.NeighborhoodCount; first += changeLength {
+		parts := make([]*rpc.ApplyRequest, min(changeLength, f.NeighborhoodCount-first))
+		runInParallel(uint32(len(parts)), func(index uint32) {
+			number := first + index
+			definition := centertest.NewNeighborhood(number, f.listReplicas(number)...)
+			parts[index] = &rpc.ApplyRequest{Neighborhoods: []*rpc.Neighborhood{definition}}
+			for _, template := range templates[getSizeClass(number)] {
+				r := new(*template)
+				r.Neighborhood, r.NeighborhoodID = number, definition.Id
+				requireNoError(r.Sign(f.Deployment, f.Authority))
+				parts[index].Rosters = append(parts[index].Rosters, schemetest.Must(r.MarshalBinary()))
+				for _, cache := range caches {
+					cache.SaveSecrets(r, pool.listSecrets(&r.Header))
+				}
 			}
-			f.cluster.applyChange(ctx, change)
 		})
-}
-
-func (f *fleet) leadMeshes(ctx context.Context) {
-	runInParallel(fogNodeCount, batchLength, func(node uint32) {
-		fog, files := &f.fogNodes[node], f.cluster.issueFiles(pki.Identity{Role: pki.RoleFog, Node: node})
-		fog.clients, fog.incarnation = nil, 0
-		for _, n := range f.cluster.nodes {
-			fog.clients = append(fog.clients, rpcgrpc.NewCenterClient(dialNode(n, files)))
-		}
-		fog.clientIndex = int(node)
-		response := fog.sendRequest(ctx, nil)
-		fog.incarnation = response.Incarnation
-		for _, state := range response.Assignment.Meshes {
-			if state.Mesh.Replicas[0] == node {
-				fog.mesh, fog.fence = state.Mesh.Number, state.Fence
-			}
-		}
-	})
-	runInParallel(fogNodeCount, fogNodeCount, func(node uint32) {
-		lead := &rpc.Lead{Mesh: f.fogNodes[node].mesh, Fence: f.fogNodes[node].fence}
-		for _, replica := range listReplicas(node) {
-			lead.Members = append(lead.Members, &rpc.Member{
-				Node: replica, Incarnation: f.fogNodes[replica].incarnation,
-			})
-		}
-		if lead.Mesh != 0 {
-			operations := []*rpc.Operation{centertest.NewOperation(0, lead)}
-			centertest.RequireOK(f.fogNodes[node].sendRequest(ctx, operations).Results[0])
-		}
-	})
-}
-
-func (fog *fogNode) sendRequest(ctx context.Context, operations []*rpc.Operation) *rpc.ExchangeResponse {
-	request := &rpc.ExchangeRequest{
-		Incarnation: fog.incarnation, AssignmentVersion: fog.assignmentVersion, Operations: operations,
-		Version: centertest.FogVersion,
+		applying.Wait()
+		applying.Go(func() { f.cluster.applyChange(ctx, parts...) })
 	}
-	response := callUntilAvailable(func() (*rpc.ExchangeResponse, error) {
-		response, err := fog.clients[fog.clientIndex%len(fog.clients)].Exchange(ctx, request)
-		if err != nil {
-			fog.clientIndex++
-		}
-		return response, err
-	})
-	fog.assignmentVersion = max(fog.assignmentVersion, response.Assignment.GetVersion())
-	return response
 }
 
-// runSteps runs steps in order for each neighborhood that fog leads.
-func (fog *fogNode) runSteps(ctx context.Context, steps ...func(number uint32) proto.Message) {
-	for numbers := range slices.Chunk(fog.led, batchLength) {
-		for _, step := range steps {
-			var operations []*rpc.Operation
-			for _, number := range numbers {
-				operations = append(operations, centertest.NewOperation(number, step(number)))
-			}
-			for _, result := range fog.sendRequest(ctx, operations).Results {
-				centertest.RequireOK(result)
-			}
+// startDrivers deals the fog nodes out in turn, so that the busy ones are in different processes.
+func (f *fleet) startDrivers(ctx context.Context) {
+	c, configs := f.cluster, make([]driverConfig, 1+(int(f.FogNodeCount)**nodeCount-1)/maxDriverConnectionCount)
+	var centers []string
+	for _, n := range c.nodes {
+		centers = append(centers, n.config.RPCListen)
+	}
+	for index := range configs {
+		configs[index] = driverConfig{
+			layout: f.layout, EpochCount: f.epochCount, ConnectsToAll: *connectsToAll, Directory: c.directory,
+			Centers: centers, FogNodes: map[uint32]pki.Files{},
 		}
 	}
+	for node := range f.FogNodeCount {
+		requireNoError(os.Mkdir(filepath.Join(c.directory, fmt.Sprint("fog", node)), 0o700))
+		configs[int(node)%len(configs)].FogNodes[node] = c.issueFiles(pki.Identity{Role: pki.RoleFog, Node: node})
+	}
+	for index := range configs {
+		c.drivers = append(c.drivers, startChild(ctx, filepath.Join(c.directory, fmt.Sprint("driver", index)),
+			childConfig{Driver: &configs[index]}, formatCPUList(*nodeCount**processorCount, runtime.NumCPU())))
+	}
+	c.setClock(c.now)
+}
+
+// runFogStep returns once every fog node has run request.
+func (c *cluster) runFogStep(request driverRequest) driverResponse {
+	request.Now = c.now
+	responses := make([]driverResponse, len(c.drivers))
+	var steps sync.WaitGroup
+	for index, d := range c.drivers {
+		steps.Go(func() { d.sendRequest(request, &responses[index]) })
+	}
+	steps.Wait()
+	sum := driverResponse{Incarnations: map[uint32]uint64{}}
+	for _, response := range responses {
+		sum.add(response.fogCounts)
+		maps.Copy(sum.Incarnations, response.Incarnations)
+	}
+	return sum
+}
+
+// leadMeshes has all fog nodes register at once, lead their meshes, and fetch the resulting assignments.
+func (f *fleet) leadMeshes() {
+	incarnations := f.cluster.runFogStep(driverRequest{Step: stepPoll}).Incarnations
+	f.cluster.runFogStep(driverRequest{Step: stepLead, Incarnations: incarnations})
+	f.cluster.runFogStep(driverRequest{Step: stepPoll})
 }

@@ -54,12 +54,12 @@ func (f *fleet) storeHistory(ctx context.Context) {
 
 func (f *fleet) encodeImport(interval uint32) []byte {
 	request, now := &ledgerpb.ImportOutcomes{}, f.Deployment.Timing.CloseTime(interval)
-	for number := range uint32(len(f.neighborhoods)) {
+	for number := range f.NeighborhoodCount {
 		record := ledger.Record{Epoch: 1, RosterVersion: 1, IsFrozen: true, Slots: drawIncluded(number, interval)}
 		record.Outcome = outcome.Outcome{
 			Status: outcome.Published, TotalWh: computeTotalWh(number, interval),
 			SettledUnixMs: now.UnixMilli() + int64(number),
-			ReportedCount: uint32(record.Slots.Count()), EnrolledCount: meterCount,
+			ReportedCount: uint32(record.Slots.Count()), EnrolledCount: uint32(countMeters(number)),
 		}
 		schemetest.Must(rand.Read(record.IncludedHash[:]))
 		schemetest.Must(rand.Read(record.Signature[:]))
@@ -86,7 +86,8 @@ func (f *fleet) measureQueries(ctx context.Context, n *nodeProcess) {
 		}
 		return rowCount
 	}
-	dayLength := min(96, storedCount)
+	dayLength := min(int(24*time.Hour/f.Interval), storedCount)
+	classLength := (*neighborhoodCount + sizeClassCount - 1) / sizeClassCount
 	for _, query := range []struct {
 		label            string
 		expectedRowCount int
@@ -94,21 +95,21 @@ func (f *fleet) measureQueries(ctx context.Context, n *nodeProcess) {
 	}{
 		{"one neighborhood's history", storedCount, func(repeat int) int {
 			query := makeQuery(0, storedCount)
-			query.Neighborhoods = []string{fmt.Sprint("n", repeat*len(f.neighborhoods)/repeatCount)}
+			query.Neighborhoods = []string{fmt.Sprint("n", repeat**neighborhoodCount/repeatCount)}
 			return countTotals(query)
 		}},
-		{"one interval of the fleet", len(f.neighborhoods), func(repeat int) int {
+		{"one interval of the fleet", *neighborhoodCount, func(repeat int) int {
 			return countTotals(makeQuery(repeat*(storedCount-1)/(repeatCount-1), 1))
 		}},
-		{"up to a day of the fleet as CSV", dayLength * len(f.neighborhoods), func(repeat int) int {
+		{"up to a day of the fleet as CSV", dayLength * *neighborhoodCount, func(repeat int) int {
 			query := makeQuery(repeat*(storedCount-dayLength)/repeatCount, dayLength)
 			source, destination := io.Pipe()
 			go func() { destination.CloseWithError(n.api.ExportTotals(ctx, query, "csv", destination)) }()
 			return checkCSV(source)
 		}},
-		// All neighborhoods here have the same meter IDs, so the lookup parses every roster.
-		{"one meter's enrollments", len(f.neighborhoods), func(repeat int) int {
-			request := &rpc.FindMeterRequest{MeterId: fmt.Sprint("n0-m", repeat)}
+		// The neighborhoods of a size class have the same meter IDs.
+		{"one meter's enrollments", f.epochCount * classLength, func(repeat int) int {
+			request := &rpc.FindMeterRequest{MeterId: formatMeterID(0, repeat)}
 			return len(schemetest.Must(n.admin.FindMeter(ctx, request)).Enrollments)
 		}},
 	} {

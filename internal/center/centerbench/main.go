@@ -1,17 +1,19 @@
-// Command centerbench measures a center at fleet scale, without fog nodes or
-// meters. Each center node is a process that runs center.Run on a real disk, and
-// 1,200 clients freeze and publish ElGamal totals over mutual TLS. Every total is
-// checked on the HTTPS API. It needs Linux, and panics on any wrong answer.
+// Command centerbench measures a center at fleet scale, without meters. Each center node is a process that runs
+// center.Run on a real disk. Other processes stand in for the fog nodes: over mutual TLS they register, lead, fetch
+// configs and outcome copies, poll, store addresses and capabilities, and freeze and publish ElGamal totals.
+// It needs Linux, and panics on any wrong answer.
 //
-//	go run ./internal/center/centerbench -neighborhoods 48000 -faults=false
+//	go run ./internal/center/centerbench -neighborhoods 48000 -next-epoch -faults=false -kill-leader -json
 //	go run ./internal/center/centerbench -history 2976
 package main
 
 import (
 	"context"
+	"encoding/json"
 	"flag"
 	"fmt"
 	"os"
+	"runtime"
 	"time"
 
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
@@ -19,63 +21,74 @@ import (
 )
 
 var (
-	neighborhoodCount  = flag.Int("neighborhoods", 4800, "number of neighborhoods, of 500 meters each")
+	neighborhoodCount  = flag.Int("neighborhoods", 4800, "number of neighborhoods, of 500 meters on average")
+	fogNodeCount       = flag.Int("fog-nodes", 0, "number of fog nodes (default a quarter of the neighborhoods)")
+	intervalLength     = flag.Duration("interval", 15*time.Minute, "timing.interval; a fog node polls 30 times in one")
+	schedulesNextEpoch = flag.Bool("next-epoch", false, "also store a roster that starts in 30 days")
+	connectsToAll      = flag.Bool("connect-all", true,
+		"fog nodes connect to every center node at their start, instead of at their first failover")
 	historyLength      = flag.Int("history", 0, "intervals of outcomes stored beforehand; 2976 is 31 days")
 	burstCount         = flag.Int("bursts", 5, "intervals to publish without a fault")
 	collectionDuration = flag.Duration("collection", 2*time.Second,
 		"real time between the close of an interval and its cutoff")
-	exportDuration  = flag.Duration("exports", 0, "time for which one node serves concurrent exports")
-	nodeCount       = flag.Int("nodes", 3, "number of center nodes, at least 3")
-	processorCount  = flag.Int("processors", 8, "GOMAXPROCS of each center node")
-	injectsFaults   = flag.Bool("faults", true, "also kill the leader, and restart nodes with kept and empty disks")
-	usesArchive     = flag.Bool("archive", false, "archive the bursts, and then restore the center")
-	childConfigPath = flag.String("run-node", "", "internal: run the center node with this configuration")
+	exportDuration = flag.Duration("exports", 0, "time for which one node serves concurrent exports")
+	nodeCount      = flag.Int("nodes", 3, "number of center nodes, at least 3")
+	processorCount = flag.Int("processors", 8, "GOMAXPROCS of each center node")
+	pinsProcesses  = flag.Bool("pin", false,
+		"give each center node its own CPUs, from CPU 0 on, and the fog nodes the rest; needs taskset")
+	injectsFaults    = flag.Bool("faults", true, "also kill the leader, and restart nodes with kept and empty disks")
+	killsLeader      = flag.Bool("kill-leader", false, "kill the leader in three bursts, even with -faults=false")
+	usesArchive      = flag.Bool("archive", false, "archive the bursts, and then restore the center")
+	profileDirectory = flag.String("profile", "", "directory for the center nodes' CPU and heap profiles")
+	printsJSON       = flag.Bool("json", false, "print the figures as JSON on the last line")
+	childConfigPath  = flag.String("run-child", "", "internal: run the process with this configuration")
 )
 
 func main() {
 	flag.Parse()
 	if *childConfigPath != "" {
-		runNode(*childConfigPath)
+		runChild(*childConfigPath)
 		return
 	}
-	if *nodeCount < 3 || *neighborhoodCount < 1 || *burstCount < 1 || *historyLength < 0 {
+	if *nodeCount < 3 || *neighborhoodCount < 1 || *burstCount < 1 || *historyLength < 0 ||
+		*pinsProcesses && *nodeCount**processorCount >= runtime.NumCPU() {
 		flag.Usage()
 		os.Exit(2)
 	}
+	if *profileDirectory != "" {
+		requireNoError(os.MkdirAll(*profileDirectory, 0o755))
+	}
 	directory := schemetest.Must(os.MkdirTemp("", "centerbench"))
 	fmt.Println("node logs and data, which are kept after a failure:", directory)
-	runBenchmark(context.Background(), directory)
-	requireNoError(os.RemoveAll(directory))
+	result := runBenchmark(context.Background(), directory)
+	if requireNoError(os.RemoveAll(directory)); *printsJSON {
+		requireNoError(json.NewEncoder(os.Stdout).Encode(result))
+	}
 }
 
-func runBenchmark(ctx context.Context, directory string) {
+func newLayout() layout {
+	if *fogNodeCount == 0 {
+		*fogNodeCount = *neighborhoodCount / 4
+	}
+	return layout{uint32(*neighborhoodCount), uint32(max(*fogNodeCount, replicaCount)), *intervalLength}
+}
+
+func runBenchmark(ctx context.Context, directory string) figures {
 	reservation := schemetest.Must(loopback.ReservePorts(2**nodeCount, nil))
 	defer reservation.Release()
-	c := newCluster(directory, reservation.Ports)
-	defer c.killNodes()
+	c := newCluster(directory, newLayout(), reservation.Ports)
+	defer c.killProcesses()
 	f := newFleet(c)
-	c.bootstrapFirstNode(ctx)
-	printDuration("enroll the fleet", func() { f.enrollNeighborhoods(ctx) })
-	if *historyLength > 0 {
-		c.nodes[0].kill()
-		printDuration(fmt.Sprintf("store %d outcomes", *historyLength**neighborhoodCount), func() {
-			f.storeHistory(ctx)
-		})
-		c.startNode(ctx, c.nodes[0])
-	}
-	printDuration("add the other nodes", func() { c.addOtherNodes(ctx) })
-	printDuration("register fog nodes and lead meshes", func() { f.leadMeshes(ctx) })
-	var stopArchive func()
+	f.startCenter(ctx)
+	term := c.nodes[0].waitUntilReady(ctx).Term
+	f.startDrivers(ctx)
+	c.profileNodes("register", func() { f.measurePhase("register fog nodes and lead meshes", f.leadMeshes) })
+	c.profileNodes("configs", func() {
+		f.measurePhase("fetch all configs", func() { c.runFogStep(driverRequest{Step: stepFetchConfigs}) })
+	})
+	f.measureBursts(ctx)
+	f.figures.ElectionCount = c.nodes[0].waitUntilReady(ctx).Term - term
 	if *usesArchive {
-		printDuration("archive the first snapshot", func() { stopArchive = f.startArchive(ctx) })
-	}
-	for range *burstCount {
-		if fmt.Println("burst:", f.runBurst(ctx, c.nodes[0], nil)); *usesArchive {
-			fmt.Println("the archive has it after:", c.waitForArchive(ctx))
-		}
-	}
-	if *usesArchive {
-		stopArchive()
 		f.measureRestore(ctx)
 	}
 	if *exportDuration > 0 {
@@ -83,10 +96,12 @@ func runBenchmark(ctx context.Context, directory string) {
 	}
 	f.measureQueries(ctx, c.nodes[0])
 	c.measureBackup(ctx)
-	if *injectsFaults {
+	if *injectsFaults || *killsLeader {
 		for range 3 {
 			f.measureLeaderFailure(ctx)
 		}
+	}
+	if *injectsFaults {
 		f.measureEmptyNode(ctx)
 		f.measureColdStart(ctx)
 	}
@@ -94,13 +109,38 @@ func runBenchmark(ctx context.Context, directory string) {
 	for _, n := range c.nodes {
 		fmt.Printf("node %d: peak RSS %d MB, disk %d MB\n",
 			n.config.Node, n.peakResidentBytes/1e6, n.measureDiskBytes()/1e6)
+		f.figures.MaxResidentBytes = max(f.figures.MaxResidentBytes, n.peakResidentBytes)
 	}
+	return f.figures
 }
 
-func printDuration(label string, run func()) {
-	start := time.Now()
-	run()
-	fmt.Printf("%s: %v\n", label, time.Since(start).Round(time.Millisecond))
+func (f *fleet) startCenter(ctx context.Context) {
+	c := f.cluster
+	c.bootstrapFirstNode(ctx)
+	c.profileNodes("enroll", func() { f.measurePhase("enroll the fleet", func() { f.enrollNeighborhoods(ctx) }) })
+	if *historyLength > 0 {
+		c.nodes[0].kill()
+		f.measurePhase(fmt.Sprintf("store %d outcomes", *historyLength**neighborhoodCount), func() {
+			f.storeHistory(ctx)
+		})
+		c.startNode(ctx, c.nodes[0])
+	}
+	f.measurePhase("add the other nodes", func() { c.addOtherNodes(ctx) })
+}
+
+func (f *fleet) measureBursts(ctx context.Context) {
+	if *usesArchive {
+		var stopArchive func()
+		f.measurePhase("archive the first snapshot", func() { stopArchive = f.startArchive(ctx) })
+		defer stopArchive()
+	}
+	for range *burstCount {
+		result := f.runBurst(ctx, f.cluster.nodes[0], nil)
+		f.figures.addBurst(result)
+		if fmt.Println("burst:", result); *usesArchive {
+			fmt.Println("the archive has it after:", f.cluster.waitForArchive(ctx))
+		}
+	}
 }
 
 func requireNoError(err error) { schemetest.Must(0, err) }

@@ -8,7 +8,7 @@ import (
 
 func TestMain(m *testing.M) {
 	if flag.Parse(); *childConfigPath != "" {
-		runNode(*childConfigPath)
+		runChild(*childConfigPath)
 		return
 	}
 	m.Run()
@@ -18,5 +18,8 @@ func TestMain(m *testing.M) {
 func TestSmallFleetIsPublishedThroughEveryFault(t *testing.T) {
 	*neighborhoodCount, *historyLength, *burstCount, *processorCount, *collectionDuration = 12, 8, 1, 2, 0
 	*exportDuration = 100 * time.Millisecond
-	runBenchmark(t.Context(), t.TempDir())
+	result := runBenchmark(t.Context(), t.TempDir())
+	if result.LastTotalSeconds == 0 && result.LeaderKilledLastTotalSeconds == 0 || result.MaxResidentBytes == 0 {
+		t.Errorf("the figures are %+v, expected a latency and a resident size", result)
+	}
 }

@@ -171,7 +171,7 @@ func (s *Service) ImportCopies(
 	var outcomes []VerifiedOutcome
 	isSelected := make(map[ledger.FeedEntry]bool)
 	for _, sealed := range copies {
-		item, err := s.openCopy(sealed)
+		item, err := s.OpenCopy(sealed)
 		if err != nil {
 			result.Failures = append(result.Failures, fmt.Errorf("interval %d: %w", sealed.Interval, err))
 			continue
@@ -202,7 +202,8 @@ func (s *Service) ImportCopies(
 	return result, err
 }
 
-func (s *Service) openCopy(sealed *rpc.OutcomeCopy) (*ledgerpb.ImportedOutcome, error) {
+// OpenCopy decrypts a copy, and verifies nothing else.
+func (s *Service) OpenCopy(sealed *rpc.OutcomeCopy) (*ledgerpb.ImportedOutcome, error) {
 	aead, err := s.newCopyCipher(sealed.KeySerial)
 	if err != nil {
 		return nil, err

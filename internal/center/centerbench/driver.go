@@ -1,0 +1,137 @@
+package main
+
+// A driver is a child process that runs some of the fog nodes.
+
+import (
+	"fmt"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"fogsum.example/fogsum/internal/center/centertest"
+	"fogsum.example/fogsum/internal/center/service"
+	"fogsum.example/fogsum/internal/platform/config"
+	"fogsum.example/fogsum/internal/platform/pki"
+)
+
+// maxDriverConnectionCount keeps a driver within the usual limits on open files.
+const maxDriverConnectionCount = 12_000
+
+type driverConfig struct {
+	layout
+	EpochCount    int
+	ConnectsToAll bool
+	Directory     string
+	Centers       []string
+	FogNodes      map[uint32]pki.Files
+}
+
+type fogStep string
+
+const (
+	stepSetClock     fogStep = "set clock"
+	stepPoll         fogStep = "poll"
+	stepLead         fogStep = "lead"
+	stepFetchConfigs fogStep = "fetch configs"
+	stepCollect      fogStep = "collect"
+	stepPublish      fogStep = "publish"
+	stepFetchCopies  fogStep = "fetch copies"
+	stepCheckCopies  fogStep = "check copies"
+)
+
+// driverRequest has every fog node of a driver run Step at once. A node registers with its first step.
+type driverRequest struct {
+	Step         fogStep
+	Now          time.Time
+	Interval     uint32
+	Incarnations map[uint32]uint64
+}
+
+type driverResponse struct {
+	fogCounts
+	Incarnations map[uint32]uint64
+}
+
+// fogCounts covers the time since the previous step, other than stepSetClock.
+type fogCounts struct {
+	// An exchange has failed if no center node has answered it.
+	ExchangeCount, FailedExchangeCount int
+	// UnreachableCount is the number of fog nodes that took the center for unreachable, and would give up leading.
+	UnreachableCount int
+}
+
+func (c *fogCounts) add(other fogCounts) {
+	c.ExchangeCount += other.ExchangeCount
+	c.FailedExchangeCount += other.FailedExchangeCount
+	c.UnreachableCount += other.UnreachableCount
+}
+
+type driver struct {
+	driverConfig
+	fleet *centertest.Fleet
+	keys  keyPool
+	// service only decrypts copies.
+	service   *service.Service
+	startTime time.Time
+	unixNano  atomic.Int64
+	nodes     []*fogNode
+}
+
+func runDriver(c driverConfig) {
+	d := &driver{
+		driverConfig: c, fleet: c.newTestFleet(), startTime: time.Now(),
+	}
+	d.keys = newKeyPool(d.fleet)
+	d.service = service.New(service.Config{Deployment: d.fleet.Deployment, Secrets: d.fleet.Secrets})
+	serveParent(d.handleRequest)
+}
+
+func (d *driver) handleRequest(request driverRequest) driverResponse {
+	response := driverResponse{Incarnations: map[uint32]uint64{}}
+	if d.unixNano.Store(request.Now.UnixNano()); request.Step == stepSetClock {
+		return response
+	}
+	if d.nodes == nil {
+		for number, files := range d.FogNodes {
+			d.nodes = append(d.nodes, startFogNode(d, &config.Fog{
+				Node: number, Deployment: d.fleet.Deployment, TLS: files, Centers: d.Centers,
+				DataDirectory: filepath.Join(d.Directory, fmt.Sprint("fog", number)),
+			}))
+		}
+	}
+	var steps sync.WaitGroup
+	for _, f := range d.nodes {
+		steps.Go(func() { f.runRequest(request) })
+	}
+	steps.Wait()
+	for _, f := range d.nodes {
+		f.mutex.Lock()
+		if response.add(f.counts); request.Step == stepPoll {
+			response.Incarnations[f.number] = f.client.GetIncarnation()
+		}
+		f.counts = fogCounts{}
+		f.mutex.Unlock()
+	}
+	return response
+}
+
+func (f *fogNode) runRequest(request driverRequest) {
+	switch request.Step {
+	case stepPoll:
+		f.poll()
+	case stepLead:
+		f.leadMesh(request.Incarnations)
+	case stepFetchConfigs:
+		f.fetchConfigs()
+	case stepCollect:
+		f.collectInterval(request.Interval)
+	case stepPublish:
+		f.publishInterval()
+	case stepFetchCopies:
+		f.fetchCopies()
+	case stepCheckCopies:
+		f.checkCopies()
+	case stepSetClock:
+	}
+}

@@ -1,0 +1,57 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"time"
+)
+
+// figures is the last line of output with -json. Of repeated measurements it has the worst.
+type figures struct {
+	MeterCount int `json:"meter_count"`
+	// LastTotalSeconds, CPUPerTotalMicroseconds and the counts cover the bursts without a fault.
+	LastTotalSeconds        float64 `json:"last_total_s"`
+	CPUPerTotalMicroseconds int64   `json:"cpu_per_total_us"`
+	FailedExchangeCount     int     `json:"failed_exchange_count"`
+	UnreachableCount        int     `json:"unreachable_fog_node_count"`
+	// ElectionCount is the number of new terms from the start of the fog nodes to the end of those bursts.
+	ElectionCount                uint64  `json:"election_count"`
+	LeaderKilledLastTotalSeconds float64 `json:"leader_killed_last_total_s,omitempty"`
+	// MaxResidentBytes is the peak of any center node in the whole run.
+	MaxResidentBytes int64              `json:"max_rss_bytes"`
+	PhaseSeconds     map[string]float64 `json:"phase_s"`
+}
+
+func (f *figures) addBurst(r burstResult) {
+	f.LastTotalSeconds = max(f.LastTotalSeconds, roundSeconds(r.maximum))
+	f.CPUPerTotalMicroseconds = max(f.CPUPerTotalMicroseconds, r.cpuPerTotal.Microseconds())
+	f.FailedExchangeCount += r.FailedExchangeCount
+	f.UnreachableCount = max(f.UnreachableCount, r.UnreachableCount)
+}
+
+func roundSeconds(duration time.Duration) float64 { return float64(duration.Milliseconds()) / 1000 }
+
+// measurePhase prints and records the duration of run. Spaces before label only indent it.
+func (f *fleet) measurePhase(label string, run func()) {
+	start := time.Now()
+	run()
+	duration, name := time.Since(start), strings.TrimSpace(label)
+	fmt.Printf("%s: %v\n", label, duration.Round(time.Millisecond))
+	f.figures.PhaseSeconds[name] = max(f.figures.PhaseSeconds[name], roundSeconds(duration))
+}
+
+// profileNodes writes the profiles of each node during run, if -profile is set. No node may stop meanwhile.
+func (c *cluster) profileNodes(name string, run func()) {
+	sendRequests := func(endsProfile bool) {
+		for _, n := range c.nodes {
+			if *profileDirectory != "" && n.child != nil {
+				prefix := filepath.Join(*profileDirectory, fmt.Sprintf("%s-%d", name, n.config.Node))
+				n.sendRequest(nodeRequest{Now: c.now, ProfilePrefix: prefix, EndsProfile: endsProfile}, &struct{}{})
+			}
+		}
+	}
+	sendRequests(false)
+	run()
+	sendRequests(true)
+}
