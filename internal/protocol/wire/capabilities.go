@@ -13,9 +13,11 @@ type Capabilities uint16
 const (
 	// CapabilityBase is set by every meter that states its capabilities.
 	CapabilityBase Capabilities = 1 << iota
+	// CapabilityAlternateParents is set by a meter that relays, and can hand its reports to any neighbor.
+	CapabilityAlternateParents
 )
 
-var capabilityNames = []string{"base"}
+var capabilityNames = []string{"base", "alternate_parents"}
 
 // storedFlag is set in Header.Epoch of a sync reply if the center has the capabilities of the request.
 const storedFlag = 1 << 15
