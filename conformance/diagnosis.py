@@ -3,7 +3,7 @@
 import struct
 from enum import IntEnum
 
-from epoch import Epoch
+from epoch import AnsweredSet, Epoch
 from primitives import compute_hash, compute_sha256, derive_key, encode_u16, encode_u32, require
 from range_proof import SEED_SIZE, RangeProof
 from schemes import WeightedInputs
@@ -31,7 +31,7 @@ def create_proof(epoch: Epoch, interval: int, diagnostic_input: bytes) -> RangeP
     return RangeProof(seed, epoch.reports[interval].reading_wh)
 
 
-def compute_diagnosis_payload(epoch: Epoch, answered_set_hashes: dict[int, bytes], body: bytes) -> bytes:
+def compute_diagnosis_payload(epoch: Epoch, answered_sets: dict[int, AnsweredSet], body: bytes) -> bytes:
     """Answers the body of a diagnosis_request, or raises ProtocolError if the meter cannot."""
     query, nonce, interval, group_size = REQUEST.unpack_from(body)
     roster, scheme, argument = epoch.roster, epoch.scheme, body[REQUEST.size :]
@@ -51,6 +51,11 @@ def compute_diagnosis_payload(epoch: Epoch, answered_set_hashes: dict[int, bytes
         weight = compute_weight(nonce, roster.slot)
         responses = (scheme.compute_response([(weight, pad)], inputs) for pad in scheme.material.meter_pads)
         return b"".join(compute_sha256(response)[:8] for response in responses)
+    answered = answered_sets.get(interval)
+    if query == Query.REPEATED_ANSWER and not argument:
+        if answered is None or answered.set_hash != roster.hash_included_set(interval, answered.slots):
+            return b""
+        return sum(1 << slot for slot in answered.slots).to_bytes(max(answered.slots) // 8 + 1, "little")
     slots = [slot for slot in range(8 * len(argument)) if argument[slot // 8] >> slot % 8 & 1]
     require(len(slots) > 0 and roster.epoch_keys.keys() >= set(slots), "the holder lacks a pad of the bitmap")
     if query == Query.GROUP_RESPONSES:
@@ -59,6 +64,6 @@ def compute_diagnosis_payload(epoch: Epoch, answered_set_hashes: dict[int, bytes
         groups = (pads[index : index + group_size] for index in range(0, len(pads), group_size))
         return b"".join(scheme.compute_response(group, inputs) for group in groups)
     require(query == Query.REPEATED_ANSWER, f"query {query} is unknown")
-    is_answered = answered_set_hashes.get(interval) == roster.hash_included_set(interval, slots)
+    is_answered = answered is not None and answered.set_hash == roster.hash_included_set(interval, slots)
     require(is_answered, f"interval {interval} was not answered for this set")
     return epoch.compute_answer(interval, slots)

@@ -10,6 +10,11 @@ from roster import ELGAMAL, Roster
 from schemes import ElGamal, EpochInputs, KeyMaterial, Paillier
 
 
+class AnsweredSet(NamedTuple):
+    set_hash: bytes
+    slots: list[int]
+
+
 class Report(NamedTuple):
     reading_wh: int
     payload: bytes

@@ -264,7 +264,7 @@ class Meter:
 
     def answer_diagnosis_request(self, request: Message) -> Message:
         try:
-            payload = compute_diagnosis_payload(self.get_epoch(request), self.state.answered_set_hashes, request.body)
+            payload = compute_diagnosis_payload(self.get_epoch(request), self.state.answered_sets, request.body)
         except ProtocolError:
             payload = b""
         return request._replace(type=Type.DIAGNOSIS_RESPONSE, body=request.body[1:9] + payload)

@@ -3,7 +3,7 @@
 import time
 
 from deployment import Deployment
-from epoch import Epoch, Report
+from epoch import AnsweredSet, Epoch, Report
 from primitives import KeyPair, ProtocolError, generate_key_pair, require
 from roster import Roster, verify_amendment
 
@@ -20,7 +20,7 @@ class State:
         self.epochs: dict[int, Epoch] = {}
         # These two outlive the erasure of their epochs.
         self.reported_intervals: set[int] = set()
-        self.answered_set_hashes: dict[int, bytes] = {}
+        self.answered_sets: dict[int, AnsweredSet] = {}
 
     def get_open_interval(self) -> int:
         return int(time.time() // self.deployment.interval_s)
@@ -149,6 +149,6 @@ class State:
     def store_answer(self, epoch: Epoch, interval: int, slots: list[int], authorization: bytes) -> bytes:
         set_hash = epoch.roster.hash_included_set(interval, slots)
         require(authorization == epoch.compute_authorization(interval, set_hash), "the authorization is invalid")
-        first_set_hash = self.answered_set_hashes.setdefault(interval, set_hash)
-        require(first_set_hash == set_hash, f"interval {interval} was answered for another set")
+        answered = self.answered_sets.setdefault(interval, AnsweredSet(set_hash, slots))
+        require(answered.set_hash == set_hash, f"interval {interval} was answered for another set")
         return epoch.compute_answer(interval, slots)

@@ -56,7 +56,7 @@ about five minutes of another is ahead of the clock, and a third from an older b
 | A clock before 1970 became a history near 2^64, and counters overflowed. | The floor is clamped. |
 | With the center's clocks two hours behind, the holds ended too early, and the center discarded the copy of a total that it lacked. | A copy of a published total is always imported. |
 | On 50 kbit/s meshes, 8 of 250 seeds missed a deadline, against 0 with a plain outage of the same length. A new route version is a distant generation, so every meter synced before it reported. | A restore from a whole archive keeps the generation modulo 256: 1 of 250. |
-| A freeze that the archive lacks, with the loss of the only fog disk that has it, gets a second set. | Open: see below. |
+| A freeze that the archive lacks, with the loss of the only fog disk that has it, gets a second set. | [The holders name their set](answered-sets.md). |
 
 Six of the first nine were a mistake of the checker, which took a held interval's stored count for a visible one.
 Keeping the generation gains little on a healthy link. With 1,000 relaying meters on 150 kbit/s, the three totals after the first took
@@ -102,7 +102,6 @@ In the real-process drill, with 6 s intervals, current totals resumed 8 s after 
 
 ## Open
 
-- `restore-loses-frozen-set`. Holders could say which set they answered for, which needs a change of the protocol.
 - `restore-holds-future-intervals`. Clocks that are far ahead at the first command hold every interval until their time. Lowering a hold later would be unsafe if the *later* clocks are the wrong ones.
 - An old majority that no archive reaches still serves fog nodes that never saw its successor. Its input equals that of a cold start.
 - A snapshot has all of history, so the archive's size and a restore's time grow with it until history moves into segments. [The layout](../docs/restore.md#the-archives-layout) reserves their place.

@@ -107,10 +107,14 @@ func (m *Meter) computeDiagnosticShares(e *epoch, request wire.DiagnosisRequest)
 	return payload, nil
 }
 
-// confirmAnswer returns the stored answer, or as many zeros if computing it again gives another.
+// confirmAnswer returns the stored answer, or as many zeros if computing it again gives another. For a request without
+// slots, it returns the set of that answer.
 func (m *Meter) confirmAnswer(e *epoch, request wire.DiagnosisRequest) ([]byte, error) {
 	if !e.isHolder() {
 		return nil, errNotHolder
+	}
+	if len(request.Slots) == 0 {
+		return m.findAnsweredSet(e, request.Interval), nil
 	}
 	setHash, err := m.verifyIncludedSet(e, request.Interval, bytes.Clone(request.Slots))
 	record := m.storage.Get(kindAnswer.makeKey(uint64(request.Interval)))

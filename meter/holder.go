@@ -104,6 +104,9 @@ func (m *Meter) createAnswer(e *epoch, request *wire.ShareRequest, setHash [sha2
 	}
 	record := slices.Concat(setHash[:], value)
 	changes := []Entry{{Key: kindAnswer.makeKey(uint64(request.Interval)), Value: record}}
+	if set := makeAnsweredSetRecord(e, request.Interval, request.Included); set.Value != nil {
+		changes = append(changes, set)
+	}
 	if m.holder.answerCount < deployment.RetainedIntervals {
 		m.holder.answerCount++
 	} else {
@@ -111,6 +114,10 @@ func (m *Meter) createAnswer(e *epoch, request *wire.ShareRequest, setHash [sha2
 		m.holder.firstRetained = uint32(oldest) + 1
 		mark := makeIntegerRecord(kindEvictionMark, uint64(kindAnswer), m.holder.firstRetained)
 		changes = append(changes, mark, Entry{Key: kindAnswer.makeKey(oldest)})
+		// Earlier firmware may have evicted answers without their sets.
+		for _, key := range m.storage.List(kindAnsweredSet.makeKey(0), kindAnsweredSet.makeKey(oldest)) {
+			changes = append(changes, Entry{Key: key})
+		}
 	}
 	return record, m.commitChanges(changes...)
 }

@@ -66,6 +66,7 @@ const (
 	kindClockSample   // ID anchorRecordID or bridgeRecordID: a clockSample
 	kindHeld          // ID interval: a heldReading
 	kindStamp         // ID interval: the stamp of a kindReport record, for the case that it returns to the gate
+	kindAnsweredSet   // ID interval: the enrolled slots that the set of a kindAnswer record lacks, if any
 )
 
 // epochKinds lists the records that are erased with their epoch.

@@ -115,6 +115,8 @@ func (r *recorder) deliverDiagnosis(included slotset.Set, grant []byte) {
 		{Query: wire.QueryPadDigests, Interval: firstInterval, Nonce: nonce, Grant: grant},
 		{Query: wire.QueryShares, Interval: firstInterval, Nonce: nonce, GroupSize: 32, Slots: included},
 		{Query: wire.QueryConfirmation, Interval: firstInterval, Nonce: nonce, Slots: included},
+		{Query: wire.QueryConfirmation, Interval: firstInterval},
+		{Query: wire.QueryConfirmation, Interval: secondInterval + 1},
 		{Query: wire.QueryOpening, Interval: firstInterval, Nonce: nonce},
 	} {
 		request.ID, request.Sequence = uint32(request.Query), uint32(len(r.transcript))

@@ -35,6 +35,14 @@ func (u *update) extendImportDeadline() {
 // IsHeld reports whether interval is held if it has no outcome.
 func (g *Group) IsHeld(interval uint32) bool { return interval < g.HeldBefore }
 
+// GetHoldLimit returns an interval from which none is held, or will be held without another restore.
+func (g *Group) GetHoldLimit() uint32 {
+	if g.AwaitsFirstLeader {
+		return math.MaxUint32
+	}
+	return g.HeldBefore
+}
+
 // CountHeld returns the number of held intervals.
 func (g *Group) CountHeld() uint32 { return g.HeldCount + g.CountUnsettled(g.HeldBefore) }
 

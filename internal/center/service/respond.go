@@ -80,6 +80,7 @@ func (s *Service) Respond(
 		response.Results[index] = result
 		if result.State != nil {
 			group := state.GetGroup(operation.Neighborhood)
+			result.HeldBefore = group.GetHoldLimit()
 			result.HasInformedMajority = request.AssignmentVersion == record.AssignmentVersion &&
 				s.hasInformedMajority(state, group.Mesh, node)
 		}

@@ -53,6 +53,9 @@ func (l *leader) dispatchUplink(u served.Uplink) (_ gateway.Disposition, isFresh
 		}
 	case wire.TypeDiagnosisResponse:
 		if response, err := wire.ParseDiagnosisResponse(u.Body); err == nil {
+			if l.shares.HandleAnsweredSet(u.Meter, response) {
+				return gateway.Accepted, u.GetState().FinishExchange(response.Sequence)
+			}
 			return l.quarantine.HandleResponse(u, response)
 		}
 	case wire.TypePoll:

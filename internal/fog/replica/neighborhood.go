@@ -25,6 +25,8 @@ type Neighborhood struct {
 	Config      *rostercache.Config
 	State       *rpc.GroupState
 	StateReadAt time.Duration
+	// HeldBefore is rpc.Result.HeldBefore of that answer.
+	HeldBefore uint32
 
 	// latestConfigVersion is the one in the assignment, and unusableConfigVersion the last without a valid roster.
 	latestConfigVersion, unusableConfigVersion uint64
@@ -137,6 +139,7 @@ func (n *Neighborhood) Request(key centerclient.Key, build func() *rpc.Operation
 			if result.HasInformedMajority && n.Mesh.State.Fence == fence {
 				n.Mesh.InformedAt = min(n.Mesh.InformedAt, n.Host.Timer.Now)
 			}
+			n.HeldBefore = result.HeldBefore
 			n.applyState(result.State)
 			handle(result)
 		}

@@ -80,6 +80,8 @@ func (m Meter) ExpediteShareRequests() {
 		for _, t := range m.Served.Totals {
 			if t.IsRecovering() {
 				t.GetRecovery().Expedite(holder)
+			} else if inquiry := t.GetInquiry(); inquiry != nil {
+				inquiry.Expedite(holder)
 			}
 		}
 	}

@@ -35,8 +35,7 @@ func (b *backlogLimit) admitTotal(t *total.Total, openInterval uint32) bool {
 	if b.counts == nil {
 		b.counts = map[backlogClass]int{}
 	}
-	r := t.GetRecovery()
-	class := backlogClass{t.Neighborhood, r != nil && r.IsStalled()}
+	class := backlogClass{t.Neighborhood, t.IsStalled()}
 	b.counts[class]++
 	switch count := b.counts[class]; {
 	case !class.isStalled:
@@ -47,9 +46,9 @@ func (b *backlogLimit) admitTotal(t *total.Total, openInterval uint32) bool {
 		return isAdmitted
 	case count <= maxBacklogTotals:
 		return true
-	case r.RetriedInterval == openInterval:
+	case t.RetriedInterval == openInterval:
 		return false
 	}
-	r.RetriedInterval = openInterval
+	t.RetriedInterval = openInterval
 	return true
 }

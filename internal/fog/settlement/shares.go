@@ -35,6 +35,8 @@ func NewShares(mesh *served.Mesh, router *address.Router, q *quarantine.Set, syn
 func (s *Shares) Request(totals []*total.Total) (stalled []*total.Total) {
 	for _, t := range totals {
 		switch {
+		case t.GetInquiry() != nil:
+			s.requestAnsweredSets(t)
 		case !t.IsRecovering() || len(totals) > maxStepTotals && !s.mesh.GetEpoch(t.Epoch).HasOpenCollector():
 		case s.mesh.Collection.IsBacklog(t.Interval) && t.GetRecovery().IsStalled():
 			stalled = append(stalled, t)

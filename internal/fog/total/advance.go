@@ -164,9 +164,15 @@ func (t *Total) advanceProposal(isCurrent bool) Result {
 	case d != nil && t.awaitsTests(d):
 		t.reason, result = ReasonTests, t.countWithoutSuspects(d)
 	default:
+		earlier, isDecided := t.selectEarlierSet()
+		if !isDecided {
+			t.reason = ReasonEarlierSet
+			break
+		}
 		t.reason = ReasonCenter
-		t.applyEvent(eventProposalReady)
-		if !t.restrictToStoredFrozenSet() && d != nil {
+		if t.applyEvent(eventProposalReady); earlier != nil {
+			t.RemoveReports(t.reported.Subtract(earlier))
+		} else if d != nil {
 			t.removeSuspects(d)
 		}
 		if t.state == Freezing { // A malformed report that the removal has revealed may have cost the floor.
@@ -176,18 +182,6 @@ func (t *Total) advanceProposal(isCurrent bool) Result {
 	}
 	t.applyEvent(eventProposalBlocked)
 	return result
-}
-
-// restrictToStoredFrozenSet reduces t to the set that was frozen before a restore of the center, and reports whether it
-// can. Holders that have answered for that set answer for no other.
-func (t *Total) restrictToStoredFrozenSet() bool {
-	frozen := slotset.Set(t.Neighborhood.GetTable(t.Epoch.GetFrozenSetKey(t.Interval)).Get(0))
-	others := t.reported.Subtract(frozen)
-	if frozen.Subtract(t.reported).Count() > 0 || !t.meetsFloorWithout(others) {
-		return false
-	}
-	t.RemoveReports(others)
-	return true
 }
 
 func (t *Total) advanceAttempt() Result {

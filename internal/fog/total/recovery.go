@@ -15,10 +15,8 @@ import (
 // Recovery removes the masks from the frozen aggregate of one total. Its Session says which holders to ask.
 type Recovery struct {
 	*recovery.Session
-	// RequestedAt is the time of the last share request, and RetriedInterval the open interval in which a stalled
-	// recovery last repeated its requests. The sender of the requests sets both.
-	RequestedAt     time.Duration
-	RetriedInterval uint32
+	// RequestedAt is the time of the last share request. The sender of the requests sets it.
+	RequestedAt time.Duration
 
 	total          *Total
 	included       slotset.Set
@@ -50,15 +48,8 @@ func newRecovery(t *Total, frozen *rpc.Frozen) *Recovery {
 		len(frozen.Authorizations) != len(r.Committee)*keys.TagSize {
 		return nil
 	}
-	config := recovery.Config{
-		Epoch: t.Epoch.Scheme, Timing: t.Timing, Threshold: r.Threshold, Interval: t.Interval,
-		Aggregate: frozen.Aggregate,
-	}
-	for index, slot := range r.Committee {
-		if r.IsEnrolled(slot, t.Interval) {
-			config.Holders = append(config.Holders, recovery.Holder{Index: index, HasReported: included.Contains(slot)})
-		}
-	}
+	config := t.makeRecoveryConfig(included)
+	config.Aggregate = frozen.Aggregate
 	request := wire.ShareRequest{Interval: t.Interval, RosterVersion: uint16(frozen.RosterVersion), Included: included}
 	for slot := range included.All() {
 		request.SlotCount = slot + 1
@@ -67,6 +58,18 @@ func newRecovery(t *Total, frozen *rpc.Frozen) *Recovery {
 		Session: recovery.NewSession(config), authorizations: frozen.Authorizations, requestBody: request.Append(nil),
 		total: t, included: included, aggregate: frozen.Aggregate,
 	}
+}
+
+// makeRecoveryConfig returns a config without an aggregate, in which the holders in reported have reported.
+func (t *Total) makeRecoveryConfig(reported slotset.Set) recovery.Config {
+	r := t.Epoch.Roster
+	config := recovery.Config{Epoch: t.Epoch.Scheme, Timing: t.Timing, Threshold: r.Threshold, Interval: t.Interval}
+	for index, slot := range r.Committee {
+		if r.IsEnrolled(slot, t.Interval) {
+			config.Holders = append(config.Holders, recovery.Holder{Index: index, HasReported: reported.Contains(slot)})
+		}
+	}
+	return config
 }
 
 // BuildRequest returns the share request for the committee index holder. It is valid until the next call.

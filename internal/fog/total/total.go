@@ -55,9 +55,13 @@ type Total struct {
 	// IsAdmitted means that the total, if it is sealed and backlog, has its turn at the center. The caller of Advance
 	// sets it.
 	IsAdmitted bool
+	// RetriedInterval is the open interval in which it was last admitted although it was stalled.
+	RetriedInterval uint32
 
 	// aggregate is nil while the total is suspended, or is backlog and has yet to meet its floor.
 	aggregate *aggregate
+	// inquiry is nil unless the total is held, and has been ready for a proposal.
+	inquiry *Inquiry
 	// recovery is nil before the state Recovering.
 	recovery *Recovery
 }

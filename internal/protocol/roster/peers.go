@@ -122,6 +122,17 @@ func ParseKeys(data []byte) []keys.Public {
 	return list
 }
 
+// Enrolled returns the slots that are enrolled for interval, which must be in the epoch.
+func (p *Peers) Enrolled(interval uint32) slotset.Set {
+	enrolled := slotset.NewFull(len(p.Keys))
+	for _, period := range p.partialPeriods {
+		if !(Member{From: period.From, Until: period.Until}).IsEnrolled(interval) {
+			enrolled.Remove(period.Slot)
+		}
+	}
+	return enrolled
+}
+
 // CheckIncluded returns an error unless included consists of slots that are
 // enrolled for interval and meets limits. The interval must be in the epoch.
 func (p *Peers) CheckIncluded(limits Limits, interval uint32, included slotset.Set) error {

@@ -1888,8 +1888,10 @@ type Result struct {
 	IsZero bool `protobuf:"varint,20,opt,name=is_zero,json=isZero,proto3" json:"is_zero,omitempty"`
 	// Accompanies state: a majority of the replicas knows the mesh's fence in the request's assignment_version.
 	HasInformedMajority bool `protobuf:"varint,22,opt,name=has_informed_majority,json=hasInformedMajority,proto3" json:"has_informed_majority,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Accompanies state: the center before a restore may have frozen the intervals below, with a set that this one lacks.
+	HeldBefore    uint32 `protobuf:"varint,70,opt,name=held_before,json=heldBefore,proto3" json:"held_before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
@@ -1976,6 +1978,13 @@ func (x *Result) GetHasInformedMajority() bool {
 		return x.HasInformedMajority
 	}
 	return false
+}
+
+func (x *Result) GetHeldBefore() uint32 {
+	if x != nil {
+		return x.HeldBefore
+	}
+	return 0
 }
 
 type Member struct {
@@ -2499,7 +2508,7 @@ const file_center_proto_rawDesc = "" +
 	"\x13unconfirmed_reports\x18\x06 \x03(\v2\x1a.fogsum.v1.SuppliedReportsR\x12unconfirmedReports\";\n" +
 	"\x0fSuppliedReports\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
-	"\x05slots\x18\x02 \x01(\fR\x05slots\"\xb7\x02\n" +
+	"\x05slots\x18\x02 \x01(\fR\x05slots\"\xd8\x02\n" +
 	"\x06Result\x12#\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x0f.fogsum.v1.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12+\n" +
@@ -2508,7 +2517,9 @@ const file_center_proto_rawDesc = "" +
 	"\x06frozen\x18\x05 \x01(\v2\x11.fogsum.v1.FrozenR\x06frozen\x12\x14\n" +
 	"\x05route\x18\x06 \x01(\fR\x05route\x12\x17\n" +
 	"\ais_zero\x18\x14 \x01(\bR\x06isZero\x122\n" +
-	"\x15has_informed_majority\x18\x16 \x01(\bR\x13hasInformedMajority\">\n" +
+	"\x15has_informed_majority\x18\x16 \x01(\bR\x13hasInformedMajority\x12\x1f\n" +
+	"\vheld_before\x18F \x01(\rR\n" +
+	"heldBefore\">\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"\xbb\x01\n" +

@@ -35,7 +35,8 @@ const (
 	// QueryShares asks for the response at Interval and Nonce for each of ListGroups.
 	QueryShares
 	// QueryConfirmation asks a holder that has answered for Interval and Slots to compute that
-	// answer again, and to repeat it if it is the same.
+	// answer again, and to repeat it if it is the same. With empty Slots it asks for the set that the holder has
+	// answered for. A holder with earlier firmware responds to that as if it had not answered.
 	QueryConfirmation
 	// QueryOpening asks for the opening of the range proof at Interval and Nonce.
 	QueryOpening

@@ -8,12 +8,34 @@ package wire
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 
 	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
 const maxRiceParameter = 13
+
+// AppendSparseSet appends the encoding of a set that has few of its slots: a 16-bit slot count, and its slots as the
+// absent ones of an included set.
+func AppendSparseSet(dst []byte, set slotset.Set) []byte {
+	slotCount := 8 * len(set)
+	dst = binary.BigEndian.AppendUint16(dst, uint16(slotCount))
+	return appendRiceSet(dst, slotset.NewFull(slotCount).Subtract(set), slotCount)
+}
+
+// ParseSparseSet decodes the result of AppendSparseSet.
+func ParseSparseSet(data []byte) (slotset.Set, error) {
+	if len(data) < 3 {
+		return nil, fmt.Errorf("sparse set has %d bytes, expected at least 3", len(data))
+	}
+	slotCount := int(binary.BigEndian.Uint16(data))
+	complement, err := parseRiceSet(data[2:], slotCount)
+	if err != nil {
+		return nil, err
+	}
+	return slotset.NewFull(slotCount).Subtract(complement), nil
+}
 
 func appendRiceSet(dst []byte, included slotset.Set, slotCount int) []byte {
 	gaps := make([]int, 0, 128)

@@ -64,8 +64,6 @@ func (s *simulation) findOutstandingWork(end uint32) (Property, string) {
 			continue
 		case t != nil && t.isLost && t.record != nil:
 			return NoLostTotal, fmt.Sprintf("%s is still missing from the restored center", id)
-		case t != nil && s.hasSecondFrozenSet(t):
-			continue
 		case t == nil && s.isHeld(id) && !s.canMeetFloor(id, s.canDeliver):
 			continue
 		}

@@ -19,7 +19,6 @@ import (
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/center/restore"
 	"fogsum.example/fogsum/internal/center/service"
-	"fogsum.example/fogsum/internal/fog/store"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
@@ -50,9 +49,7 @@ type recovery struct {
 	snapshotIndex uint64
 	entries       []archivedEntry
 	history       uint64
-	// forgottenSets has the frozen sets that a restore has lost, and that no running majority of the replicas had.
-	forgottenSets map[totalID][]*meterNode
-	// requiresEveryTotal disables the exceptions of hasSecondFrozenSet and isOutcomeUnrecoverable.
+	// requiresEveryTotal disables the exception of isOutcomeUnrecoverable.
 	requiresEveryTotal bool
 }
 
@@ -80,7 +77,6 @@ func (s *simulation) scheduleRestores() {
 	if s.RestoreCount == 0 {
 		return
 	}
-	s.recovery.forgottenSets = map[totalID][]*meterNode{}
 	s.takeSnapshots()
 	for index := 0; index < s.RestoreCount && !s.recovery.isScripted; index++ {
 		at := s.getCloseTime(firstInterval+uint32(s.random.IntN(s.IntervalCount-1))) +
@@ -213,9 +209,6 @@ func (s *simulation) observeRestore(reader consensus.Reader, state *ledger.State
 // must treat t as a new total, because the previous center had only frozen it.
 func (s *simulation) observeLostTotal(reader consensus.Reader, t *total) (isNew bool) {
 	if t.record == nil {
-		if s.countFrozenSetCopies(t.totalID) <= s.ReplicaCount/2 {
-			s.recovery.forgottenSets[t.totalID] = t.meters
-		}
 		return true
 	}
 	record := requireValue(ledger.ReadRecord(reader, t.neighborhood, t.interval))
@@ -232,23 +225,6 @@ func (s *simulation) observeLostTotal(reader consensus.Reader, t *total) (isNew 
 	}
 	t.record, t.isLost = record, false
 	return false
-}
-
-func (s *simulation) countFrozenSetCopies(id totalID) (count int) {
-	key := store.TableKey{Kind: store.KindFrozenSet, Epoch: s.history.findRoster(id).Epoch, Interval: id.interval}
-	for _, f := range s.fogs {
-		if f.isRunning && f.readDurableState().Group(id.neighborhood).Table(key).Get(0) != nil {
-			count++
-		}
-	}
-	return count
-}
-
-// hasSecondFrozenSet reports whether t shows the known issue restore-loses-frozen-set: the archive
-// and most replicas lacked its first set, for which holders may have answered.
-func (s *simulation) hasSecondFrozenSet(t *total) bool {
-	first, isForgotten := s.recovery.forgottenSets[t.totalID]
-	return isForgotten && t.record == nil && !slices.Equal(first, t.meters) && !s.recovery.requiresEveryTotal
 }
 
 // isHeld reports whether id can be neither withheld nor expired, because of a restore.

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/protocol/rpc"
-	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 var restoreSeedCount = flag.Uint64("restore-seeds", 40, "number of seeds of TestRestoreSeeds")
@@ -112,12 +111,54 @@ func TestFrozenSetThatTheArchiveLacksOutlivesTheDiskOfTheLeader(t *testing.T) {
 }
 
 func TestFrozenSetThatTheArchiveLacksOutlivesTheFogDisks(t *testing.T) {
-	knownbug.Expect(t, "restore-loses-frozen-set", "^no_lost_total .* frozen and not published", func() error {
-		return findFirstViolation(listSeeds(3), func(seed uint64) *simulation {
-			return newRunWithLostFreeze(seed,
-				FogEmptyDisk, 5*time.Second, 0, 1, 2)
-		})
-	})
+	for _, seed := range listSeeds(8) {
+		s := newRunWithLostFreeze(seed, FogEmptyDisk, 5*time.Second, 0, 1, 2)
+		requireAllPublished(t, s)
+		if meters := s.history.totals[s.listTotalIDs(firstInterval + 1)[0]].meters; len(meters) != 19 {
+			t.Errorf("the total has %d meters, expected the 19 of the first freeze", len(meters))
+		}
+	}
+}
+
+// The fog nodes are destroyed with the center, when only some holders have their request.
+func TestFrozenSetOfSomeHoldersOutlivesTheFogDisks(t *testing.T) {
+	for _, answeredCount := range []int{0, 1, 5, 6, 10, 14} {
+		plan := NewFaultFreePlan(uint64(answeredCount))
+		plan.MeterCounts, plan.IntervalCount = []int{20}, 3
+		s := newRestoreRun(plan)
+		s.recovery.requiresEveryTotal = true
+		closeTime := s.getCloseTime(firstInterval)
+		lossTime := closeTime + s.Timing.Deadline
+		s.scheduleFault(MeterDark, closeTime-time.Second, lossTime, 0)
+		s.network.interceptExchange = func(request *rpc.ExchangeRequest) {
+			if slices.ContainsFunc(request.Operations, func(o *rpc.Operation) bool { return o.GetFreeze() != nil }) {
+				s.network.interceptExchange = nil
+				archived := s.recovery
+				s.scheduleAt(lossTime, func() { s.recovery = archived; s.destroyCenter(0, 20*time.Second) })
+				for index := 1 + answeredCount; index < 20; index++ {
+					s.scheduleFault(MeterDark, s.now, lossTime, index)
+				}
+			}
+		}
+		s.scheduleFault(FogEmptyDisk, lossTime, lossTime+time.Second, 0, 1, 2)
+		requireAllPublished(t, s)
+		meters := s.history.totals[s.listTotalIDs(firstInterval + 1)[0]].meters
+		// A recovery needs 15 of the 20 holders.
+		if isNewSet := len(meters) == 20; s.counts["restore/lost_totals"] == 0 || isNewSet != (answeredCount <= 5) {
+			t.Errorf("after %d answers, the total has %d meters; counts: %v", answeredCount, len(meters), s.counts)
+		}
+	}
+}
+
+// The fog disks are lost with the reports of the frozen set, and one of its meters is dark long after the restore.
+// The meter that the set lacks is back, so the reports meet the floor without the dark one.
+func TestHeldTotalWaitsForTheReportsOfItsFrozenSet(t *testing.T) {
+	for _, seed := range listSeeds(8) {
+		s := newRunWithLostFreeze(seed, FogEmptyDisk, 5*time.Second, 0, 1, 2)
+		closeTime := s.getCloseTime(firstInterval)
+		s.scheduleFault(MeterDark, closeTime+s.Timing.Deadline, closeTime+s.Timing.Deadline+2*time.Minute, 1)
+		requireAllPublished(t, s)
+	}
 }
 
 // The followers learn from the leader that the total is settled, before the center has sent them its copy.
