@@ -51,6 +51,9 @@ func computeDistance(a, b *node) float64 {
 	return distance
 }
 
+// GetDistance returns the distance between two nodes, relative to the range of their link.
+func (m *Mesh) GetDistance(a, b int) float64 { return computeDistance(m.nodes[a], m.nodes[b]) }
+
 func areNeighbors(a, b *node) bool {
 	return math.Abs(a.x-b.x) <= rootRange && a != b && computeDistance(a, b) <= 1
 }

@@ -105,6 +105,9 @@ func (l *Link) SetDark(meter int, isDark bool) {
 	}
 }
 
+// GetDistance returns the distance between two meters of a multi-hop mesh, relative to the range of a radio.
+func (l *Link) GetDistance(meter, other int) float64 { return l.hops.GetDistance(meter+1, other+1) }
+
 // GetStats returns the counts of a multi-hop mesh.
 func (l *Link) GetStats() multihop.Stats {
 	if l.hops == nil {

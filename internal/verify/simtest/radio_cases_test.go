@@ -21,6 +21,8 @@ type radioCase struct {
 	// liveBy is the time after the close by which a reading must be available in order
 	// to count as live. The default is the cutoff.
 	liveBy time.Duration
+	// ignoresDarkMeters means that a meter which has gone dark since its reading does not count as live.
+	ignoresDarkMeters bool
 	// lateIntervalCount exempts the first intervals from the deadline.
 	lateIntervalCount int
 	// maxAddedLatency is not checked if it is 0.
@@ -136,6 +138,8 @@ func computeChannelGoodput(kilobitsPerSecond float64) float64 {
 var (
 	storm                = []radioFault{disconnectStormMeters, failLeader}
 	stormAtHalfRate      = []radioFault{disconnectStormMeters, failLeader, halveRate}
+	areaStorm            = []radioFault{disconnectAreaMeters, failLeader}
+	stormInBurst         = []radioFault{disconnectMetersInBurst, failLeader}
 	darkAfterReport      = []radioFault{disconnectMetersAfterReport, failLeader}
 	changedAddresses     = []radioFault{changeAddresses, failLeader}
 	reboot               = []radioFault{rebootAllMeters}
@@ -184,6 +188,11 @@ var radioCases = []radioCase{
 	{name: "relays-50", plan: newMultihopPlan(50, 500, useRelays, useQuadrants), faults: storm},
 	{name: "relays-150", plan: newMultihopPlan(150, 1000, useRelays), faults: storm},
 	{name: "relays-300", plan: newMultihopPlan(300, 2000, useRelays), faults: storm},
+	{name: "relays-calm", plan: newMultihopPlan(150, 1000, useRelays)},
+	{name: "relays-area", plan: newMultihopPlan(150, 1000, useRelays), faults: areaStorm},
+	{name: "relays-waves", plan: newMultihopPlan(150, 1000, useRelays), faults: stormInBurst, ignoresDarkMeters: true},
+	{name: "relays-first-1000", plan: newMultihopPlan(150, 1000, useRelays, useFirstInterval), faults: storm},
+	{name: "relays-mixed-1000", plan: newMultihopPlan(150, 1000, useMixedRelays), faults: storm},
 	{name: "relays-dark-after-report", plan: newMultihopPlan(150, 1000, useRelays), faults: darkAfterReport},
 	{name: "multihop-dark-after-report", plan: newMultihopPlan(150, 400), faults: darkAfterReport},
 	{name: "relays-mixed", plan: newMultihopPlan(150, 400, useMixedRelays), faults: storm},

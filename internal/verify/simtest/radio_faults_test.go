@@ -3,6 +3,7 @@ package simtest
 // This file has the faults of the radio cases.
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -84,6 +85,32 @@ func disconnectStormMeters(s *simulation, closeTime time.Duration) {
 			s.applyFault(MeterDark, &m.process, permanent)
 		}
 	})
+}
+
+// disconnectAreaMeters darkens the storm's share of each neighborhood that is nearest to a random meter. It needs a
+// single multi-hop collector.
+func disconnectAreaMeters(s *simulation, closeTime time.Duration) {
+	s.scheduleAt(closeTime-3*time.Second, func() {
+		center := drawElement(s.random, s.meters...)
+		getDistance := func(m *meterNode) float64 { return m.collector.GetDistance(m.linkNumber, center.linkNumber) }
+		for _, n := range s.operator.neighborhoods {
+			sorted := slices.SortedFunc(slices.Values(n.meters), func(a, b *meterNode) int {
+				return cmp.Compare(getDistance(a), getDistance(b))
+			})
+			for _, m := range sorted[:len(sorted)*stormPercent/100] {
+				s.applyFault(MeterDark, &m.process, permanent)
+			}
+		}
+	})
+}
+
+// disconnectMetersInBurst darkens each storm meter at its own time in the first 40 s.
+func disconnectMetersInBurst(s *simulation, closeTime time.Duration) {
+	for _, m := range s.drawMeters(stormPercent) {
+		s.scheduleAt(closeTime+drawDuration(s.random, 40*time.Second), func() {
+			s.applyFault(MeterDark, &m.process, permanent)
+		})
+	}
 }
 
 // disconnectMetersAfterReport darkens each storm meter when its report has reached a fog node.

@@ -191,7 +191,8 @@ func (r *radioRun) measureTotal(id totalID, isLast bool) totalResult {
 	}
 	for _, m := range r.history.listEnrolledMeters(id) {
 		taken := m.readings[id.interval]
-		if taken == nil || taken.availableAt > closeTime+cmp.Or(r.liveBy, r.Timing.Cutoff) {
+		if taken == nil || taken.availableAt > closeTime+cmp.Or(r.liveBy, r.Timing.Cutoff) ||
+			r.ignoresDarkMeters && m.isDark() {
 			continue
 		}
 		if result.liveCount++; !included[m] {

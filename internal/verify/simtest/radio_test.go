@@ -26,6 +26,7 @@ var (
 	radioRate      = flag.Int("kbps", 0, "rate of the channel or the PHY in TestRadio, in place of each case's own")
 	meterCountList = flag.String("meters", "0", "comma-separated numbers of meters in TestRadio; 0 is each case's own")
 	intervalCount  = flag.Int("intervals", 0, "number of intervals in TestRadio, in place of each case's own")
+	radioCutoff    = flag.Duration("cutoff", 0, "timing.cutoff in TestRadio, in place of each case's own")
 
 	leaderFaultIndex = flag.Int("leader-fault", -1, "fault of the leader in TestRadio: -1 any, 0 kill, 1 pause, "+
 		"2 to 5 partition from all, fog nodes, center or meters, 6 none")
@@ -61,6 +62,7 @@ func (c radioCase) applyFlags(meterCount int) radioCase {
 		link.BitsPerSecond = cmp.Or(1000**radioRate, link.BitsPerSecond)
 	}
 	c.plan.IntervalCount = cmp.Or(*intervalCount, c.plan.IntervalCount)
+	c.plan.Timing.Cutoff = cmp.Or(*radioCutoff, c.plan.Timing.Cutoff)
 	return c
 }
 
@@ -145,8 +147,8 @@ func (c radioCase) formatSummary(measurements []measurement) (summary string, cu
 	for _, count := range c.plan.MeterCounts {
 		meterCount += count
 	}
-	summary = fmt.Sprintf("RESULT %s, %d meters, %d kbit/s: seeds %d/%d (%d errors)", c.name, meterCount,
-		cmp.Or(c.plan.Mesh.Multihop.PHYKbps, c.plan.Mesh.BitsPerSecond/1000),
+	summary = fmt.Sprintf("RESULT %s, %d meters, %d kbit/s, cutoff %.0f s: seeds %d/%d (%d errors)", c.name, meterCount,
+		cmp.Or(c.plan.Mesh.Multihop.PHYKbps, c.plan.Mesh.BitsPerSecond/1000), c.plan.Timing.Cutoff.Seconds(),
 		passedCount, len(measurements), failedCount)
 	summary += c.formatTotals("totals", current) + c.formatTotals("first interval", first) +
 		c.formatTotals("late intervals", backlog)
@@ -170,8 +172,8 @@ func (c radioCase) formatSummary(measurements []measurement) (summary string, cu
 
 func formatDurations(durations []time.Duration) string {
 	slices.Sort(durations)
-	return fmt.Sprintf("median %.1f s, worst %.1f s",
-		durations[len(durations)/2].Seconds(), slices.Max(durations).Seconds())
+	return fmt.Sprintf("median %.1f s, p95 %.1f s, worst %.1f s",
+		durations[len(durations)/2].Seconds(), durations[len(durations)*95/100].Seconds(), slices.Max(durations).Seconds())
 }
 
 func (c radioCase) formatTotals(title string, totals []totalResult) string {
@@ -194,8 +196,9 @@ func (c radioCase) formatTotals(title string, totals []totalResult) string {
 	}
 	slices.Sort(added)
 	passedCount := c.countPassed(totals)
-	return fmt.Sprintf(" | %s %.1f%% (%d/%d; late %d, short %d, unpublished %d), %s, added p99 %.1f s, included %.2f%%",
+	return fmt.Sprintf(" | %s %.1f%% (%d/%d; late %d, short %d, unpublished %d), %s, added p99 %.1f s, "+
+		"included %.3f%% (omitted %d)",
 		title, 100*float64(passedCount)/float64(len(totals)), passedCount, len(totals), lateCount, shortCount,
 		unpublishedCount, formatDurations(delays), added[len(added)*99/100].Seconds(),
-		100-100*float64(omittedCount)/float64(max(liveCount, 1)))
+		100-100*float64(omittedCount)/float64(max(liveCount, 1)), omittedCount)
 }
