@@ -35,6 +35,16 @@ func (t *TotalLink) AwaitsLink(lastAt time.Duration) bool {
 	return false
 }
 
+// HasJustResumed implements total.Evidence. An outage that began after the cutoff has left time for the requests.
+func (t *TotalLink) HasJustResumed() bool {
+	const timeoutCount = 5
+	m, resumedAt := t.epoch.mesh, t.GetFloorTime()
+	if m.downSince < t.GetCloseTime()+m.Timing.Cutoff {
+		resumedAt = max(resumedAt, m.upSince)
+	}
+	return m.now < resumedAt+max(timeoutCount*m.GetTimeout(), m.Timing.RadioTimeout())
+}
+
 // GetBurstEnd implements total.Evidence.
 func (t *TotalLink) GetBurstEnd() time.Duration { return t.epoch.mesh.policy.GetBurstEnd() }
 

@@ -32,6 +32,9 @@ type Evidence interface {
 	GetPauseEnd() time.Duration
 	// IsOverloaded reports whether a congested link is still delivering reports, or has had no room to request them.
 	IsOverloaded() bool
+	// HasJustResumed reports whether the meters have become reachable so recently that the requests to the missing ones
+	// cannot have timed out.
+	HasJustResumed() bool
 	// AwaitsLink reports whether the link, and not a meter, is why reports are missing after lastSealAt.
 	AwaitsLink(lastSealAt time.Duration) bool
 	// AreMissingSilent reports whether the final round has found every missing meter silent while the link answered.
@@ -78,9 +81,10 @@ func DecideSeal(o Observation) Decision {
 	if pauseEnd := o.Evidence.GetPauseEnd(); o.Now < pauseEnd {
 		return wait(ReasonPausedMeters, pauseEnd)
 	}
-	// A seal on an overloaded link would omit many live meters. See journal/bugs/collection/seal-on-overloaded-link.md.
+	// Either seal would omit live meters. See seal-on-overloaded-link.md and seal-at-the-end-of-an-outage.md in
+	// journal/bugs/collection.
 	isLastSealDue := o.Now >= o.LastSealAt
-	if isLastSealDue && !o.IsLate && o.Evidence.IsOverloaded() {
+	if isLastSealDue && !o.IsLate && (o.Evidence.IsOverloaded() || o.Evidence.HasJustResumed()) {
 		return decide(Postpone, ReasonLink)
 	}
 

@@ -32,3 +32,25 @@ func TestTotalThatMeetsItsFloorAtTheLastMomentIsVisibleByTheDeadline(t *testing.
 		}
 	}
 }
+
+// The link returns so close to the last seal time that some meters cannot have answered by it.
+// See journal/bugs/collection/seal-at-the-end-of-an-outage.md.
+func TestOutageThatEndsAtTheLastSealTimeOmitsNoMeter(t *testing.T) {
+	const meterCount, darkCount = 60, 2
+	// An outage from 28 s on begins when most totals have met their floor.
+	for _, start := range []time.Duration{-time.Second, 28 * time.Second} {
+		for _, link := range []namedLink{{name: "ideal", radio: Link{MaxDelay: 20 * time.Millisecond}}, fastLink} {
+			runForSeeds(t, fmt.Sprint(link.name, "/", start), 16, func(t *testing.T, seeded Plan) {
+				plan := link.newPlan(seeded.Seed, 2, meterCount)
+				plan.HasScriptedOutage, plan.Burst = true, 30*time.Second
+				s := newLinkSimulation(plan)
+				id, closeTime := totalID{0, firstInterval + 1}, s.getCloseTime(firstInterval+1)
+				end := closeTime + 106*time.Second + drawDuration(s.random, 10*time.Second)
+				s.scheduleFault(MeterDark, closeTime-time.Second, never/4, listIndexes(darkCount)...)
+				s.scheduleMeterLinkOutage(closeTime+start, end)
+				requireNoViolation(t, s)
+				requirePublishedBy(t, s, []totalID{id}, end+30*time.Second)
+			})
+		}
+	}
+}

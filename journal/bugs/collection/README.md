@@ -42,6 +42,7 @@
 | [retry-period-forgotten-at-close](retry-period-forgotten-at-close.md) | Behind a NAT, a close ended a late total's wait for retries |
 | [roster-change-collapses-mesh](roster-change-collapses-mesh.md) | A roster change that meters had not fetched by the close collapsed a multi-hop mesh |
 | [rotation-stalls-congested-link](rotation-stalls-congested-link.md) | A rotation stalled a congested link |
+| [seal-at-the-end-of-an-outage](seal-at-the-end-of-an-outage.md) | A total was sealed just after an outage, before its meters could answer |
 | [seal-during-link-outage](seal-during-link-outage.md) | A total was sealed during an outage of the meter link, without live meters |
 | [seal-omits-unasked-meters](seal-omits-unasked-meters.md) | A total was sealed without live meters that a full link had yet to ask |
 | [seal-on-overloaded-link](seal-on-overloaded-link.md) | A total was sealed while an overloaded link was still delivering its reports |
