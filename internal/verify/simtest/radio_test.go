@@ -172,8 +172,8 @@ func (c radioCase) formatSummary(measurements []measurement) (summary string, cu
 
 func formatDurations(durations []time.Duration) string {
 	slices.Sort(durations)
-	return fmt.Sprintf("median %.1f s, p95 %.1f s, worst %.1f s",
-		durations[len(durations)/2].Seconds(), durations[len(durations)*95/100].Seconds(), slices.Max(durations).Seconds())
+	return fmt.Sprintf("median %.1f s, p95 %.1f s, worst %.1f s", durations[len(durations)/2].Seconds(),
+		durations[len(durations)*95/100].Seconds(), slices.Max(durations).Seconds())
 }
 
 func (c radioCase) formatTotals(title string, totals []totalResult) string {
