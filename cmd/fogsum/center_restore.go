@@ -53,7 +53,7 @@ Every API token is revoked, unless you pass --keep-tokens.`,
 	flags := command.Flags()
 	configPath := flags.String("config", "", "configuration `file`: the node's (default "+defaultCenterConfigPath+
 		"), or with --centers the operator's (default $"+configVariable+")")
-	addresses := flags.StringSlice("centers", nil, "HOST or HOST:PORT of each node of the new center")
+	addresses := flags.StringSlice("centers", nil, "[SITE=]HOST[:PORT] of each node of the new center")
 	stoppedText := flags.String("stopped-at", "", "a `time` (UTC unless stated) after which the previous center "+
 		"had no quorum; required for a backup file, and by default that of an archive's last entry")
 	flags.Uint64Var(&options.UntilIndex, "until", 0, "undo the changes after this log `index`, other than rosters, "+

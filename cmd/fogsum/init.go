@@ -49,7 +49,7 @@ of the first rosters for the enrollment authority.`,
 		"CSV `file` with the columns substation, ip_address, failure_domain and nat (default: the meters file)")
 	flags.StringVar(&f.rootPath, "root", "", "the enrollment authority's root `file`")
 	flags.StringSliceVar(&f.centerAddresses, "centers", nil,
-		"HOST or HOST:PORT of each center node (default: this machine, for a trial)")
+		"[SITE=]HOST[:PORT] of each center node (default: this machine, for a trial)")
 	flags.IntVar(&f.centerCount, "center-count", 0,
 		fmt.Sprintf("number of center nodes (default: that of --centers, or %d)", provision.DefaultCenterCount))
 	flags.DurationVar(&f.timing.Interval, "interval", f.timing.Interval, "length of an interval")

@@ -41,7 +41,7 @@ func newNodeAddCommand() *cobra.Command {
 		Use: "add {SUBSTATIONS.csv | --center ADDRESS}", Short: "Create and register fog nodes or a center node",
 		Args: cobra.MaximumNArgs(1),
 	}
-	centerAddress := command.Flags().String("center", "", "HOST or HOST:PORT of a new center node")
+	centerAddress := command.Flags().String("center", "", "[SITE=]HOST[:PORT] of a new center node")
 	return addDirectoryFlags(command, func(call operatorCall, directory *provision.Directory) error {
 		if (*centerAddress == "") == (len(call.arguments) == 0) {
 			return errors.New("pass either a CSV file of substations or --center")

@@ -81,12 +81,15 @@ func runService(
 	if err != nil {
 		return err
 	}
-	rpcListener, err := transport.Listen(ctx, c.RPCListen)
+	selectAddress := func(configured string) string {
+		return selectListenAddress(ctx, configured, net.DefaultResolver.LookupNetIP, logger)
+	}
+	rpcListener, err := transport.Listen(ctx, selectAddress(c.RPCListen))
 	if err != nil {
 		return fmt.Errorf("rpc_listen: %w", err)
 	}
 	defer rpcListener.Close()
-	apiListener, err := net.Listen("tcp", c.APIListen)
+	apiListener, err := net.Listen("tcp", selectAddress(c.APIListen))
 	if err != nil {
 		return fmt.Errorf("api_listen: %w", err)
 	}
@@ -129,7 +132,7 @@ func runService(
 			Now: n.now, Logger: logger, Registry: registry,
 		})
 	})
-	group.Go(func() error { return telemetry.Serve(groupCtx, c.MetricsListen, registry, n.checkReady) })
+	group.Go(func() error { return telemetry.Serve(groupCtx, selectAddress(c.MetricsListen), registry, n.checkReady) })
 	group.Go(func() error { return runPeriodically(groupCtx, keyPreparationPeriod, n.prepareKeys) })
 	group.Go(func() error { return runPeriodically(groupCtx, keyEvictionPeriod, n.evictKeys) })
 	group.Go(func() error { return runPeriodically(groupCtx, cutoffPreparationPeriod, n.prepareForCutoff) })

@@ -150,6 +150,10 @@ func (r *run) buildNodeConfig(node scenario.Node, localNodeCount int) (launcher.
 	if node.Tier == scenario.TierCenter {
 		c.Parameters.ConfigPath = r.cluster.GetCenterConfigPath(uint32(node.Index))
 		err = yamlfile.Read(c.Parameters.ConfigPath, &centerFile)
+		c.Parameters.SiteRoundTrips = map[string]time.Duration{}
+		for index, peer := range r.plan.Centers {
+			c.Parameters.SiteRoundTrips[peer.RPCAddress] = r.Scenario.CenterSites.GetRoundTrip(node.Index, index)
+		}
 		// The runtime spends processors that it takes for idle on spinning and on garbage collection.
 		if coreCount := runtime.GOMAXPROCS(0); localNodeCount > coreCount {
 			c.MaxProcs = max(coreCount/4, 2)

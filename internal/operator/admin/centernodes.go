@@ -190,7 +190,15 @@ func (c *Client) AddCenterNode(
 	identity := newCenterIdentity(node.Node)
 	fmt.Fprintf(output, "Registered %s. Its files are in %s. Start it without a bootstrap.\n",
 		identity, directory.GetIdentityPath(identity))
+	warnOfSites(directory, output)
 	return nil
+}
+
+// warnOfSites does not refuse, because a center of three sites can grow or shrink only through such a layout.
+func warnOfSites(directory *provision.Directory, output io.Writer) {
+	if err := provision.CheckSites(directory.Centers); err != nil {
+		WriteWarnings(output, []string{err.Error()})
+	}
 }
 
 // ReplaceCenterNode is AddCenterNode for the successor of node.
@@ -206,6 +214,9 @@ func (c *Client) ReplaceCenterNode(
 			return fmt.Errorf("%s already has the address %s; start its files on the new machine with an empty "+
 				"data directory", newCenterIdentity(node), old.RPCAddress)
 		} else if old.Node == node {
+			if replacement.Site == "" && old.Site != "" {
+				address = old.Site + "=" + address
+			}
 			return c.AddCenterNode(ctx, directory, address, output)
 		}
 	}
@@ -302,5 +313,9 @@ func (c *Client) DrainCenterNode(
 	if err != nil {
 		return err
 	}
-	return directory.RemoveCenter(node)
+	if err := directory.RemoveCenter(node); err != nil {
+		return err
+	}
+	warnOfSites(directory, output)
+	return nil
 }

@@ -67,11 +67,15 @@ func (n *FogNode) SetAddresses(meterAddress, metricsAddress string) error {
 	return nil
 }
 
-// NewCenterNode returns a center node at address, which is HOST or HOST:BASE_PORT.
+// NewCenterNode returns a center node at address, which is [SITE=]HOST[:BASE_PORT].
 func NewCenterNode(node uint32, address string) (CenterNode, error) {
+	site, address, err := splitSite(address)
+	if err != nil {
+		return CenterNode{}, err
+	}
 	host, port, err := splitBaseAddress(address, defaultCenterPort)
 	return CenterNode{
-		Node: node, RPCAddress: joinAddress(host, port),
+		Node: node, Site: site, RPCAddress: joinAddress(host, port),
 		MetricsAddress: joinAddress(host, port+metricsPortOffset), APIAddress: joinAddress(host, port+apiPortOffset),
 	}, err
 }
@@ -101,7 +105,7 @@ func NewCenterNodes(count int, addresses []string) ([]CenterNode, error) {
 		}
 		nodes = append(nodes, node)
 	}
-	return nodes, nil
+	return nodes, CheckSites(nodes)
 }
 
 func checkPortsUnused(node CenterNode, others []CenterNode) error {

@@ -126,6 +126,9 @@ func (d *Directory) addCenter(address string) (CenterNode, error) {
 	if err := checkPortsUnused(node, d.Centers); err != nil {
 		return CenterNode{}, err
 	}
+	if err := checkSitesNamed(append(slices.Clone(d.Centers), node)); err != nil {
+		return CenterNode{}, err
+	}
 	d.Centers = append(d.Centers, node)
 	if err := d.createCenter(node); err != nil {
 		return CenterNode{}, err

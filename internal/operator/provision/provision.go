@@ -58,7 +58,9 @@ type substationFile struct {
 
 // CenterNode holds the addresses of a center node, as FogNode does.
 type CenterNode struct {
-	Node           uint32 `yaml:"node"`
+	Node uint32 `yaml:"node"`
+	// Site names the nodes that can fail together. It is empty for all nodes of a center, or for none.
+	Site           string `yaml:"site,omitempty"`
 	RPCAddress     string `yaml:"rpc_address"`
 	APIAddress     string `yaml:"api_address"`
 	MetricsAddress string `yaml:"metrics_address"`

@@ -67,7 +67,9 @@ func (d *Directory) planCenters(addresses []string) ([]CenterNode, error) {
 	for index := range nodes {
 		isSame := func(present CenterNode) bool { return present.RPCAddress == nodes[index].RPCAddress }
 		if position := slices.IndexFunc(d.Centers, isSame); position >= 0 {
+			site := nodes[index].Site
 			nodes[index] = d.Centers[position]
+			nodes[index].Site = site
 		} else {
 			nodes[index].Node, number = number, number+1
 		}

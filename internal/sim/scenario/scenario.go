@@ -25,6 +25,7 @@ type Scenario struct {
 	SpareFogNodes int               `yaml:"spare_fog_nodes"`
 	Replicas      int               `yaml:"replicas"`
 	CenterNodes   int               `yaml:"center_nodes"`
+	CenterSites   CenterSites       `yaml:"center_sites"`
 	PlacementSkew float64           `yaml:"placement_skew"`
 	Intervals     int               `yaml:"intervals"`
 	Timing        deployment.Timing `yaml:"timing"`
@@ -64,6 +65,20 @@ type Radio struct {
 	CapSetup bool `yaml:"cap_setup"`
 	// MulticastCost has no effect, because the protocol uses no multicast.
 	MulticastCost float64 `yaml:"multicast_cost"`
+}
+
+// CenterSites puts center node k into site k modulo Count. RoundTrip applies between two sites.
+type CenterSites struct {
+	Count     int           `yaml:"count"`
+	RoundTrip time.Duration `yaml:"round_trip"`
+}
+
+// GetRoundTrip returns the round trip between the center nodes a and b.
+func (s CenterSites) GetRoundTrip(a, b int) time.Duration {
+	if s.Count == 0 || a%s.Count == b%s.Count {
+		return 0
+	}
+	return s.RoundTrip
 }
 
 // Backhaul is the link between any fog node and any other fog or center node.

@@ -81,6 +81,7 @@ func (s *Scenario) validate() error {
 		checkRange("fog_nodes", s.FogNodes, s.Replicas, maxFogNodes),
 		checkRange("spare_fog_nodes", s.SpareFogNodes, 0, maxFogNodes),
 		checkRange("center_nodes", s.CenterNodes, 1, maxCenterNodes),
+		s.CenterSites.validate(s.CenterNodes),
 		checkRange("placement_skew", s.PlacementSkew, 0, 100),
 		checkRange("intervals", s.Intervals, 1, maxIntervals),
 		cmp.Or(s.Timing.Validate(),
@@ -279,6 +280,14 @@ func (s *Scenario) validateNodeSet(keyPrefix string, set NodeSet) error {
 	return cmp.Or(
 		checkIndexes(keyPrefix+"fog", set.Fog, s.CountFogProcesses()),
 		checkIndexes(keyPrefix+"center", centers, s.CenterNodes))
+}
+
+func (s CenterSites) validate(nodeCount int) error {
+	if s == (CenterSites{}) {
+		return nil
+	}
+	return cmp.Or(checkRange("center_sites.count", s.Count, 1, nodeCount),
+		checkRange("center_sites.round_trip", s.RoundTrip, 0, time.Second))
 }
 
 func (s *Scenario) validateActionParameters(fault *Fault) error {

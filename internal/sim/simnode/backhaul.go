@@ -79,6 +79,16 @@ func (b backhaul) wrapDial(dial dialFunc) dialFunc {
 	}
 }
 
+// delaySiteLinks gives each connection the round trip of its address.
+func delaySiteLinks(dial dialFunc, roundTrips map[string]time.Duration) dialFunc {
+	return func(ctx context.Context, address string) (net.Conn, error) {
+		if roundTrip := roundTrips[address]; roundTrip > 0 {
+			return backhaul{roundTrip, new(atomic.Int64)}.wrapDial(dial)(ctx, address)
+		}
+		return dial(ctx, address)
+	}
+}
+
 // copyWithDelay writes each byte of source, and then its end, to destination after delay.
 func copyWithDelay(destination io.WriteCloser, source io.Reader, delay time.Duration) {
 	type segment struct {

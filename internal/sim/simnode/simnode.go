@@ -34,6 +34,8 @@ type Parameters struct {
 	ProfilePrefix string
 	// BackhaulRoundTrip delays the connections of a fog node.
 	BackhaulRoundTrip time.Duration
+	// SiteRoundTrips delays the connections of a center node, by dialed address.
+	SiteRoundTrips map[string]time.Duration
 	// HasCollectors makes a fog node see each socket of a meter host in a prefix of its own.
 	HasCollectors bool
 }
@@ -105,6 +107,8 @@ func Run(ctx context.Context, control io.Reader, logger *slog.Logger) error {
 			return fmt.Errorf("map the backhaul counter: %w", err)
 		}
 		system.Dial = backhaul{parameters.BackhaulRoundTrip, byteCount}.wrapDial(system.Dial)
+	} else {
+		system.Dial = delaySiteLinks(system.Dial, parameters.SiteRoundTrips)
 	}
 	if parameters.HasCollectors {
 		system.MapAddress = mapCollectorAddress

@@ -7,6 +7,7 @@ import (
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/sim/radio"
+	"fogsum.example/fogsum/internal/sim/scenario"
 )
 
 // Plan is the configuration of one run. Seed also fixes every later random draw.
@@ -27,6 +28,7 @@ type Plan struct {
 
 	// Radio carries meter datagrams, and Backhaul all other messages.
 	Radio, Backhaul Link
+	CenterSites     scenario.CenterSites
 	Mesh            MeshLink
 	// LinkLimitTime is the time before which Mesh has neither a rate limit nor hops.
 	LinkLimitTime time.Duration

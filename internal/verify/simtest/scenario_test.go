@@ -107,7 +107,7 @@ func buildScenarioPlan(s *scenario.Scenario) Plan {
 	p.MaxClockSkew, p.MaxMeterClockSkew, p.KeepsPorts, p.SkipsReceiptChecks = s.NodeClockSkew, s.ClockSkew, true, true
 	link := s.Radio
 	p.Radio = newUniformLink(link.Delay, link.Jitter, int(math.Round(100*link.Loss)))
-	p.Backhaul.BaseDelay = s.Backhaul.RoundTrip / 2
+	p.Backhaul.BaseDelay, p.CenterSites = s.Backhaul.RoundTrip/2, s.CenterSites
 	p.Mesh = MeshLink{
 		BitsPerSecond: int(1000 * link.BandwidthKbps), FrameOverheadBytes: link.FrameOverheadBytes, Queue: link.Queue,
 		Duplicate: link.Duplicate, NATTimeout: link.NATTimeout,
