@@ -76,5 +76,8 @@ class Epoch:
         return self.build_message(Type.REPORT, encode_u32(interval) + self.reports[interval].payload)
 
     def compute_answer(self, interval: int, slots: list[int]) -> bytes:
-        pads = [(1, self.scheme.material.holder_pads[slot]) for slot in slots]
-        return self.scheme.compute_response(pads, [(1, interval)])
+        pads = self.scheme.material.holder_pads
+        return b"".join(
+            self.scheme.compute_response([(1, pads[slot]) for slot in part], [(1, interval)])
+            for part in self.roster.list_response_sets(interval, slots)
+        )

@@ -35,7 +35,7 @@ from state import State
 
 RETRY_TICKS = 7
 MAX_UNANSWERED_COUNT = 6
-CAPABILITY_BASE = 0x0001
+CAPABILITIES = 0x0005  # base and subtotals
 CAPABILITIES_STORED = 0x8000
 OUTCOME_STATUSES = (Status.INCLUDED, Status.EXCLUDED, Status.WITHHELD)
 
@@ -289,7 +289,7 @@ class Meter:
         while len(data) < section_size:
             selector = struct.pack(">BHI", section, section_id, len(data))
             body = self.state.identity.public + selector + signed_key
-            request = Message(Type.SYNC_REQUEST, CAPABILITY_BASE, 0, body)
+            request = Message(Type.SYNC_REQUEST, CAPABILITIES, 0, body)
             reply = self.send_request(request, Type.SYNC_REPLY, selector)
             data, section_size = data + reply[4:], int.from_bytes(reply[:4], "big")
         return data
@@ -377,7 +377,7 @@ class Meter:
 
     def send_clock_notice(self, error_s: float) -> None:
         body = self.state.identity.public + struct.pack(">BHi", Section.CLOCK_NOTICE, 0, round(error_s))
-        self.link.send_message(self.preferred_index, Message(Type.SYNC_REQUEST, CAPABILITY_BASE, 0, body))
+        self.link.send_message(self.preferred_index, Message(Type.SYNC_REQUEST, CAPABILITIES, 0, body))
 
     def report_reading(self, interval: int, reading_wh: int, duration_s: float) -> None:
         length_s = self.deployment.interval_s

@@ -58,22 +58,26 @@ class Header(NamedTuple):
     peers_hash: bytes
     issued_interval: int
     interval_ns: int
+    label_count: int
+    option_flags: int
 
 
 def decode_header(deployment: Deployment, data: bytes) -> tuple[Header, bytes]:
     """Returns the verified header at the start of data, and the bytes after it."""
     serial, signing_key, agreement_key, modulus_size = struct.unpack_from(">H32s32sH", data, 167)
     keys_end = 235 + modulus_size
-    certificate, rest = deployment.root.verify_certificate(data[keys_end:])
+    fields_end = keys_end + 2 if data[0] == 4 else keys_end
+    certificate, rest = deployment.root.verify_certificate(data[fields_end:])
     signed_end = len(data) - len(rest)
     signature = data[signed_end : signed_end + 64]
     verify_signature(certificate.authority_key, "v1/roster", deployment.id + data[:signed_end], signature)
-    epoch_fields = data[1:7] + data[9:10] + data[18:19] + data[27:59] + data[159:keys_end]
+    epoch_fields = data[1:7] + data[9:10] + data[18:19] + data[27:59] + data[159:fields_end]
     header = Header(
         compute_hash("v1/epoch-context", deployment.id + epoch_fields),
         certificate,
         CenterKeys(serial, signing_key, agreement_key, data[235:keys_end]),
         *struct.unpack_from(">BIHHBIIBBHHHB32s32s32s32sIQ", data),
+        *(data[keys_end:fields_end] or bytes(2)),
     )
     validate_header(deployment, header)
     return header, data[signed_end + 64 :]
@@ -83,8 +87,10 @@ def validate_header(deployment: Deployment, header: Header) -> None:
     initial_count, file_keys = header.initial_member_count, deployment.center_keys
     if header.scheme == ELGAMAL:
         file_keys = file_keys._replace(paillier=b"")
+    has_labels = header.format == 4
     require(
-        header.format == 3
+        (header.format == 3 or (has_labels and header.label_count in (2, 3) and header.committee_size == 64))
+        and header.option_flags == 0
         and min(header.epoch, header.roster_version) >= 1
         and header.scheme in (PAILLIER, ELGAMAL)
         and 0 < (header.expiry_interval - header.first_interval) * deployment.interval_s <= 45 * 86400
@@ -92,7 +98,7 @@ def validate_header(deployment: Deployment, header: Header) -> None:
         and header.issued_interval < header.expiry_interval
         and header.interval_ns == round(deployment.interval_s * 1e9)
         and (header.center_keys.serial != file_keys.serial or header.center_keys == file_keys)
-        and header.threshold == 2 * header.committee_size // 3 + 1
+        and header.threshold == (47 if has_labels else 2 * header.committee_size // 3 + 1)
         and min((initial_count + 2) // 3, 64) <= header.committee_size <= min(initial_count, 64)
         and initial_count <= 8000
         and initial_count <= header.member_count <= initial_count + initial_count // 20
@@ -125,7 +131,7 @@ def verify_proof(header: Header, slot: int, leaf: bytes, proof: list[bytes]) -> 
 
 @dataclass
 class Roster:
-    """One meter's verified view of a roster. Only a holder has members and epoch_keys."""
+    """One meter's verified view of a roster. Only a holder has members, label_indexes and epoch_keys."""
 
     header: Header
     slot: int
@@ -134,6 +140,7 @@ class Roster:
     grant: bytes
     committee: list[bytes] = field(default_factory=list)
     members: list[Member] = field(default_factory=list)
+    label_indexes: bytes = b""
     epoch_keys: dict[int, bytes] = field(default_factory=dict)
     # As last fetched. After a restore of the center, they can differ from epoch_keys.
     late_keys: dict[int, bytes] = field(default_factory=dict)
@@ -165,11 +172,14 @@ class Roster:
         require(compute_hash("v2/peers", data) == self.header.peers_hash, "peers_hash does not match")
         keys_end = 32 * self.header.member_count
         slots_end = keys_end + 2 * self.header.committee_size
-        require(len(data) >= slots_end, f"the members section has {len(data)} bytes, expected at least {slots_end}")
+        labels_end = slots_end + (self.header.member_count if self.header.label_count else 0)
+        require(len(data) >= labels_end, f"the members section has {len(data)} bytes, expected at least {labels_end}")
+        self.label_indexes = data[slots_end:labels_end]
+        require(all(index < self.header.label_count for index in self.label_indexes), "a label index is out of range")
         keys = split_bytes(data[:keys_end], 32)
         self.members = [Member(key, self.header.first_interval, 0) for key in keys]
         previous_slot = -1
-        for period in split_bytes(data[slots_end:], 10):
+        for period in split_bytes(data[labels_end:], 10):
             slot, from_interval, until_interval = struct.unpack(">HII", period)
             require(previous_slot < slot < len(keys), f"the period of slot {slot} is out of order or range")
             self.members[slot], previous_slot = Member(keys[slot], from_interval, until_interval), slot
@@ -188,12 +198,26 @@ class Roster:
                 self.late_keys[slot] = epoch_key
                 self.epoch_keys.setdefault(slot, epoch_key)
 
+    def find_enrolled(self, interval: int) -> set[int]:
+        return {slot for slot, member in enumerate(self.members) if member.is_enrolled(interval)}
+
+    def count_required(self, enrolled_count: int) -> int:
+        return max(self.header.min_included, enrolled_count - enrolled_count * self.header.max_missing_permille // 1000)
+
+    def list_response_sets(self, interval: int, slots: list[int]) -> list[list[int]]:
+        """Returns the included slots of each label if every label meets its floor, and otherwise slots alone."""
+        enrolled, parts = self.find_enrolled(interval), []
+        for label in range(self.header.label_count):
+            parts.append([slot for slot in slots if self.label_indexes[slot] == label])
+            if len(parts[-1]) < max(90, self.count_required(sum(self.label_indexes[s] == label for s in enrolled))):
+                return [slots]
+        return parts or [slots]
+
     def hash_included_set(self, interval: int, slots: list[int]) -> bytes:
         """Returns set_hash, or raises ProtocolError if slots breaks the roster's limits for interval."""
-        enrolled = {slot for slot, member in enumerate(self.members) if member.is_enrolled(interval)}
+        enrolled = self.find_enrolled(interval)
         require(enrolled.issuperset(slots), f"an included slot is not enrolled for interval {interval}")
-        max_missing_count = len(enrolled) * self.header.max_missing_permille // 1000
-        min_count = max(self.header.min_included, len(enrolled) - max_missing_count)
+        min_count = self.count_required(len(enrolled))
         require(len(slots) >= min_count, f"the included set has {len(slots)} slots, expected at least {min_count}")
         entries = b"".join(encode_u16(slot) + self.epoch_keys[slot] for slot in slots)
         return compute_hash("v1/included-set", self.header.context + entries)
@@ -218,6 +242,7 @@ def verify_amendment(previous: Roster, current: Roster) -> None:
         all(getattr(old, name) == getattr(new, name) for name in fixed_fields)
         and (previous.grant, previous.slot) == (current.grant, current.slot)
         and new.expiry_interval >= old.expiry_interval
-        and new_keys[: len(old_keys)] == old_keys,
+        and new_keys[: len(old_keys)] == old_keys
+        and current.label_indexes.startswith(previous.label_indexes),
         f"roster_version {new.roster_version} is not a valid amendment of {old.roster_version}",
     )

@@ -70,10 +70,11 @@ at most two disclosed classes and one hidden class. The operator's view depends 
 ### Proof
 
 **Model.** Fix an interval and an epoch. Each honest meter `i` has an independent, uniform polynomial `f_i` of degree below `t`, and reports `x_i + f_i(0)`. That is the scheme once pads are replaced by random values,
-under the assumptions on the primitives. Other intervals and epochs have independent polynomials, and a meter reports once per interval. The offsets are independent of `f_i`, except at the colluders' coordinates.
+under the assumptions on the primitives. Both schemes share over a prime field: `elgamal` modulo the group's order, and `paillier` modulo `2^127 - 1`, which is independent of the center's modulus.
+Other intervals and epochs have independent polynomials, and a meter reports once per interval. The offsets are independent of `f_i`, except at the colluders' coordinates.
 The operator knows the colluding meters' polynomials, and every `f_i` at the `c` colluding holders, so we subtract both. Each of the `h = N - c` honest holders `j` then gives sums of `f_i(j)` over its set, either one sum or one per label.
 We give the operator more than that: **every holder answers per label, even if a label is below its floor.** A merged response is the sum of those values, so this covers every mix of layouts.
-It also makes the labels independent, so consider one label. The operator may choose each set after seeing earlier responses. That changes nothing, because the sets are a function of its view, and the view of each prefix of the answers is covered too.
+It also makes the labels independent, so consider one label. The operator may choose each set after seeing earlier responses. That changes nothing: the probability of a transcript is that of its responses under its sets, taken as fixed. The classes below may then depend on the transcript.
 
 **Step 1: only linear relations matter.** The view is a linear function of the readings and of uniform coefficients. Its distribution therefore depends only on the combinations of the view in which all coefficients cancel.
 Such a combination has a weight `λ_j` for each honest holder. Let `u_i` be the 0/1 vector of the holders that include meter `i`, and let `w_i = λ·u_i`, entry by entry. The coefficients of `f_i` cancel, with the help of its report,

@@ -11,7 +11,7 @@ import (
 )
 
 // capabilities is what this firmware supports.
-const capabilities = wire.CapabilityBase
+const capabilities = wire.CapabilityBase | wire.CapabilitySubtotals
 
 // The extra syncs of a mesh are spread over minStatementIntervals, and then over longer periods.
 const (

@@ -121,9 +121,9 @@ func (m *Meter) confirmAnswer(e *epoch, request wire.DiagnosisRequest) ([]byte, 
 	if err != nil || !bytes.HasPrefix(record, setHash[:]) {
 		return nil, errNotAnswered
 	}
-	value, err := e.scheme.Respond(m.storage.Get(kindHolderSecret.makeKey(e.getID())), request.Interval, request.Slots)
+	value, err := m.computeResponse(e, request.Interval, request.Slots)
 	if !bytes.Equal(value, record[sha256.Size:]) {
-		clear(value)
+		value = make([]byte, len(record)-sha256.Size)
 	}
 	return value, err
 }

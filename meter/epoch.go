@@ -192,7 +192,7 @@ func (m *Meter) loadEpochs() error {
 		if err := loadIntegerRecord(m.storage, kindCertificateSerial, n.getID()+1, new(uint32)); err != nil {
 			return err
 		}
-		if latest := n.getLatestEpoch(); latest != nil && latest.header.Format != roster.CurrentFormat {
+		if latest := n.getLatestEpoch(); latest != nil && !latest.header.HasAttestedKeys() {
 			m.ensureSync(n) // The manifest says whether the center needs the next key with the root attested.
 		}
 	}

@@ -8,7 +8,7 @@ package meter
 //     epochs and neighborhoods. It is durable before the response is sent. Two
 //     answers would unmask the difference between their sets.
 //   - A record is created only for a set of enrolled meters that meets the
-//     roster's limits.
+//     roster's limits. It has the whole payload, so the layout of an answer never changes either.
 //   - The commit that evicts a record raises firstRetained above its interval.
 
 import (
@@ -19,7 +19,9 @@ import (
 	"slices"
 
 	"fogsum.example/fogsum/internal/crypto/centerlink"
+	"fogsum.example/fogsum/internal/crypto/scheme/parts"
 	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/slotset"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
@@ -95,10 +97,15 @@ func (m *Meter) checkShareRequest(
 	return setHash, nil
 }
 
+// computeResponse returns one value for each label if every label meets its floor, and otherwise one for included.
+func (m *Meter) computeResponse(e *epoch, interval uint32, included slotset.Set) ([]byte, error) {
+	return parts.Respond(e.scheme, m.storage.Get(kindHolderSecret.makeKey(e.getID())), interval,
+		e.members.ListResponseSets(&e.header.Header, interval, included))
+}
+
 // createAnswer computes and commits the kindAnswer record for request.
 func (m *Meter) createAnswer(e *epoch, request *wire.ShareRequest, setHash [sha256.Size]byte) ([]byte, error) {
-	value, err := e.scheme.Respond(m.storage.Get(kindHolderSecret.makeKey(e.getID())), request.Interval,
-		request.Included)
+	value, err := m.computeResponse(e, request.Interval, request.Included)
 	if err != nil {
 		return nil, fmt.Errorf("compute share for interval %d: %w", request.Interval, err)
 	}

@@ -114,6 +114,11 @@ func (m *Meter) installRoster(now Time, n *neighborhood, candidate *candidateRos
 		if candidate.IsHolder != slices.Contains(next.committee, candidate.key.Public()) {
 			return errors.New("enrollment section misstates the meter's role")
 		}
+		if held != nil && held.isHolder() && next.isHolder() {
+			if err := held.members.CheckSuccessor(next.members); err != nil {
+				return err
+			}
+		}
 		if changes, err = m.appendMemberRecords(changes, &next, candidate); err != nil {
 			return err
 		}

@@ -169,7 +169,7 @@ func (c *change) acceptKey(offered offeredKey) bool {
 func (c *change) copyEpochKeys(source *change) {
 	last := source.findLastOpenRoster()
 	origin := cmp.Or(source.history.KeyOriginInterval, last.FirstInterval)
-	if last.Format != roster.CurrentFormat || !c.canListAgain(last.FirstInterval, origin) {
+	if !last.HasAttestedKeys() || !c.canListAgain(last.FirstInterval, origin) {
 		return
 	}
 	listed := roster.IndexByID(last.Members)

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"fogsum.example/fogsum/internal/center/keyvalue"
+	"fogsum.example/fogsum/internal/protocol/clusterversion"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
@@ -18,6 +19,11 @@ func (u *update) putRoster(next, following *roster.Roster, findEarliestChange fu
 	group, err := u.findRosterGroup(next)
 	if group == nil {
 		return err
+	}
+	if next.Format == roster.ExtendedFormat {
+		if err := u.RequireVersion(clusterversion.V5, "a roster with subtotals"); err != nil {
+			return err
+		}
 	}
 	earliestChange, isFirst := findEarliestChange(group), len(group.Rosters) == 0
 	closure := u.findReopening(group, next)

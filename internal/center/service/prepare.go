@@ -11,6 +11,7 @@ import (
 	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/crypto/scheme/parts"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
@@ -195,10 +196,13 @@ func (s *Service) decryptFrozen(
 		Outcome: outcome.Outcome{Neighborhood: group.Number, Interval: settle.Interval, SettledUnixMs: now.UnixMilli()},
 	}
 	record.ReportedCount = uint32(record.Slots.Count())
-	record.EnrolledCount = uint32(group.FindEnrolled(r, settle.Interval).Count())
-	switch totalWh, err := k.decrypter.Decrypt(settle.Interval, record.Slots, request.Unmasked, group.LastTotalWh); {
+	enrolled := group.FindEnrolled(r, settle.Interval)
+	record.EnrolledCount = uint32(enrolled.Count())
+	split := r.SplitByLabel(r.LabelIndexes, record.Slots, enrolled)
+	switch sumsWh, err := parts.Decrypt(k.decrypter, settle.Interval, record.Slots, split.Included, request.Unmasked,
+		group.LastTotalWh); {
 	case err == nil:
-		record.Status, record.TotalWh = outcome.Published, totalWh
+		setPublished(&record.Outcome, r.Partition, split, sumsWh)
 	case !errors.Is(err, scheme.ErrUndecodable):
 		return err
 	case request.Conclusive:

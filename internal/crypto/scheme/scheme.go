@@ -141,6 +141,8 @@ type Decrypter interface {
 	// hintWh is an estimate of the total, and affects only the running time.
 	// Any other error means that the decrypter lacks an included slot.
 	Decrypt(interval uint32, included slotset.Set, unmasked []byte, hintWh int64) (int64, error)
+	// GetUnmaskedSize returns the length in bytes of the result of Epoch.Unmask.
+	GetUnmaskedSize() int
 	// CheckDiagnostic reports whether unmasked, from Diagnostic.Unmask for slots, decrypts to the
 	// plaintext that it states. An error means that the decrypter lacks one of the slots.
 	CheckDiagnostic(challenge Challenge, slots slotset.Set, unmasked []byte) (bool, error)

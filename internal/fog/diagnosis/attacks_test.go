@@ -240,7 +240,8 @@ func TestDisputedTestNamesTheHoldersOfAPendingTotal(t *testing.T) {
 		h.damagePads(holder, slotset.New(18))
 	}
 	h.failTotal()
-	h.session.ConfirmResponses(h.interval, included, h.CollectResponses(h.interval, included), func(scheme.Response) {})
+	h.session.ConfirmResponses(h.interval, included, h.CollectResponses(h.interval, included), h.Sizes().Response,
+		func(scheme.Response) {})
 	h.runUntilIdle()
 	h.checkRecord(&rpc.Diagnosis{Suspects: slotset.New(18), WrongHolders: wrong})
 	h.session.HandlePublication(h.interval)

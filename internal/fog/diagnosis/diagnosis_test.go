@@ -157,12 +157,13 @@ func TestHolderWithWrongResponsesIsExcludedUntilItPassesARetest(t *testing.T) {
 		correct, received := h.CollectResponses(h.interval, included), h.CollectResponses(h.interval, included)
 		received[3].Value[8] ^= 1
 		received[12].Value = nil
-		h.session.ConfirmResponses(h.interval, included, received, func(scheme.Response) {})
+		h.session.ConfirmResponses(h.interval, included, received, h.Sizes().Response, func(scheme.Response) {})
 		h.runUntilIdle()
 		h.checkRecord(&rpc.Diagnosis{WrongHolders: slotset.New(3, 12)})
 
 		h.damagePads(12, slotset.New(6))
-		h.session.RetestHolders(h.interval, func(int) []byte { return included }, func(response scheme.Response) bool {
+		buildRequest := func(int) []byte { return included }
+		h.session.RetestHolders(h.interval, buildRequest, h.Sizes().Response, func(response scheme.Response) bool {
 			return bytes.Equal(response.Value, correct[response.Holder].Value)
 		})
 		h.runUntilIdle()
@@ -175,7 +176,7 @@ func TestConfirmationPrecedesThePass(t *testing.T) {
 	h.failTotal()
 	received := h.CollectResponses(h.interval, included)
 	received[15].Value[8] ^= 1
-	h.session.ConfirmResponses(h.interval, included, received, func(scheme.Response) {})
+	h.session.ConfirmResponses(h.interval, included, received, h.Sizes().Response, func(scheme.Response) {})
 	h.runUntil(func() bool { return len(h.session.GetRecord().WrongHolders) > 0 })
 	if h.requestCount != len(received) {
 		t.Errorf("the wrong holder is named after %d requests, expected %d", h.requestCount, len(received))

@@ -129,7 +129,7 @@ func (s *Session) verifyHolders(remainingCount int, finish func(hasThreshold boo
 // replace gets each other value, because the first may have been the damaged one. It does not get the zeros of
 // a holder that cannot compute its stored answer again.
 func (s *Session) ConfirmResponses(
-	interval uint32, included slotset.Set, responses []scheme.Response, replace func(scheme.Response),
+	interval uint32, included slotset.Set, responses []scheme.Response, responseSize int, replace func(scheme.Response),
 ) {
 	values := replies{}
 	for _, response := range responses {
@@ -151,8 +151,7 @@ func (s *Session) ConfirmResponses(
 		},
 		finish: func(replies) { s.verifyHolders(maxVerificationRounds, func(bool) { s.isConfirming = false }) },
 	}, func(int) (wire.DiagnosisRequest, int) {
-		request := wire.DiagnosisRequest{Query: wire.QueryConfirmation, Interval: interval, Slots: included}
-		return request, s.config.Scheme.Sizes().Response
+		return wire.DiagnosisRequest{Query: wire.QueryConfirmation, Interval: interval, Slots: included}, responseSize
 	})
 }
 
@@ -172,12 +171,12 @@ func (s *Session) IsConfirming() bool { return s.isConfirming }
 // RetestHolders sends each wrong holder the share request of a total that has been published
 // without it, and reinstates it if its response is correct.
 func (s *Session) RetestHolders(
-	interval uint32, buildRequest func(holder int) []byte, isCorrect func(scheme.Response) bool,
+	interval uint32, buildRequest func(holder int) []byte, responseSize int, isCorrect func(scheme.Response) bool,
 ) {
 	s.startExchange(slotset.New(s.config.Committee...).Intersect(s.record.WrongHolders), &exchange{
 		id: interval, requestType: wire.TypeShareRequest,
 		buildRequest: func(slot int) ([]byte, int) {
-			return buildRequest(slices.Index(s.config.Committee, slot)), s.config.Scheme.Sizes().Response
+			return buildRequest(slices.Index(s.config.Committee, slot)), responseSize
 		},
 		accept: func(slot int, payload []byte) {
 			if isCorrect(scheme.Response{Holder: slices.Index(s.config.Committee, slot), Value: payload}) {

@@ -53,7 +53,7 @@ func (e *Epoch) FindSlot(key keys.Public) int {
 // epoch with the same number would be used. Tables of earlier roster formats are stored without the seed.
 func (e *Epoch) GetTableKey(kind store.Kind) store.TableKey {
 	key := store.TableKey{Kind: kind, Epoch: e.Roster.Epoch}
-	if e.Roster.Format == roster.CurrentFormat {
+	if e.Roster.HasAttestedKeys() {
 		key.Interval = binary.BigEndian.Uint32(e.Roster.Seed[:])
 	}
 	return key

@@ -75,7 +75,7 @@ func (s *Shares) requestTotalShares(t *total.Total, isForRespondersOnly bool) {
 			r.AddRequest(holder, state.GetExpiry())
 		} else if state.GetCollector().IsOpen() {
 			body := r.BuildRequest(holder)
-			responseSize := wire.GetShareResponseSize(t.Epoch.Sizes.Response)
+			responseSize := wire.GetShareResponseSize(r.ResponseSize)
 			wire.SetSequence(body, state.StartExchange(wire.Overhead+len(body), responseSize))
 			s.router.Send(m, wire.TypeShareRequest, body)
 			// After the last seal time only three timeouts fit before the deadline, so each request is sent twice.

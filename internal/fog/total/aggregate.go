@@ -4,24 +4,24 @@ package total
 // sum is stored or replicated, so a failover cannot count a report twice.
 
 import (
-	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/crypto/scheme/parts"
 	"fogsum.example/fogsum/internal/fog/diagnosis"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
-// aggregate is the combined ciphertext of reportCount reports.
+// aggregate is the combined ciphertext of reportCount reports, with one part for each label.
 type aggregate struct {
-	scheme.Aggregator
+	parts.Aggregator
 	reportCount int
 }
 
 func (t *Total) newAggregate() *aggregate {
-	return &aggregate{Aggregator: t.Epoch.Scheme.NewAggregator()}
+	return &aggregate{Aggregator: parts.NewAggregator(t.Epoch.Scheme, max(t.Epoch.Roster.LabelCount, 1))}
 }
 
 // addReport changes nothing if the report is malformed.
-func (a *aggregate) addReport(payload, offsets []byte) error {
-	if err := a.Add(payload, offsets); err != nil {
+func (t *Total) addReport(a *aggregate, report diagnosis.Report, offsets []byte) error {
+	if err := a.Aggregator[t.Epoch.Roster.GetLabelIndex(report.Slot)].Add(report.Payload, offsets); err != nil {
 		return err
 	}
 	a.reportCount++
@@ -39,9 +39,9 @@ func (t *Total) aggregateReport(report diagnosis.Report) (isIncluded bool, err e
 	switch {
 	case t.aggregate == nil:
 	case isIncluded:
-		err = t.aggregate.addReport(report.Payload, offsets)
+		err = t.addReport(t.aggregate, report, offsets)
 	default: // Only the payload is checked. The stored offsets may be what is malformed, and the test asks for them.
-		err = t.newAggregate().addReport(report.Payload, make([]byte, len(report.Offsets)))
+		err = t.Epoch.Scheme.NewAggregator().Add(report.Payload, make([]byte, len(report.Offsets)))
 	}
 	if err != nil {
 		t.Neighborhood.Logger.Warn("malformed report", "interval", t.Interval,
@@ -79,7 +79,7 @@ func (t *Total) combineStoredReports(slots slotset.Set) (_ *aggregate, aggregate
 	combined, d := t.newAggregate(), t.Quarantine.FindSession(t)
 	for report := range t.IterateStoredReports {
 		offsets, isIncluded := selectOffsets(d, report)
-		if isIncluded && slots.Contains(report.Slot) && combined.addReport(report.Payload, offsets) == nil {
+		if isIncluded && slots.Contains(report.Slot) && t.addReport(combined, report, offsets) == nil {
 			aggregated.Add(report.Slot)
 		}
 	}

@@ -60,7 +60,7 @@ func (r *Recovery) confirmResponses(d *diagnosis.Session) {
 			d.RepeatTest(report)
 		}
 	}
-	d.ConfirmResponses(t.Interval, r.included, r.ListAllResponses(), r.ReplaceResponse)
+	d.ConfirmResponses(t.Interval, r.included, r.ListAllResponses(), r.ResponseSize, r.ReplaceResponse)
 	delay := max((now-t.GetCloseTime())/2, t.Timing.RadioTimeout())
 	r.failure.confirmAt = now + min(delay, maxConfirmationIntervals*t.Timing.Interval)
 }

@@ -6,6 +6,7 @@ import (
 
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/crypto/scheme/parts"
 	"fogsum.example/fogsum/internal/fog/recovery"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/slotset"
@@ -17,6 +18,8 @@ type Recovery struct {
 	*recovery.Session
 	// RequestedAt is the time of the last share request. The sender of the requests sets it.
 	RequestedAt time.Duration
+	// ResponseSize is the length in bytes of the value that a holder with this node's roster returns.
+	ResponseSize int
 
 	total          *Total
 	included       slotset.Set
@@ -50,11 +53,16 @@ func newRecovery(t *Total, frozen *rpc.Frozen) *Recovery {
 	}
 	config := t.makeRecoveryConfig(included)
 	config.Aggregate = frozen.Aggregate
+	if r.LabelCount > 0 {
+		config.Epoch = parts.Epoch{Epoch: config.Epoch, PartCount: r.LabelCount}
+	}
 	request := wire.ShareRequest{Interval: t.Interval, RosterVersion: uint16(frozen.RosterVersion), Included: included}
 	for slot := range included.All() {
 		request.SlotCount = slot + 1
 	}
 	return &Recovery{
+		ResponseSize: t.Epoch.Sizes.Response * r.CountResponseValues(t.Interval, included),
+
 		Session: recovery.NewSession(config), authorizations: frozen.Authorizations, requestBody: request.Append(nil),
 		total: t, included: included, aggregate: frozen.Aggregate,
 	}
@@ -115,7 +123,7 @@ func (r *Recovery) HandlePublication(attempt *recovery.Attempt) {
 	}
 	d.HandlePublication(t.Interval)
 	isCorrect := func(response scheme.Response) bool { return r.IsConsistent(attempt, response) }
-	d.RetestHolders(t.Interval, r.BuildRequest, isCorrect)
+	d.RetestHolders(t.Interval, r.BuildRequest, r.ResponseSize, isCorrect)
 	wrongHolders := slices.Clone(attempt.FaultyHolders)
 	if len(d.GetRecord().WrongHolders) > 0 {
 		// Other holders may have the same fault, so the unused responses are checked too.

@@ -114,7 +114,7 @@ func (r *Recovery) correctAggregate() bool {
 			}
 			report.Payload = corrected
 		}
-		if offsets, _ := selectOffsets(d, report); combined.addReport(report.Payload, offsets) != nil {
+		if offsets, _ := selectOffsets(d, report); t.addReport(combined, report, offsets) != nil {
 			return false
 		}
 	}

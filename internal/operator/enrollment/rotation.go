@@ -114,7 +114,7 @@ func (p *planner) checkEpochKeys(proposed *enrollmentpb.ProposedRoster, n *neigh
 	if proposed.Rotate {
 		first = p.EffectiveInterval
 	}
-	if first == 0 || n.latest.Format == roster.CurrentFormat && n.latest.FirstInterval >= first {
+	if first == 0 || n.latest.HasAttestedKeys() && n.latest.FirstInterval >= first {
 		return nil
 	}
 	operation, _ := proposed.ParseOperation()

@@ -27,11 +27,12 @@ type Spec struct {
 	Members []Member
 	// Newcomers has the slots that the operator may have chosen recently. They get few seats in the committee.
 	Newcomers slotset.Set
+	Labels    Labels
 }
 
 // New returns the unsigned first version of an epoch. It reads the committee
 // seed from random, so the authority calls it when it signs.
-func New(spec Spec, random io.Reader) (*Roster, error) {
+func New(spec Spec, random io.Reader) (_ *Roster, err error) {
 	r := &Roster{
 		Header: Header{
 			Format:             CurrentFormat,
@@ -52,8 +53,15 @@ func New(spec Spec, random io.Reader) (*Roster, error) {
 	if _, err := io.ReadFull(random, r.Seed[:]); err != nil {
 		return nil, r.wrapError(fmt.Errorf("read committee seed: %w", err))
 	}
+	if r.Partition, r.LabelIndexes, err = spec.Labels.buildPartition(r.Members); err != nil {
+		return nil, r.wrapError(err)
+	}
+	if r.LabelCount = r.Partition.CountLabels(); r.LabelCount > 0 {
+		r.Format = ExtendedFormat
+	}
 	r.Committee = selectCommittee(r.Seed, r.Members, spec.Newcomers)
-	r.CommitteeSize, r.Threshold = len(r.Committee), ComputeThreshold(len(r.Committee))
+	r.CommitteeSize = len(r.Committee)
+	r.Threshold = r.computeThreshold()
 	if err := r.finalize(); err != nil {
 		return nil, err
 	}
@@ -88,6 +96,8 @@ type Amendment struct {
 	Interval uint32
 	// Add lists joining meters. From and Until are ignored.
 	Add []Member
+	// Labels has the label of each joining meter. A roster without labels ignores it.
+	Labels Labels
 	// Remove lists the IDs of leaving meters. It may bring a later removal forward.
 	Remove []string
 	// ExpiryInterval, unless it is 0, extends the roster's validity.
@@ -98,7 +108,7 @@ type Amendment struct {
 
 // Amend returns the unsigned next version, and leaves r unchanged. The error is
 // ErrChangeLimit if the amendment is too large for the epoch.
-func (r *Roster) Amend(amendment Amendment) (*Roster, error) {
+func (r *Roster) Amend(amendment Amendment) (_ *Roster, err error) {
 	if r.Format == LegacyFormat {
 		return nil, r.wrapError(fmt.Errorf("format %d cannot be amended: start a new epoch", r.Format))
 	}
@@ -115,6 +125,10 @@ func (r *Roster) Amend(amendment Amendment) (*Roster, error) {
 	next.Members = Operation{Join: amendment.Add, Leave: amendment.Remove}.Apply(r.Members, amendment.Interval)
 	if next.MemberCount = len(next.Members); next.MemberCount != len(r.Members)+len(amendment.Add) {
 		return nil, next.wrapError(errors.New("duplicate meter ID: a joining meter is already a member"))
+	}
+	next.LabelIndexes, err = amendment.Labels.appendIndexes(slices.Clip(r.LabelIndexes), r.Partition, amendment.Add)
+	if err != nil {
+		return nil, next.wrapError(err)
 	}
 	if err := next.finalize(); err != nil {
 		return nil, err

@@ -18,7 +18,7 @@ const MaxCommitteeSize = 64
 // Seed is the authority's random input to committee selection.
 type Seed [32]byte
 
-// ComputeThreshold returns the number of responses that a recovery needs.
+// ComputeThreshold returns the number of responses that a recovery needs in a neighborhood without labels.
 func ComputeThreshold(committeeSize int) int { return 2*committeeSize/3 + 1 }
 
 // ComputeExposureLimit returns the number of holders at which a committee counts as exposed, if

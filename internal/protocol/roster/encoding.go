@@ -5,7 +5,9 @@ package roster
 //	signed header
 //	committee  uint16 slot for each holder
 //	entries    EntrySize bytes for each member
-//	metadata   seed || neighborhood ID || each member's ID; an ID has a uint8 length prefix
+//	labels     the label index of each member, if the header has labels
+//	metadata   seed || neighborhood ID || each member's ID || the partition, if the header has labels;
+//	           an ID has a uint8 length prefix
 //	late keys  LateKeySize bytes each, in order of arrival
 
 import (
@@ -13,6 +15,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"fogsum.example/fogsum/internal/protocol/partition"
 )
 
 // MarshalBinary encodes a signed roster.
@@ -22,18 +26,21 @@ func (r *Roster) MarshalBinary() ([]byte, error) {
 		return nil, r.wrapError(err)
 	}
 	metadata := r.appendMetadata(nil)
-	data = slices.Grow(data, 2*len(r.Committee)+EntrySize*len(r.Members)+len(metadata))
+	data = slices.Grow(data, 2*len(r.Committee)+EntrySize*len(r.Members)+len(r.LabelIndexes)+len(metadata))
 	data = r.appendCommittee(data)
 	for slot := range r.Members {
 		data = r.appendEntry(data, &r.Members[slot])
 	}
-	return AppendLateKeys(append(data, metadata...), r.LateKeys), nil
+	return AppendLateKeys(append(append(data, r.LabelIndexes...), metadata...), r.LateKeys), nil
 }
 
 func (r *Roster) appendMetadata(dst []byte) []byte {
 	dst = appendID(append(dst, r.Seed[:]...), r.NeighborhoodID)
 	for _, member := range r.Members {
 		dst = appendID(dst, member.ID)
+	}
+	if r.LabelCount > 0 {
+		dst = r.Partition.Append(dst)
 	}
 	return dst
 }
@@ -52,9 +59,10 @@ func Parse(data []byte) (*Roster, error) {
 		return nil, err
 	}
 	entriesOffset, entrySize := 2*signed.CommitteeSize, signed.getEntrySize()
-	seedOffset := entriesOffset + entrySize*signed.MemberCount
+	labelsOffset := entriesOffset + entrySize*signed.MemberCount
+	seedOffset := labelsOffset + signed.getLabelIndexesSize()
 	idsOffset := seedOffset + len(Seed{})
-	maximumSize := idsOffset + (1+signed.MemberCount)*(1+MaxIDLength+LateKeySize)
+	maximumSize := idsOffset + (1+signed.MemberCount+signed.LabelCount)*(1+MaxIDLength+LateKeySize)
 	if err := checkRange("roster length in bytes after the header", len(body), idsOffset, maximumSize); err != nil {
 		return nil, err
 	}
@@ -75,7 +83,14 @@ func Parse(data []byte) (*Roster, error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.LateKeys, err = ParseLateKeys([]byte(rest), r.MemberCount); err != nil {
+	encodedLateKeys := []byte(rest)
+	if r.LabelIndexes, err = r.parseLabelIndexes(body[labelsOffset:]); err == nil && r.LabelCount > 0 {
+		r.Partition, encodedLateKeys, err = partition.Cut(encodedLateKeys)
+	}
+	if err == nil {
+		r.LateKeys, err = ParseLateKeys(encodedLateKeys, r.MemberCount)
+	}
+	if err != nil {
 		return nil, r.wrapError(err)
 	}
 	return r, nil

@@ -11,10 +11,14 @@ import (
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/partition"
 )
 
 const (
-	// CurrentFormat is the first byte of a new header or roster.
+	// ExtendedFormat is the first byte of a header or roster with labels. It needs cluster version 5, and
+	// wire.CapabilitySubtotals in every meter. Its header also has a byte of option flags, none of which is defined.
+	ExtendedFormat = 4
+	// CurrentFormat is that of every other new one.
 	CurrentFormat = 3
 	// unattestedFormat has the same layout, and may have late keys that attest no root.
 	unattestedFormat = 2
@@ -45,11 +49,13 @@ type Header struct {
 	// InitialMemberCount is the MemberCount of the epoch's first version.
 	InitialMemberCount int
 	Limits             Limits
+	// LabelCount is the number of subtotals: 2 or 3 in ExtendedFormat, and otherwise 0.
+	LabelCount int
 	// CommitteeHash commits to the holders' keys: see VerifyCommittee.
 	CommitteeHash Hash
 	// MembersRoot commits to each slot's keys and enrollment period: see VerifyMember.
 	MembersRoot Hash
-	// MetadataHash commits to the seed and the IDs, which meters do not need.
+	// MetadataHash commits to the seed, the IDs and the labels' names, which meters do not need.
 	MetadataHash Hash
 	// PeersHash commits to what a holder needs of the members: see ParsePeers.
 	PeersHash Hash
@@ -69,6 +75,9 @@ func (h *Header) GetCenterKeys(d *deployment.Deployment) deployment.CenterKeys {
 	}
 	return h.Center
 }
+
+// HasAttestedKeys reports whether every epoch key of the roster attests its meter's root.
+func (h *Header) HasAttestedKeys() bool { return h.Format >= CurrentFormat }
 
 // Covers reports whether the roster has begun and has not expired at interval.
 func (h *Header) Covers(interval uint32) bool {
@@ -102,6 +111,13 @@ func (h *Header) BuildSchemeParams(d *deployment.Deployment, committee []keys.Pu
 	}
 }
 
+func (h *Header) computeThreshold() int {
+	if h.LabelCount > 0 {
+		return partition.Threshold
+	}
+	return ComputeThreshold(h.CommitteeSize)
+}
+
 func (h *Header) validateFields() error {
 	if err := cmp.Or(
 		checkRange("epoch", int(h.Epoch), 1, math.MaxUint16),
@@ -120,8 +136,13 @@ func (h *Header) validateFields() error {
 		return fmt.Errorf("expiry interval %d is not after first interval %d", h.ExpiryInterval, h.FirstInterval)
 	case h.ExpiryInterval <= h.IssuedInterval:
 		return fmt.Errorf("expiry interval %d is not after issued interval %d", h.ExpiryInterval, h.IssuedInterval)
-	case h.Threshold != ComputeThreshold(h.CommitteeSize):
-		return fmt.Errorf("threshold is %d, expected %d", h.Threshold, ComputeThreshold(h.CommitteeSize))
+	case h.Format == ExtendedFormat && (h.LabelCount < 2 || h.LabelCount > partition.MaxLabelCount),
+		h.Format != ExtendedFormat && h.LabelCount != 0:
+		return fmt.Errorf("label count %d is not valid in format %d", h.LabelCount, h.Format)
+	case h.LabelCount > 0 && h.CommitteeSize != partition.CommitteeSize:
+		return fmt.Errorf("committee size is %d, expected %d with labels", h.CommitteeSize, partition.CommitteeSize)
+	case h.Threshold != h.computeThreshold():
+		return fmt.Errorf("threshold is %d, expected %d", h.Threshold, h.computeThreshold())
 	case h.MemberCount < h.InitialMemberCount:
 		return fmt.Errorf("member count %d is below initial member count %d", h.MemberCount, h.InitialMemberCount)
 	}

@@ -4,18 +4,21 @@ package roster
 //
 //	keys       for each slot its epoch key or, without one, its long-term key with bit 255 set
 //	committee  uint16 slot for each holder
+//	labels     the label index of each slot, if the header has labels
 //	periods    slot, From and Until of each member that is not enrolled for the whole epoch
 //
 // The keys come first because they are append-only, so after an amendment a holder
 // downloads only the rest.
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"slices"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/protocol/partition"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
@@ -60,6 +63,7 @@ type Peers struct {
 	// Committee is indexed by committee index.
 	Committee []keys.Public
 
+	labelIndexes   partition.Indexes
 	partialPeriods []Period
 }
 
@@ -74,7 +78,7 @@ func (r *Roster) EncodePeers() []byte {
 		}
 		data = append(data, key[:]...)
 	}
-	data = r.appendCommittee(data)
+	data = append(r.appendCommittee(data), r.LabelIndexes...)
 	for slot := range r.Members {
 		if period := r.GetPeriod(slot); period.From != r.FirstInterval || period.Until != 0 {
 			data = period.Append(data)
@@ -89,7 +93,8 @@ func hashPeers(encoded []byte) Hash { return sha256.Sum256(labelMessage(peersHas
 // no hash of it, so there encoded must come from storage that was verified before.
 func (h *Header) ParsePeers(encoded []byte) (*Peers, error) {
 	committeeOffset := keys.Size * h.MemberCount
-	periodsOffset := committeeOffset + 2*h.CommitteeSize
+	labelsOffset := committeeOffset + 2*h.CommitteeSize
+	periodsOffset := labelsOffset + h.getLabelIndexesSize()
 	if len(encoded) < periodsOffset || (len(encoded)-periodsOffset)%PeriodSize != 0 ||
 		h.Format != LegacyFormat && hashPeers(encoded) != h.PeersHash {
 		return nil, fmt.Errorf("the members do not match the peers hash of roster version %d", h.Version)
@@ -101,6 +106,9 @@ func (h *Header) ParsePeers(encoded []byte) (*Peers, error) {
 		}
 	}
 	committee, err := h.parseCommittee(encoded[committeeOffset:])
+	if err == nil {
+		peers.labelIndexes, err = h.parseLabelIndexes(encoded[labelsOffset:])
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -111,6 +119,15 @@ func (h *Header) ParsePeers(encoded []byte) (*Peers, error) {
 		peers.partialPeriods = append(peers.partialPeriods, ParsePeriod([PeriodSize]byte(period)))
 	}
 	return peers, h.VerifyCommittee(peers.Committee)
+}
+
+// CheckSuccessor returns an error if next, which is a later version of the same epoch, changes the label of a slot.
+// Two holders could otherwise give shares for labels that differ by one meter.
+func (p *Peers) CheckSuccessor(next *Peers) error {
+	if !bytes.HasPrefix(next.labelIndexes, p.labelIndexes) {
+		return errLabelChanged
+	}
+	return nil
 }
 
 // ParseKeys splits data into public keys.

@@ -3,7 +3,7 @@
 // signed by the center.
 //
 // Invariants within an epoch:
-//   - Scheme, committee, threshold, limits and the center's keys never change.
+//   - Scheme, committee, threshold, limits, labels and the center's keys never change.
 //   - Members are only appended, and a slot's ID, keys and From never change.
 //   - Joins plus removals are at most 5% of the initial size, rounded down.
 //
@@ -15,6 +15,7 @@ import (
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/partition"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 	"fogsum.example/fogsum/internal/protocol/trust"
 )
@@ -54,6 +55,9 @@ type Roster struct {
 	Seed Seed
 	// Members is indexed by slot.
 	Members []Member
+	// Partition names the labels, and LabelIndexes has that of each slot. Both are zero if LabelCount is.
+	Partition    partition.Partition
+	LabelIndexes partition.Indexes
 	// Committee lists the holders' slots, by committee index.
 	Committee []int
 	// Certificate is that of the key that made Signature.

@@ -81,6 +81,7 @@ func (s Schedule) Amend(amendment Amendment) (amended Schedule, err error) {
 		step := Amendment{
 			Interval:       max(amendment.Interval, r.FirstInterval),
 			IssuedInterval: max(amendment.IssuedInterval, r.IssuedInterval),
+			Labels:         amendment.Labels,
 		}
 		if r == s.GetLatest() {
 			step.ExpiryInterval = amendment.ExpiryInterval

@@ -18,6 +18,8 @@ const (
 	legacyFieldsSize = 123
 	// fixedFieldsSize is the length of the fields before the Paillier modulus.
 	fixedFieldsSize = 235
+	// extensionSize is the length of the label count and the option flags, which follow it in ExtendedFormat.
+	extensionSize = 2
 )
 
 // SignedHeader is a Header with the authority's signature. Its encoding is also
@@ -48,12 +50,16 @@ func (h *Header) appendFields(dst []byte) []byte {
 	return h.appendEpochConstants(binary.BigEndian.AppendUint32(append(dst, h.PeersHash[:]...), h.IssuedInterval))
 }
 
-// appendEpochConstants appends the interval length and the center's keys.
+// appendEpochConstants appends the interval length, the center's keys and the extension.
 func (h *Header) appendEpochConstants(dst []byte) []byte {
 	dst = binary.BigEndian.AppendUint64(dst, uint64(h.IntervalLength))
 	dst = binary.BigEndian.AppendUint16(dst, h.Center.Serial)
 	dst = append(append(dst, h.Center.Signing[:]...), h.Center.Agreement[:]...)
-	return append(binary.BigEndian.AppendUint16(dst, uint16(len(h.Center.Paillier))), h.Center.Paillier...)
+	dst = append(binary.BigEndian.AppendUint16(dst, uint16(len(h.Center.Paillier))), h.Center.Paillier...)
+	if h.Format == ExtendedFormat {
+		dst = append(dst, byte(h.LabelCount), 0)
+	}
+	return dst
 }
 
 // encodeSignedPart returns the encoding without the signature.
@@ -99,7 +105,7 @@ func cutFields(data []byte) (h Header, rest []byte, err error) {
 	if len(data) < legacyFieldsSize {
 		return h, nil, fmt.Errorf("%d bytes, expected at least %d", len(data), legacyFieldsSize)
 	}
-	if err := checkRange("roster format version", int(data[0]), LegacyFormat, CurrentFormat); err != nil {
+	if err := checkRange("roster format version", int(data[0]), LegacyFormat, ExtendedFormat); err != nil {
 		return h, nil, err
 	}
 	h = Header{
@@ -135,7 +141,13 @@ func cutFields(data []byte) (h Header, rest []byte, err error) {
 		Serial: binary.BigEndian.Uint16(data[167:]), Signing: trust.PublicKey(data[169:]),
 		Agreement: keys.Public(data[201:]), Paillier: string(data[fixedFieldsSize:size]),
 	}
-	return h, data[size:], h.validateFields()
+	if rest = data[size:]; h.Format == ExtendedFormat {
+		if len(rest) < extensionSize || rest[1] != 0 {
+			return h, nil, fmt.Errorf("the label count and option flags are %.2x, expected the flags 00", rest)
+		}
+		h.LabelCount, rest = int(rest[0]), rest[extensionSize:]
+	}
+	return h, rest, h.validateFields()
 }
 
 // Verify checks the range of each field, the chain of signatures from d.Root, and

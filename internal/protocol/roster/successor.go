@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 )
@@ -33,6 +34,7 @@ func CheckHeaderSuccessor(previous, next *Header) error {
 		{"first interval", next.FirstInterval == previous.FirstInterval},
 		{"initial member count", next.InitialMemberCount == previous.InitialMemberCount},
 		{"limits", next.Limits == previous.Limits},
+		{"label count", next.LabelCount == previous.LabelCount},
 		{"interval length", next.IntervalLength == previous.IntervalLength},
 		{"center keys", next.Center == previous.Center},
 		{"committee", next.CommitteeHash == previous.CommitteeHash},
@@ -99,6 +101,8 @@ func findFirstChange(previous, next *Roster) (uint32, error) {
 	case next.MemberCount < previous.MemberCount:
 		return 0, fmt.Errorf("member count %d is below the current member count %d",
 			next.MemberCount, previous.MemberCount)
+	case next.Partition != previous.Partition || !bytes.HasPrefix(next.LabelIndexes, previous.LabelIndexes):
+		return 0, errLabelChanged
 	}
 	firstChange := uint32(math.MaxUint32)
 	for slot, member := range previous.Members {

@@ -86,7 +86,7 @@ func (r *Roster) validateContent() error {
 	if !r.isCommitteeRanked(initialMembers) {
 		return errors.New("the committee is not the one that the seed selects")
 	}
-	return r.checkChangeCount(r.CountChanges())
+	return cmp.Or(r.checkChangeCount(r.CountChanges()), r.validateLabels())
 }
 
 func (r *Roster) validateMembers() error {

@@ -15,9 +15,11 @@ const (
 	CapabilityBase Capabilities = 1 << iota
 	// CapabilityAlternateParents is set by a meter that relays, and can hand its reports to any neighbor.
 	CapabilityAlternateParents
+	// CapabilitySubtotals is set by a meter that installs rosters with labels, and as a holder answers per label.
+	CapabilitySubtotals
 )
 
-var capabilityNames = []string{"base", "alternate_parents"}
+var capabilityNames = []string{"base", "alternate_parents", "subtotals"}
 
 // storedFlag is set in Header.Epoch of a sync reply if the center has the capabilities of the request.
 const storedFlag = 1 << 15

@@ -30,6 +30,8 @@ func (e *epoch) NewDecrypter(secrets scheme.CenterSecrets) (scheme.Decrypter, er
 	}, nil
 }
 
+func (*decrypter) GetUnmaskedSize() int { return curve.PointSize }
+
 func (d *decrypter) Decrypt(interval uint32, included slotset.Set, unmasked []byte, hintWh int64) (int64, error) {
 	padSum, err := d.epoch.sumPads(d.pads, included)
 	if err != nil {

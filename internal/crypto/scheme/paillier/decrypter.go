@@ -5,6 +5,7 @@ import (
 
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/crypto/scheme/masking"
+	"fogsum.example/fogsum/internal/crypto/scheme/paillier/ciphertext"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
@@ -25,6 +26,8 @@ func (e *epoch) NewDecrypter(secrets scheme.CenterSecrets) (scheme.Decrypter, er
 		epoch: e, key: key, pads: e.DeriveCenterPads(secrets.Meters), inverseScale: reduceBytes(scale[:]).invert(),
 	}, nil
 }
+
+func (*decrypter) GetUnmaskedSize() int { return ciphertext.Size }
 
 // Decrypt returns the same error, in the same time, for every well-formed ciphertext that is
 // out of range, so that a fog node cannot use the center as a decryption oracle.
