@@ -31,9 +31,8 @@ import (
 const (
 	// copyKeyLabel also versions the plaintext.
 	copyKeyLabel = "fogsum/v1/outcome-copy"
-	// A page ends after this many feed entries, or once its ciphertexts have this size.
-	maxCopyPageEntries = 1 << 15
-	maxCopyPageBytes   = 64 << 10
+	// A page ends once its ciphertexts have this size.
+	maxCopyPageBytes = 64 << 10
 	// initialCopyIntervals is how far a node without a cursor reads back. It covers a write that a crash interrupted.
 	initialCopyIntervals = 2
 	// maxMissingCopies keeps a backfill, of one request a second, from filling a slow backhaul.
@@ -66,21 +65,24 @@ func (s *Service) readCopyPage(
 	if next.Sequence >= head {
 		return page, nil
 	}
-	entries, err := ledger.ReadFeedEntries(reader, next.Sequence, int(min(head-next.Sequence, maxCopyPageEntries)))
+	entries, through, err := s.feed.listEntries(reader, state, node, next.Sequence)
 	if err != nil {
 		return nil, err
 	}
-	for size := 0; len(entries) > 0 && size < maxCopyPageBytes; entries = entries[1:] {
-		next.Sequence++
-		if group := state.GetAssignedGroup(node, entries[0].Neighborhood); group != nil {
-			sealed, err := s.sealCopy(reader, state, group, entries[0].Interval)
-			if err != nil {
-				return nil, err
-			}
-			page.Copies, page.Sequences = append(page.Copies, sealed), append(page.Sequences, next.Sequence)
-			size += len(sealed.Ciphertext)
+	size := 0
+	for _, entry := range entries {
+		if size >= maxCopyPageBytes {
+			through = entry.sequence - 1
+			break
 		}
+		sealed, err := s.sealCopy(reader, state, state.GetGroup(entry.Neighborhood), entry.Interval)
+		if err != nil {
+			return nil, err
+		}
+		page.Copies, page.Sequences = append(page.Copies, sealed), append(page.Sequences, entry.sequence)
+		size += len(sealed.Ciphertext)
 	}
+	next.Sequence = through
 	page.HasMore = next.Sequence < head
 	return page, nil
 }

@@ -46,6 +46,7 @@ type Service struct {
 	signer       outcome.Signer
 	ledger       *ledger.Ledger
 	keys         keyCache
+	feed         feedIndex
 	measurements measurementStore
 	// ownClockNotices are from fog nodes, and peerClockNotices from the other center nodes.
 	ownClockNotices, peerClockNotices clockNoticeLog
