@@ -33,6 +33,23 @@ func (u *update) announceFormerReplicas(previous, group *Group) {
 	}
 }
 
+func (s *State) indexFormerReplicas(neighborhood uint32, previous, current []uint32) {
+	if slices.Equal(previous, current) {
+		return
+	}
+	for _, node := range previous {
+		s.groupsByFormerNode.deletePair(node, neighborhood)
+	}
+	for _, node := range current {
+		s.groupsByFormerNode.addPair(node, neighborhood)
+	}
+}
+
+// ListFormerGroups returns the groups of which node is a former replica, ascending.
+func (s *State) ListFormerGroups(node uint32) []*Group {
+	return listRelated(s.groupsByFormerNode, node, s.GetGroup)
+}
+
 // SelectFogNodes returns the elements of nodes that have not been removed from the deployment.
 func (s *State) SelectFogNodes(nodes []uint32) []uint32 {
 	return slices.DeleteFunc(slices.Clone(nodes), func(node uint32) bool { return s.GetFogNode(node) == nil })

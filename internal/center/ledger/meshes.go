@@ -128,10 +128,22 @@ func (u *update) putMesh(definition *rpc.Mesh) error {
 // findSubstationMesh returns the number of the mesh that is named after the substation
 // of node, or 0. For a node without a name, it is a mesh whose first replica is node.
 func (s *State) findSubstationMesh(node uint32) uint32 {
-	name := s.GetFogNode(node).Definition.Name
-	for number, mesh := range s.Meshes() {
-		if mesh.Definition.Name == name || name == "" && mesh.Definition.Replicas[0] == node {
-			return number
+	if name := s.GetFogNode(node).Definition.Name; name != "" {
+		return s.findNamedMesh(name)
+	}
+	for _, mesh := range s.ListAssignedMeshes(node) {
+		if mesh.Definition.Replicas[0] == node {
+			return mesh.Definition.Number
+		}
+	}
+	return 0
+}
+
+// findNamedMesh returns the lowest number of a mesh with name, or 0.
+func (s *State) findNamedMesh(name string) uint32 {
+	for _, mesh := range listRelated(s.meshesByNameHash, hashName(name), s.GetMesh) {
+		if mesh.Definition.Name == name {
+			return mesh.Definition.Number
 		}
 	}
 	return 0
@@ -141,12 +153,10 @@ func (s *State) findSubstationMesh(node uint32) uint32 {
 // names it after that substation unless another mesh has that name.
 func (u *update) addPrimaryMesh(replicas []uint32) (number uint32, err error) {
 	primary := u.GetFogNode(replicas[0]).GetDefinition()
-	definition := &rpc.Mesh{Number: 1, Name: primary.GetName(), Replicas: replicas, Radio: primary.GetRadio()}
-	for other, mesh := range u.Meshes() {
-		definition.Number = other + 1
-		if mesh.Definition.Name == definition.Name {
-			definition.Name = ""
-		}
+	lastNumber, _, _ := u.meshes.Max()
+	definition := &rpc.Mesh{Number: lastNumber + 1, Replicas: replicas, Radio: primary.GetRadio()}
+	if u.findNamedMesh(primary.GetName()) == 0 {
+		definition.Name = primary.GetName()
 	}
 	return definition.Number, u.putMesh(definition)
 }
@@ -175,7 +185,11 @@ func (u *update) storeMesh(mesh *ledgerpb.Mesh) {
 }
 
 func (s *State) indexMesh(mesh *ledgerpb.Mesh) {
-	s.meshes.ReplaceOrInsert(mesh.Definition.Number, mesh)
+	_, previous, _ := s.meshes.ReplaceOrInsert(mesh.Definition.Number, mesh)
+	if name := previous.GetDefinition().GetName(); name != mesh.Definition.Name {
+		s.meshesByNameHash.deletePair(hashName(name), mesh.Definition.Number)
+		s.meshesByNameHash.addPair(hashName(mesh.Definition.Name), mesh.Definition.Number)
+	}
 	for _, node := range mesh.Definition.Replicas {
 		s.meshesByNode.addPair(node, mesh.Definition.Number)
 	}

@@ -22,7 +22,7 @@ type Membership struct {
 func (i *RosterIndex) ReadMemberships(
 	ctx context.Context, reader keyvalue.Reader, state *State, meterID string,
 ) (memberships []Membership, err error) {
-	hash := hashMeterID(meterID)
+	hash := hashName(meterID)
 	for number, group := range state.Groups() {
 		summary, err := i.loadSummary(reader, group)
 		if err = cmp.Or(err, ctx.Err()); err != nil {

@@ -66,7 +66,7 @@ func (i *RosterIndex) loadSummary(reader keyvalue.Reader, group *Group) (*roster
 	if err := scanRosters(reader, group.Number, func(r *roster.Roster) {
 		summary.limits = appendLimits(summary.limits, r)
 		for slot := range r.Members {
-			hashes[hashMeterID(r.Members[slot].ID)] = struct{}{}
+			hashes[hashName(r.Members[slot].ID)] = struct{}{}
 		}
 	}); err != nil {
 		return summary, err
@@ -87,9 +87,9 @@ func appendLimits(limits []roster.DatedLimits, next *roster.Roster) []roster.Dat
 	return append(limits, roster.DatedLimits{FirstInterval: next.FirstInterval, Limits: next.Limits})
 }
 
-func hashMeterID(meterID string) uint32 {
+func hashName(name string) uint32 {
 	hash := fnv.New32a()
-	_, _ = hash.Write([]byte(meterID)) // A hash returns no error.
+	_, _ = hash.Write([]byte(name)) // A hash returns no error.
 	return hash.Sum32()
 }
 

@@ -96,7 +96,7 @@ func dumpState(c *centertest.Center) []string {
 	}
 	for node, record := range state.FogNodes() {
 		lines = append(lines, fmt.Sprint(record, len(state.ListAssignedGroups(node)),
-			len(state.ListAssignedMeshes(node))))
+			len(state.ListAssignedMeshes(node)), len(state.ListFormerGroups(node))))
 	}
 	for number, mesh := range state.Meshes() {
 		lines = append(lines, fmt.Sprint(mesh, len(state.ListMeshGroups(number))))

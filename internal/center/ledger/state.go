@@ -31,6 +31,7 @@ type State struct {
 	meshes   *btreemap.BTreeMap[uint32, *ledgerpb.Mesh]
 	// The relations are derived from the records.
 	meshesByNode, groupsByNode, groupsByMesh relation
+	groupsByFormerNode, meshesByNameHash     relation
 }
 
 // newState returns the state before the first log entry, which may be of any format.
@@ -43,6 +44,9 @@ func newState() *State {
 		meshes:       btreemap.New[uint32, *ledgerpb.Mesh](treeDegree, cmp.Compare),
 		meshesByNode: newRelation(),
 		groupsByMesh: newRelation(),
+
+		groupsByFormerNode: newRelation(),
+		meshesByNameHash:   newRelation(),
 	}
 }
 
@@ -58,6 +62,9 @@ func (s *State) clone() *State {
 		meshes:       s.meshes.Clone(),
 		meshesByNode: s.meshesByNode.clone(),
 		groupsByMesh: s.groupsByMesh.clone(),
+
+		groupsByFormerNode: s.groupsByFormerNode.clone(),
+		meshesByNameHash:   s.meshesByNameHash.clone(),
 	}
 }
 
@@ -185,6 +192,7 @@ func (s *State) loadGroup(reader keyvalue.Reader, value []byte) error {
 		return fmt.Errorf("mesh %d does not exist", group.Mesh)
 	}
 	s.groupsByMesh.addPair(group.Mesh, group.Number)
+	s.indexFormerReplicas(group.Number, nil, group.FormerReplicas)
 	group.cacheEnrollment()
 	s.groups.ReplaceOrInsert(group.Number, group)
 	return nil

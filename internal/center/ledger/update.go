@@ -190,7 +190,8 @@ func (u *update) storeGroup(group *Group) {
 	u.groups.ReplaceOrInsert(group.Number, group)
 
 	nodes := group.listAssignedNodes()
-	if previous != nil {
+	if previous != nil { // A new group has no former replicas.
+		u.indexFormerReplicas(group.Number, previous.FormerReplicas, group.FormerReplicas)
 		u.announceFormerReplicas(previous, group)
 		previousNodes := previous.listAssignedNodes()
 		if previous.ConfigVersion == group.ConfigVersion && slices.Equal(previousNodes, nodes) {

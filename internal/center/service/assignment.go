@@ -12,7 +12,6 @@ func (s *Service) buildAssignment(state *ledger.State, node uint32) *rpc.Assignm
 	assignment := &rpc.Assignment{Version: state.GetFogNode(node).AssignmentVersion}
 	var peers []uint32
 	groups := state.ListAssignedGroups(node)
-	var formerGroups []*ledger.Group
 	for _, group := range groups {
 		formerReplicas := state.SelectFogNodes(group.FormerReplicas)
 		assignment.Neighborhoods = append(assignment.Neighborhoods, &rpc.AssignedNeighborhood{
@@ -22,13 +21,12 @@ func (s *Service) buildAssignment(state *ledger.State, node uint32) *rpc.Assignm
 		})
 		peers = append(peers, formerReplicas...)
 	}
-	for number, group := range state.Groups() {
-		if slices.Contains(group.FormerReplicas, node) {
-			assignment.FormerNeighborhoods = append(assignment.FormerNeighborhoods, &rpc.FormerNeighborhood{
-				Neighborhood: number, Replicas: group.Replicas, ConfigVersion: group.ConfigVersion,
-			})
-			peers, formerGroups = append(peers, group.Replicas...), append(formerGroups, group)
-		}
+	formerGroups := state.ListFormerGroups(node)
+	for _, group := range formerGroups {
+		assignment.FormerNeighborhoods = append(assignment.FormerNeighborhoods, &rpc.FormerNeighborhood{
+			Neighborhood: group.Number, Replicas: group.Replicas, ConfigVersion: group.ConfigVersion,
+		})
+		peers = append(peers, group.Replicas...)
 	}
 	assignment.CertificateKeys = s.listSigningKeys(slices.Concat(groups, formerGroups))
 	for _, mesh := range state.ListAssignedMeshes(node) {
