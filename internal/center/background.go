@@ -3,12 +3,16 @@ package center
 import (
 	"context"
 	"runtime"
+	"slices"
 	"time"
 
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
 
 const (
+	// keyChunkLength is the number of rosters after which their preparation notices a shutdown.
+	keyChunkLength = 64
+
 	keyPreparationPeriod    = 200 * time.Millisecond
 	keyEvictionPeriod       = time.Minute
 	cutoffPreparationPeriod = 500 * time.Millisecond
@@ -31,8 +35,7 @@ func runPeriodically(ctx context.Context, period time.Duration, run func(context
 }
 
 // prepareKeys caches the keys of every roster, because any fog node may turn to
-// this center node at the cutoff. It queues one roster at a time for each worker,
-// so that requests for other rosters alternate with it.
+// this center node at the cutoff.
 func (n *node) prepareKeys(ctx context.Context) {
 	revision := n.getState().Metadata.DirectoryRevision
 	if revision == n.preparedRevision {
@@ -40,14 +43,14 @@ func (n *node) prepareKeys(ctx context.Context) {
 	}
 	n.preparedRevision = revision
 	start, rosters := time.Now(), n.service.ListUnpreparedRosters()
-	newWorkerPool(countKeySetupWorkers()).runEach(len(rosters), func(index int) {
+	for chunk := range slices.Chunk(rosters, keyChunkLength) {
 		if ctx.Err() != nil {
 			return
 		}
-		if err := n.service.PrepareKeys(rosters[index]); err != nil {
+		if err := n.service.PrepareKeys(chunk...); err != nil {
 			n.logger.Error("key precomputation failed", "error", err)
 		}
-	})
+	}
 	if len(rosters) > 0 && ctx.Err() == nil {
 		n.logger.Info("precomputed meter keys", "epoch_count", len(rosters), "duration", time.Since(start))
 	}

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fogsum.example/fogsum/client"
+	"fogsum.example/fogsum/internal/center/admission"
 	"fogsum.example/fogsum/internal/center/centertest"
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
@@ -88,7 +89,7 @@ func (r *burst) provisionFleet() {
 	r.applyChange(&rpc.ApplyRequest{FogNodes: centertest.NewFogNodes(burstFogNodeCount)})
 	template, parts := centertest.NewSpec(0, burstMeterCount), make([]*rpc.ApplyRequest, 4800)
 	for first := uint32(0); first < r.neighborhoodCount; first += uint32(len(parts)) {
-		newWorkerPool(countWorkers()).runEach(len(parts), func(index int) {
+		admission.NewPool(admission.CountWorkers()).RunEach(admission.Operator, len(parts), func(index int) {
 			number, spec := first+uint32(index), template
 			neighborhood := centertest.NewNeighborhood(number, listReplicas(number)...)
 			spec.Neighborhood, spec.NeighborhoodID = number, neighborhood.Id

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
+	"fogsum.example/fogsum/internal/center/admission"
 	"fogsum.example/fogsum/internal/center/api"
 	"fogsum.example/fogsum/internal/center/consensus"
 	"fogsum.example/fogsum/internal/center/consensus/core"
@@ -38,10 +39,7 @@ func newConsensusConfig(c *config.Center, h host.Host, logger *slog.Logger) cons
 }
 
 func newServiceConfig(c *config.Center) service.Config {
-	return service.Config{
-		Deployment: c.Deployment, Secrets: c.Secrets,
-		ForEach: newWorkerPool(countWorkers()).runEach, ForEachKeySetup: newWorkerPool(countKeySetupWorkers()).runEach,
-	}
+	return service.Config{Deployment: c.Deployment, Secrets: c.Secrets}
 }
 
 // Bootstrap initializes the data directory of a founding node. Run never does, so
@@ -63,11 +61,12 @@ func Run(ctx context.Context, c *config.Center, h host.Host, logger *slog.Logger
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
-	return runService(ctx, c, h, logger, newServiceConfig(c))
+	return runService(ctx, c, h, logger, newServiceConfig(c), admission.NewPool(admission.CountWorkers()))
 }
 
 func runService(
-	ctx context.Context, c *config.Center, h host.Host, logger *slog.Logger, serviceConfig service.Config,
+	ctx context.Context, c *config.Center, h host.Host, logger *slog.Logger,
+	serviceConfig service.Config, workers *admission.Pool,
 ) error {
 	credentials, err := c.TLS.Load()
 	if err != nil {
@@ -77,7 +76,8 @@ func runService(
 	if err != nil {
 		return err
 	}
-	rpcServer, err := transport.NewServer(c.TLS, grpc.WaitForHandlers(true))
+	admitHandshake := func() func() { return workers.Acquire(admission.Handshake) }
+	rpcServer, err := transport.NewAdmittingServer(c.TLS, admitHandshake, grpc.WaitForHandlers(true))
 	if err != nil {
 		return err
 	}
@@ -99,7 +99,7 @@ func runService(
 	if err != nil {
 		return err
 	}
-	serviceConfig.Clock, serviceConfig.Node = newClock(h), c.Node
+	serviceConfig.Clock, serviceConfig.Node, serviceConfig.ForEach = newClock(h), c.Node, workers.RunEach
 	n := &node{
 		config: c, clock: serviceConfig.Clock, now: serviceConfig.Clock.Now, logger: logger,
 		service: service.New(serviceConfig), queryGate: newQueryGate(), archive: newArchiveTracker(),

@@ -177,9 +177,7 @@ func TestOverloadIsBoundedAndStillPublishes(t *testing.T) {
 	apiClient := c.newAPIClient(0)
 	cursor := schemetest.Must(apiClient.GetInfo(t.Context())).FeedCursor
 
-	for range cap(c.workers) {
-		c.workers <- struct{}{}
-	}
+	releaseWorkers := c.occupyWorkers()
 	fog := rpcgrpc.NewCenterClient(c.dialNode(0, pki.Identity{Role: pki.RoleFog}))
 	errs := make(chan error, maxExchangesPerFogNode+1)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -199,9 +197,11 @@ func TestOverloadIsBoundedAndStillPublishes(t *testing.T) {
 		}
 	}
 	centertest.RequireOK(c.RunOperation(1, 0, &rpc.GetState{}))
-	for range cap(c.workers) {
-		<-c.workers
+	poll := &rpc.ExchangeRequest{Incarnation: c.Incarnations[1], CopyCursor: &rpc.CopyCursor{}}
+	if response := schemetest.Must(c.Exchange(1, poll)); response.Assignment == nil {
+		t.Errorf("a poll returned %v, expected an assignment", response)
 	}
+	releaseWorkers()
 
 	ctx, cancel = context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
@@ -222,10 +222,7 @@ func TestBusyNodeAdmitsEveryRequestOfACorrectFogNode(t *testing.T) {
 	c.setClock(101, 0)
 	freeze, publish := c.BuildInterval(0, 0, 101, schemetest.NewSlotRange(0, 10))
 	centertest.RequireOK(c.RunOperation(0, 0, freeze))
-	for range cap(c.workers) {
-		c.workers <- struct{}{}
-		defer func() { <-c.workers }()
-	}
+	defer c.occupyWorkers()()
 	fog, errs := rpcgrpc.NewCenterClient(c.dialNode(0, pki.Identity{Role: pki.RoleFog})), make(chan error, requestCount)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer time.AfterFunc(time.Second, cancel).Stop()

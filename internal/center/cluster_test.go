@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fogsum.example/fogsum/client"
+	"fogsum.example/fogsum/internal/center/admission"
 	"fogsum.example/fogsum/internal/center/api"
 	"fogsum.example/fogsum/internal/center/centertest"
 	"fogsum.example/fogsum/internal/center/restore"
@@ -48,12 +49,14 @@ type cluster struct {
 	// clockOffsets holds the error of each node's wall clock, in nanoseconds.
 	clockOffsets [clusterSize]atomic.Int64
 	// The nodes share workers, because they share the processors.
-	workers  workerPool
+	workers  *admission.Pool
 	newEpoch func(scheme.Params) (scheme.Epoch, error)
 }
 
 func newCluster(tb testing.TB) *cluster {
-	c := &cluster{tb: tb, ca: pkitest.NewCA(tb), token: api.GenerateToken(), workers: newWorkerPool(countWorkers())}
+	c := &cluster{
+		tb: tb, ca: pkitest.NewCA(tb), token: api.GenerateToken(), workers: admission.NewPool(admission.CountWorkers()),
+	}
 	c.FogClient = centertest.FogClient{
 		Fleet: centertest.NewFleet(), Exchange: c.newRotatingExchange(), Incarnations: make(map[uint32]uint64),
 	}
@@ -76,6 +79,19 @@ func newCluster(tb testing.TB) *cluster {
 	}
 	tb.Cleanup(c.stopNodes)
 	return c
+}
+
+// occupyWorkers makes all requests other than polls wait until release is called.
+func (c *cluster) occupyWorkers() (release func()) {
+	var releases []func()
+	for range admission.CountWorkers() {
+		releases = append(releases, c.workers.Acquire(admission.Total))
+	}
+	return func() {
+		for _, release := range releases {
+			release()
+		}
+	}
 }
 
 // setClock steps every wall clock, and waits until each running node has followed.
@@ -115,14 +131,11 @@ func (c *cluster) startNodes(nodes ...int) {
 	for _, node := range nodes {
 		ctx, cancel := context.WithCancel(context.Background())
 		done, nodeConfig := make(chan error), *c.configs[node]
-		serviceConfig := service.Config{
-			Deployment: c.Deployment, Secrets: c.Secrets, NewEpoch: c.newEpoch,
-			ForEach: c.workers.runEach, ForEachKeySetup: newWorkerPool(countKeySetupWorkers()).runEach,
-		}
+		serviceConfig := service.Config{Deployment: c.Deployment, Secrets: c.Secrets, NewEpoch: c.newEpoch}
 		h := host.System()
 		h.Now = func() time.Time { return time.Unix(0, c.unixNano.Load()+c.clockOffsets[node].Load()) }
 		go func() {
-			done <- runService(ctx, &nodeConfig, h, slog.New(slog.DiscardHandler), serviceConfig)
+			done <- runService(ctx, &nodeConfig, h, slog.New(slog.DiscardHandler), serviceConfig, c.workers)
 		}()
 		c.stops[node] = func() {
 			cancel()

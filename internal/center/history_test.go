@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fogsum.example/fogsum/client"
+	"fogsum.example/fogsum/internal/center/admission"
 	"fogsum.example/fogsum/internal/center/api/apitest"
 	"fogsum.example/fogsum/internal/center/centertest"
 	"fogsum.example/fogsum/internal/center/consensus"
@@ -194,7 +195,7 @@ func (c *cluster) storeHistory() {
 	}
 	entries := make([][]byte, 8)
 	for first := uint32(centertest.FirstInterval); first < historyEnd; first += uint32(len(entries)) {
-		c.workers.runEach(len(entries), func(index int) {
+		c.workers.RunEach(admission.Operator, len(entries), func(index int) {
 			entries[index] = c.encodeHistoryInterval(first + uint32(index))
 		})
 		for _, entry := range entries {

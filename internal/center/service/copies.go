@@ -54,20 +54,20 @@ func (s *Service) newCopyCipher(serial uint32) (cipher.AEAD, error) {
 	return cipher.NewGCMWithRandomNonce(block)
 }
 
-func (s *Service) readCopyPage(
-	reader keyvalue.Reader, state *ledger.State, node uint32, cursor *rpc.CopyCursor,
-) (*rpc.CopyPage, error) {
+// newCopyPage returns the empty page at cursor.
+func newCopyPage(state *ledger.State, cursor *rpc.CopyCursor) *rpc.CopyPage {
 	head, next := state.CountOutcomes(), &rpc.CopyCursor{History: state.Metadata.History, Sequence: cursor.Sequence}
 	if cursor.History != next.History {
 		next.Sequence = head - min(head, uint64(initialCopyIntervals*state.CountGroups()))
 	}
-	page := &rpc.CopyPage{NextCursor: next, LatestInterval: state.Metadata.LatestInterval}
-	if next.Sequence >= head {
-		return page, nil
-	}
-	entries, through, err := s.feed.listEntries(reader, state, node, next.Sequence)
+	return &rpc.CopyPage{NextCursor: next, LatestInterval: state.Metadata.LatestInterval, HasMore: next.Sequence < head}
+}
+
+// fillCopyPage adds the copies for node to an empty page that has more, and advances its cursor.
+func (s *Service) fillCopyPage(reader keyvalue.Reader, state *ledger.State, node uint32, page *rpc.CopyPage) error {
+	entries, through, err := s.feed.listEntries(reader, state, node, page.NextCursor.Sequence)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	size := 0
 	for _, entry := range entries {
@@ -77,14 +77,13 @@ func (s *Service) readCopyPage(
 		}
 		sealed, err := s.sealCopy(reader, state, state.GetGroup(entry.Neighborhood), entry.Interval)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		page.Copies, page.Sequences = append(page.Copies, sealed), append(page.Sequences, entry.sequence)
 		size += len(sealed.Ciphertext)
 	}
-	next.Sequence = through
-	page.HasMore = next.Sequence < head
-	return page, nil
+	page.NextCursor.Sequence, page.HasMore = through, through < state.CountOutcomes()
+	return nil
 }
 
 func (s *Service) readMissingCopies(

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"fogsum.example/fogsum/internal/center/admission"
 	"fogsum.example/fogsum/internal/center/centertest"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/center/service"
@@ -276,9 +277,9 @@ func TestGetConfigComputesKeysOutsideTheQueueOfTotals(t *testing.T) {
 	var observed []bool
 	restarted := service.New(service.Config{
 		Deployment: c.Deployment, Secrets: c.Secrets,
-		ForEachKeySetup: func(count int, run func(int)) {
+		ForEach: func(class admission.Class, count int, run func(int)) {
 			for index := range count {
-				isInKeySetup = true
+				isInKeySetup = class == admission.Config
 				run(index)
 				isInKeySetup = false
 			}

@@ -1,13 +1,13 @@
 package service
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
 
+	"fogsum.example/fogsum/internal/center/admission"
 	"fogsum.example/fogsum/internal/crypto/centerlink"
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/crypto/scheme"
@@ -166,9 +166,10 @@ func (s *Service) ListUnpreparedRosters() []*roster.Roster {
 // PrepareKeys caches the keys of rosters, so that no later request waits for them.
 func (s *Service) PrepareKeys(rosters ...*roster.Roster) error {
 	rosters = slices.DeleteFunc(slices.Clone(rosters), s.keys.containsRoster)
-	errs := make([]error, len(rosters))
-	s.config.ForEachKeySetup(len(rosters), func(index int) { _, errs[index] = s.getKeys(rosters[index]) })
-	return errors.Join(errs...)
+	return s.runInClass(admission.Background, len(rosters), func(index int) error {
+		_, err := s.getKeys(rosters[index])
+		return err
+	})
 }
 
 // EvictKeys drops the keys of the epochs that have no unsettled interval.

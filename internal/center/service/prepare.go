@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"fogsum.example/fogsum/internal/center/admission"
 	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/crypto/scheme"
@@ -95,7 +96,7 @@ func (s *Service) Prepare(
 	if isRedundant && !needsOpenInterval || err != nil {
 		return nil, err
 	}
-	if err := s.runEach(len(computations), func(index int) error { return computations[index]() }); err != nil {
+	if err := s.runTasks(admission.Total, computations); err != nil {
 		return nil, err
 	}
 	command := &ledgerpb.Command{Kind: &ledgerpb.Command_Exchange{Exchange: exchange}}

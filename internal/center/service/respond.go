@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"fogsum.example/fogsum/internal/center/admission"
 	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/crypto/centerlink"
@@ -52,24 +53,8 @@ func (s *Service) Respond(
 		Incarnation: written.Incarnation, Results: make([]*rpc.Result, len(request.Operations)),
 		ClusterVersion: uint32(state.GetVersion()),
 	}
-	if record.AssignmentVersion > request.AssignmentVersion {
-		response.Assignment = s.buildAssignment(state, node)
-	}
-	if request.CopyCursor != nil {
-		var err error
-		if response.CopyPage, err = s.readCopyPage(reader, state, node, request.CopyCursor); err != nil {
-			return nil, err
-		}
-	}
-	if request.CopyInventory != nil {
-		var err error
-		if response.MissingCopies, err = s.readMissingCopies(reader, state, node, request.CopyInventory); err != nil {
-			return nil, err
-		}
-	}
+	tasks := s.listNodeTasks(reader, state, node, request, response)
 	writeResults, configBytes := written.Results, 0
-	var incomplete []int
-	var requestedRosters []*roster.Roster
 	for index, operation := range request.Operations {
 		var result *rpc.Result
 		if isRead(operation) || applied == nil { // Without an entry, each write is a redundant Count.
@@ -85,19 +70,47 @@ func (s *Service) Respond(
 				s.hasInformedMajority(state, group.Mesh, node)
 		}
 		if result.Code == rpc.Code_CODE_OK && hasPayload(operation) || isRedirect(state, operation, result) {
-			incomplete = append(incomplete, index)
-			if operation.GetGetConfig() != nil {
-				requestedRosters = append(requestedRosters, state.GetGroup(operation.Neighborhood).Rosters...)
-			}
+			tasks = append(tasks, func() error { return s.addPayload(reader, state, operation, result) })
 		}
 	}
-	if err := s.PrepareKeys(requestedRosters...); err != nil {
-		return nil, err
+	return response, s.runTasks(classifyRequest(request), tasks)
+}
+
+// listNodeTasks returns the tasks that add the assignment and the outcome copies to response.
+func (s *Service) listNodeTasks(
+	reader keyvalue.Reader, state *ledger.State, node uint32,
+	request *rpc.ExchangeRequest, response *rpc.ExchangeResponse,
+) (tasks []func() error) {
+	if state.GetFogNode(node).AssignmentVersion > request.AssignmentVersion {
+		tasks = append(tasks, func() error {
+			response.Assignment = s.buildAssignment(state, node)
+			return nil
+		})
 	}
-	return response, s.runEach(len(incomplete), func(index int) error {
-		index = incomplete[index]
-		return s.addPayload(reader, state, request.Operations[index], response.Results[index])
-	})
+	if request.CopyCursor != nil {
+		if response.CopyPage = newCopyPage(state, request.CopyCursor); response.CopyPage.HasMore {
+			tasks = append(tasks, func() error { return s.fillCopyPage(reader, state, node, response.CopyPage) })
+		}
+	}
+	if request.CopyInventory != nil {
+		tasks = append(tasks, func() (err error) {
+			response.MissingCopies, err = s.readMissingCopies(reader, state, node, request.CopyInventory)
+			return err
+		})
+	}
+	return tasks
+}
+
+func classifyRequest(request *rpc.ExchangeRequest) admission.Class {
+	isConfig := func(operation *rpc.Operation) bool { return operation.GetGetConfig() != nil }
+	switch {
+	case request.CopyInventory != nil || slices.ContainsFunc(request.Operations, isConfig):
+		return admission.Config
+	case len(request.Operations) > 0:
+		return admission.Total
+	default:
+		return admission.Poll
+	}
 }
 
 // authorizeRead returns the result of a read without its payload, and adds the size

@@ -10,6 +10,7 @@ package service
 import (
 	"context"
 
+	"fogsum.example/fogsum/internal/center/admission"
 	"fogsum.example/fogsum/internal/center/clock"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/crypto/scheme"
@@ -24,13 +25,9 @@ import (
 type Config struct {
 	Deployment *deployment.Deployment
 	Secrets    config.CenterSecrets
-	// ForEach calls run for each index below count, possibly in parallel, and
-	// returns when all calls have. The default is a loop.
-	ForEach func(count int, run func(index int))
-	// ForEachKeySetup is ForEach for the key agreements that no total waits for.
-	// They take 100 core-seconds for the fleet, so they need their own queue. The
-	// default is ForEach.
-	ForEachKeySetup func(count int, run func(index int))
+	// ForEach calls run for each index below count, possibly in parallel, and returns when
+	// all calls have. All costly work passes through it, and no call is nested. The default is a loop.
+	ForEach func(class admission.Class, count int, run func(index int))
 	// Clock belongs to the center node Node. Without it, the status has no clock findings.
 	Clock *clock.Clock
 	Node  uint32
@@ -62,14 +59,11 @@ type ProposeFunc func(ctx context.Context, command *ledgerpb.Command) (*ledger.R
 // New returns a service with an empty ledger.
 func New(c Config) *Service {
 	if c.ForEach == nil {
-		c.ForEach = func(count int, run func(int)) {
+		c.ForEach = func(_ admission.Class, count int, run func(int)) {
 			for index := range count {
 				run(index)
 			}
 		}
-	}
-	if c.ForEachKeySetup == nil {
-		c.ForEachKeySetup = c.ForEach
 	}
 	if c.NewEpoch == nil {
 		c.NewEpoch = schemes.NewEpoch
@@ -95,11 +89,19 @@ func (s *Service) getSecrets(serial uint16) config.CenterSecrets {
 	return s.config.Secrets.ListSerials()[serial]
 }
 
-// runEach is Config.ForEach for a function that can fail. It returns the error
-// with the lowest index.
+// runEach is runInClass for an operator's request.
 func (s *Service) runEach(count int, run func(index int) error) error {
+	return s.runInClass(admission.Operator, count, run)
+}
+
+func (s *Service) runTasks(class admission.Class, tasks []func() error) error {
+	return s.runInClass(class, len(tasks), func(index int) error { return tasks[index]() })
+}
+
+// runInClass is Config.ForEach for a function that can fail. It returns the error with the lowest index.
+func (s *Service) runInClass(class admission.Class, count int, run func(index int) error) error {
 	errs := make([]error, count)
-	s.config.ForEach(count, func(index int) { errs[index] = run(index) })
+	s.config.ForEach(class, count, func(index int) { errs[index] = run(index) })
 	for _, err := range errs {
 		if err != nil {
 			return err

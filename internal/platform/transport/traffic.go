@@ -46,11 +46,15 @@ func getCallerInfo(ctx context.Context) (info callerInfo) {
 // serverCredentials observes each connection below TLS, whose records can take seconds on a slow link.
 type serverCredentials struct {
 	credentials.TransportCredentials
+	// acquire may be nil.
+	acquire AcquireFunc
 }
 
 func (c serverCredentials) ServerHandshake(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	traffic := &Traffic{start: time.Now()}
-	secured, info, err := c.TransportCredentials.ServerHandshake(observedConn{connection, traffic})
+	admitted := &handshakeConn{Conn: observedConn{connection, traffic}, acquire: c.acquire}
+	defer admitted.finishHandshake()
+	secured, info, err := c.TransportCredentials.ServerHandshake(admitted)
 	tlsInfo, _ := info.(credentials.TLSInfo)
 	return secured, callerInfo{tlsInfo, traffic}, err
 }

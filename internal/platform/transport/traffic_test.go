@@ -74,3 +74,31 @@ func TestTrafficShowsAnIncompleteMessage(t *testing.T) {
 		time.Sleep(5 * time.Second)
 	})
 }
+
+func TestHandshakeHoldsNoPermissionWhileItWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ca, network := pkitest.NewCA(t), transporttest.NewNetwork(t)
+		var acquiredCount, heldTime atomic.Int64
+		server := schemetest.Must(transport.NewAdmittingServer(pkitest.IssueFiles(t, ca, serverIdentity), func() func() {
+			start := time.Now()
+			acquiredCount.Add(1)
+			heldTime.Add(int64(time.Hour)) // A missing release leaves this.
+			return func() { heldTime.Add(int64(time.Since(start) - time.Hour)) }
+		}))
+		rpcgrpc.RegisterCenterServer(server, &trafficServer{})
+		network.Serve(serverName, server)
+		h := host.Host{Dial: func(ctx context.Context, address string) (net.Conn, error) {
+			connection, err := network.Dial(ctx, address)
+			return slowConnection{connection}, err
+		}}
+		client := dialServer(t, h, pkitest.IssueFiles(t, ca, clientIdentity), serverName, serverIdentity)
+		schemetest.Must(client.Exchange(t.Context(), &rpc.ExchangeRequest{}))
+		handshakeCount := acquiredCount.Load()
+		schemetest.Must(client.Exchange(t.Context(), &rpc.ExchangeRequest{}))
+		if handshakeCount == 0 || acquiredCount.Load() != handshakeCount || heldTime.Load() != 0 {
+			t.Errorf("the handshake took %d permissions for %v, and a call %d, expected some for 0s, and none",
+				handshakeCount, time.Duration(heldTime.Load()), acquiredCount.Load()-handshakeCount)
+		}
+		time.Sleep(5 * time.Second)
+	})
+}

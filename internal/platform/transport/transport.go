@@ -60,12 +60,17 @@ var reconnectBackoff = backoff.Config{
 // NewServer returns a server that accepts every certificate of the deployment.
 // Each handler must call RequireRole.
 func NewServer(files pki.Files, options ...grpc.ServerOption) (*grpc.Server, error) {
+	return NewAdmittingServer(files, nil, options...)
+}
+
+// NewAdmittingServer is NewServer for a server whose handshakes compute only with the permission of acquire.
+func NewAdmittingServer(files pki.Files, acquire AcquireFunc, options ...grpc.ServerOption) (*grpc.Server, error) {
 	source, err := files.Load()
 	if err != nil {
 		return nil, fmt.Errorf("load TLS files: %w", err)
 	}
 	return grpc.NewServer(append([]grpc.ServerOption{
-		grpc.Creds(serverCredentials{credentials.NewTLS(source.NewServerConfig())}),
+		grpc.Creds(serverCredentials{credentials.NewTLS(source.NewServerConfig()), acquire}),
 		grpc.MaxRecvMsgSize(MaxMessageSize),
 		grpc.MaxSendMsgSize(MaxMessageSize),
 		grpc.MaxConcurrentStreams(maxConcurrentStreams),

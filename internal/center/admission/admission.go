@@ -1,0 +1,160 @@
+// Package admission bounds the goroutines that compute for requests. Go's scheduler has no priorities, so without
+// a bound a Raft heartbeat waits in the run queue behind the requests of the whole fleet, and followers elect
+// another leader. See journal/center-at-scale.md.
+//
+// Each class of work has a first-in, first-out queue, and the waiting classes get equal shares of the workers' time.
+package admission
+
+import (
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Class is a kind of work.
+type Class int
+
+// The classes.
+const (
+	// Poll is a fog node's request without operations, from which the node concludes that the center is reachable.
+	Poll Class = iota
+	Handshake
+	// Total is any operation that is not of the class Config.
+	Total
+	// Config is a fog node's request for rosters and grants, or for old outcome copies.
+	Config
+	Operator
+	// Background is the preparation of keys for which no request waits.
+	Background
+	classCount
+)
+
+// timeSlice is the time after which a loop lets other classes use its worker.
+const timeSlice = 5 * time.Millisecond
+
+type queue struct {
+	waiters []chan struct{}
+	// usedTime orders the classes. An idle class does not accumulate a claim: see Pool.clock.
+	usedTime time.Duration
+}
+
+// Pool is a semaphore for CPU-bound goroutines. It is safe for concurrent use.
+type Pool struct {
+	mutex sync.Mutex
+	// freeCount is -1 while the spare worker is in use.
+	freeCount int
+	queues    [classCount]queue
+	// clock is the highest usedTime with which a class has been admitted from its queue.
+	clock time.Duration
+}
+
+// CountWorkers returns the size of a node's pool. From four processors on, it leaves a quarter of
+// them to Raft, the network and the garbage collector.
+func CountWorkers() int { return runtime.GOMAXPROCS(0) - runtime.GOMAXPROCS(0)/4 }
+
+// NewPool returns a pool of size workers. A spare one serves only polls and handshakes, which are short,
+// so that they need not wait for the end of a long call.
+func NewPool(size int) *Pool { return &Pool{freeCount: size} }
+
+func (p *Pool) hasWorker(class Class) bool {
+	return p.freeCount > 0 || p.freeCount == 0 && (class == Poll || class == Handshake)
+}
+
+// Acquire waits for a worker. The caller must call release once, and not wait for I/O before that.
+func (p *Pool) Acquire(class Class) (release func()) {
+	p.waitForWorker(class)
+	start := time.Now()
+	return func() { p.releaseWorker(class, time.Since(start)) }
+}
+
+func (p *Pool) waitForWorker(class Class) {
+	p.mutex.Lock()
+	q := &p.queues[class]
+	if len(q.waiters) == 0 {
+		if q.usedTime = max(q.usedTime, p.clock); p.hasWorker(class) {
+			p.freeCount--
+			p.mutex.Unlock()
+			return
+		}
+	}
+	admitted := make(chan struct{})
+	q.waiters = append(q.waiters, admitted)
+	p.mutex.Unlock()
+	<-admitted
+}
+
+// yieldWorker offers the caller's worker to the other classes. The caller stays ahead of its own class,
+// so that requests finish in the order of their arrival.
+func (p *Pool) yieldWorker(class Class, elapsed time.Duration) {
+	admitted := make(chan struct{})
+	p.mutex.Lock()
+	p.queues[class].waiters = slices.Insert(p.queues[class].waiters, 0, admitted)
+	p.mutex.Unlock()
+	p.releaseWorker(class, elapsed)
+	<-admitted
+}
+
+func (p *Pool) releaseWorker(class Class, elapsed time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.freeCount++
+	var next *queue
+	for candidate := range classCount {
+		q := &p.queues[candidate]
+		if candidate == class {
+			q.usedTime += elapsed
+		}
+		if len(q.waiters) > 0 && p.hasWorker(candidate) && (next == nil || q.usedTime < next.usedTime) {
+			next = q
+		}
+	}
+	if next != nil {
+		p.freeCount--
+		p.clock = max(p.clock, next.usedTime)
+		close(next.waiters[0])
+		next.waiters = next.waiters[1:]
+	}
+}
+
+func (p *Pool) tryAcquire() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.freeCount <= 0 {
+		return false
+	}
+	p.freeCount--
+	return true
+}
+
+// RunEach calls run for each index below count. It waits for one worker, and uses
+// as many more as are free. run must not use the pool.
+func (p *Pool) RunEach(class Class, count int, run func(index int)) {
+	if count == 0 {
+		return
+	}
+	var claimedCount atomic.Int64
+	runSlice := func() time.Duration {
+		start := time.Now()
+		for index := int(claimedCount.Add(1)) - 1; index < count; index = int(claimedCount.Add(1)) - 1 {
+			if run(index); time.Since(start) > timeSlice {
+				break
+			}
+		}
+		return time.Since(start)
+	}
+	var helpers sync.WaitGroup
+	defer helpers.Wait()
+	for p.waitForWorker(class); ; {
+		for spareCount := count - int(claimedCount.Load()) - 1; spareCount > 0 && p.tryAcquire(); spareCount-- {
+			helpers.Go(func() { p.releaseWorker(class, runSlice()) })
+		}
+		elapsed := runSlice()
+		if int(claimedCount.Load()) >= count {
+			p.releaseWorker(class, elapsed)
+			return
+		}
+		p.yieldWorker(class, elapsed)
+	}
+}
