@@ -96,7 +96,7 @@ func (s *exchangeServer) serveExchange(
 			return nil, err
 		}
 	}
-	return s.service.Respond(s.raft.Reader(), fogNode, request, applied)
+	return s.service.Respond(ctx, s.raft.Reader(), fogNode, request, applied)
 }
 
 // checkHistory refuses a fog node that knows a later restore: the nodes that it left out may have formed this

@@ -115,7 +115,7 @@ func (c *Center) serveExchange(node uint32, request *rpc.ExchangeRequest) (*rpc.
 	if entry != nil {
 		applied = c.CommitEntry(entry)
 	}
-	return c.Respond(c.Store, node, request, applied)
+	return c.Respond(context.Background(), c.Store, node, request, applied)
 }
 
 // Restore restores the state in store as from a backup file. change is one that the previous center accepted later.

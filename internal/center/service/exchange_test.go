@@ -102,7 +102,8 @@ func TestLaggingNodeDoesNotMisreportAPublish(t *testing.T) {
 
 	entry := schemetest.Must(lagging.Prepare(lagging.Store, 0, request, c.ReadClock))
 	lagging.CommitEntry(c.Log[len(c.Log)-1])
-	result := schemetest.Must(lagging.Respond(lagging.Store, 0, request, lagging.CommitEntry(entry))).Results[0]
+	applied := lagging.CommitEntry(entry)
+	result := schemetest.Must(lagging.Respond(t.Context(), lagging.Store, 0, request, applied)).Results[0]
 	if result.Code != rpc.Code_CODE_TOO_EARLY || !slices.Equal(result.State.Frozen, []uint32{100}) {
 		t.Fatalf("result is %v, expected TOO_EARLY with the interval still frozen", result)
 	}
@@ -291,7 +292,7 @@ func TestGetConfigComputesKeysOutsideTheQueueOfTotals(t *testing.T) {
 	})
 	schemetest.Must(restarted, restarted.Ledger().Reload(c.Store))
 	for range 2 {
-		schemetest.Must(restarted.Respond(c.Store, 0, c.NewRequest(0, 0, &rpc.GetConfig{}), nil))
+		schemetest.Must(restarted.Respond(t.Context(), c.Store, 0, c.NewRequest(0, 0, &rpc.GetConfig{}), nil))
 	}
 	if !slices.Equal(observed, []bool{true}) {
 		t.Errorf("isInKeySetup at each key computation is %v, expected [true]", observed)

@@ -1,6 +1,8 @@
 package service_test
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -27,7 +29,7 @@ func fetchCopySequences(c *centertest.Center, reader keyvalue.Reader, node uint3
 	for page := (&rpc.CopyPage{HasMore: true, NextCursor: &rpc.CopyCursor{Sequence: after}}); page.HasMore; {
 		request := rpc.NewPollRequest()
 		request.CopyCursor = page.NextCursor
-		page = schemetest.Must(c.Respond(reader, node, request, nil)).CopyPage
+		page = schemetest.Must(c.Respond(context.Background(), reader, node, request, nil)).CopyPage
 		sequences = append(sequences, page.Sequences...)
 	}
 	return sequences
@@ -72,5 +74,16 @@ func TestFogNodesShareOneScanOfTheFeed(t *testing.T) {
 	}
 	if copyCount != 3 || reader.count != 1 {
 		t.Errorf("%d copies took %d scans, expected 3 and 1", copyCount, reader.count)
+	}
+}
+
+func TestResponseIsNotComputedForACallerThatHasLeft(t *testing.T) {
+	c := centertest.NewProvisionedCenter(centertest.NewSpec(0, 5))
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	reader := &scanCounter{Reader: c.Store}
+	_, err := c.Respond(ctx, reader, 0, c.NewRequest(0, 0, &rpc.GetConfig{}), nil)
+	if !errors.Is(err, context.Canceled) || reader.count > 0 {
+		t.Errorf("the error is %v after %d scans, expected a cancellation and none", err, reader.count)
 	}
 }

@@ -67,7 +67,8 @@ func TestReplicaIsInformedOnlyOnceItStatesItsCurrentAssignment(t *testing.T) {
 		local.RecordPeerResponse(1, called.ReadClocks(), 0)
 		request := c.NewRequest(0, 0, &rpc.GetState{})
 		request.AssignmentVersion = step.callerVersion
-		if schemetest.Must(s.Respond(c.Store, 0, request, nil)).Results[0].HasInformedMajority != step.expected {
+		response := schemetest.Must(s.Respond(t.Context(), c.Store, 0, request, nil))
+		if response.Results[0].HasInformedMajority != step.expected {
 			t.Errorf("%+v: has_informed_majority is %t", step, !step.expected)
 		}
 	}

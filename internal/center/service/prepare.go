@@ -96,7 +96,8 @@ func (s *Service) Prepare(
 	if isRedundant && !needsOpenInterval || err != nil {
 		return nil, err
 	}
-	if err := s.runTasks(admission.Total, computations); err != nil {
+	err = s.runInClass(admission.Total, len(computations), func(index int) error { return computations[index]() })
+	if err != nil {
 		return nil, err
 	}
 	command := &ledgerpb.Command{Kind: &ledgerpb.Command_Exchange{Exchange: exchange}}

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"context"
 	"slices"
 	"sync"
 
@@ -27,7 +28,7 @@ const maxConfigBytes = 8 << 20
 //
 // Group states and assignment come from one ledger state.
 func (s *Service) Respond(
-	reader keyvalue.Reader, node uint32, request *rpc.ExchangeRequest, applied any,
+	ctx context.Context, reader keyvalue.Reader, node uint32, request *rpc.ExchangeRequest, applied any,
 ) (*rpc.ExchangeResponse, error) {
 	state, written := s.ledger.GetState(), &rpc.ExchangeResponse{}
 	if applied != nil {
@@ -73,7 +74,13 @@ func (s *Service) Respond(
 			tasks = append(tasks, func() error { return s.addPayload(reader, state, operation, result) })
 		}
 	}
-	return response, s.runTasks(classifyRequest(request), tasks)
+	return response, s.runInClass(classifyRequest(request), len(tasks), func(index int) error {
+		// A queue that is longer than the callers' timeout would otherwise serve only callers that have left.
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		return tasks[index]()
+	})
 }
 
 // listNodeTasks returns the tasks that add the assignment and the outcome copies to response.

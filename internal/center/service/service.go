@@ -94,10 +94,6 @@ func (s *Service) runEach(count int, run func(index int) error) error {
 	return s.runInClass(admission.Operator, count, run)
 }
 
-func (s *Service) runTasks(class admission.Class, tasks []func() error) error {
-	return s.runInClass(class, len(tasks), func(index int) error { return tasks[index]() })
-}
-
 // runInClass is Config.ForEach for a function that can fail. It returns the error with the lowest index.
 func (s *Service) runInClass(class admission.Class, count int, run func(index int) error) error {
 	errs := make([]error, count)

@@ -39,7 +39,8 @@ func TestFogNodeThatIsRolledBackAroundTheFinalizationIsRefused(t *testing.T) {
 	c := centertest.NewUnfinalizedCenter(centertest.NewSpec(0, 10))
 	delayed := schemetest.Must(c.Prepare(c.Store, 0, outdatedRegistration, c.ReadClock))
 	c.FinalizeUpgrade()
-	incarnation := schemetest.Must(c.Respond(c.Store, 0, outdatedRegistration, c.CommitEntry(delayed))).Incarnation
+	applied := c.CommitEntry(delayed)
+	incarnation := schemetest.Must(c.Respond(t.Context(), c.Store, 0, outdatedRegistration, applied)).Incarnation
 	for _, request := range []*rpc.ExchangeRequest{{Incarnation: incarnation}, outdatedRegistration} {
 		if _, err := c.Exchange(0, request); err == nil || !strings.Contains(err.Error(), "upgrade this node") {
 			t.Errorf("%v returned %v, expected a refusal", request, err)

@@ -79,7 +79,8 @@ func TestHandshakeHoldsNoPermissionWhileItWaits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ca, network := pkitest.NewCA(t), transporttest.NewNetwork(t)
 		var acquiredCount, heldTime atomic.Int64
-		server := schemetest.Must(transport.NewAdmittingServer(pkitest.IssueFiles(t, ca, serverIdentity), func() func() {
+		files := pkitest.IssueFiles(t, ca, serverIdentity)
+		server := schemetest.Must(transport.NewAdmittingServer(files, func() func() {
 			start := time.Now()
 			acquiredCount.Add(1)
 			heldTime.Add(int64(time.Hour)) // A missing release leaves this.

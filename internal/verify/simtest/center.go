@@ -1,6 +1,7 @@
 package simtest
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"slices"
@@ -129,7 +130,7 @@ func (c *centerNode) serveExchange(
 			respond(nil, err)
 			return
 		}
-		response, err := c.service.Respond(c.raft.Reader(), fog, request, applied)
+		response, err := c.service.Respond(context.Background(), c.raft.Reader(), fog, request, applied)
 		if ledger.AsRejection(err) == nil {
 			requireNoError(err)
 			response.NowUnixMs, response.History = c.clock.Now().UnixMilli(),
