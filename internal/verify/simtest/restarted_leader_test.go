@@ -15,7 +15,7 @@ func TestRestartOfTheLeaderDelaysATotalByAtMostThreeSeconds(t *testing.T) {
 			t.Parallel()
 			loaded := requireValue(scenario.Load("testdata/restarted-leader.yaml"))
 			loaded.Seed += int64(offset)
-			summary := runScenario(t, loaded)
+			summary := runScenario(t, loaded, warmStart)
 			t.Logf("%d ms added", summary.AddedMaxMs)
 			if err := sim.CheckSummary(summary, loaded.Expect); err != nil {
 				t.Fatal(err)

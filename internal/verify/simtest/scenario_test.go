@@ -5,6 +5,7 @@ package simtest
 
 import (
 	"cmp"
+	"flag"
 	"fmt"
 	"math"
 	"path/filepath"
@@ -22,9 +23,20 @@ import (
 
 const (
 	scenarioDirectory = "../../../scenarios"
-	// Key setup must end within setupDeadlineCount deadlines. One interval of readings without faults follows it, in
-	// which the meters confirm their rosters as those of a running deployment have.
+	// Key setup must end within setupDeadlineCount deadlines.
 	setupDeadlineCount = 3
+)
+
+var scenarioPath = flag.String("scenario", "", "file that TestScenarioFile runs")
+
+// scenarioStart selects what precedes the interval 0 of a scenario.
+type scenarioStart uint8
+
+const (
+	// warmStart has one interval of readings without faults or link limits, as in a running deployment.
+	warmStart scenarioStart = iota
+	// coldStart has only the key setup, as in `fogsum sim run`. No meter has had a final ack.
+	coldStart
 )
 
 // The files in testdata/accelerated have the deadlines of 5 to 24 s that real processes cannot meet on a busy host.
@@ -40,29 +52,49 @@ func TestScenarios(t *testing.T) {
 		}
 		for _, path := range paths {
 			t.Run(filepath.Base(directory)+"/"+strings.TrimSuffix(filepath.Base(path), ".yaml"), func(t *testing.T) {
-				t.Parallel()
-				loaded := requireValue(scenario.Load(path))
-				summary := runScenario(t, loaded)
-				var text strings.Builder
-				sim.PrintSummary(&text, summary)
-				if err := sim.CheckSummary(summary, loaded.Expect); err != nil {
-					t.Fatalf("%v\n%s", err, &text)
-				}
-				if strings.HasPrefix(filepath.Base(path), "fog-") && summary.Eligible != summary.Published {
-					t.Errorf("expect.max_added covers %d of %d totals, expected all",
-						summary.Eligible, summary.Published)
-				}
-				t.Logf("slowest total: %d ms after its close, %d ms added; %.2f%% of live meters included",
-					summary.PublishMaxMs, summary.AddedMaxMs, 100*summary.LiveIncludedFraction)
+				checkScenario(t, path, warmStart)
 			})
 		}
 	}
+}
+
+// What the fog and the meters know of a link after key setup alone is wrong for these files, whose limits begin later.
+func TestLinkScenariosFromKeySetup(t *testing.T) {
+	for _, path := range requireValue(filepath.Glob(scenarioDirectory + "/links/*.yaml")) {
+		t.Run(strings.TrimSuffix(filepath.Base(path), ".yaml"), func(t *testing.T) { checkScenario(t, path, coldStart) })
+	}
+}
+
+func TestScenarioFile(t *testing.T) {
+	if *scenarioPath == "" {
+		t.Skip("needs -scenario")
+	}
+	t.Run("warm", func(t *testing.T) { checkScenario(t, *scenarioPath, warmStart) })
+	t.Run("cold", func(t *testing.T) { checkScenario(t, *scenarioPath, coldStart) })
+}
+
+func checkScenario(t *testing.T, path string, start scenarioStart) {
+	t.Helper()
+	t.Parallel()
+	loaded := requireValue(scenario.Load(path))
+	summary := runScenario(t, loaded, start)
+	var text strings.Builder
+	sim.PrintSummary(&text, summary)
+	if err := sim.CheckSummary(summary, loaded.Expect); err != nil {
+		t.Fatalf("%v\n%s", err, &text)
+	}
+	if strings.HasPrefix(filepath.Base(path), "fog-") && summary.Eligible != summary.Published {
+		t.Errorf("expect.max_added covers %d of %d totals, expected all", summary.Eligible, summary.Published)
+	}
+	t.Logf("slowest total: %d ms after its close, %d ms added; %.2f%% of live meters included",
+		summary.PublishMaxMs, summary.AddedMaxMs, 100*summary.LiveIncludedFraction)
 }
 
 // scenarioRun is a simulation whose topology, readings and faults come from a scenario.
 type scenarioRun struct {
 	*simulation
 	scenario *scenario.Scenario
+	start    scenarioStart
 	// lastEvent is the last close, or the end of the last fault that heals.
 	lastEvent time.Duration
 	// senderFaults holds the active faults that alter what a meter sends.
@@ -71,10 +103,10 @@ type scenarioRun struct {
 	meterFaults  []record.MeterFault
 }
 
-func runScenario(t *testing.T, loaded *scenario.Scenario) *record.Summary {
+func runScenario(t *testing.T, loaded *scenario.Scenario, start scenarioStart) *record.Summary {
 	t.Helper()
 	r := &scenarioRun{
-		simulation: newTestSimulation(buildScenarioPlan(loaded)), scenario: loaded,
+		simulation: newTestSimulation(buildScenarioPlan(loaded, start)), scenario: loaded, start: start,
 		senderFaults: map[*meterNode][]*scenario.Fault{},
 	}
 	directory := t.TempDir()
@@ -88,7 +120,15 @@ func getSetupTimeout(s *scenario.Scenario) time.Duration {
 	return startUpDuration + setupDeadlineCount*s.Timing.Deadline
 }
 
-func buildScenarioPlan(s *scenario.Scenario) Plan {
+// countWarmIntervals returns the number of intervals with readings before interval 0.
+func (s scenarioStart) countWarmIntervals() int {
+	if s == warmStart {
+		return 1
+	}
+	return 0
+}
+
+func buildScenarioPlan(s *scenario.Scenario, start scenarioStart) Plan {
 	p := NewFaultFreePlan(uint64(s.Seed) + *firstSeed)
 	p.Timing, p.Scheme = s.Timing, requireValue(scheme.ParseID(cmp.Or(s.Scheme, scheme.Default.String())))
 	p.ReplicaCount, p.FogCount, p.CenterCount = s.Replicas, s.FogNodes, s.CenterNodes
@@ -116,31 +156,35 @@ func buildScenarioPlan(s *scenario.Scenario) Plan {
 		p.Mesh.Multihop = *link.Multihop
 	}
 	if !link.CapSetup {
-		p.LinkLimitTime = time.Duration(p.SetupIntervalCount+2)*s.Timing.Interval - s.ClockSkew
+		p.LinkLimitTime = time.Duration(p.SetupIntervalCount+start.countWarmIntervals()+1)*s.Timing.Interval - s.ClockSkew
 	}
 	return p
 }
 
 // getInterval returns the deployment's number of the scenario's interval at offset.
 func (r *scenarioRun) getInterval(offset int) uint32 {
-	return r.getFirstRosterInterval() + uint32(1+offset)
+	return r.getFirstRosterInterval() + uint32(r.start.countWarmIntervals()+offset)
 }
 
 // runIntervals writes its record to directory.
 func (r *scenarioRun) runIntervals(directory string) {
 	r.provisionServers()
-	r.runUntil(r.now + startUpDuration)
+	firstClose := r.getCloseTime(r.getInterval(0))
+	if r.runUntil(r.now + startUpDuration); r.start == coldStart { // The meters' rosters must not become stale.
+		r.runUntil(max(r.now, firstClose-max(r.Timing.Interval, 2*r.Timing.Deadline)))
+	}
+	setupEnd := min(r.now-startUpDuration+getSetupTimeout(r.scenario), firstClose)
 	r.prepareMeters(r.meters)
 	r.installAllMeters()
 	r.scheduleReads()
-	firstClose := r.getCloseTime(r.getInterval(0))
+	r.scheduleTimeline(firstClose - timelinePeriod)
 	r.lastEvent = r.getCloseTime(r.getInterval(r.scenario.Intervals - 1))
 	r.scheduleScenarioFaults(r.now, firstClose)
-	for offset := -1; offset < r.scenario.Intervals; offset++ {
+	for offset := -r.start.countWarmIntervals(); offset < r.scenario.Intervals; offset++ {
 		r.scheduleAt(r.getCloseTime(r.getInterval(offset))-r.scenario.ClockSkew, func() { r.takeReadings(offset) })
 	}
 	for slices.ContainsFunc(r.meters, func(m *meterNode) bool { return !m.isRunning || !m.machine.IsSetUp() }) {
-		if r.runUntil(r.now + time.Second); r.now >= getSetupTimeout(r.scenario) {
+		if r.runUntil(r.now + time.Second); r.now >= setupEnd {
 			r.failf(Liveness, "%d of %d meters have finished key setup", r.counts["meter/set_up"], len(r.meters))
 		}
 	}
