@@ -19,8 +19,9 @@ func (meter *Meter) handleTimeout(r scheduler.Request) {
 	if isLiveHolder || r.Kind != scheduler.KindEcho && isRecentlyActive {
 		c.RecordLoss()
 	}
-	// Behind a NAT echoes are the only requests until the seal, and the rate sets the backoff of every meter.
-	if m.policy.NeedsBinding() && r.Kind.IsEcho() && m.now-c.lastReceivedAt < c.GetTimeout() {
+	// Behind a NAT echoes are the only requests until the seal, and the rate sets the backoff of every meter. Only a
+	// KindEcho follows a datagram of its meter. The others may be lost with their bindings, on an idle link.
+	if m.policy.NeedsBinding() && r.Kind == scheduler.KindEcho && m.now-c.lastReceivedAt < c.GetTimeout() {
 		c.RecordLostEcho()
 	}
 	meter.resetBurstMisses()

@@ -35,6 +35,8 @@ func (m *Mesh) sampleClocks() {
 		for _, meter := range e.meters {
 			switch {
 			case !meter.IsReachable() || meter.collector.IsSilent():
+			case m.policy.NeedsBinding() && meter.liveness.GetLastReceiveTime() <= m.downSince:
+				others = append(others, meter) // The outage may have been the loss of its binding.
 			case meter.liveness.HasReceivedSinceTimeout() || e.isInForce && meter.GetTimeoutCount() == 0:
 				live = append(live, meter)
 			default:

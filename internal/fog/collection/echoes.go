@@ -19,6 +19,9 @@ type echoTargets struct {
 	// cursor rotates through the candidates and the meters, and holderCursor through the holders.
 	cursor, holderCursor int
 	skipsCandidates      bool
+	// lastSender has sent a datagram since the last sendEchoToLastSender, which was at senderEchoAt, or is nil.
+	lastSender   *Meter
+	senderEchoAt time.Duration
 }
 
 func (t *echoTargets) addCandidate(meter *Meter) {
@@ -48,6 +51,7 @@ func (m *Mesh) CheckLink() (wakeAt time.Duration) {
 			c.sendEchoes(1)
 			c.probeFurtherGateways()
 		}
+		c.sendEchoToLastSender()
 		wakeAt = min(wakeAt, c.GetEchoTime(timeout, maxPeriod), c.sendStatusRound())
 	}
 	return wakeAt
@@ -111,6 +115,18 @@ func (c *Collector) sendEchoes(count int) {
 	}
 	for range count {
 		c.sendEchoToAnyMeter()
+	}
+}
+
+// sendEchoToLastSender ends the silence of a link behind a NAT as soon as a meter gets through. Only that meter's
+// binding is certain, because the NAT may have lost the others. See journal/bugs/collection/lost-bindings-silence-link.md.
+func (c *Collector) sendEchoToLastSender() {
+	m, t := c.mesh, &c.echoTargets
+	if !m.policy.NeedsBinding() || !c.IsSilent() {
+		t.lastSender = nil
+	} else if t.lastSender != nil && m.now >= t.senderEchoAt+c.GetTimeout() {
+		t.lastSender.sendEcho(scheduler.KindLinkCheck)
+		t.lastSender, t.senderEchoAt = nil, m.now
 	}
 }
 

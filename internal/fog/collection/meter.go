@@ -107,7 +107,7 @@ func (meter *Meter) HandleDatagram(size int, isFresh bool) {
 		meter.collector.CountDatagram(size)
 	}
 	if c := meter.collector; c != nil {
-		if c.lastReceivedAt = m.now; !c.IsSilent() {
+		if c.lastReceivedAt, c.echoTargets.lastSender = m.now, meter; !c.IsSilent() {
 			m.lastReceivedAt = m.now
 		}
 	}
