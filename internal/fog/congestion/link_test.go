@@ -30,6 +30,8 @@ type sender struct {
 	random         *rand.Rand
 	now, busyUntil time.Duration
 	answers        []answer
+	ignoresLoss    bool
+	sentCount      int
 }
 
 func newSender() *sender {
@@ -48,7 +50,7 @@ func (s *sender) run(t *testing.T, link fifoLink, duration time.Duration) (goodp
 			}
 		}
 		s.Expire(s.now, func(owner int) {
-			if owner == 1 {
+			if owner == 1 && !s.ignoresLoss {
 				s.HandleLoss()
 			}
 		})
@@ -58,7 +60,7 @@ func (s *sender) run(t *testing.T, link fifoLink, duration time.Duration) (goodp
 				owner = 0
 			}
 			sequence := s.SendRequest(s.now, owner, 1, 0)
-			if wait > link.maxQueue {
+			if s.sentCount++; wait > link.maxQueue {
 				continue
 			}
 			s.busyUntil, maxWait = s.now+wait+serviceTime, max(maxWait, wait)
@@ -150,5 +152,35 @@ func TestSuccessorStartsAtTheFullRate(t *testing.T) {
 	if initial, _ := newSender().run(t, farLink, 10*time.Second); inherited < 0.7 || initial > 0.3 {
 		t.Errorf("the goodput over 10s is %.2f, and %.2f without the state, expected at least 0.7 and at most 0.3",
 			inherited, initial)
+	}
+}
+
+// No meter is known to be alive, as in the requests for a backlog, so no timeout shrinks the window.
+func TestWindowFindsAQueueThatIsShorterThanTheRoundTrip(t *testing.T) {
+	link := fifoLink{perSecond: 60, delay: 1800 * time.Millisecond, maxQueue: time.Second, loss: 0.19}
+	s := newSender()
+	s.ignoresLoss, s.Rate.Previous = true, 600
+	s.run(t, link, 30*time.Second)
+	s.sentCount = 0
+	goodput, _ := s.run(t, link, time.Minute)
+	if load := float64(s.sentCount) / float64(60*link.perSecond); goodput < 0.95 || load > 1.1 {
+		t.Errorf("the goodput is %.2f at a load of %.2f, expected at least 0.95 at no more than 1.1", goodput, load)
+	}
+	if rate := s.Rate.Get(); !s.Rate.IsLimit() || rate > float64(link.perSecond) {
+		t.Errorf("the rate is %+v, expected a limit of at most %d", s.Rate, link.perSecond)
+	}
+}
+
+func TestJitterIsNoStandingQueue(t *testing.T) {
+	for _, jitter := range []time.Duration{200 * time.Millisecond, time.Second, 2250 * time.Millisecond} {
+		random, w := rand.New(rand.NewPCG(1, uint64(jitter))), newWindow(64, time.Second)
+		for index := range 100_000 {
+			sample := time.Second + time.Duration(random.Int64N(int64(jitter))+random.Int64N(int64(jitter)))
+			w.addSample(sample, timing)
+			w.detectStandingQueue(time.Duration(index)*time.Second/2, sample)
+		}
+		if w.Rate.IsLimit() {
+			t.Errorf("a jitter of %s counts as congestion", jitter)
+		}
 	}
 }

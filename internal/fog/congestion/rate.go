@@ -61,6 +61,11 @@ func (r *Rate) AddLostEcho() {
 	}
 }
 
+// setCapacity records that the link has carried rate while its queue stood.
+func (r *Rate) setCapacity(rate float64) {
+	r.Peak, r.IsCongested, r.WasCongested = max(r.Peak, rate), true, true
+}
+
 func (r *Rate) forgetCongestion() { r.IsCongested, r.WasCongested, r.slowCount = false, false, 0 }
 
 // Get returns the estimate, or 0 before any traffic. A congested link has shown its present capacity.

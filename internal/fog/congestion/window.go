@@ -79,6 +79,7 @@ type Window[Owner any] struct {
 	// expiredAt and answeredAt are the times of an echo's last timeout, and of the last answer in time.
 	expiredAt, answeredAt time.Duration
 	path                  pathChange
+	standing              standingQueue
 	// provenSize is the part of Size that answers to requests have added.
 	provenSize float64
 }
@@ -167,6 +168,7 @@ func (w *Window[Owner]) LimitRate(now time.Duration, cost float64) {
 // CountTraffic adds the cost of a datagram to the rate. What the link carries without requests shows how
 // many of them it can hold.
 func (w *Window[Owner]) CountTraffic(now time.Duration, cost float64) {
+	w.standing.carriedCost += cost
 	rate := w.Rate.add(now, cost, w.getSamplePeriod())
 	w.Size = min(max(w.Size, rate*w.Base.Seconds()), maxSize)
 }
@@ -194,6 +196,7 @@ func (w *Window[Owner]) HandleAnswer(now time.Duration, request *Request[Owner])
 	isQueueing := w.isQueueing(w.timing)
 	previousSize, increase := w.Size, min(max(w.Size*growth, step), 1)
 	w.followPath(now, request, sample)
+	w.detectStandingQueue(now, sample)
 	switch {
 	case request.cost >= WholeWindow:
 	case sample > w.getTarget(w.timing) && request.isExpired:
@@ -201,6 +204,10 @@ func (w *Window[Owner]) HandleAnswer(now time.Duration, request *Request[Owner])
 	case sample > w.getTarget(w.timing):
 		w.Size -= step
 	case w.limitedAt < request.SentAt-request.detour: // An unused window proves nothing.
+	case w.mayOverflow():
+		if w.standing.count == 0 {
+			w.Size += 2 * step
+		}
 	case request.isBundle: // Long frames collide more often, so a bundle adds no more than a single report does.
 		if !isQueueing {
 			w.Size += increase

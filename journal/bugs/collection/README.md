@@ -20,6 +20,7 @@
 | [late-total-omits-syncing-meters](late-total-omits-syncing-meters.md) | A late total was sealed without live meters that were fetching a roster |
 | [late-total-omits-unasked-meters](late-total-omits-unasked-meters.md) | A late total was sealed without live meters that an overloaded link had no room to ask |
 | [loaded-reports-delay-seal](loaded-reports-delay-seal.md) | A new leader took its stored reports for returning meters |
+| [lost-bindings-silence-link](lost-bindings-silence-link.md) | After a NAT had lost its bindings, the link counted as down while reports arrived |
 | [nat-intermittent-meter](nat-intermittent-meter.md) | Behind a NAT, a meter with an intermittent fault was never found |
 | [nat-mesh-collapses](nat-mesh-collapses.md) | A multi-hop mesh behind a NAT never recovered |
 | [nat-polls-after-outage](nat-polls-after-outage.md) | Holders' polls kept a slow mesh behind a NAT collapsed |
@@ -49,6 +50,7 @@
 | [setup-backoff-on-idle-link](setup-backoff-on-idle-link.md) | A first key setup took 14 minutes on an idle link |
 | [share-retries-delay-sync](share-retries-delay-sync.md) | Repeated share requests delayed the holders that were fetching late keys |
 | [short-interval-seals-early](short-interval-seals-early.md) | With an interval below the deadline, a late total was sealed before its meters had retried |
+| [short-queue-hides-congestion](short-queue-hides-congestion.md) | A queue shorter than the round trip hid a full link from the window |
 | [slow-links-open](slow-links-open.md) | Totals that still miss on slow links |
 | [stall-inflates-nat-timeout](stall-inflates-nat-timeout.md) | After a stall, a leader that was cut from its meters delayed a total by over 3 s |
 | [stall-lowers-rate](stall-lowers-rate.md) | One slow answer lowered a link's rate to its present demand |
