@@ -119,7 +119,8 @@ func (c *Collector) sendEchoes(count int) {
 }
 
 // sendEchoToLastSender ends the silence of a link behind a NAT as soon as a meter gets through. Only that meter's
-// binding is certain, because the NAT may have lost the others. See journal/bugs/collection/lost-bindings-silence-link.md.
+// binding is certain, because the NAT may have lost the others.
+// See journal/bugs/collection/lost-bindings-silence-link.md.
 func (c *Collector) sendEchoToLastSender() {
 	m, t := c.mesh, &c.echoTargets
 	if !m.policy.NeedsBinding() || !c.IsSilent() {

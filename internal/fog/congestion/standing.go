@@ -54,8 +54,8 @@ func (w *Window[Owner]) detectStandingQueue(now, sample time.Duration) {
 	}
 }
 
-// mayOverflow reports whether the link's queue has overflowed, and the size exceeds what the link holds without it. Doubling
-// the size would then lose half of the next round trip's requests.
+// mayOverflow reports whether the link's queue has overflowed, and the size exceeds what the link holds without it.
+// Doubling the size would then lose half of the next round trip's requests.
 func (w *Window[Owner]) mayOverflow() bool {
 	return w.standing.hasOverflowed && w.Size >= w.Rate.Get()*max(w.Base, w.Jitter.GetIdleMean()).Seconds()
 }

@@ -79,7 +79,7 @@ func (s *simulation) formatProgress() string {
 	return text
 }
 
-// formatInterval shows whether each total is collected (c), frozen (F) or settled (S), and the reports that have arrived.
+// formatInterval shows whether each total is collected (c), frozen (F) or settled (S), and the arrived reports.
 func (s *simulation) formatInterval(interval uint32) string {
 	var liveCount, arrivedCount int
 	for _, m := range s.meters {

@@ -61,7 +61,9 @@ func TestScenarios(t *testing.T) {
 // What the fog and the meters know of a link after key setup alone is wrong for these files, whose limits begin later.
 func TestLinkScenariosFromKeySetup(t *testing.T) {
 	for _, path := range requireValue(filepath.Glob(scenarioDirectory + "/links/*.yaml")) {
-		t.Run(strings.TrimSuffix(filepath.Base(path), ".yaml"), func(t *testing.T) { checkScenario(t, path, coldStart) })
+		t.Run(strings.TrimSuffix(filepath.Base(path), ".yaml"), func(t *testing.T) {
+			checkScenario(t, path, coldStart)
+		})
 	}
 }
 
@@ -156,7 +158,8 @@ func buildScenarioPlan(s *scenario.Scenario, start scenarioStart) Plan {
 		p.Mesh.Multihop = *link.Multihop
 	}
 	if !link.CapSetup {
-		p.LinkLimitTime = time.Duration(p.SetupIntervalCount+start.countWarmIntervals()+1)*s.Timing.Interval - s.ClockSkew
+		intervalCount := p.SetupIntervalCount + start.countWarmIntervals() + 1
+		p.LinkLimitTime = time.Duration(intervalCount)*s.Timing.Interval - s.ClockSkew
 	}
 	return p
 }
