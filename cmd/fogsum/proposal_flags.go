@@ -10,6 +10,7 @@ import (
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/operator/enrollment"
 	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/partition"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
@@ -19,7 +20,7 @@ const year = 365 * 24 * time.Hour
 // proposalFlags are the flags of the commands that propose rosters.
 type proposalFlags struct {
 	command                                       *cobra.Command
-	from, schemeName, keysPath                    string
+	from, schemeName, keysPath, labelKind         string
 	replicaCount, minIncluded, maxMissingPermille int
 	plannedAt                                     time.Time
 	// outputPath is nil for init.
@@ -47,6 +48,8 @@ func (f *proposalFlags) addMeterFlags() {
 	flags := f.command.Flags()
 	flags.StringVar(&f.keysPath, "keys", "",
 		"CSV `file` with the columns meter and public_key, for rows that have no key")
+	flags.StringVar(&f.labelKind, "subtotals", "", "phase, tariff_class or none; the first two also state that new "+
+		"meters support subtotals (default: unchanged, at first by the file's columns)")
 	flags.IntVar(&f.replicaCount, "replicas", f.replicaCount, "fog nodes for each new neighborhood: 3 or 5")
 }
 
@@ -86,6 +89,13 @@ func (f *proposalFlags) buildOptions(timing deployment.Timing) (options enrollme
 	}
 	if f.command.Flags().Changed("max-missing-permille") {
 		options.MaxMissingPermille = &f.maxMissingPermille
+	}
+	if f.labelKind != "" {
+		kind, err := partition.ParseKind(f.labelKind)
+		if err != nil {
+			return options, fmt.Errorf("--subtotals: %w", err)
+		}
+		options.LabelKind = &kind
 	}
 	if f.schemeName != "" {
 		id, err := scheme.ParseID(f.schemeName)

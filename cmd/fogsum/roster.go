@@ -84,14 +84,15 @@ func writeProposal(call operatorCall, plan *enrollment.Plan, path string) error 
 func newRosterChangeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "change CHANGES.csv",
-		Short: "Propose to add, retire, swap and move meters",
-		Long: `Propose to add, retire, swap and move meters. Each row has the columns action and
-meter, and also:
+		Short: "Propose to add, retire, swap, move and label meters",
+		Long: `Propose to add, retire, swap, move and label meters. Each row has the columns action
+and meter, and also:
 
   add     public_key and neighborhood; for a new neighborhood, feeder and substation
   retire  nothing more
   swap    public_key, and replaces (the old meter)
-  move    neighborhood (the new one)`,
+  move    neighborhood (the new one)
+  label   phase or tariff_class, which every other action but retire may have too`,
 		Args: cobra.ExactArgs(1),
 	}
 	var flags *proposalFlags

@@ -24,7 +24,8 @@ func newRosterSyncCommand() *cobra.Command {
 		Short: "Propose the changes that make the rosters agree with a list of every meter, and the due rotations",
 		Long: `Propose the changes that make the rosters agree with a list of every meter in service,
 and the rotations that are due. Each row has the columns meter and neighborhood. A new
-meter also needs public_key, and a new neighborhood feeder and substation.
+meter also needs public_key, and a new neighborhood feeder and substation. A column
+phase or tariff_class gives the neighborhoods subtotals.
 
 A meter without a row is retired. An invalid row changes nothing, and is listed in a
 report beside the proposal, whose name ends in ` + reportSuffix + `.`,

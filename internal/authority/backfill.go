@@ -69,6 +69,7 @@ func (c *change) planBackfill() {
 		len(leaving)), spec.FirstInterval) {
 		return
 	}
+	spec.Labels = selectBackfillLabels(expired, &spec)
 	c.backfill = &spec
 }
 

@@ -37,6 +37,9 @@ type change struct {
 	joining []roster.Member
 	// isLeaving has the keys whose enrollment the change ends.
 	isLeaving map[keys.Public]bool
+	// labels are those of members. labelProblem, unless it is nil, is why the proposed ones are not used.
+	labels       roster.Labels
+	labelProblem error
 
 	// renewalInterval is the start of a routine epoch, or 0. If isRenewal, the change has nothing else.
 	firstInterval, renewalInterval uint32
@@ -86,6 +89,7 @@ func (c *change) compareMembers() error {
 			c.joining = append(c.joining, member)
 		}
 	}
+	c.chooseLabels()
 	return nil
 }
 
@@ -115,7 +119,9 @@ func (c *change) findLocalEnrollment(key keys.Public) *enrollmentpb.MeterEnrollm
 func (c *change) chooseRosters() {
 	first := c.firstInterval
 	if c.epochReason = c.findEpochReason(); c.epochReason == "" {
-		c.amendment = &roster.Amendment{Interval: first, IssuedInterval: c.review.currentInterval, Add: c.added}
+		c.amendment = &roster.Amendment{
+			Interval: first, IssuedInterval: c.review.currentInterval, Add: c.added, Labels: c.labels,
+		}
 		for _, member := range c.removed {
 			c.amendment.Remove = append(c.amendment.Remove, member.ID)
 		}
@@ -129,7 +135,7 @@ func (c *change) chooseRosters() {
 		Neighborhood: c.proposed.Neighborhood, NeighborhoodID: c.proposed.NeighborhoodId,
 		Members:       slices.Clone(c.members),
 		FirstInterval: first, ExpiryInterval: first + p.ExpiryInterval - p.EffectiveInterval,
-		IssuedInterval: c.review.currentInterval,
+		IssuedInterval: c.review.currentInterval, Labels: c.labels,
 	}
 	c.epoch.Scheme, c.epoch.Limits = c.proposed.ApplySettings(c.previous)
 }
@@ -144,7 +150,7 @@ func (c *change) findEpochRequest() string {
 	case c.proposed.Rotate:
 		return "rotation"
 	}
-	return ""
+	return c.describeLabelChange()
 }
 
 // findEpochReason returns why an amendment will not do, or "".
@@ -190,7 +196,7 @@ func (c *change) findAmendmentConflict(amended *roster.Roster) string {
 			return fmt.Sprintf("the ID or key of meter %q is already in the epoch", member.ID)
 		}
 	}
-	return ""
+	return c.findLabelConflict(amended)
 }
 
 // buildRosters draws the committee, and sets c.rosters and c.next. Ranks depend only on the seed and the meter IDs,

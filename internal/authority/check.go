@@ -49,7 +49,7 @@ func (k Check) ReviewProposal(proposal *enrollmentpb.RosterProposal) (warnings [
 	if len(unregistered) > 0 {
 		return nil, unregistered
 	}
-	return warnings, nil
+	return append(warnings, r.listLabelWarnings()...), nil
 }
 
 // loadArchive returns an archive that is in memory only.

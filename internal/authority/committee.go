@@ -185,7 +185,7 @@ func (c *change) findNewcomers(members []roster.Member) (newcomers slotset.Set) 
 	}
 	for slot, member := range members {
 		meter := c.getIdentity(member)
-		if !c.isContinuing(meter) || meter.Current.JoinVersion > c.history.Memberships[0].Version {
+		if meter == nil || !c.isContinuing(meter) || meter.Current.JoinVersion > c.history.Memberships[0].Version {
 			newcomers.Add(slot)
 		}
 	}

@@ -47,6 +47,7 @@ func (c *change) writeHeading(output io.Writer) {
 	}
 	fmt.Fprintf(output, "  %d -> %d meters; %s; %s\n", len(c.members)-len(c.added)+len(c.removed), len(c.members),
 		c.next.Scheme, formatLimits(c.next.Limits))
+	c.writeLabels(output)
 }
 
 func (r *Review) formatInterval(interval uint32) string {

@@ -117,9 +117,9 @@ func (r *Review) omitRosters() error {
 		for _, meter := range proposed.Joining {
 			omittedByMeter[meter.Id] = proposed.NeighborhoodId
 		}
-		hasOperations := len(proposed.Joining)+len(proposed.LeavingIds) > 0 || proposed.Rotate
+		hasOperations := proposed.HasOperations()
 		proposed.Joining, proposed.LeavingIds, proposed.Rotate, proposed.BringsForward = nil, nil, false, false
-		proposed.Scheme, proposed.MinIncluded, proposed.MaxMissingPermille = nil, nil, nil
+		proposed.Scheme, proposed.MinIncluded, proposed.MaxMissingPermille, proposed.Labels = nil, nil, nil, nil
 		return !hasOperations || proposed.RenewalInterval == 0
 	})
 	for _, proposed := range r.proposal.Rosters {

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 
+	"fogsum.example/fogsum/internal/protocol/partition"
 	"fogsum.example/fogsum/internal/protocol/roster"
 )
 
@@ -45,6 +46,12 @@ var notes = []struct {
 		id, limits := c.proposed.ApplySettings(c.previous)
 		return c.previous != nil && (id != c.previous.Scheme || limits != c.previous.Limits)
 	}},
+	{"Neighborhoods with new or changed labels, none of which may have a fifth of idle meters", func(c *change) bool {
+		return c.labels.Kind != partition.None && c.describeLabelChange() != ""
+	}},
+	{"Neighborhoods whose subtotals end", func(c *change) bool {
+		return c.labels.Kind == partition.None && c.describeLabelChange() != ""
+	}},
 	{"Neighborhoods in which a meter keeps its ID and gets another key", (*change).hasRekeyedMeter},
 	{"Neighborhoods whose total one dropout withholds", func(c *change) bool {
 		_, limits := c.proposed.ApplySettings(c.previous)
@@ -75,6 +82,9 @@ func (r *Review) WriteSummary(output io.Writer) {
 		fmt.Fprintf(output, "Neighborhoods for which the rosters that are already signed suffice: %d\n", count)
 	}
 	r.writeWarnings(output)
+	for _, warning := range r.listLabelWarnings() {
+		fmt.Fprintln(output, warning)
+	}
 	for _, note := range notes {
 		var ids []string
 		for _, c := range r.changes {

@@ -127,9 +127,16 @@ func storeCapabilities(u gateway.Uplink, send Sender) Sender {
 	n := u.Neighborhood
 	stated, _ := u.Header.GetCapabilities()
 	key := u.GetKey()
+	// Firmware that states nothing cannot install a roster with labels, and so uploads no key. The planner must
+	// distinguish it from a meter that has never been in contact.
+	isLockedOut := stated == 0 && u.Epoch.Roster.LabelCount > 0
+	if isLockedOut {
+		stated = wire.CapabilityBase
+	}
 	// A key upload that is still to come needs a log entry anyway, which the capabilities then share.
 	awaitsUpload := func() bool {
-		return rostersync.GetUploadedKey(u.Body) == nil && n.Config.SyncServer.FindNextKeyEpoch(key) != 0
+		return !isLockedOut && rostersync.GetUploadedKey(u.Body) == nil &&
+			n.Config.SyncServer.FindNextKeyEpoch(key) != 0
 	}
 	if stated != u.Epoch.GetCapabilities(u.Slot) && n.Host.Center.GetClusterVersion() >= clusterversion.V5 &&
 		!awaitsUpload() {

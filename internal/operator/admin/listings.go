@@ -63,11 +63,11 @@ func (c *Client) DescribeRosters(ctx context.Context, name string) (*Description
 	} else if len(rosters) == 0 {
 		return nil, fmt.Errorf("neighborhood %q has no roster", name)
 	}
-	table := &Table{columns: []string{"meter", "from", "until", "holder", "public_key", "epoch"}}
+	table := &Table{columns: []string{"meter", "from", "until", "holder", "public_key", "epoch", "label"}}
 	for _, r := range roster.Schedule(rosters).SelectFrom(c.getOpenInterval()) {
 		for slot, member := range r.Members {
 			table.addRow(member.ID, c.makeIntervalCell(member.From), c.makeIntervalCell(member.Until),
-				slices.Contains(r.Committee, slot), member.Key.String(), r.Epoch)
+				slices.Contains(r.Committee, slot), member.Key.String(), r.Epoch, r.GetLabel(slot))
 		}
 	}
 	r := rosters[len(rosters)-1]
@@ -79,6 +79,7 @@ func (c *Client) DescribeRosters(ctx context.Context, name string) (*Description
 		{"expires", c.makeIntervalCell(r.ExpiryInterval)},
 		{"holders", r.CommitteeSize},
 		{"threshold", r.Threshold},
+		{"subtotals", r.Partition.String()},
 		{"closing", r.IsClosing()},
 		{"meters", table},
 	}}, nil

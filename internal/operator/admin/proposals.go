@@ -3,6 +3,7 @@ package admin
 import (
 	"fmt"
 
+	"fogsum.example/fogsum/internal/protocol/partition"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
 
@@ -27,6 +28,14 @@ func describeOperations(operations *enrollmentpb.ProposedRoster) (texts []string
 	}
 	for _, meter := range operations.Joining {
 		texts = append(texts, "+"+meter.Id)
+	}
+	if change := operations.Labels; change != nil && change.Kind == uint32(partition.None) {
+		texts = append(texts, "no subtotals")
+	}
+	for _, label := range operations.GetLabels().GetLabels() {
+		for _, id := range label.MeterIds {
+			texts = append(texts, id+"="+label.Name)
+		}
 	}
 	if len(texts) > maxListedChanges {
 		return append(texts[:maxListedChanges], fmt.Sprintf("and %d more", len(texts)-maxListedChanges))

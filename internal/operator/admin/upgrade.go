@@ -110,6 +110,19 @@ func (c *Client) tabulateNodeVersions(ctx context.Context) (table *Table, outdat
 	return table, outdatedCount, nil
 }
 
+// FetchCapabilities returns what the meters of a neighborhood have stated, by ID. It needs cluster version 5.
+func (c *Client) FetchCapabilities(ctx context.Context, neighborhoodID string) (map[string]wire.Capabilities, error) {
+	response, err := callUnary(ctx, c, rpcgrpc.AdminClient.ListCapabilities,
+		&rpc.ListCapabilitiesRequest{NeighborhoodId: neighborhoodID})
+	stated := map[string]wire.Capabilities{}
+	for _, class := range response.GetClasses() {
+		for _, id := range class.MeterIds {
+			stated[id] = wire.Capabilities(class.Capabilities)
+		}
+	}
+	return stated, err
+}
+
 func (c *Client) tabulateCapabilities(ctx context.Context, neighborhoodID string) (*Table, error) {
 	response, err := callUnary(ctx, c, rpcgrpc.AdminClient.ListCapabilities,
 		&rpc.ListCapabilitiesRequest{NeighborhoodId: neighborhoodID})

@@ -119,14 +119,18 @@ func PlanChanges(fleet *Fleet, file *inventory.ChangeFile, options Options) (*Pl
 	if err := rowErrors.Join(); err != nil {
 		return nil, err
 	}
-	return p.finishPlan()
+	return p.finishPlan(file)
 }
 
-func (p *changePlanner) finishPlan() (*Plan, error) {
+func (p *changePlanner) finishPlan(file *inventory.ChangeFile) (*Plan, error) {
 	if err := p.confirmFeeders(); err != nil {
 		return nil, err
 	}
-	return p.buildPlan()
+	plan, err := p.buildPlan()
+	if err == nil && file.LabelWarning != "" {
+		plan.Warnings = append(plan.Warnings, file.LabelWarning)
+	}
+	return plan, err
 }
 
 // describeUnknownMeter returns the error for an ID that is not enrolled, which a spreadsheet may have altered.
@@ -151,9 +155,14 @@ func (p *changePlanner) isRepeated(change *inventory.Change, id string) bool {
 
 func (p *changePlanner) applyChange(change *inventory.Change) (err error) {
 	site, member := change.Site.Value(), roster.Member{ID: change.Meter, Key: change.Key}
-	if site.Neighborhood = p.resolveName(site.Neighborhood); p.isRepeated(change, site.Neighborhood) {
+	if site.Neighborhood = p.resolveName(site.Neighborhood); change.Action == inventory.ActionLabel ||
+		change.Action != inventory.ActionRetire && p.isRepeated(change, site.Neighborhood) {
+		return p.labelMeter(change, site.Neighborhood)
+	} else if p.isRepeated(change, site.Neighborhood) {
 		return nil
 	}
+	formerID := cmp.Or(change.Replaces, change.Meter)
+	input := labelInput{Labels: change.Labels, source: p.meters[formerID].neighborhood, formerID: formerID}
 	switch change.Action {
 	case inventory.ActionRetire:
 		if _, site.Neighborhood, err = p.removeMeter(change.Meter, site.Neighborhood, change.RowNumber); err == nil {
@@ -175,7 +184,26 @@ func (p *changePlanner) applyChange(change *inventory.Change) (err error) {
 	if err != nil {
 		return err
 	}
+	destination.recordLabels(member.ID, input)
 	return p.addMeter(destination, member, change.RowNumber)
+}
+
+// labelMeter records the labels of a meter that stays where it is. It checks that unless expectedID is "".
+func (p *changePlanner) labelMeter(change *inventory.Change, expectedID string) error {
+	n := p.meters[change.Meter].neighborhood
+	switch {
+	case n == nil:
+		return p.describeUnknownMeter(change.Meter, "is not enrolled")
+	case change.Action != inventory.ActionLabel:
+	case expectedID != "" && n.id != expectedID:
+		return fmt.Errorf("meter %q is in neighborhood %q, not %q", change.Meter, n.id, expectedID)
+	default:
+		n.isListed, n.isRequested = true, true
+	}
+	input := n.labelInputs[change.Meter]
+	input.Labels = change.Labels
+	n.recordLabels(change.Meter, input)
+	return nil
 }
 
 // removeMeter checks the meter's neighborhood unless expectedID is "".
@@ -234,6 +262,7 @@ func (p *changePlanner) findOrCreateNeighborhood(site inventory.Site) (*neighbor
 		n = p.addNeighborhood(site.Neighborhood, p.nextNumber)
 		n.waiting.Feeder, n.waiting.Substation = site.Feeder, site.Substation
 		n.waiting.ReplicaCount, p.isCreated[n] = uint32(p.ReplicaCount), true
+		n.isListed = true
 		p.applySettings(n)
 	case site.Feeder != "" && site.Feeder != n.waiting.Feeder:
 		return nil, fmt.Errorf("neighborhood %q is on feeder %q, not %q", n.id, n.waiting.Feeder, site.Feeder)

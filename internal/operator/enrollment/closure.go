@@ -30,6 +30,7 @@ func PlanClosure(fleet *Fleet, names []string, destinationName string, options O
 		for _, member := range n.listMembers() {
 			if p.recordRemoval(n, member.ID); destination != nil {
 				p.recordJoin(destination, member)
+				destination.recordLabels(member.ID, labelInput{source: n, formerID: member.ID})
 			}
 		}
 	}

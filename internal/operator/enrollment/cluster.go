@@ -17,6 +17,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
+	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
 // FetchFleet reads the topology and the current and scheduled rosters from the center.
@@ -24,6 +25,12 @@ func FetchFleet(ctx context.Context, client *admin.Client) (fleet *Fleet, err er
 	fleet = &Fleet{Deployment: client.Deployment}
 	fleet.FetchEpochKeys = func(neighborhoods []uint32) (map[keys.Public]identity.EpochKey, error) {
 		return client.FetchEpochKeys(ctx, neighborhoods)
+	}
+	fleet.FetchCapabilities = func(neighborhoodID string) (map[string]wire.Capabilities, error) {
+		return client.FetchCapabilities(ctx, neighborhoodID)
+	}
+	if fleet.ClusterVersion, err = client.GetClusterVersion(ctx); err != nil {
+		return nil, err
 	}
 	if fleet.Rosters, err = client.FetchSchedules(ctx, nil); err != nil {
 		return nil, err

@@ -19,11 +19,14 @@ import (
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/operator/admin"
 	"fogsum.example/fogsum/internal/platform/yamlfile"
+	"fogsum.example/fogsum/internal/protocol/clusterversion"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/identity"
+	"fogsum.example/fogsum/internal/protocol/partition"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
+	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
 // Fleet is the state against which changes are planned.
@@ -36,6 +39,10 @@ type Fleet struct {
 	Queue Queue
 	// FetchEpochKeys returns the next epoch keys of the meters of some neighborhoods.
 	FetchEpochKeys func(neighborhoods []uint32) (map[keys.Public]identity.EpochKey, error)
+	// FetchCapabilities returns what the meters of a neighborhood have stated, by ID.
+	FetchCapabilities func(neighborhoodID string) (map[string]wire.Capabilities, error)
+	// ClusterVersion is zero for a deployment that has not started.
+	ClusterVersion clusterversion.Version
 	// ReviewProposal, unless it is nil, predicts the authority's answer.
 	ReviewProposal func(*enrollmentpb.RosterProposal) (warnings []string, err error)
 	// AskConfirmation, unless it is nil, fails if the operator rejects what may be a mistake in a file.
@@ -55,6 +62,9 @@ type Options struct {
 	// unless they are nil.
 	Scheme                          *scheme.ID
 	MinIncluded, MaxMissingPermille *int
+	// LabelKind, unless it is nil, selects the subtotals of each neighborhood that the command names. It also states
+	// that the meters that have never been in contact support them.
+	LabelKind *partition.Kind
 }
 
 // Plan is a proposal, and what the operator should know before sending it.
@@ -91,6 +101,11 @@ type neighborhood struct {
 	// isNamed adds it to a proposal that supersedes, with or without operations.
 	isNamed, bringsForward bool
 	renewalInterval        uint32
+	// isListed means that a row states where its meter belongs or which label it has. labelInputs is by meter ID.
+	isListed    bool
+	labelInputs map[string]labelInput
+	// labels is nil until getLabels.
+	labels *roster.Labels
 }
 
 // joiningMeter has the index that keeps a roster's slots in the order of the rows.
@@ -114,7 +129,7 @@ func (n *neighborhood) listMembers() []roster.Member {
 }
 
 func (n *neighborhood) hasOperations() bool {
-	return len(n.joining)+len(n.isLeaving) > 0 || n.waiting.Operations.Rotate
+	return len(n.joining)+len(n.isLeaving) > 0 || n.waiting.Operations.Rotate || n.waiting.Operations.Labels != nil
 }
 
 type planner struct {
@@ -227,6 +242,10 @@ func (p *planner) listNeighborhoods(isSelected func(*neighborhood) bool) []*neig
 func (p *planner) buildPlan() (*Plan, error) {
 	var queue Queue
 	var numbers []uint32
+	warnings, err := p.planLabels()
+	if err != nil {
+		return nil, err
+	}
 	selected := p.listNeighborhoods(func(n *neighborhood) bool {
 		return n.hasOperations() || n.isNamed || n.renewalInterval != 0
 	})
@@ -241,17 +260,15 @@ func (p *planner) buildPlan() (*Plan, error) {
 		}
 	}
 	if len(numbers) > 0 {
-		var err error
 		if p.epochKeys, err = p.FetchEpochKeys(numbers); err != nil {
 			return nil, err
 		}
 	}
-	var omissions []string
 	for isOmitted := map[string]bool{}; ; {
 		plan, err := p.buildProposal(selected, isOmitted)
 		failures, isLocal := errors.AsType[enrollmentpb.NeighborhoodErrors](err)
 		if !isLocal {
-			plan.Queue, plan.Warnings = queue, append(omissions, plan.Warnings...)
+			plan.Queue, plan.Warnings = queue, append(warnings, plan.Warnings...)
 			return plan, err
 		}
 		failedIDs := slices.Sorted(maps.Keys(failures))
@@ -260,7 +277,7 @@ func (p *planner) buildPlan() (*Plan, error) {
 			if isOmitted[id] || !n.hasOperations() {
 				n.renewalInterval, n.isNamed, kind = 0, false, "rotation"
 			}
-			omissions = append(omissions, fmt.Sprintf("%s is postponed: neighborhood %q: %v", kind, id, failures[id]))
+			warnings = append(warnings, fmt.Sprintf("%s is postponed: neighborhood %q: %v", kind, id, failures[id]))
 		}
 		maps.Copy(isOmitted, queue.findLinked(failedIDs...))
 		// A requested change may wait for a file to be applied, but for nothing else.

@@ -61,7 +61,7 @@ func (q Queue) RemoveApplied(rosters []*roster.Roster) (remaining Queue) {
 			removeApplied(waiting, latest)
 			operations.BaseDigest = digest
 		}
-		if len(operations.Joining)+len(operations.LeavingIds) > 0 || operations.Rotate {
+		if operations.HasOperations() {
 			remaining = append(remaining, waiting)
 		}
 	}
@@ -77,6 +77,12 @@ func removeApplied(waiting *enrollmentpb.WaitingChange, latest *roster.Roster) {
 		})
 		operations.LeavingIds = slices.DeleteFunc(operations.LeavingIds,
 			func(id string) bool { return members[id].ID == "" })
+	}
+	if operation, err := operations.ParseOperation(); err == nil && operations.Labels != nil {
+		labels, remaining := operations.ApplyLabels(latest), operation.ApplyToMembers(latest.ListRemainingMembers())
+		if operations.Labels = nil; len(remaining) > 0 {
+			operations.Labels = enrollmentpb.DiffLabels(labels, latest, remaining)
+		}
 	}
 	// A renewal that is scheduled beyond any notice is no rotation.
 	isScheduled := latest.IntervalLength > 0 &&

@@ -106,12 +106,13 @@ func scheduleRotation(timing deployment.Timing, current *roster.Header, earliest
 	return usualEnd + (scheduled-usualEnd)%(latest-usualEnd+1)
 }
 
-// checkEpochKeys requires fresh keys for a rotation or renewal, unless it replaces a scheduled epoch and so gets that
-// one's. The authority would also let it share those of the epoch before it. A renewal that only accompanies other
-// operations is left out instead.
+// checkEpochKeys requires fresh keys for a rotation, a change of labels or a renewal, unless it replaces a scheduled
+// epoch and so gets that one's. The authority would also let it share those of the epoch before it. A renewal that
+// only accompanies other operations is left out instead.
 func (p *planner) checkEpochKeys(proposed *enrollmentpb.ProposedRoster, n *neighborhood) error {
-	first := proposed.RenewalInterval
-	if proposed.Rotate {
+	first, isRotation := proposed.RenewalInterval, proposed.Rotate || proposed.Labels != nil &&
+		proposed.ApplyLabels(n.latest).DescribeChange(n.latest.GetLabels(), n.listMembers()) != ""
+	if isRotation {
 		first = p.EffectiveInterval
 	}
 	if first == 0 || n.latest.HasAttestedKeys() && n.latest.FirstInterval >= first {
@@ -122,14 +123,14 @@ func (p *planner) checkEpochKeys(proposed *enrollmentpb.ProposedRoster, n *neigh
 	for _, member := range members {
 		// A joining meter spends its key on an amendment, if one precedes the epoch.
 		_, isJoining := n.joining[member.ID]
-		if _, isUploaded := p.epochKeys[member.Key]; isJoining && proposed.Rotate || !isJoining && isUploaded {
+		if _, isUploaded := p.epochKeys[member.Key]; isJoining && isRotation || !isJoining && isUploaded {
 			keyCount++
 		}
 	}
 	if keyCount >= roster.CountRequiredKeys(len(members)) {
 		return nil
 	}
-	if !proposed.Rotate && (n.isNamed || len(operation.Join)+len(operation.Leave) > 0) {
+	if !isRotation && (n.isNamed || len(operation.Join)+len(operation.Leave) > 0) {
 		proposed.RenewalInterval = 0
 		return nil
 	}

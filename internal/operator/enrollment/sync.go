@@ -82,7 +82,7 @@ func PlanSync(
 		n.isRequested = false
 	}
 	p.scheduleRenewals(urgentIDs, dueInterval)
-	plan, err := p.finishPlan()
+	plan, err := p.finishPlan(export)
 	return plan, p.SyncResult, err
 }
 
@@ -109,6 +109,13 @@ func (p *syncPlanner) applyRow(row *inventory.Change) error {
 			site.Neighborhood, rowCount)
 	}
 	destination, err := p.findOrCreateNeighborhood(site)
+	if err == nil {
+		input := labelInput{Labels: row.Labels}
+		if destination.isListed = true; destination != entry.neighborhood {
+			input.source, input.formerID = entry.neighborhood, row.Meter
+		}
+		destination.recordLabels(row.Meter, input)
+	}
 	switch {
 	case err != nil || destination == entry.neighborhood && member.Key == entry.key:
 		return err

@@ -25,6 +25,8 @@ const (
 	ActionRetire Action = "retire"
 	ActionSwap   Action = "swap"
 	ActionMove   Action = "move"
+	// ActionLabel changes only the phase or the tariff class.
+	ActionLabel Action = "label"
 )
 
 // Site says where a meter is. Only a new neighborhood needs all three fields.
@@ -42,6 +44,7 @@ type Change struct {
 	// Replaces is the meter that ActionSwap retires.
 	Replaces string
 	Site     unique.Handle[Site]
+	Labels   Labels
 	// Problem is why ReadExport sets the row aside, or nil.
 	Problem error
 }
@@ -50,6 +53,8 @@ type Change struct {
 type ChangeFile struct {
 	Path    string
 	Changes []Change
+	// LabelWarning describes the labels that are invalid, and is "" if there are none.
+	LabelWarning string
 }
 
 // ReadChanges reads a meters file. A row without a public key takes it from the
@@ -68,7 +73,7 @@ func ReadChanges(path, keysPath string) (*ChangeFile, error) {
 		}
 		return err
 	})
-	if err = cmp.Or(file.checkPrecision(), err); err != nil {
+	if err = cmp.Or(file.checkPrecision(), err, file.normalizeLabels()); err != nil {
 		return nil, err
 	}
 	return file, nil
@@ -92,7 +97,7 @@ func parseChange(row table.Row, keyByMeter map[string]keys.Public) (change Chang
 	// A field that is not cloned or interned would keep its whole line in memory.
 	site := Site{getID(row, "neighborhood"), getID(row, "feeder"), getID(row, "substation")}
 	change = Change{
-		RowNumber: row.Number, Action: ActionAdd, Site: unique.Make(site),
+		RowNumber: row.Number, Action: ActionAdd, Site: unique.Make(site), Labels: readLabels(row),
 		Meter: strings.Clone(getID(row, "meter")), Replaces: strings.Clone(getID(row, "replaces")),
 	}
 	if row.Has("action") {
@@ -104,8 +109,12 @@ func parseChange(row table.Row, keyByMeter map[string]keys.Public) (change Chang
 	case ActionSwap:
 		err = checkID("replaces", change.Replaces)
 	case ActionRetire:
+	case ActionLabel:
+		if change.Labels == (Labels{}) {
+			err = errors.New("phase and tariff_class are both missing")
+		}
 	default:
-		err = fmt.Errorf("action is %q, expected add, retire, swap or move", row.Text("action"))
+		err = fmt.Errorf("action is %q, expected add, retire, swap, move or label", row.Text("action"))
 	}
 	if err = cmp.Or(checkID("meter", change.Meter), checkUnaltered("feeder", site.Feeder), err); err != nil {
 		return change, err

@@ -31,6 +31,7 @@ func ReadExport(path, keysPath string) (*ChangeFile, error) {
 		if !isRepeated || change.Meter == "" {
 			indexByMeter[change.Meter] = len(file.Changes)
 		} else if first := &file.Changes[index]; first.Site == change.Site && first.Key == change.Key {
+			first.Labels.mergeRepeated(change.Labels)
 			return nil
 		} else {
 			describe := func(rowNumber int) error {
@@ -41,7 +42,7 @@ func ReadExport(path, keysPath string) (*ChangeFile, error) {
 		file.Changes = append(file.Changes, change)
 		return nil
 	})
-	if err = cmp.Or(headerErr, file.checkPrecision(), err); err != nil {
+	if err = cmp.Or(headerErr, file.checkPrecision(), err, file.normalizeLabels()); err != nil {
 		return nil, err
 	}
 	return file, nil

@@ -32,13 +32,13 @@ var (
 		{Name: "feeder", Aliases: []string{"feeder_id"}, Synonyms: listSynonyms("feeder"), Optional: true},
 		makeOptional(substationColumn),
 	}
-	changeColumns = append([]table.Column{
+	changeColumns = slices.Concat([]table.Column{
 		meterColumn, actionColumn, makeOptional(keyColumn),
 		{
 			Name: "replaces", Aliases: []string{"old_meter"},
 			Synonyms: append(listSynonyms("old_meter"), "old_meter_id"), Optional: true,
 		},
-	}, siteColumns...)
+	}, siteColumns, labelColumns)
 	settingColumns = []table.Column{
 		{Name: "failure_domain", Optional: true},
 		{Name: "nat", Aliases: []string{"behind_nat", "has_nat", "is_nat"}, Optional: true},

@@ -51,24 +51,32 @@ func (r *Roster) GetLabelIndex(slot int) int {
 	return int(r.LabelIndexes[slot])
 }
 
-// CountChanges returns the number of members that previous has, and whose label differs from it.
-func (l Labels) CountChanges(previous Labels, members []Member) (count int) {
+// DescribeChange returns how l differs from previous, apart from the members that previous lacks, or "" if it does
+// not. Every such difference needs a new epoch.
+func (l Labels) DescribeChange(previous Labels, members []Member) string {
+	if l.Kind != previous.Kind {
+		return fmt.Sprintf("the subtotals change from %s to %s", previous.Kind, l.Kind)
+	}
+	changedCount := 0
 	for _, member := range members {
 		if label, isKnown := previous.ByID[member.ID]; isKnown && label != l.ByID[member.ID] {
-			count++
+			changedCount++
 		}
 	}
-	return count
+	if changedCount > 0 {
+		return fmt.Sprintf("meters with another %s: %d", l.Kind, changedCount)
+	}
+	return ""
 }
 
 // CheckSizes returns an error unless each of members has a label, and each label has enough members outside the
-// slots in newcomers for a roster of slotCount slots.
-func (l Labels) CheckSizes(members []Member, newcomers slotset.Set, slotCount int) error {
+// slots in newcomers for a new epoch.
+func (l Labels) CheckSizes(members []Member, newcomers slotset.Set) error {
 	p, indexes, err := l.buildPartition(members)
 	if err != nil || l.Kind == partition.None {
 		return err
 	}
-	return checkLabelSizes(p, indexes, slotset.NewFull(len(members)).Subtract(newcomers), slotCount)
+	return checkLabelSizes(p, indexes, slotset.NewFull(len(members)).Subtract(newcomers), len(members))
 }
 
 // buildPartition returns the distinct labels of members, and the index of each member's.

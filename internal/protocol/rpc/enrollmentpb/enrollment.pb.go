@@ -214,6 +214,8 @@ type ProposedRoster struct {
 	UploadedKeys []*UploadedKey `protobuf:"bytes,23,rep,name=uploaded_keys,json=uploadedKeys,proto3" json:"uploaded_keys,omitempty"`
 	// With KIND_SUPERSEDE, a change that is scheduled beyond any notice takes effect with this proposal.
 	BringsForward bool `protobuf:"varint,24,opt,name=brings_forward,json=bringsForward,proto3" json:"brings_forward,omitempty"`
+	// If absent, the labels stay as they are.
+	Labels        *LabelChange `protobuf:"bytes,25,opt,name=labels,proto3" json:"labels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -346,6 +348,68 @@ func (x *ProposedRoster) GetBringsForward() bool {
 	return false
 }
 
+func (x *ProposedRoster) GetLabels() *LabelChange {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+// LabelChange sets the labels of a neighborhood's subtotals.
+type LabelChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A partition.Kind. Zero ends the subtotals.
+	Kind uint32 `protobuf:"varint,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	// The other meters keep their labels, unless kind changes.
+	Labels        []*LabelChange_Label `protobuf:"bytes,2,rep,name=labels,proto3" json:"labels,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LabelChange) Reset() {
+	*x = LabelChange{}
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LabelChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LabelChange) ProtoMessage() {}
+
+func (x *LabelChange) ProtoReflect() protoreflect.Message {
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LabelChange.ProtoReflect.Descriptor instead.
+func (*LabelChange) Descriptor() ([]byte, []int) {
+	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LabelChange) GetKind() uint32 {
+	if x != nil {
+		return x.Kind
+	}
+	return 0
+}
+
+func (x *LabelChange) GetLabels() []*LabelChange_Label {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
 type ProposedMeter struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -356,7 +420,7 @@ type ProposedMeter struct {
 
 func (x *ProposedMeter) Reset() {
 	*x = ProposedMeter{}
-	mi := &file_enrollmentpb_enrollment_proto_msgTypes[2]
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -368,7 +432,7 @@ func (x *ProposedMeter) String() string {
 func (*ProposedMeter) ProtoMessage() {}
 
 func (x *ProposedMeter) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_enrollment_proto_msgTypes[2]
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -381,7 +445,7 @@ func (x *ProposedMeter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposedMeter.ProtoReflect.Descriptor instead.
 func (*ProposedMeter) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{2}
+	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ProposedMeter) GetId() string {
@@ -409,7 +473,7 @@ type UploadedKey struct {
 
 func (x *UploadedKey) Reset() {
 	*x = UploadedKey{}
-	mi := &file_enrollmentpb_enrollment_proto_msgTypes[3]
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -421,7 +485,7 @@ func (x *UploadedKey) String() string {
 func (*UploadedKey) ProtoMessage() {}
 
 func (x *UploadedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_enrollment_proto_msgTypes[3]
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -434,7 +498,7 @@ func (x *UploadedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadedKey.ProtoReflect.Descriptor instead.
 func (*UploadedKey) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{3}
+	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *UploadedKey) GetMeterKey() []byte {
@@ -461,7 +525,7 @@ type WaitingChanges struct {
 
 func (x *WaitingChanges) Reset() {
 	*x = WaitingChanges{}
-	mi := &file_enrollmentpb_enrollment_proto_msgTypes[4]
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -473,7 +537,7 @@ func (x *WaitingChanges) String() string {
 func (*WaitingChanges) ProtoMessage() {}
 
 func (x *WaitingChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_enrollment_proto_msgTypes[4]
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -486,7 +550,7 @@ func (x *WaitingChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitingChanges.ProtoReflect.Descriptor instead.
 func (*WaitingChanges) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{4}
+	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WaitingChanges) GetChanges() []*WaitingChange {
@@ -514,7 +578,7 @@ type WaitingChange struct {
 
 func (x *WaitingChange) Reset() {
 	*x = WaitingChange{}
-	mi := &file_enrollmentpb_enrollment_proto_msgTypes[5]
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -526,7 +590,7 @@ func (x *WaitingChange) String() string {
 func (*WaitingChange) ProtoMessage() {}
 
 func (x *WaitingChange) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_enrollment_proto_msgTypes[5]
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -539,7 +603,7 @@ func (x *WaitingChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitingChange.ProtoReflect.Descriptor instead.
 func (*WaitingChange) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{5}
+	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WaitingChange) GetOperations() *ProposedRoster {
@@ -602,7 +666,7 @@ type SignedRosters struct {
 
 func (x *SignedRosters) Reset() {
 	*x = SignedRosters{}
-	mi := &file_enrollmentpb_enrollment_proto_msgTypes[6]
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +678,7 @@ func (x *SignedRosters) String() string {
 func (*SignedRosters) ProtoMessage() {}
 
 func (x *SignedRosters) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_enrollment_proto_msgTypes[6]
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +691,7 @@ func (x *SignedRosters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedRosters.ProtoReflect.Descriptor instead.
 func (*SignedRosters) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{6}
+	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SignedRosters) GetRosters() []*SignedRoster {
@@ -686,7 +750,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_enrollmentpb_enrollment_proto_msgTypes[7]
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +762,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_enrollment_proto_msgTypes[7]
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +775,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{7}
+	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Split) GetNeighborhood() uint32 {
@@ -750,7 +814,7 @@ type SignedRoster struct {
 
 func (x *SignedRoster) Reset() {
 	*x = SignedRoster{}
-	mi := &file_enrollmentpb_enrollment_proto_msgTypes[8]
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -762,7 +826,7 @@ func (x *SignedRoster) String() string {
 func (*SignedRoster) ProtoMessage() {}
 
 func (x *SignedRoster) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_enrollment_proto_msgTypes[8]
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -775,7 +839,7 @@ func (x *SignedRoster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedRoster.ProtoReflect.Descriptor instead.
 func (*SignedRoster) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{8}
+	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SignedRoster) GetRoster() []byte {
@@ -806,6 +870,58 @@ func (x *SignedRoster) GetIsReset() bool {
 	return false
 }
 
+type LabelChange_Label struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	MeterIds      []string               `protobuf:"bytes,2,rep,name=meter_ids,json=meterIds,proto3" json:"meter_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LabelChange_Label) Reset() {
+	*x = LabelChange_Label{}
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LabelChange_Label) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LabelChange_Label) ProtoMessage() {}
+
+func (x *LabelChange_Label) ProtoReflect() protoreflect.Message {
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LabelChange_Label.ProtoReflect.Descriptor instead.
+func (*LabelChange_Label) Descriptor() ([]byte, []int) {
+	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{2, 0}
+}
+
+func (x *LabelChange_Label) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *LabelChange_Label) GetMeterIds() []string {
+	if x != nil {
+		return x.MeterIds
+	}
+	return nil
+}
+
 var File_enrollmentpb_enrollment_proto protoreflect.FileDescriptor
 
 const file_enrollmentpb_enrollment_proto_rawDesc = "" +
@@ -829,7 +945,7 @@ const file_enrollmentpb_enrollment_proto_rawDesc = "" +
 	"\x0eKIND_SUPERSEDE\x10\x02\x12\x0e\n" +
 	"\n" +
 	"KIND_RESET\x10\x03J\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\n" +
-	"\x10\vJ\x04\b\v\x10\f\"\xf5\x04\n" +
+	"\x10\vJ\x04\b\v\x10\f\"\xa5\x05\n" +
 	"\x0eProposedRoster\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12'\n" +
 	"\x0fneighborhood_id\x18\x02 \x01(\tR\x0eneighborhoodId\x12!\n" +
@@ -847,10 +963,17 @@ const file_enrollmentpb_enrollment_proto_rawDesc = "" +
 	"\x14max_missing_permille\x18\a \x01(\rH\x02R\x12maxMissingPermille\x88\x01\x01\x12)\n" +
 	"\x10renewal_interval\x18\x16 \x01(\rR\x0frenewalInterval\x12;\n" +
 	"\ruploaded_keys\x18\x17 \x03(\v2\x16.fogsum.v1.UploadedKeyR\fuploadedKeys\x12%\n" +
-	"\x0ebrings_forward\x18\x18 \x01(\bR\rbringsForwardB\t\n" +
+	"\x0ebrings_forward\x18\x18 \x01(\bR\rbringsForward\x12.\n" +
+	"\x06labels\x18\x19 \x01(\v2\x16.fogsum.v1.LabelChangeR\x06labelsB\t\n" +
 	"\a_schemeB\x0f\n" +
 	"\r_min_includedB\x17\n" +
-	"\x15_max_missing_permilleJ\x04\b\b\x10\x12\"1\n" +
+	"\x15_max_missing_permilleJ\x04\b\b\x10\x12\"\x91\x01\n" +
+	"\vLabelChange\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\rR\x04kind\x124\n" +
+	"\x06labels\x18\x02 \x03(\v2\x1c.fogsum.v1.LabelChange.LabelR\x06labels\x1a8\n" +
+	"\x05Label\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
+	"\tmeter_ids\x18\x02 \x03(\tR\bmeterIds\"1\n" +
 	"\rProposedMeter\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\"I\n" +
@@ -902,33 +1025,37 @@ func file_enrollmentpb_enrollment_proto_rawDescGZIP() []byte {
 }
 
 var file_enrollmentpb_enrollment_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_enrollmentpb_enrollment_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_enrollmentpb_enrollment_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_enrollmentpb_enrollment_proto_goTypes = []any{
-	(RosterProposal_Kind)(0), // 0: fogsum.v1.RosterProposal.Kind
-	(*RosterProposal)(nil),   // 1: fogsum.v1.RosterProposal
-	(*ProposedRoster)(nil),   // 2: fogsum.v1.ProposedRoster
-	(*ProposedMeter)(nil),    // 3: fogsum.v1.ProposedMeter
-	(*UploadedKey)(nil),      // 4: fogsum.v1.UploadedKey
-	(*WaitingChanges)(nil),   // 5: fogsum.v1.WaitingChanges
-	(*WaitingChange)(nil),    // 6: fogsum.v1.WaitingChange
-	(*SignedRosters)(nil),    // 7: fogsum.v1.SignedRosters
-	(*Split)(nil),            // 8: fogsum.v1.Split
-	(*SignedRoster)(nil),     // 9: fogsum.v1.SignedRoster
+	(RosterProposal_Kind)(0),  // 0: fogsum.v1.RosterProposal.Kind
+	(*RosterProposal)(nil),    // 1: fogsum.v1.RosterProposal
+	(*ProposedRoster)(nil),    // 2: fogsum.v1.ProposedRoster
+	(*LabelChange)(nil),       // 3: fogsum.v1.LabelChange
+	(*ProposedMeter)(nil),     // 4: fogsum.v1.ProposedMeter
+	(*UploadedKey)(nil),       // 5: fogsum.v1.UploadedKey
+	(*WaitingChanges)(nil),    // 6: fogsum.v1.WaitingChanges
+	(*WaitingChange)(nil),     // 7: fogsum.v1.WaitingChange
+	(*SignedRosters)(nil),     // 8: fogsum.v1.SignedRosters
+	(*Split)(nil),             // 9: fogsum.v1.Split
+	(*SignedRoster)(nil),      // 10: fogsum.v1.SignedRoster
+	(*LabelChange_Label)(nil), // 11: fogsum.v1.LabelChange.Label
 }
 var file_enrollmentpb_enrollment_proto_depIdxs = []int32{
-	2, // 0: fogsum.v1.RosterProposal.rosters:type_name -> fogsum.v1.ProposedRoster
-	0, // 1: fogsum.v1.RosterProposal.kind:type_name -> fogsum.v1.RosterProposal.Kind
-	3, // 2: fogsum.v1.ProposedRoster.joining:type_name -> fogsum.v1.ProposedMeter
-	4, // 3: fogsum.v1.ProposedRoster.uploaded_keys:type_name -> fogsum.v1.UploadedKey
-	6, // 4: fogsum.v1.WaitingChanges.changes:type_name -> fogsum.v1.WaitingChange
-	2, // 5: fogsum.v1.WaitingChange.operations:type_name -> fogsum.v1.ProposedRoster
-	9, // 6: fogsum.v1.SignedRosters.rosters:type_name -> fogsum.v1.SignedRoster
-	8, // 7: fogsum.v1.SignedRosters.splits:type_name -> fogsum.v1.Split
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	2,  // 0: fogsum.v1.RosterProposal.rosters:type_name -> fogsum.v1.ProposedRoster
+	0,  // 1: fogsum.v1.RosterProposal.kind:type_name -> fogsum.v1.RosterProposal.Kind
+	4,  // 2: fogsum.v1.ProposedRoster.joining:type_name -> fogsum.v1.ProposedMeter
+	5,  // 3: fogsum.v1.ProposedRoster.uploaded_keys:type_name -> fogsum.v1.UploadedKey
+	3,  // 4: fogsum.v1.ProposedRoster.labels:type_name -> fogsum.v1.LabelChange
+	11, // 5: fogsum.v1.LabelChange.labels:type_name -> fogsum.v1.LabelChange.Label
+	7,  // 6: fogsum.v1.WaitingChanges.changes:type_name -> fogsum.v1.WaitingChange
+	2,  // 7: fogsum.v1.WaitingChange.operations:type_name -> fogsum.v1.ProposedRoster
+	10, // 8: fogsum.v1.SignedRosters.rosters:type_name -> fogsum.v1.SignedRoster
+	9,  // 9: fogsum.v1.SignedRosters.splits:type_name -> fogsum.v1.Split
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_enrollmentpb_enrollment_proto_init() }
@@ -943,7 +1070,7 @@ func file_enrollmentpb_enrollment_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_enrollmentpb_enrollment_proto_rawDesc), len(file_enrollmentpb_enrollment_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
