@@ -86,6 +86,7 @@ func TestLabelsFollowSwapsRelabellingAndRenewals(t *testing.T) {
 		len(f.planExport("phase", cyclePhases).Proposal.Rosters) > 0 {
 		t.Error("the applied labels are proposed again")
 	}
+	f.keepQueue()
 
 	f.applyChanges("swap,new-4,,m-4")
 	f.requireLabels(2, "phase A, B, C", map[string]string{"new-4": "B"})
