@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"fogsum.example/fogsum/meter/internal/gate"
 )
 
 // readSuspendedTime returns the time for which the host has been suspended since it booted.
@@ -19,5 +21,5 @@ func readBootID() uint64 {
 	if err != nil || len(bootID) == 0 {
 		return 0
 	}
-	return hashName(string(bootID))
+	return gate.HashName(string(bootID))
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/protocol/wire"
+	"fogsum.example/fogsum/meter/internal/transmit"
 )
 
 // maxTickPeriod bounds the time for which a step of the wall clock or a new parent is unnoticed.
@@ -34,6 +35,22 @@ type Client struct {
 	addressDueAt time.Duration
 }
 
+// ListenUDP opens a meter's socket at address, which may be nil. If address has no port, it prefers the one
+// that storage records, because the fog nodes then reach the restarted meter without an announcement.
+func ListenUDP(storage Storage, address *net.UDPAddr) (*net.UDPConn, error) {
+	var preferred net.UDPAddr
+	if address != nil {
+		preferred = *address
+	}
+	if preferred.Port == 0 {
+		preferred.Port = int(transmit.LoadAddress(storage).Port())
+		if socket, err := net.ListenUDP("udp", &preferred); err == nil {
+			return socket, nil
+		}
+	}
+	return net.ListenUDP("udp", address)
+}
+
 // NewClient starts a meter that uses socket, which must not be connected: see ListenUDP. The
 // client calls handleEvent for one event at a time, and handleEvent must not
 // call the client. After a crash, it may get the final event of a reading a second time.
@@ -47,7 +64,7 @@ func NewClient(config Config, socket *net.UDPConn, handleEvent func(Event)) (*Cl
 	if err != nil {
 		return nil, err
 	}
-	m.defersSettlement = true
+	m.outbox.DeferSettlement()
 	return &Client{socket: socket, handleEvent: handleEvent, timer: timer, meter: m}, nil
 }
 
@@ -81,7 +98,7 @@ func (c *Client) Run(ctx context.Context) error {
 // tickMeter is Meter.Tick. Once in addressCheckTicks it also gives the meter its address.
 func (c *Client) tickMeter(now Time, out *Output) error {
 	if now.Monotonic >= c.addressDueAt {
-		c.addressDueAt = now.Monotonic + addressCheckTicks*c.meter.getTiming().Tick()
+		c.addressDueAt = now.Monotonic + addressCheckTicks*c.meter.link.GetTiming().Tick()
 		if address, err := c.findLocalAddress(); err == nil {
 			return c.meter.SetLocalAddress(now, address, out)
 		}
@@ -95,7 +112,8 @@ func (c *Client) findLocalAddress() (netip.AddrPort, error) {
 	if err != nil || !local.Addr().IsUnspecified() {
 		return local, err
 	}
-	route := c.meter.neighborhoods[len(c.meter.neighborhoods)-1].route
+	neighborhoods := c.meter.directory.Neighborhoods
+	route := neighborhoods[len(neighborhoods)-1].Route
 	// Connecting a UDP socket only looks up the route.
 	probe, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(route.Replicas[0].Address))
 	if err != nil {
@@ -166,8 +184,8 @@ func (c *Client) applyInput(input func(Time, *Output) error) error {
 	for _, event := range c.output.Events {
 		c.handleEvent(event)
 	}
-	if c.output.Reset(); c.meter.stopErr == nil {
-		err = cmp.Or(c.meter.commitSettlements(), err)
+	if c.output.Reset(); c.meter.device.Store.Err() == nil {
+		err = cmp.Or(c.meter.device.Store.CommitDeferred(), err)
 	}
 	delay := maxTickPeriod
 	if wakeup, ok := c.meter.NextWakeup(); ok {

@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"fogsum.example/fogsum/internal/platform/filelock"
+	"fogsum.example/fogsum/meter/internal/state"
 )
 
 const (
@@ -97,8 +98,7 @@ func (s *FileStorage) Commit(changes ...Entry) error {
 	if s.directory == nil {
 		return fs.ErrClosed
 	}
-	next := MemoryStorage{entries: slices.Clone(s.content.entries)}
-	next.applyChanges(changes)
+	next := state.CopyWithChanges(&s.content, changes)
 	if err := s.writeChanges(changes, &next); err != nil {
 		confirmed := s.content
 		err = errors.Join(err, s.Close())

@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"io/fs"
 	"maps"
+	"math"
 	"slices"
 	"syscall"
 	"testing"
 
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/meter/internal/state"
 )
 
 // failureMode is what remains of a write or a rename that returns an error.
@@ -115,10 +117,11 @@ func TestReopenedStorageIsDurableAfterAFailedSync(t *testing.T) {
 				d.remainingCount = -1
 				rebooted := &FileStorage{directory: d}
 				err := rebooted.loadFile()
-				if err != nil || len(rebooted.content.entries) < confirmedCount ||
-					!bytes.Equal(rebooted.content.encodeEntries(), storage.content.encodeEntries()) {
+				if err != nil || len(rebooted.content.List(0, math.MaxUint64)) < confirmedCount ||
+					!bytes.Equal(state.EncodeEntries(&rebooted.content), state.EncodeEntries(&storage.content)) {
 					t.Fatalf("mode %d, operation %d: %d commits confirmed, %d read, and %d durable with error %v", mode,
-						failingIndex, confirmedCount, len(storage.content.entries), len(rebooted.content.entries), err)
+						failingIndex, confirmedCount, len(storage.content.List(0, math.MaxUint64)),
+						len(rebooted.content.List(0, math.MaxUint64)), err)
 				}
 			}
 		}

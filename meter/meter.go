@@ -6,24 +6,24 @@
 // only I/O is its Storage. Client runs one on a UDP socket.
 //
 // Neither the servers nor the wall clock are trusted. A household's privacy
-// rests on these rules, which the meter enforces by itself:
+// rests on these rules, which the meter enforces by itself. The packages are under meter/internal.
 //
 //  1. It accepts only a roster signed under the root that it has pinned,
 //     and never an older version of an epoch than one it has accepted, except
-//     under a later certificate of the authority (install.go).
-//  2. It produces one report per interval, ever (history.go, reporter.go).
-//  3. As a holder, it answers for one included set per interval, ever (holder.go).
-//  4. It answers only if that set meets the roster's limits (holder.go).
+//     under a later certificate of the authority (package install).
+//  2. It produces one report per interval, ever (packages history and outbox).
+//  3. As a holder, it answers for one included set per interval, ever (package holder).
+//  4. It answers only if that set meets the roster's limits (package holder).
 //  5. It never evicts by the wall clock, and refuses intervals that are evicted
-//     or far in the future (eviction.go, holder.go).
+//     or far in the future (packages history and holder).
 //  6. It reports only an interval that lasted about its full length on a
-//     monotonic timer, with supply for at least half of it (history.go).
+//     monotonic timer, with supply for at least half of it (package intake).
 //  7. Its pads come from a key that serves one epoch, or several that begin
-//     within days, and that it erases by its own timer (epochkey.go, erasure.go).
-//  8. Its long-term key is lost with its state, and erased only by Retire (identity.go).
+//     within days, and that it erases by its own timer (packages keyring and retention).
+//  8. Its long-term key is lost with its state, and erased only by Retire (package device).
 //
 // It also encrypts a reading only once the center's time has confirmed its interval, so that a wrong
-// clock puts no energy into another interval's total (gate.go).
+// clock puts no energy into another interval's total (package gate).
 package meter
 
 import (
@@ -33,16 +33,33 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net/netip"
 	"time"
 
-	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/platform/simhook"
 	"fogsum.example/fogsum/internal/protocol/deployment"
-	"fogsum.example/fogsum/internal/protocol/rostersync"
 	"fogsum.example/fogsum/internal/protocol/wire"
+	"fogsum.example/fogsum/meter/internal/anchor"
+	"fogsum.example/fogsum/meter/internal/device"
+	"fogsum.example/fogsum/meter/internal/dispatch"
+	"fogsum.example/fogsum/meter/internal/gate"
+	"fogsum.example/fogsum/meter/internal/history"
+	"fogsum.example/fogsum/meter/internal/holder"
+	"fogsum.example/fogsum/meter/internal/install"
+	"fogsum.example/fogsum/meter/internal/intake"
+	"fogsum.example/fogsum/meter/internal/keyring"
+	"fogsum.example/fogsum/meter/internal/link"
+	"fogsum.example/fogsum/meter/internal/membership"
+	"fogsum.example/fogsum/meter/internal/monitor"
+	"fogsum.example/fogsum/meter/internal/outbox"
 	"fogsum.example/fogsum/meter/internal/relay"
+	"fogsum.example/fogsum/meter/internal/retention"
+	"fogsum.example/fogsum/meter/internal/rosterclient"
+	"fogsum.example/fogsum/meter/internal/routes"
+	"fogsum.example/fogsum/meter/internal/state"
+	"fogsum.example/fogsum/meter/internal/step"
+	"fogsum.example/fogsum/meter/internal/transmit"
+	"fogsum.example/fogsum/meter/internal/verifier"
 )
 
 // Deployment holds the public constants of an installation: its ID, its trust
@@ -54,6 +71,22 @@ type Timing = deployment.Timing
 
 // LoadDeployment reads and validates the deployment file at path.
 func LoadDeployment(path string) (*Deployment, error) { return deployment.Load(path) }
+
+// Cache lets the meters of one neighborhood that run in one process verify and
+// store each public object once. It holds no secret, a hit requires identical
+// input bytes and the same *Deployment, and it is safe for concurrent use.
+type Cache = verifier.Cache
+
+// NewCache returns an empty cache.
+func NewCache() *Cache { return &Cache{} }
+
+// Topology is what a mesh network stack must offer for a meter to relay reports.
+type Topology interface {
+	// GetParent returns the link-local address and fogsum port of the next hop toward the
+	// border router. It returns false if there is none, or if it is the border router.
+	// Call Meter.Tick when the result changes.
+	GetParent() (parent netip.AddrPort, ok bool)
+}
 
 // Config configures a Meter.
 type Config struct {
@@ -86,58 +119,26 @@ type Config struct {
 
 // Meter is one meter and share holder. It is not safe for concurrent use.
 type Meter struct {
-	deployment   *Deployment
-	storage      Storage
-	random       io.Reader
-	jitter       rand.PCG
-	cache        *Cache
-	maxReadingWh int64
-	hook         simhook.Hook
+	// Each component refers only to those above it.
+	device      *device.Device
+	directory   *membership.Directory
+	history     *history.History
+	gate        *gate.Gate
+	outbox      *outbox.Outbox
+	link        *link.Link
+	transmitter *transmit.Transmitter
+	holder      *holder.Holder
+	keyring     *keyring.Keyring
+	routes      *routes.Acceptor
+	rosters     *rosterclient.Client
+	anchors     *anchor.Fetcher
+	eraser      *retention.Eraser
+	intake      *intake.Intake
+	dispatcher  *dispatch.Dispatcher
+	monitor     *monitor.Monitor
 
-	key       *keys.Private
-	publicKey keys.Public
-	// certificateSerial is that of the latest roster that enrolled the meter without an end.
-	certificateSerial uint32
-	uptime            uptime
-
-	// neighborhoods has more than one element only around a move.
-	neighborhoods []*neighborhood
-
-	readingCount int
-	evicted      []intervalRange // ascending
-	pending      []pendingReport // ascending by interval
-	// settled has the deletions of report records that are not committed yet. With defersSettlement, a Client
-	// commits them once it has delivered their events, so that a crash loses none.
-	settled          []Entry
-	defersSettlement bool
-	encryptionBatch  encryptionBatch
-
-	// reportedInterval is that of the last reading, or the last closed one if that is later. It selects the link.
-	reportedInterval uint32
-
-	holder holderState
-	link   linkState
-	// relay is nil without a Topology.
-	relay *relay.Relay
-	// requestedInterval is that of the own report which the request being handled asks for, or 0.
-	requestedInterval uint32
-	// setupLossScore is that of startSetupAttempt.
-	setupLossScore uint16
-	// address is not valid before SetLocalAddress.
-	address netip.AddrPort
-
-	// clockOrigin is the wall time of monotonic time 0, as of the last Tick.
-	clockOrigin time.Time
-	gate        labelGate
-	anchorFetch anchorFetch
-
-	connection      connection
-	statement       capabilityStatement
-	droppedCount    uint64
-	hasEmittedSetUp bool
-	wakeup          time.Duration
-	// stopErr is returned by every call once the meter has stopped.
-	stopErr error
+	droppedCount uint64
+	hasTicked    bool
 }
 
 // New starts a meter from the state in config.Storage. Call Tick next.
@@ -151,50 +152,67 @@ func New(config Config) (*Meter, error) {
 	if err := config.Deployment.Validate(); err != nil {
 		return nil, fmt.Errorf("deployment: %w", err)
 	}
-	m := &Meter{
-		maxReadingWh: cmp.Or(config.MaxReadingWh, DefaultMaxReadingWh),
-		deployment:   config.Deployment, storage: config.Storage, random: selectRandom(config.Random),
-		cache: config.Cache, hook: config.Hook,
-	}
+	config.Random = selectRandom(config.Random)
 	var seed [16]byte
-	if _, err := io.ReadFull(m.random, seed[:]); err != nil {
+	if _, err := io.ReadFull(config.Random, seed[:]); err != nil {
 		return nil, fmt.Errorf("read jitter seed: %w", err)
 	}
-	m.jitter.Seed(binary.BigEndian.Uint64(seed[:]), binary.BigEndian.Uint64(seed[8:]))
-	m.gate = labelGate{timing: &m.deployment.Timing, timeline: config.Timeline}
-	if timeline := &m.gate.timeline; timeline.ID == 0 {
-		timeline.ID, timeline.IsBridged = hashName(string(seed[:])), true
+	if timeline := &config.Timeline; timeline.ID == 0 {
+		timeline.ID, timeline.IsBridged = gate.HashName(string(seed[:])), true
 	}
-	m.link.sendDelay = m.drawJitter(config.ReportSpread)
-	if config.Topology != nil {
-		m.relay = relay.New(config.Topology)
-	}
+	m := assembleComponents(config)
+	m.device.Timers.SeedJitter(binary.BigEndian.Uint64(seed[:]), binary.BigEndian.Uint64(seed[8:]))
 	for _, load := range []func() error{
-		m.loadKey, m.upgradeState, m.checkDeployment, m.loadUptime, m.loadNeighborhoods, m.loadEpochs, m.loadHistory,
-		func() error { return m.gate.loadRecords(m.storage) }, m.migrateClockSteps,
-		m.loadPendingReports, m.loadAnswers, m.loadCapabilityStatement, m.loadSchedule,
+		m.device.Load, func() error { return m.link.Load(config.ReportSpread) }, m.directory.Load, m.rosters.Load,
+		m.history.Load, func() error { return m.gate.Load(&m.device.Store, m.device.Uptime.CountIntervals()) },
+		m.outbox.Load, m.holder.Load,
 	} {
 		if err := load(); err != nil {
 			return nil, err
 		}
 	}
 	if len(config.Route) > 0 {
-		if err := m.acceptBootstrapRoute(config.Route); err != nil {
+		if err := m.routes.AcceptConfigured(config.Route); err != nil {
 			return nil, fmt.Errorf("route: %w", err)
 		}
 	}
-	if len(m.neighborhoods) == 0 {
+	if len(m.directory.Neighborhoods) == 0 {
 		return nil, errors.New("meter has no stored route, so it needs its neighborhood's route")
 	}
-	for _, n := range m.neighborhoods {
-		if len(n.epochs) == 0 || !m.hasOpenEnrollment() {
-			m.ensureSync(n)
-		}
-	}
-	if m.countEnrolledEpochs() == 0 && !m.gate.hasAnchor() {
-		m.anchorFetch.state = fetchForSetup
-	}
+	m.rosters.SyncForEnrollment()
+	m.anchors.JoinFirstSetup()
 	return m, nil
+}
+
+// assembleComponents returns a meter that has loaded nothing.
+func assembleComponents(config Config) *Meter {
+	d := &device.Device{Deployment: config.Deployment, Random: config.Random, Store: state.NewStore(config.Storage)}
+	var reportRelay *relay.Relay
+	if config.Topology != nil {
+		reportRelay = relay.New(config.Topology)
+	}
+	m := &Meter{device: d, history: history.New(d)}
+	m.gate = gate.New(&d.Deployment.Timing, gate.Timeline(config.Timeline))
+	m.directory = membership.New(d, verifier.Verifier{
+		Deployment: d.Deployment, Cache: config.Cache, Accelerator: config.Hook.Accelerator,
+	}, reportRelay != nil)
+	m.outbox = outbox.New(m.directory, m.history, m.gate)
+	m.link = link.New(m.directory, m.history, m.outbox, reportRelay)
+	m.transmitter = transmit.New(m.directory, m.history, m.outbox, m.link, reportRelay)
+	m.holder = holder.New(m.directory, m.history, m.outbox, m.link)
+	m.keyring, m.routes = keyring.New(m.directory), routes.New(m.directory)
+	m.rosters = rosterclient.New(rosterclient.Components{
+		Device: d, Directory: m.directory, Outbox: m.outbox, Link: m.link, Transmitter: m.transmitter, Holder: m.holder,
+		Keyring: m.keyring, Installer: install.New(m.directory, m.keyring, m.outbox, m.holder), Routes: m.routes,
+		Hook: config.Hook,
+	})
+	m.anchors, m.eraser = anchor.New(m.gate, m.rosters), retention.New(m.history, m.gate, m.rosters)
+	m.intake = intake.New(intake.Components{
+		Device: d, Directory: m.directory, History: m.history, Gate: m.gate, Outbox: m.outbox, Link: m.link,
+		Transmitter: m.transmitter, Rosters: m.rosters, Anchors: m.anchors, Eraser: m.eraser,
+	}, cmp.Or(config.MaxReadingWh, DefaultMaxReadingWh))
+	m.dispatcher, m.monitor = dispatch.New(m.intake, m.holder), monitor.New(m.rosters)
+	return m
 }
 
 func selectRandom(random io.Reader) io.Reader {
@@ -207,70 +225,66 @@ func selectRandom(random io.Reader) io.Reader {
 // NextWakeup returns the monotonic time at which Tick must be called, or false
 // if no timer is running. Every call to Record, Receive or Tick may change it.
 func (m *Meter) NextWakeup() (monotonic time.Duration, ok bool) {
-	return m.wakeup, m.stopErr == nil && m.wakeup != never
+	wakeup := m.device.Timers.GetWakeup()
+	return wakeup, m.device.Store.Err() == nil && wakeup != step.Never
 }
 
 // Tick performs the work that is due. Extra calls are harmless, and one should
 // follow a step of the wall clock.
 func (m *Meter) Tick(now Time, out *Output) error {
-	if m.stopErr != nil {
-		return m.stopErr
+	if err := m.device.Store.Err(); err != nil {
+		return err
 	}
-	if isFirstTick := m.clockOrigin.IsZero(); isFirstTick {
-		m.scheduleSyncAfterStart(now)
+	stepTime := step.Time(now)
+	if !m.hasTicked {
+		m.hasTicked = true
+		quietUntil := m.link.StartQuietPeriod(stepTime)
+		m.transmitter.AnnounceUnknownAddress(stepTime)
+		m.rosters.ScheduleStartSync(stepTime, quietUntil)
 	}
-	m.handleClockStep(now)
-	for _, n := range m.neighborhoods {
-		if err := m.finishDownload(now, n, out); err != nil {
-			return err
-		}
+	m.rosters.HandleClockStep(stepTime)
+	if err := m.rosters.FinishDeferredDownloads(stepTime, (*step.Output)(out)); err != nil {
+		return err
 	}
-	return m.performDueWork(now, out)
+	return m.performDueWork(stepTime, (*step.Output)(out))
 }
 
-func (m *Meter) performDueWork(now Time, out *Output) error {
-	if m.stopErr != nil {
-		return m.stopErr
-	}
-	openInterval := m.getOpenInterval(now)
-	m.wakeup, m.reportedInterval = never, min(max(m.reportedInterval, openInterval-1), openInterval)
-	if err := m.eraseExpired(now, out); err != nil {
+// performDueWork ends every call that has changed the state. It runs the components in a fixed order, and each
+// schedules its wake-up again.
+func (m *Meter) performDueWork(now step.Time, out *step.Output) error {
+	if err := m.device.Store.Err(); err != nil {
 		return err
 	}
-	if err := m.encryptWaitingReadings(now, out); err != nil {
+	m.device.Timers.ClearWakeup()
+	m.directory.ObserveTime(now)
+	if err := m.eraser.EraseExpired(now, out); err != nil {
 		return err
 	}
-	if err := m.completeRevocation(now); err != nil {
+	if err := m.intake.EncryptWaitingReadings(now, out); err != nil {
 		return err
 	}
-	for _, n := range m.neighborhoods {
-		m.sendAnnouncement(now, n, out)
+	if err := m.rosters.CompleteRevocation(now); err != nil {
+		return err
 	}
-	if !m.isQuiet(now) {
-		m.syncForIgnoredReport(now)
-		m.syncForCapabilities(now)
-		for _, n := range m.neighborhoods {
-			m.scheduleResetCheck(now, n)
-			m.sendSyncRequests(now, n, out)
-			for _, e := range n.epochs {
-				m.sendOffsets(now, e, out)
+	m.transmitter.SendAnnouncements(now, out)
+	if !m.link.IsQuiet(now) {
+		m.rosters.StartDueSyncs(now)
+		for _, n := range m.directory.Neighborhoods {
+			m.rosters.GetSyncer(n).SendRequests(now, out)
+			for _, e := range n.Epochs {
+				m.transmitter.SendOffsets(now, e, out)
 			}
-			m.sendPolls(now, n, out)
+			m.transmitter.SendPolls(now, n, out)
 		}
-		m.sendAnchorRequest(now, out)
-		m.sendReports(now, out)
+		m.anchors.SendRequest(now, out)
+		m.transmitter.SendReports(now, out)
 	}
-	if m.relay != nil {
-		m.relay.Send(relayHost{m, now, out})
-	}
-	for _, n := range m.neighborhoods {
-		m.expediteAnnouncement(now, n.announcement)
-	}
-	m.reportConnection(now, out)
-
-	if !m.hasEmittedSetUp && m.IsSetUp() {
-		m.hasEmittedSetUp = true
-		out.addEvent(EventSetUp, 0, nil)
+	m.transmitter.SendRelayed(now, out)
+	m.transmitter.ExpediteAnnouncements(now)
+	m.monitor.Update(now, out)
+	if !m.link.IsSetUp() && m.IsSetUp() {
+		m.link.Apply(link.SetupCompleted)
+		out.AddEvent(EventSetUp, 0, nil)
 	}
 	return nil
 }
@@ -279,74 +293,77 @@ func (m *Meter) performDueWork(now Time, out *Output) error {
 // knows of: it is enrolled, a fog node has stored its share offsets, and, as a
 // holder, it has derived its pads. The first key setup also gets the center's time.
 func (m *Meter) IsSetUp() bool {
-	for _, n := range m.neighborhoods {
-		if n.sync != nil && n.sync.manifest != nil && len(n.sync.manifest.Epochs) > 0 {
+	for e := range m.directory.IterateEpochs {
+		if e.HasUnsentOffsets {
 			return false
 		}
 	}
-	for e := range m.iterateEpochs {
-		if e.offsetsUnsent {
-			return false
-		}
-	}
-	return m.countEnrolledEpochs() > 0 && m.anchorFetch.state != fetchForSetup
+	return m.directory.CountEnrolledEpochs() > 0 && !m.rosters.HasOutstandingRoster() && !m.anchors.BlocksSetup()
 }
 
 // Receive processes a datagram from any source, and does not retain it. A
 // malformed or forged datagram is dropped, and is not an error. A replayed request
 // gets the same report or share response as before.
 func (m *Meter) Receive(now Time, datagram []byte, out *Output) error {
-	if m.stopErr != nil {
-		return m.stopErr
+	if err := m.device.Store.Err(); err != nil {
+		return err
 	}
-	header, body, err := wire.Split(datagram)
-	n := m.findNeighborhood(header.Neighborhood)
-	if err == nil && n != nil {
-		if replica, isAuthentic := m.authenticateDatagram(n, datagram); isAuthentic {
-			if err := m.dispatchMessage(now, n, replica, header, body, out); err != nil {
-				return err
-			}
-			return m.performDueWork(now, out)
-		}
-		if m.handleRouteNotice(n, header, body) {
-			return m.performDueWork(now, out)
-		}
+	isAccepted, err := m.dispatcher.Receive(step.Time(now), datagram, (*step.Output)(out))
+	if err != nil {
+		return err
 	}
-	m.droppedCount++
-	return m.stopErr
+	return m.finishReceipt(now, isAccepted, out)
+}
+
+// ReceiveFrom is Receive for a meter with a Topology, which answers its neighbors at source.
+func (m *Meter) ReceiveFrom(now Time, source netip.AddrPort, datagram []byte, out *Output) error {
+	if m.device.Store.Err() != nil || !wire.IsLinkLocal(datagram) {
+		return m.Receive(now, datagram, out)
+	}
+	isAccepted := m.transmitter.ReceiveLinkLocal(step.Time(now), source, datagram, (*step.Output)(out))
+	return m.finishReceipt(now, isAccepted, out)
+}
+
+func (m *Meter) finishReceipt(now Time, isAccepted bool, out *Output) error {
+	if !isAccepted {
+		m.droppedCount++
+		return nil
+	}
+	return m.performDueWork(step.Time(now), (*step.Output)(out))
 }
 
 // DroppedCount returns the number of datagrams that failed authentication.
 func (m *Meter) DroppedCount() uint64 { return m.droppedCount }
 
-func (m *Meter) dispatchMessage(
-	now Time, n *neighborhood, replica int, header wire.Header, body []byte, out *Output,
-) error {
-	switch header.Type {
-	case wire.TypeAck:
-		e := n.findEpochByNumber(header.Epoch)
-		if ack, err := wire.ParseAck(body); err == nil && e != nil && e.slot == int(header.Slot) {
-			return m.handleAck(now, e, replica, ack, out)
-		}
-	case wire.TypeShareRequest:
-		if request, err := wire.ParseShareRequest(body); err == nil {
-			return m.handleShareRequest(now, n, shareRequest{request, header.Epoch, replica}, out)
-		}
-	case wire.TypeReportRequest:
-		if request, err := wire.ParseReportRequest(body); err == nil {
-			return m.handleReportRequest(now, n, replica, header, request, out)
-		}
-	case wire.TypeSyncReply:
-		if rostersync.IsTimeReply(body) {
-			return m.handleAnchorReply(now, n, replica, body, out)
-		}
-		return m.handleSyncReply(now, n, replica, header, body, out)
-	case wire.TypeDiagnosisRequest:
-		e := n.findEpochByNumber(header.Epoch)
-		if request, err := wire.ParseDiagnosisRequest(body); err == nil && e != nil && e.slot == int(header.Slot) {
-			m.handleDiagnosisRequest(e, replica, request, out)
-		}
-	default: // a meter's own datagram, reflected
+// SetLocalAddress is Tick, and tells the meter from which IP address and UDP port it sends. Call it
+// before the first Tick, and whenever either changes.
+func (m *Meter) SetLocalAddress(now Time, address netip.AddrPort, out *Output) error {
+	if err := m.device.Store.Err(); err != nil {
+		return err
 	}
-	return nil
+	if err := m.transmitter.SetLocalAddress(step.Time(now), address); err != nil {
+		return err
+	}
+	return m.Tick(now, out)
+}
+
+// UpdateRoute installs a signed route that arrived outside the meter link, for
+// example from a head-end system. It ignores one that is not newer than the
+// stored route. Call Tick next.
+func (m *Meter) UpdateRoute(route []byte) error {
+	if err := m.device.Store.Err(); err != nil {
+		return err
+	}
+	return m.routes.AcceptConfigured(route)
+}
+
+// CheckInvariants returns an error if the meter's memory contradicts itself or its storage, which only a bug can
+// cause. Tests call it between other calls. It returns nil once the meter has stopped.
+func (m *Meter) CheckInvariants() error {
+	if m.device.Store.Err() != nil {
+		return nil
+	}
+	return errors.Join(m.directory.CheckInvariants(), m.history.CheckInvariants(),
+		m.gate.CheckInvariants(&m.device.Store), m.outbox.CheckInvariants(), m.transmitter.CheckInvariants(),
+		m.holder.CheckInvariants(), m.keyring.CheckInvariants(), m.rosters.CheckInvariants())
 }

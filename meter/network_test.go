@@ -254,6 +254,9 @@ func (d *device) callMeter(input func(meter.Time, *meter.Output) error) error {
 	n := d.network
 	var out meter.Output
 	err := input(d.getTime(), &out)
+	if err := d.CheckInvariants(); err != nil {
+		n.t.Fatalf("meter %s: %v", d.id, err)
+	}
 	d.events = append(d.events, out.Events...)
 	for _, datagram := range out.Datagrams {
 		d.sendDatagram(datagram)

@@ -16,6 +16,8 @@ import (
 	"hash/crc32"
 	"math"
 	"slices"
+
+	"fogsum.example/fogsum/meter/internal/state"
 )
 
 const (
@@ -48,7 +50,7 @@ func appendTrailer(dst []byte, checksum uint32) []byte {
 
 // encodeStateFile returns a state file with an empty log.
 func encodeStateFile(content *MemoryStorage) ([]byte, logPosition) {
-	snapshot := content.encodeEntries()
+	snapshot := state.EncodeEntries(content)
 	data := append(binary.BigEndian.AppendUint32([]byte(stateFileMagic), uint32(len(snapshot))), snapshot...)
 	data = append(data, make([]byte, -len(data)&(pageSize-1))...)
 	end := logPosition{len(data), len(data) + logSize, crc32.ChecksumIEEE(data)}
@@ -106,8 +108,7 @@ func decodeStateFile(data []byte, content *MemoryStorage) error {
 	if !bytes.Equal(first[:start], last[:start]) || !bytes.Equal(first[end:], last[end:]) {
 		return fmt.Errorf("%w: the copies of the log differ outside the page of the last commit", ErrCorrupt)
 	}
-	content.applyChanges(changes)
-	return nil
+	return content.Commit(changes...)
 }
 
 // decodeLog returns the changes in one copy of the log, and the end of its last used sector.

@@ -1,10 +1,20 @@
 package meter
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"time"
+
+	"fogsum.example/fogsum/meter/internal/gate"
+	"fogsum.example/fogsum/meter/internal/step"
 )
+
+// Time is a reading of the meter's two clocks.
+type Time struct {
+	// Wall is the calendar time. It is untrusted and may step.
+	Wall time.Time
+	// Monotonic is the non-negative time since an arbitrary origin. It never
+	// decreases during the life of a Meter, and keeps running while the device sleeps.
+	Monotonic time.Duration
+}
 
 // Timeline describes a timer that nothing adjusts. The meter stamps each reading on it, and compares the stamp with
 // the center's time before it encrypts the reading. The zero value is a bridged timeline that is new at each start.
@@ -32,61 +42,22 @@ type SourceClock struct {
 	ReadAt time.Duration
 }
 
-// stamp is a position on a timeline. No timeline has the ID 0.
-type stamp struct {
-	timeline uint64
-	value    time.Duration
-}
-
-const stampSize = 16
-
-func (t *Timeline) makeStamp(monotonic time.Duration) stamp { return stamp{t.ID, t.Offset + monotonic} }
-
-func (s stamp) appendTo(record []byte) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(record, s.timeline), uint64(s.value))
-}
-
-// parseStamp returns the zero stamp if record is too short.
-func parseStamp(record []byte) stamp {
-	if len(record) < stampSize {
-		return stamp{}
+// ObserveSourceClock gives a meter with Timeline.HasSourceClock the time of the clock that numbers its readings.
+// Call it as soon after the start as possible, and then often. It commits only at the first call, or after a step.
+func (m *Meter) ObserveSourceClock(now Time, clock SourceClock, out *Output) error {
+	if err := m.device.Store.Err(); err != nil || !m.gate.HasSourceClock() {
+		return err
 	}
-	return stamp{binary.BigEndian.Uint64(record), time.Duration(binary.BigEndian.Uint64(record[8:]))}
-}
-
-// clockSample states that a calendar clock showed instant at a stamp. The zero value is no sample.
-type clockSample struct {
-	stamp
-	instant time.Time
-	// clock is the hash of SourceClock.ID, or 0 for the center's clock.
-	clock uint64
-}
-
-const clockSampleSize = stampSize + 16
-
-// estimateTime returns the time that the clock shows at value, unless it steps.
-func (s clockSample) estimateTime(value time.Duration) time.Time {
-	return s.instant.Add(value - s.value)
-}
-
-func (s clockSample) makeRecord(id uint64) Entry {
-	value := binary.BigEndian.AppendUint64(s.appendTo(nil), uint64(s.instant.UnixMilli()))
-	return Entry{Key: kindClockSample.makeKey(id), Value: binary.BigEndian.AppendUint64(value, s.clock)}
-}
-
-func loadClockSample(storage Storage, id uint64) (clockSample, error) {
-	value := storage.Get(kindClockSample.makeKey(id))
-	if value == nil {
-		return clockSample{}, nil
-	} else if len(value) != clockSampleSize {
-		return clockSample{}, describeWrongSize(kindClockSample, id, value, clockSampleSize)
+	if err := m.intake.SampleSourceClock(clock.ReadAt, clock.Time, gate.HashName(clock.ID)); err != nil {
+		return err
 	}
-	instant := time.UnixMilli(int64(binary.BigEndian.Uint64(value[stampSize:])))
-	return clockSample{parseStamp(value), instant, binary.BigEndian.Uint64(value[stampSize+8:])}, nil
+	return m.performDueWork(step.Time(now), (*step.Output)(out))
 }
 
-// hashName turns the name of a clock or of a boot into an ID.
-func hashName(name string) uint64 {
-	hash := sha256.Sum256([]byte(name))
-	return binary.BigEndian.Uint64(hash[:])
+// EstimateCenterTime returns the center's time by the meter's anchor, or false if it has none.
+func (m *Meter) EstimateCenterTime(now Time) (_ time.Time, found bool) {
+	if !m.gate.HasAnchor() {
+		return time.Time{}, false
+	}
+	return m.gate.EstimateCenterTime(now.Monotonic), true
 }

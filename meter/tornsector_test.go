@@ -2,7 +2,10 @@ package meter
 
 import (
 	"bytes"
+	"math"
 	"testing"
+
+	"fogsum.example/fogsum/meter/internal/state"
 )
 
 func TestStateSurvivesATornSector(t *testing.T) {
@@ -19,13 +22,13 @@ func TestStateSurvivesATornSector(t *testing.T) {
 			for _, torn := range [][]byte{file, truncated, erased} {
 				var actual MemoryStorage
 				err := decodeStateFile(torn, &actual)
-				if err != nil || !bytes.Equal(actual.encodeEntries(), expected.encodeEntries()) {
+				if err != nil || !bytes.Equal(state.EncodeEntries(&actual), state.EncodeEntries(&expected)) {
 					t.Fatalf("a torn write at offset %d gave %d entries and error %v, expected %d entries",
-						offset, len(actual.entries), err, len(expected.entries))
+						offset, len(actual.List(0, math.MaxUint64)), err, len(expected.List(0, math.MaxUint64)))
 				}
 			}
 			copy(file[offset:], commit)
-			expected.applyChanges(changes)
+			expected = state.CopyWithChanges(&expected, changes)
 		}
 	}
 }

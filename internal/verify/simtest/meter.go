@@ -154,6 +154,7 @@ func (m *meterNode) tickMachine() { m.callMachine(m.machine.Tick) }
 func (m *meterNode) callMachine(call func(meter.Time, *meter.Output) error) {
 	var output meter.Output
 	requireNoError(call(meter.Time{Wall: m.getWallTime(), Monotonic: m.getMonotonicTime()}, &output))
+	requireNoError(m.machine.CheckInvariants())
 	for _, datagram := range output.Datagrams {
 		if datagram.IsLinkLocal {
 			m.sendToNeighbor(datagram)

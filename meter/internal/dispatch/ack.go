@@ -1,0 +1,118 @@
+package dispatch
+
+import (
+	"errors"
+	"time"
+
+	"fogsum.example/fogsum/internal/protocol/wire"
+	"fogsum.example/fogsum/meter/internal/link"
+	"fogsum.example/fogsum/meter/internal/membership"
+	"fogsum.example/fogsum/meter/internal/outbox"
+	"fogsum.example/fogsum/meter/internal/step"
+)
+
+var errWrongEpoch = errors.New("fog node holds another roster for the interval")
+
+var finalEvents = map[wire.Status]step.EventKind{
+	wire.StatusIncluded: step.EventAcked, wire.StatusExcluded: step.EventTooLate,
+	wire.StatusWithheld: step.EventWithheld,
+}
+
+func (d *Dispatcher) handleAck(now step.Time, e *membership.Epoch, replica int, ack wire.Ack, out *step.Output) error {
+	n := e.Neighborhood
+	// Ack.Leader is an index into the sender's route, which is the meter's only if the generations are equal.
+	if n.SetLeader(replica); int(ack.Leader) < len(n.Route.Replicas) && ack.Generation == n.Generation {
+		n.SetLeader(int(ack.Leader))
+	}
+	report := d.Outbox.FindEncrypted(e, ack.Interval)
+	if ack.Status == wire.StatusPremature { // Such an ack confirms nothing else.
+		if report == nil {
+			return nil
+		}
+		return d.Outbox.ReturnToGate(report, out)
+	}
+	// Any other ack is a duplicate or a replay, whose schedule and generation may be outdated.
+	isCurrent := report != nil || ack.Interval+1 >= d.GetOpenInterval(now) && d.Transmitter.AwaitsAck(n)
+	if err := d.observeLink(now, e, replica, ack, isCurrent, out); err != nil {
+		return err
+	}
+	if ack.Status == wire.StatusOffsetsStored {
+		return d.Transmitter.HandleOffsetsStored(e)
+	}
+	if isCurrent {
+		d.Rosters.GetSyncer(n).ObserveAck(now, ack, report != nil)
+	}
+	if report != nil {
+		return d.applyStatus(now, report, ack, out)
+	} else if ack.Status.IsFinal() {
+		return d.settleReports(e, ack, out)
+	}
+	return nil
+}
+
+// observeLink applies what ack says of the meter's address, its schedule and its next poll.
+func (d *Dispatcher) observeLink(
+	now step.Time, e *membership.Epoch, replica int, ack wire.Ack, isCurrent bool, out *step.Output,
+) error {
+	n, tick := e.Neighborhood, d.Link.GetTiming().Tick()
+	if isCurrent {
+		if err := d.Transmitter.ObserveAckAddress(n, ack); err != nil {
+			return err
+		}
+	}
+	endsUpload := ack.Status == wire.StatusOffsetsStored && e.HasUnsentOffsets
+	if (isCurrent || endsUpload) && n == d.Directory.FindCurrent() {
+		if err := d.Link.SetSchedule(link.Schedule{
+			RoundTime: time.Duration(max(ack.RoundTime, 1)) * tick, SendDelay: time.Duration(ack.SendDelay) * tick,
+		}); err != nil {
+			return err
+		}
+	}
+	if isCurrent {
+		d.Transmitter.SchedulePoll(now, e, replica, ack, tick, out)
+	}
+	return nil
+}
+
+// applyStatus handles the status in the ack of a pending report.
+func (d *Dispatcher) applyStatus(now step.Time, report *outbox.Report, ack wire.Ack, out *step.Output) (err error) {
+	e := report.GetEpoch()
+	switch n := e.Neighborhood; {
+	case ack.Status.IsFinal():
+		if d.Transmitter.HandleFinalAck(now); ack.Generation == n.Generation {
+			d.Directory.StoreConfirmation(n, ack.Interval)
+		}
+		err = d.settleReports(e, ack, out)
+	case ack.Status == wire.StatusWrongEpoch:
+		d.Rosters.GetSyncer(n).HandleWrongEpoch()
+		err = d.Outbox.Settle(report, step.EventDropped, errWrongEpoch, out)
+	case ack.Status == wire.StatusNeedOffsets:
+		d.Transmitter.HandleNeedOffsets(now, report)
+		return nil
+	default:
+		if ack.Status == wire.StatusReceipt {
+			out.AddEvent(step.EventReceipted, ack.Interval, nil)
+		}
+		d.Transmitter.AwaitOutcome(now, e, ack)
+	}
+	d.Transmitter.PostponeRetriesForAck(now, ack.Status.IsFinal())
+	return err
+}
+
+// settleReports applies a final ack to each report of e that it covers.
+func (d *Dispatcher) settleReports(e *membership.Epoch, ack wire.Ack, out *step.Output) error {
+	for report := range d.Outbox.IterateNewestFirst {
+		if report.GetEpoch() != e || ack.Interval-report.Interval > uint32(ack.EarlierCount) {
+			continue
+		}
+		if ack.Status == wire.StatusIncluded { // The fog includes no report without its offsets.
+			if err := d.Transmitter.HandleOffsetsStored(e); err != nil {
+				return err
+			}
+		}
+		if err := d.Outbox.Settle(report, finalEvents[ack.Status], nil, out); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,81 @@
+// Package dispatch authenticates each datagram from the fog, and passes its parts to the components that own them.
+// It has no state of its own.
+package dispatch
+
+import (
+	"fogsum.example/fogsum/internal/protocol/rostersync"
+	"fogsum.example/fogsum/internal/protocol/wire"
+	"fogsum.example/fogsum/meter/internal/holder"
+	"fogsum.example/fogsum/meter/internal/intake"
+	"fogsum.example/fogsum/meter/internal/membership"
+	"fogsum.example/fogsum/meter/internal/step"
+)
+
+// Dispatcher uses the components of an intake, and the holder.
+type Dispatcher struct {
+	*intake.Components
+	intake *intake.Intake
+	holder *holder.Holder
+}
+
+// New returns the dispatcher of these components.
+func New(readings *intake.Intake, shareHolder *holder.Holder) *Dispatcher {
+	return &Dispatcher{Components: &readings.Components, intake: readings, holder: shareHolder}
+}
+
+// Receive handles a routed datagram. isAccepted is false if it is malformed or forged.
+func (d *Dispatcher) Receive(now step.Time, datagram []byte, out *step.Output) (isAccepted bool, _ error) {
+	header, body, err := wire.Split(datagram)
+	n := d.Directory.FindNeighborhood(header.Neighborhood)
+	if err != nil || n == nil {
+		return false, nil
+	}
+	if replica, isAuthentic := d.Link.Authenticate(n, datagram); isAuthentic {
+		return true, d.handleMessage(now, n, replica, header, body, out)
+	}
+	isAccepted = d.Rosters.GetSyncer(n).HandleRouteNotice(header, body)
+	return isAccepted, d.Store.Err()
+}
+
+func (d *Dispatcher) handleMessage(
+	now step.Time, n *membership.Neighborhood, replica int, header wire.Header, body []byte, out *step.Output,
+) error {
+	e := n.FindEpochByNumber(header.Epoch)
+	isOwnSlot := e != nil && e.Slot == int(header.Slot)
+	switch header.Type {
+	case wire.TypeAck:
+		if ack, err := wire.ParseAck(body); err == nil && isOwnSlot {
+			return d.handleAck(now, e, replica, ack, out)
+		}
+	case wire.TypeShareRequest:
+		if request, err := wire.ParseShareRequest(body); err == nil {
+			return d.handleShareRequest(now, n,
+				&holder.Request{ShareRequest: request, EpochNumber: header.Epoch, Replica: replica}, out)
+		}
+	case wire.TypeReportRequest:
+		if request, err := wire.ParseReportRequest(body); err == nil {
+			return d.handleReportRequest(now, n, replica, header, request, out)
+		}
+	case wire.TypeSyncReply:
+		if rostersync.IsTimeReply(body) {
+			return d.Anchors.HandleReply(now, n, replica, body, out)
+		}
+		return d.Rosters.GetSyncer(n).HandleReply(now, replica, header, body, out)
+	case wire.TypeDiagnosisRequest:
+		if request, err := wire.ParseDiagnosisRequest(body); err == nil && isOwnSlot {
+			d.holder.AnswerDiagnosis(e, replica, request, out)
+		}
+	default: // a meter's own datagram, reflected
+	}
+	return nil
+}
+
+func (d *Dispatcher) handleShareRequest(
+	now step.Time, n *membership.Neighborhood, request *holder.Request, out *step.Output,
+) error {
+	if request.NeedsSync(n) {
+		d.Rosters.GetSyncer(n).DeferShareRequest(request)
+		return nil
+	}
+	return d.holder.AnswerRequest(now, n, request, out)
+}

@@ -1,0 +1,74 @@
+package link
+
+import (
+	"time"
+
+	"fogsum.example/fogsum/meter/internal/step"
+)
+
+// natMode cannot rely on requests, so totals wait for the meter's own retries, which may take most of the link.
+type natMode struct{}
+
+func (natMode) getFallbackSpread(*Link) time.Duration { return 0 }
+
+// getRetryWindow has no ackTime, because the fog has no acks to send before the meter polls.
+func (natMode) getRetryWindow(l *Link) retryWindow {
+	return retryWindow{length: l.GetTiming().MaxBackoff() + l.schedule.RoundTime*3/2}
+}
+
+// isAwaited reports whether a late total waits for the retries of interval. None does if the meter has stopped
+// taking readings.
+func isAwaited(l *Link, now step.Time, interval uint32) bool {
+	return l.history.HasReading(l.GetLastDueInterval(now)) && !l.IsFuture(now, interval)
+}
+
+// isKnownFast reports whether a whole collection has shown that the link carries all reports within the burst.
+func isKnownFast(l *Link) bool { return l.isMeasured && l.GetCongestedTime() == 0 }
+
+// getOverdueDelay stays above RoundTime. Below it, the retries of all meters would exceed the link's capacity, and
+// keep it collapsed. See journal/bugs/collection/nat-mesh-collapses.md.
+func (natMode) getOverdueDelay(l *Link, now step.Time, interval uint32, age time.Duration) time.Duration {
+	delay := l.schedule.RoundTime * 6 / 5
+	switch {
+	case !isAwaited(l, now, interval):
+	case isKnownFast(l):
+		return delay
+	case l.GetCongestedTime() > 0: // The capacity may have fallen further.
+		return max(delay, age/4)
+	}
+	return age / 2 // No total waits, or RoundTime is from key setup, and says nothing of a collection.
+}
+
+// scheduleOverdueRetry groups the attempts of an awaited report. After an outage all meters have then had several
+// within one period, and the fog can tell which are dead.
+func (natMode) scheduleOverdueRetry(l *Link, now step.Time, timer *step.RetryTimer, interval uint32) uint16 {
+	const groupSize = 3
+	if !isAwaited(l, now, interval) {
+		return directMode{}.scheduleOverdueRetry(l, now, timer, interval)
+	}
+	backoff, timeout := l.GetOverdueBackoff(now, interval), l.GetRetryTimeout()
+	if !isKnownFast(l) { // A full link loses a group as a whole, and often two single attempts.
+		timer.Due = now.Monotonic + l.Timers.DrawUpTo(backoff)
+		return l.countTicks(groupSize * (timer.Due - now.Monotonic))
+	}
+	pause := backoff * (2*groupSize - 1) / 2
+	if timer.Due = now.Monotonic + timeout; timer.AttemptCount%groupSize == 0 {
+		timer.Due = now.Monotonic + l.Timers.DrawUpTo(pause)
+	}
+	return l.countTicks(pause + (groupSize-1)*timeout)
+}
+
+// limitBackoff shrinks the backoff toward Timing.RetryLimit, as fewer meters are left to share the link. After
+// RetryLimit the link is left to the shares.
+func (natMode) limitBackoff(l *Link, now step.Time, timer *step.RetryTimer, interval uint32) {
+	timing, limit := l.GetTiming(), l.GetOverdueBackoff(now, interval)
+	if remaining := timing.CloseTime(interval).Add(timing.RetryLimit()).Sub(now.Wall); remaining > 0 {
+		limit = max(remaining*3/5, 3*timing.RadioTimeout())
+	} else if !isKnownFast(l) { // All meters pass RetryLimit within seconds, and would otherwise retry in waves.
+		limit -= l.Timers.DrawJitter(limit * 2 / 3)
+	}
+	timer.Due = min(timer.Due, now.Monotonic+l.Timers.DrawUpTo(limit))
+	l.Timers.ScheduleWakeup(timer.Due)
+}
+
+func (natMode) deferRouted(*Link, step.Time, *time.Duration, time.Duration) bool { return false }

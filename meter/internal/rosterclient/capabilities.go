@@ -1,0 +1,66 @@
+package rosterclient
+
+// Every sync request states the firmware's capabilities, and the reply shows whether the center has them.
+// While it does not, as after a firmware update or before the servers' upgrade, the meter starts extra syncs.
+
+import (
+	"encoding/binary"
+	"time"
+
+	"fogsum.example/fogsum/internal/protocol/wire"
+	"fogsum.example/fogsum/meter/internal/device"
+	"fogsum.example/fogsum/meter/internal/state"
+	"fogsum.example/fogsum/meter/internal/step"
+)
+
+// capabilities is what this firmware supports.
+const capabilities = wire.CapabilityBase | wire.CapabilitySubtotals | wire.CapabilitySubtotals
+
+// The extra syncs of a mesh are spread over minStatementIntervals, and then over longer periods.
+const (
+	minStatementIntervals = 8
+	maxStatementIntervals = 96
+)
+
+// capabilityStatement is the progress of the statement of capabilities.
+type capabilityStatement struct {
+	isStored bool
+	// periodIntervals is the length of the period in which dueAt lies, or 0 while no extra sync is scheduled.
+	periodIntervals uint8
+	// dueAt is the monotonic time of the next extra sync.
+	dueAt time.Duration
+}
+
+func (s *capabilityStatement) load(store *state.Store) error {
+	var stored uint32
+	err := store.LoadIntegers(state.KindCapabilities, 0, &stored)
+	s.isStored = stored == uint32(capabilities)
+	return err
+}
+
+// observeReply handles the header of a sync reply from a neighborhood that enrolls the meter.
+func (s *capabilityStatement) observeReply(store *state.Store, header wire.Header) error {
+	stated, isStored := header.GetCapabilities()
+	if stated != capabilities || isStored == s.isStored {
+		return nil
+	}
+	if *s = (capabilityStatement{isStored: isStored}); isStored {
+		return store.Commit(state.KindCapabilities.MakeIntegerRecord(0, uint32(capabilities)))
+	}
+	return store.Commit(state.KindCapabilities.MakeDeletion(0))
+}
+
+// advance reports whether an extra sync is due. It needs no wake-up, because the next reading calls it again.
+func (s *capabilityStatement) advance(now step.Time, dev *device.Device) (isSyncDue bool) {
+	if s.isStored || now.Monotonic < s.dueAt {
+		return false
+	}
+	isSyncDue = s.periodIntervals > 0
+	s.periodIntervals = uint8(min(max(4*int(s.periodIntervals), minStatementIntervals), maxStatementIntervals))
+	intervalCount := 1 + binary.BigEndian.Uint32(dev.PublicKey[:])%uint32(s.periodIntervals)
+	if s.periodIntervals > minStatementIntervals {
+		intervalCount += uint32(s.periodIntervals) / 2 // A small key prefix must not keep the rate high.
+	}
+	s.dueAt = now.Monotonic + time.Duration(intervalCount)*dev.Deployment.Timing.Interval
+	return isSyncDue
+}
