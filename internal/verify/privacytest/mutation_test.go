@@ -26,61 +26,67 @@ const (
 // with the expression to replace between « and ». The rules that are absent here
 // (closing-mask, durable-storage, collusion-bound) have test doubles instead.
 var mutations = []struct{ rule, directory, pattern, replacement string }{
-	{"answer-once", "meter", "«m.storage.Get(kindAnswer.makeKey(uint64(request.Interval)))»", "nil"},
+	{"answer-once", "meter/internal/holder", "«h.Store.Get(state.KindAnswer, uint64(request.Interval))»", "nil"},
 	{
-		"answer-across-epochs", "meter", "kindAnswer.makeKey(«uint64(request.Interval)»)",
-		"e.getID()<<32 | uint64(request.Interval)",
+		"answer-across-epochs", "meter/internal/holder", "(state.KindAnswer, «uint64(request.Interval)»)",
+		"e.GetID()<<32 | uint64(request.Interval)",
 	},
-	{"persist-before-answer", "meter", "return record, «m.commitChanges(changes...)»", "nil"},
 	{
-		"evict-by-count", "meter", "«m.holder.answerCount < deployment.RetainedIntervals»",
-		"m.holder.answerCount == 0 || uint64(request.Interval) < listIDs(m.storage, " +
-			"kindAnswer)[0]+deployment.RetainedIntervals",
+		"answer-across-epochs", "meter/internal/holder", "state.KindAnswer.MakeRecord(«uint64(request.Interval)»",
+		"e.GetID()<<32 | uint64(request.Interval)",
 	},
-	{"eviction-mark", "meter", "if «interval < firstRetained»", "false"},
-	{"durable-eviction-mark", "meter", "makeIntegerRecord(«kindEvictionMark»,", "0"},
-	{"report-once", "meter", "m.findReading(«reading.Interval»)", "0"},
-	{"report-once", "meter", "isRecorded := m.findReading(«h.interval»)", "0"},
-	{"full-duration", "meter", "«reading.Duration < length-tolerance»", "false"},
-	{"expiry-at-install", "meter", "«end <= e.header.ExpiryInterval»", "false"},
+	{"persist-before-answer", "meter/internal/holder", "return record, «h.Store.Commit(changes...)»", "nil"},
 	{
-		"expiry-by-timer", "meter", "«m.hasPassed(candidate.header.ExpiryInterval)»",
-		"len(m.pending) > 0 && m.pending[0].interval >= candidate.header.ExpiryInterval",
+		"evict-by-count", "meter/internal/holder", "«h.answerCount < deployment.RetainedIntervals»",
+		"h.answerCount == 0 || uint64(request.Interval) < h.Store.ListIDs(state.KindAnswer)[0]+672",
 	},
-	{"roster-validity", "meter", "«m.isNearRoster(h.interval)»", "true"},
-	{"gate-ignores-energy", "meter", "«g.coversSameTime(earlier, &h)»", "earlier.wh == h.wh"},
+	{"eviction-mark", "meter/internal/holder", "if «interval < h.firstRetained»", "false"},
+	{"durable-eviction-mark", "meter/internal/holder", "«state.KindEvictionMark».MakeIntegerRecord", "0"},
+	{"durable-eviction-mark", "meter/internal/history", "«state.KindEvictionMark».MakeIntegerRecord", "0"},
+	{"report-once", "meter/internal/intake", "History.FindReading(«reading.Interval»)", "0"},
+	{"report-once", "meter/internal/intake", "History.HasReading(«reading.Interval»)", "0"},
+	{"report-once", "meter/internal/intake", "isRecorded := i.History.HasReading(«h.Interval»)", "0"},
+	{"full-duration", "meter/internal/intake", "«reading.Duration < length-tolerance»", "false"},
+	{"expiry-at-install", "meter/internal/membership", "«end <= e.Header.ExpiryInterval»", "false"},
 	{
-		"absence-erases-nothing", "meter", "«m.installCandidate»(now, n, nil, out)",
-		"func(Time, *neighborhood, []byte, *Output) error { return m.Retire() }",
+		"expiry-by-timer", "meter/internal/install", "«i.directory.HasPassed(c.Header.ExpiryInterval)»",
+		"i.outbox.GetOldest() != nil && i.outbox.GetOldest().Interval >= c.Header.ExpiryInterval",
 	},
-	{"revocation", "meter", "«header.certificateRank < minRank»", "false"},
+	{"roster-validity", "meter/internal/intake", "«i.Directory.IsNearRoster(h.Interval)»", "true"},
+	{"gate-ignores-energy", "meter/internal/intake", "«g.CoversSameTime(earlier, &h)»", "earlier.Wh == h.Wh"},
+	{"absence-erases-nothing", "meter/internal/rosterclient", "«s.installCandidate»(now, c, nil, out)", retireSource},
+	{"revocation", "meter/internal/install", "«header.CertificateRank < minRank»", "false"},
 	{
-		"late-key-signature", "meter", "«e.header.VerifyLateKey(m.deployment, e.members.Signers[late.Slot], late)»",
-		"nil",
+		"late-key-signature", "meter/internal/holder",
+		"«e.Header.VerifyLateKey(h.Deployment, e.Members.Signers[late.Slot], late)»", "nil",
 	},
-	{"route-key-order", "meter", "case «route.KeySerial == n.route.KeySerial»:", "true"},
-	{"route-key-serial", "meter", "if «serial == route.KeySerial» ||", "true"},
-	{"route-of-previous-key", "meter", "return «route.KeySerial == n.getRosterKeySerial()» &&", "true"},
-	{"certificate-order", "meter", "«len(contradicted) == 0 && !isNewCertificate»", "true"},
+	{"route-key-order", "meter/internal/routes", "case «route.KeySerial == n.Route.KeySerial»:", "true"},
+	{"route-key-serial", "meter/internal/routes", "if «serial == route.KeySerial» ||", "true"},
+	{"route-of-previous-key", "meter/internal/routes", "return «route.KeySerial == getRosterKeySerial(n)» &&", "true"},
+	{"certificate-order", "meter/internal/install", "«len(contradicted) == 0 && !isNewCertificate»", "true"},
 	{
 		"center-certificate-order", "internal/protocol/roster",
 		"«r.Certificate.GetRank() < next.Certificate.GetRank()»", "false",
 	},
-	{"unverified-route", "meter", "«m.verifyRoute(n.route, true) != nil»", "false"},
-	{"evict-recorded-only", "meter", "«m.findReadingsEnd()»", "noEnd"},
-	{"successor-root", "meter", "case «successor != nil» &&", "false"},
-	{"version-per-epoch", "meter", "return «held.header.Version»", "n.rosterVersion"},
-	{"earlier-epoch", "meter", "else if «n.findLaterEpoch(epochNumber) != nil»", "false"},
-	{"key-lifetime", "meter", "«outlastsKey(longest, candidate.sharedKeyOrigin)»", "false"},
+	{"unverified-route", "meter/internal/routes", "«a.verifyRoute(n.Route, true) != nil»", "false"},
+	{"evict-recorded-only", "meter/internal/retention", "«r.history.FindEnd()»", "1<<32 - 1"},
+	{"successor-root", "meter/internal/install", "case «successor != nil» &&", "false"},
+	{"version-per-epoch", "meter/internal/membership", "return «held.Header.Version»", "n.RosterVersion"},
+	{"earlier-epoch", "meter/internal/membership", "else if «n.FindLaterEpoch(epochNumber) != nil»", "false"},
+	{"key-lifetime", "meter/internal/keyring", "«OutlastsKey(longest, c.sharedKeyOrigin)»", "false"},
 	{"root-in-epoch-key", "internal/protocol/identity", "d.ID, «rootID[:]»", "nil"},
 	{"newcomer-seats", "internal/protocol/roster", "«newcomers.Contains(slot)»", "false"},
-	{"erasure", "meter", "«m.findExpiredEpoch()»", "nil"},
-	{"fresh-epoch-key", "meter", "kindNextKey.makeKey(0), Value: «key»", "m.key.Bytes()"},
-	{"spend-key-once", "meter", "other.sync != nil && «other.sync.candidate != nil»", "false"},
-	{"unused-key-expiry", "meter", "«m.countUptimeIntervals() < int64(expiry)»", "true"},
-	{"sign-next-key-last", "meter", "«n.canSignNextKey(s.manifest.NextKeyEpoch)»", "true"},
+	{"erasure", "meter/internal/retention", "«r.findExpiredEpoch()»", "nil"},
+	{"fresh-epoch-key", "meter/internal/device", "epoch key: %w\", err)\n\t}\n\treturn «key», nil", "d.Key.Bytes()"},
+	{"spend-key-once", "meter/internal/rosterclient", "s.session != nil && «s.session.candidate != nil»", "false"},
+	{"unused-key-expiry", "meter/internal/keyring", "«k.Uptime.CountIntervals() < int64(expiry)»", "true"},
+	{
+		"sign-next-key-last", "meter/internal/rosterclient", "«keyring.CanSignNextKey(n, manifest.NextKeyEpoch)»",
+		"true",
+	},
 	{"purge", "meter", "«change.Purge»", "false"},
-	{"supply", "meter", "«reading.Outage > reading.Duration/2»", "false"},
+	{"purge", "meter/internal/state", "«change.Purge»", "false"},
+	{"supply", "meter/internal/intake", "«reading.Outage > reading.Duration/2»", "false"},
 	{"stated-duration", "internal/meterinput", "«len(fields) == durationIndex»", "false"},
 	{"stated-outage", "internal/meterinput", "} else if «len(fields) <= outageIndex» {", "false"},
 	{
@@ -92,12 +98,16 @@ var mutations = []struct{ rule, directory, pattern, replacement string }{
 	{"spare-response", "internal/fog/recovery", "«s.config.Threshold+1»", "s.config.Threshold"},
 	{"attested-root", "internal/protocol/identity", "«r.Root != root»", "false"},
 	{"prime-order-subgroup", "internal/protocol/roster", "«member.Key.CheckSubgroup()»", "nil"},
-	{"highest-version", "meter", "«header.Version <= n.getKnownVersion(header.Epoch)»", "false"},
-	{"successor", "meter", "«roster.CheckHeaderSuccessor(&held.header.Header, &header.Header)»", "nil"},
-	{"derive-once", "meter", "e.getID(), «e.slot == noSlot»", "true"},
-	{"derive-once", "meter", "e.listEpochKeys(), «m.storage.Get(key)»", "nil"},
-	{"derive-once", "meter", "«held.encoded[:keys.Size*held.header.MemberCount]»", "nil"},
-	{"roster-signature", "meter", "«signed.Verify(m.deployment)»", "nil"},
+	{"highest-version", "meter/internal/install", "«header.Version <= n.GetKnownVersion(header.Epoch)»", "false"},
+	{
+		"successor", "meter/internal/install", "«roster.CheckHeaderSuccessor(&held.Header.Header, &header.Header)»",
+		"nil",
+	},
+	{"derive-once", "meter/internal/install", "e.GetID(), «!e.HasSlot()»", "true"},
+	{"derive-once", "meter/internal/keyring", "c.setKey(«sourceHeld», key)", "sourceUnused"},
+	{"derive-once", "meter/internal/holder", "listEpochKeys(e), «known»", "nil"},
+	{"derive-once", "meter/internal/rosterclient", "«held.Encoded[:keys.Size*held.Header.MemberCount]»", "nil"},
+	{"roster-signature", "meter/internal/verifier", "«signed.Verify(v.Deployment)»", "nil"},
 	{"expiry-at-use", "internal/protocol/roster", "«interval < h.ExpiryInterval»", "true"},
 	{"committee-hash", "internal/protocol/roster", "«hashCommittee(committee) != h.CommitteeHash»", "false"},
 	{"peers-hash", "internal/protocol/roster", "«hashPeers(encoded) != h.PeersHash»", "false"},
@@ -110,9 +120,9 @@ var mutations = []struct{ rule, directory, pattern, replacement string }{
 		"bind-neighborhood", "internal/protocol/roster", "labelMessage(contextLabel, deploymentID), «h.Neighborhood»",
 		"0",
 	},
-	{"confirm-same-set", "meter", "err != nil || «!bytes.HasPrefix(record, setHash[:])»", "false"},
-	{"confirm-same-value", "meter", "«!bytes.Equal(value, record[sha256.Size:])»", "false"},
-	{"prove-own-report", "meter", "«!m.hasEncrypted(e, input.Interval)»", "false"},
+	{"confirm-same-set", "meter/internal/holder", "err != nil || «!bytes.HasPrefix(record, setHash[:])»", "false"},
+	{"confirm-same-value", "meter/internal/holder", "«!bytes.Equal(value, record[sha256.Size:])»", "false"},
+	{"prove-own-report", "meter/internal/holder", "«!h.outbox.HasEncrypted(e, input.Interval)»", "false"},
 	{"input-binds-nonce", "internal/crypto/scheme", "«c.hashNonce(nonceHashLabel)»", "make([]byte, sha256.Size)"},
 	{"input-binds-interval", "internal/crypto/scheme", "AppendUint32(nil, «i.Interval»)", "0"},
 	{
@@ -133,6 +143,17 @@ var mutations = []struct{ rule, directory, pattern, replacement string }{
 	{"bind-interval", "internal/crypto/scheme/elgamal", "AppendUint32(nil, «interval»)", "0"},
 	{"bind-interval", "internal/crypto/scheme/paillier", "PutUint32(message[:], «interval»)", "0"},
 }
+
+// retireSource replaces the installation of a roster that omits the meter by the effect of Meter.Retire.
+const retireSource = `func(step.Time, *keyring.Candidate, []byte, *step.Output) error {
+	storage, deletion := s.Store.GetStorage(), s.n.MakeContactRecord()
+	for _, key := range storage.List(0, 1<<64-1) {
+		deletion.Key, deletion.Value = key, nil
+		_ = storage.Commit(deletion)
+	}
+	s.Store.Stop(s.LoadKey())
+	return s.Store.Err()
+}`
 
 const selectorSource = `package %s
 
