@@ -61,6 +61,14 @@ type Total struct {
 	Final bool `json:"final" parquet:"final"`
 	// Closing reports whether this is the last interval of a closed neighborhood. It is not signed.
 	Closing bool `json:"closing" parquet:"closing"`
+	// Subtotals splits a published total by SubtotalsBy, in ascending order of label. These four fields are empty
+	// unless the neighborhood has labels.
+	Subtotals   []Subtotal `json:"subtotals,omitempty" parquet:"subtotals,optional,list"`
+	SubtotalsBy string     `json:"subtotals_by,omitempty" parquet:"subtotals_by,optional,dict"`
+	// SubtotalsReason is "dropout" if one label had too few readings, so that only the total was released.
+	SubtotalsReason string `json:"subtotals_reason,omitempty" parquet:"subtotals_reason,optional,dict"`
+	// SubtotalsSignature is hexadecimal, and covers these fields and those of Signature.
+	SubtotalsSignature string `json:"subtotals_signature,omitempty" parquet:"subtotals_signature,optional"`
 }
 
 // IsProvisional reports whether t is withheld, and may still be published. It is false

@@ -23,15 +23,15 @@ var ErrSignature = outcome.ErrSignature
 // LoadDeployment reads and validates a deployment file.
 func LoadDeployment(path string) (*Deployment, error) { return deployment.Load(path) }
 
-// VerifyTotal returns nil if the center of d signed total, and its times, counts and
-// included list, if present, agree with the signed fields. A pending or provisional
+// VerifyTotal returns nil if the center of d signed total and its subtotals, and its times,
+// counts and included list, if present, agree with the signed fields. A pending or provisional
 // row has no signature, and passes only if it has no value.
 // It does not use the network. It takes a zero Final or CoveragePercent for an absent
 // field, as in the exports of earlier releases: see VerifyCompleteTotal.
 func VerifyTotal(d *Deployment, total *Total) error {
 	if total.Status == StatusPending || total.IsProvisional() {
 		if total.TotalWh != nil || total.IncludedCount != 0 || len(total.Included) > 0 || total.Signature != "" ||
-			total.Final {
+			total.Final || total.hasSubtotalFields() {
 			return fmt.Errorf("status is %s, but the row is final without a signature, or has a total, included "+
 				"meters or a signature without being final", total.Status)
 		}
@@ -108,6 +108,9 @@ func convertTotal(timing deployment.Timing, total *Total) (result outcome.Outcom
 			total.Status)
 	case total.ReportedCount == nil || !fitsUint32(*total.ReportedCount) || !fitsUint32(total.EnrolledCount):
 		return result, errors.New("reported_count or enrolled_count is missing or out of range")
+	}
+	if result.Subtotals, err = convertSubtotals(total); err != nil {
+		return result, err
 	}
 	result.Interval = total.Interval
 	result.ReportedCount, result.EnrolledCount = uint32(*total.ReportedCount), uint32(total.EnrolledCount)

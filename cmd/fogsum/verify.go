@@ -23,9 +23,9 @@ func newVerifyCommand() *cobra.Command {
 		Use:   "verify EXPORT...",
 		Short: "Check the center's signatures in an export of totals, offline",
 		Long: `Check the center's signature on each row of a CSV, JSON Lines or Parquet export of
-totals, and any included meter lists. It fails if a row is forged, altered or
-repeated, or if the file has an unknown column. Only final rows are signed, and no
-signature covers name, feeder, substation, settled_at, closing or missing_meters.`,
+totals, its subtotals and any included meter lists. It fails if a row is forged,
+altered or repeated, or if the file has an unknown column. Only final rows are signed,
+and no signature covers name, feeder, substation, settled_at, closing or missing_meters.`,
 		Example: "  fogsum verify --deployment deployment.yaml january.parquet",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
@@ -54,6 +54,9 @@ func writeVerifyReport(output io.Writer, timing deployment.Timing, path string, 
 	fmt.Fprintf(output, "%s: verified %d published (%d with meter lists) and %d withheld; %d pending, %d absent "+
 		"from the file, %d withheld provisionally\n", path, report.PublishedCount, report.IncludedListCount,
 		report.WithheldCount, report.PendingCount, report.AbsentCount, report.ProvisionalCount)
+	if report.SubtotalsCount > 0 {
+		fmt.Fprintf(output, "  the subtotals of %d rows are verified too\n", report.SubtotalsCount)
+	}
 	for index, absence := range report.Absences {
 		if index == maxListedAbsences {
 			fmt.Fprintf(output, "  and rows of %d more neighborhoods\n", len(report.Absences)-index)

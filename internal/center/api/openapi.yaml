@@ -349,6 +349,18 @@ components:
         included: {type: array, items: {type: string}, description: Meter IDs; on request and if published.}
         missing_meters: {type: array, items: {type: string}, description: "Enrolled meters that did not report; on request, also if withheld. Not signed."}
         included_salt: {type: string, pattern: "^[0-9a-f]{32}$"}
+        subtotals: {type: array, minItems: 2, maxItems: 3, items: {$ref: "#/components/schemas/Subtotal"}, description: "Ascending by label. Present if the total is published and its neighborhood has labels."}
+        subtotals_by: {type: string, enum: [phase, tariff_class]}
+        subtotals_reason: {type: string, enum: [dropout], description: "Present if one label had too few readings, so that only the total was released."}
+        subtotals_signature: {type: string, pattern: "^[0-9a-f]{128}$", description: "Ed25519, over the subtotals and the total."}
+    Subtotal:
+      type: object
+      required: [label, total_wh, included_count, enrolled_count]
+      properties:
+        label: {type: string, description: "A phase (A, B or C) or a tariff class."}
+        total_wh: {type: integer, format: int64, nullable: true, description: Null if the row has a subtotals_reason.}
+        included_count: {type: integer, description: The number of the total's readings that have this label.}
+        enrolled_count: {type: integer}
     Rollup:
       type: object
       required: [neighborhood, feeder, period_start, period_end, interval_count, complete, total_wh, published_wh, expected_count, published_count, withheld_count, pending_count, included_count, enrolled_count, missing, name, substation, coverage_percent, provisional_count, final]

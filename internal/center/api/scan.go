@@ -151,6 +151,9 @@ func (s *server) newTotalVisitor(c *call, emit func(*client.Total) error) visito
 			totalWh, total.TotalWh = row.TotalWh, &totalWh
 			total.IncludedHash = hex.EncodeToString(row.IncludedHash[:])
 		}
+		if row.Subtotals.IsPresent() {
+			addSubtotals(&total, &row.Subtotals)
+		}
 		if row.Status != outcome.Pending && c.withIncluded {
 			if err := s.addMeterLists(&total, row); err != nil {
 				return fmt.Errorf("list the meters of neighborhood %q, interval %d: %w",

@@ -22,6 +22,7 @@ import (
 	"fogsum.example/fogsum/internal/platform/pki/pkitest"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/outcome"
+	"fogsum.example/fogsum/internal/protocol/partition"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/trust"
 )
@@ -65,6 +66,27 @@ func (s *State) Publish(neighborhood, interval uint32, totalWh int64) {
 		Neighborhood: neighborhood, Interval: interval, Status: outcome.Published, TotalWh: totalWh,
 		ReportedCount: s.EnrolledCount - 1,
 	})
+}
+
+// PublishSplit is Publish with one subtotal for each of labels, the first of which lacks the meter. Without
+// subtotalsWh, they are withheld and the total is 1 Wh.
+func (s *State) PublishSplit(neighborhood, interval uint32, labels partition.Partition, subtotalsWh ...int64) {
+	o := outcome.Outcome{
+		Neighborhood: neighborhood, Interval: interval, Status: outcome.Published, ReportedCount: s.EnrolledCount - 1,
+		Subtotals: outcome.Subtotals{Partition: labels},
+	}
+	for slot := range int(s.EnrolledCount) {
+		value := &o.Subtotals.Values[slot%labels.CountLabels()]
+		value.EnrolledCount++
+		value.IncludedCount += uint32(min(slot, 1))
+	}
+	for index, wh := range subtotalsWh {
+		o.Subtotals.Values[index].TotalWh, o.TotalWh = wh, o.TotalWh+wh
+	}
+	if len(subtotalsWh) == 0 {
+		o.Subtotals.Reason, o.TotalWh = outcome.ReasonDropout, 1
+	}
+	s.settle(o)
 }
 
 // Withhold commits an outcome for which half of the meters reported.

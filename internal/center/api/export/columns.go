@@ -27,7 +27,7 @@ type column[Row any] struct {
 	appendCell func(dst []byte, row *Row) []byte
 }
 
-var totalColumns = []column[client.Total]{
+var totalColumns = append([]column[client.Total]{
 	{"neighborhood", cellText, func(b []byte, t *client.Total) []byte { return append(b, t.Neighborhood...) }},
 	{"feeder", cellText, func(b []byte, t *client.Total) []byte { return append(b, t.Feeder...) }},
 	{"interval", cellNumber, func(b []byte, t *client.Total) []byte { return appendInteger(b, &t.Interval) }},
@@ -55,7 +55,7 @@ var totalColumns = []column[client.Total]{
 	}},
 	{"final", cellToken, func(b []byte, t *client.Total) []byte { return strconv.AppendBool(b, t.Final) }},
 	{"closing", cellToken, func(b []byte, t *client.Total) []byte { return strconv.AppendBool(b, t.Closing) }},
-}
+}, listSubtotalColumns()...)
 
 var rollupColumns = []column[client.Rollup]{
 	{"neighborhood", cellText, func(b []byte, r *client.Rollup) []byte { return append(b, r.Neighborhood...) }},
@@ -109,8 +109,9 @@ const maxGapsInTable = 2
 
 // A table has fewer columns, so that it fits a terminal.
 var (
-	totalTableColumns = selectColumns(totalColumns, "name", "feeder", "interval_start", "status", "reason",
-		"total_wh", "included_count", "enrolled_count", "coverage_percent", "final")
+	totalTableColumns = append(selectColumns(totalColumns, "name", "feeder", "interval_start", "status", "reason",
+		"total_wh", "included_count", "enrolled_count", "coverage_percent", "final"),
+		column[client.Total]{"subtotals", cellText, appendSubtotalSummary})
 	rollupTableColumns = append(selectColumns(rollupColumns, "name", "feeder", "substation", "period_start",
 		"published_wh", "coverage_percent", "expected_count", "withheld_count", "pending_count", "final"),
 		column[client.Rollup]{"missing", cellText, func(b []byte, r *client.Rollup) []byte {

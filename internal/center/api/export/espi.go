@@ -1,10 +1,12 @@
 package export
 
 import (
+	"cmp"
 	_ "embed"
 	"encoding/xml"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -37,6 +39,8 @@ const (
 `
 )
 
+var espiPhaseCodes = map[string]int{"A": 128, "B": 64, "C": 32}
+
 //go:embed espi.xml.tmpl
 var espiTemplateText string
 
@@ -44,7 +48,7 @@ var loadESPITemplates = sync.OnceValue(func() *template.Template {
 	return template.Must(template.New("").Parse(espiTemplateText))
 })
 
-// espiWriter writes a Green Button feed with one UsagePoint for each neighborhood.
+// espiWriter writes a Green Button feed with one UsagePoint for each neighborhood, and one for each of its labels.
 // Each published total is an IntervalBlock, whose entry is therefore the same in
 // every export, whatever its range. ESPI has no code for a missing reading, so an
 // unpublished total is omitted. The templates read the exported fields.
@@ -55,7 +59,12 @@ type espiWriter struct {
 	namespace    uuid.UUID
 	location     *time.Location
 	neighborhood string
+	// usagePoints has the paths of the neighborhood's UsagePoints, and phases those whose ReadingType is written.
+	usagePoints map[string]string
+	phases      []string
 
+	// Phase is that of the entries being written, or "".
+	Phase                   string
 	Updated, Resources      string
 	UsagePoint, EscapedName string
 	IntervalSeconds         int64
@@ -90,29 +99,59 @@ func (w *espiWriter) Write(total *client.Total) error {
 		w.render("localTime")
 	}
 	if total.Neighborhood != w.neighborhood {
-		var escaped strings.Builder
-		if err := xml.EscapeText(&escaped, []byte(total.Name)); err != nil {
-			return err
-		}
-		w.neighborhood, w.EscapedName = total.Neighborhood, escaped.String()
-		w.UsagePoint = espiResources + "UsagePoint/" + w.DeriveUUID("Neighborhood/"+total.Neighborhood)
-		w.render("usagePoint")
+		w.neighborhood, w.usagePoints = total.Neighborhood, map[string]string{}
 	}
-	if total.TotalWh != nil && w.err == nil {
-		w.err = w.writeBlock(total)
+	whole := client.Subtotal{
+		TotalWh: total.TotalWh, IncludedCount: total.IncludedCount, EnrolledCount: total.EnrolledCount,
+	}
+	w.writeBlock(w.ensureUsagePoint(total, ""), total, whole)
+	for _, subtotal := range total.Subtotals {
+		w.writeBlock(w.ensureUsagePoint(total, subtotal.Label), total, subtotal)
 	}
 	return w.err
 }
 
-func (w *espiWriter) writeBlock(total *client.Total) error {
-	blocks, start, quality := w.UsagePoint+"/MeterReading/1/IntervalBlock", total.Start.Unix(), ""
-	if total.IncludedCount < total.EnrolledCount {
+// GetPhaseCode returns the PhaseCode of w.Phase, or 0.
+func (w *espiWriter) GetPhaseCode() int { return espiPhaseCodes[w.Phase] }
+
+// ensureUsagePoint returns the path of the UsagePoint of one label of total, or of the whole neighborhood if label
+// is "". It writes the entries of a new one.
+func (w *espiWriter) ensureUsagePoint(total *client.Total, label string) string {
+	series, name := "Neighborhood/", total.Name
+	if w.Phase = ""; label != "" {
+		series = fmt.Sprintf("Subtotal/%s/%q/", total.SubtotalsBy, label)
+		name = fmt.Sprintf("%s, %s %s", name, total.SubtotalsBy, label)
+	}
+	if path, isWritten := w.usagePoints[series]; isWritten {
+		return path
+	}
+	if total.SubtotalsBy == client.SubtotalsByPhase && espiPhaseCodes[label] != 0 {
+		if w.Phase = label; !slices.Contains(w.phases, label) {
+			w.phases = append(w.phases, label)
+			w.render("readingType")
+		}
+	}
+	var escaped strings.Builder
+	w.err = cmp.Or(w.err, xml.EscapeText(&escaped, []byte(name)))
+	w.EscapedName = escaped.String()
+	w.UsagePoint = espiResources + "UsagePoint/" + w.DeriveUUID(series+total.Neighborhood)
+	w.usagePoints[series] = w.UsagePoint
+	w.render("usagePoint")
+	return w.UsagePoint
+}
+
+// writeBlock writes value, which is total or one of its subtotals, if it is published.
+func (w *espiWriter) writeBlock(usagePoint string, total *client.Total, value client.Subtotal) {
+	if value.TotalWh == nil || w.err != nil {
+		return
+	}
+	blocks, start, quality := usagePoint+"/MeterReading/1/IntervalBlock", total.Start.Unix(), ""
+	if value.IncludedCount < value.EnrolledCount {
 		quality = espiPartialQuality
 	}
-	_, err := fmt.Fprintf(w.output, espiBlock, w.DeriveUUID(blocks+"/"+strconv.FormatInt(start, 10)), blocks,
-		start, w.IntervalSeconds, *total.TotalWh, quality, total.IncludedCount, total.EnrolledCount,
+	_, w.err = fmt.Fprintf(w.output, espiBlock, w.DeriveUUID(blocks+"/"+strconv.FormatInt(start, 10)), blocks,
+		start, w.IntervalSeconds, *value.TotalWh, quality, value.IncludedCount, value.EnrolledCount,
 		total.SettledAt.Format(time.RFC3339))
-	return err
 }
 
 func (w *espiWriter) Close() error {

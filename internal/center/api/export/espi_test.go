@@ -118,6 +118,7 @@ func TestESPIMatchesSchema(t *testing.T) {
 	apitest.RequireNoError(t, validateFeed(feed))
 	apitest.RequireNoError(t, validateFeed(exportTotals(t, startNamed(t, specialNames...), "espi", client.Query{})))
 	apitest.RequireNoError(t, validateFeed(exportTotals(t, startNamed(t), "espi", client.Query{})))
+	apitest.RequireNoError(t, validateFeed(exportTotals(t, startSplit(t), "espi", client.Query{})))
 	if validateFeed(strings.Replace(feed, "<value>-1<", "<value>none<", 1)) == nil {
 		t.Error("xmllint accepts an invalid reading, so it does not check the content of entries")
 	}

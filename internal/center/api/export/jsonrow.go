@@ -24,12 +24,13 @@ var timeUnmarshalers = json.WithUnmarshalers(json.UnmarshalFunc(func(value []byt
 func parseJSONRow(line []byte) (*client.Total, error) {
 	var row struct {
 		client.Total
+		FlatSubtotals
 		// These two hide the fields of Total.
 		Final           *bool                     `json:"final"`
 		CoveragePercent *float64                  `json:"coverage_percent"`
 		Unknown         map[string]jsontext.Value `json:",embed"`
 	}
-	if err := json.Unmarshal(line, &row, timeUnmarshalers); err != nil {
+	if err := json.Unmarshal(line, &row, timeUnmarshalers, json.RejectUnknownMembers(true)); err != nil {
 		return nil, err
 	}
 	for name, value := range row.Unknown {
@@ -39,5 +40,6 @@ func parseJSONRow(line []byte) (*client.Total, error) {
 		}
 	}
 	derivedFields{row.Final, row.CoveragePercent}.applyTo(&row.Total)
+	row.appendTo(&row.Total)
 	return &row.Total, nil
 }

@@ -15,13 +15,12 @@ import (
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/format"
 
-	"fogsum.example/fogsum/client"
 	"fogsum.example/fogsum/internal/platform/table"
 )
 
-// checkParquetColumns fails unless each column of file converts exactly to its own field of client.Total.
+// checkParquetColumns fails unless each column of file converts exactly to its own field of parquetRow.
 func checkParquetColumns(file *parquet.File) error {
-	schema, isPresent := parquet.SchemaOf(client.Total{}), map[string]bool{}
+	schema, isPresent := parquet.SchemaOf(parquetRow{}), map[string]bool{}
 	for _, field := range file.Schema().Fields() {
 		name := field.Name()
 		if table.IsAnnotation(name) && field.Leaf() {

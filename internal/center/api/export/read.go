@@ -72,8 +72,8 @@ var booleans = map[string]bool{
 func readCSV(file *os.File, visit totalVisitor) error {
 	var columns []table.Column
 	for _, column := range totalColumns {
-		isUnsigned := slices.Contains(unsignedColumns, column.name)
-		columns = append(columns, table.Column{Name: column.name, Optional: isUnsigned})
+		isOptional := slices.Contains(unsignedColumns, column.name) || strings.HasPrefix(column.name, subtotalPrefix)
+		columns = append(columns, table.Column{Name: column.name, Optional: isOptional})
 	}
 	// The bytes up to the first row are copied, because file may be a pipe.
 	var prefix bytes.Buffer
@@ -133,6 +133,7 @@ func parseCSVRow(row table.Row) (*client.Total, error) {
 	if row.Text("reported_count") != "" {
 		total.ReportedCount = new(int(parseInteger("reported_count", 0, math.MaxInt32)))
 	}
+	parseCSVSubtotals(total, row, parseInteger)
 	var derived derivedFields
 	if row.Text("final") != "" {
 		derived.Final = new(parseBoolean("final"))
@@ -175,6 +176,12 @@ func readJSONLines(file *os.File, visit totalVisitor) error {
 	return errors.Join(firstRowErr, scanner.Err())
 }
 
+// parquetRow has every column that a Parquet file of totals may have.
+type parquetRow struct {
+	client.Total
+	FlatSubtotals
+}
+
 func readParquet(file *os.File, visit totalVisitor) (err error) {
 	defer func() {
 		// Package parquet panics on an incompatible schema.
@@ -199,7 +206,7 @@ func readParquet(file *os.File, visit totalVisitor) (err error) {
 	reader, int96Columns := parquet.NewReader(opened), listInt96Columns(opened.Schema())
 	defer reader.Close()
 	// client.Total reads a null as false or 0.
-	decodeTotal, decodeDerived := newRowDecoder[client.Total](opened), newRowDecoder[derivedFields](opened)
+	decodeTotal, decodeDerived := newRowDecoder[parquetRow](opened), newRowDecoder[derivedFields](opened)
 	for rowNumber, rows := 1, make([]parquet.Row, 256); ; {
 		count, readErr := reader.ReadRows(rows)
 		for _, row := range rows[:count] {
@@ -209,8 +216,9 @@ func readParquet(file *os.File, visit totalVisitor) (err error) {
 			if err := cmp.Or(totalErr, derivedErr); err != nil {
 				return fmt.Errorf("%s: row %d: %w", file.Name(), rowNumber, err)
 			}
-			derived.applyTo(total)
-			if err := visit(rowNumber, total); err != nil {
+			derived.applyTo(&total.Total)
+			total.appendTo(&total.Total)
+			if err := visit(rowNumber, &total.Total); err != nil {
 				return err
 			}
 			rowNumber++

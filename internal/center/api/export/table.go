@@ -17,17 +17,23 @@ const tableBlockRows = 1000
 
 var headingReplacer = strings.NewReplacer("_count", "", "_percent", "%", "name", "neighborhood")
 
+// optionalTableColumns are shown only once a row has filled them.
+var optionalTableColumns = []string{"subtotals", "label"}
+
 // tableWriter writes aligned columns for a terminal.
 type tableWriter[Row any] struct {
 	output  io.Writer
 	columns []column[Row]
 	widths  []int
+	// hasValue says for each column whether a row has filled it.
+	hasValue []bool
 	// cells holds the current block, row after row.
 	cells []string
 }
 
 func newTableWriter[Row any](output io.Writer, columns []column[Row]) Writer[Row] {
 	w := &tableWriter[Row]{output: output, columns: columns, widths: make([]int, len(columns))}
+	w.hasValue = make([]bool, len(columns))
 	for index, column := range columns {
 		w.addCell(index, strings.ToUpper(headingReplacer.Replace(column.name)))
 	}
@@ -46,7 +52,9 @@ func (w *tableWriter[Row]) addCell(columnIndex int, text string) {
 
 func (w *tableWriter[Row]) Write(row *Row) error {
 	for index, column := range w.columns {
-		w.addCell(index, string(column.appendCell(nil, row)))
+		text := string(column.appendCell(nil, row))
+		w.addCell(index, text)
+		w.hasValue[index] = w.hasValue[index] || text != ""
 	}
 	if len(w.cells) < tableBlockRows*len(w.columns) {
 		return nil
@@ -62,6 +70,7 @@ func (w *tableWriter[Row]) flushBlock() error {
 		line = line[:0]
 		for index, text := range cells {
 			switch {
+			case !w.hasValue[index] && slices.Contains(optionalTableColumns, w.columns[index].name):
 			case w.columns[index].kind == cellNumber:
 				line = fmt.Appendf(line, "%*s  ", w.widths[index], text)
 			case index < len(cells)-1:

@@ -12,7 +12,7 @@ func TestVerifyRefusesRowsAboveTheHeader(t *testing.T) {
 	original := strings.ReplaceAll(exportTotals(t, startNamed(t, "elm"), "csv", client.Query{}), "\r", "")
 	header, row, _ := strings.Cut(original, "\n")
 	altered := strings.Replace(row, ",-5,", ",999999,", 1)
-	shortened := strings.TrimSuffix(header, ",closing") + "\n" + strings.TrimSuffix(altered, ",false\n")
+	shortened := header[:strings.Index(header, ",closing")] + "\n" + altered[:strings.LastIndex(altered, ",false")]
 	for name, content := range map[string]string{
 		"sorted":           altered + original,
 		"carriage returns": strings.ReplaceAll("January\n\n"+altered+original, "\n", "\r"),

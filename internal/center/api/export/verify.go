@@ -24,6 +24,8 @@ type Report struct {
 	PublishedCount, WithheldCount, ProvisionalCount, PendingCount int
 	// IncludedListCount is the number of published rows with a verified meter list.
 	IncludedListCount int
+	// SubtotalsCount is the number of published rows with verified subtotals, whether released or withheld.
+	SubtotalsCount int
 	// AbsentCount is the number of rows that the file lacks between each neighborhood's
 	// first row and its closure or the file's last interval. Absences says where.
 	AbsentCount int64
@@ -112,6 +114,9 @@ func (v *verifier) countRow(total *client.Total) error {
 		v.WithheldCount++
 	default:
 		v.PendingCount++
+	}
+	if len(total.Subtotals) > 0 {
+		v.SubtotalsCount++
 	}
 	if len(total.Included) > 0 {
 		v.IncludedListCount++
