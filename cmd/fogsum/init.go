@@ -90,7 +90,7 @@ func (f *initFlags) createDeployment(path string) error {
 		return err
 	}
 	plan, err := enrollment.CreateDeployment(path, spec, meters, options, enrollment.Fleet{
-		ReviewProposal: authority.Check{Now: f.plannedAt}.ReviewProposal, AskConfirmation: f.askConfirmation,
+		ReviewProposal: (&authority.Check{Now: f.plannedAt}).ReviewProposal, AskConfirmation: f.askConfirmation,
 	})
 	if err != nil {
 		return err

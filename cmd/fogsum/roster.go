@@ -56,9 +56,9 @@ func addPlanner(command *cobra.Command, buildPlan planFunc) *proposalFlags {
 		} else if err != nil { // Rosters must not expire because the timer cannot read the queue.
 			admin.WriteWarnings(call.ErrOrStderr(), []string{"the proposal lacks the waiting changes: " + err.Error()})
 		}
-		fleet.ReviewProposal = authority.Check{
-			ArchivePath: *archivePath, Rosters: fleet.Rosters, Now: flags.plannedAt,
-		}.ReviewProposal
+		check := &authority.Check{ArchivePath: *archivePath, Now: flags.plannedAt}
+		defer check.Close()
+		fleet.ReviewProposal = check.ReviewProposal
 		plan, err := buildPlan(call, fleet, options)
 		if err == nil && !flags.keepsQueue {
 			err = plan.Queue.WriteFile(queue.getPath(call))

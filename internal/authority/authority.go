@@ -13,6 +13,7 @@ package authority
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -75,7 +76,7 @@ func Open(path string, now time.Time) (*Authority, error) {
 }
 
 func (a *Authority) loadFiles() (err error) {
-	if a.archive, err = readArchive(filepath.Join(a.path, archiveName)); err != nil {
+	if a.archive, err = openArchive(filepath.Join(a.path, archiveName), a.path); err != nil {
 		return err
 	}
 	if a.root, err = trust.LoadRoot(filepath.Join(a.path, RootName)); errors.Is(err, fs.ErrNotExist) {
@@ -85,7 +86,12 @@ func (a *Authority) loadFiles() (err error) {
 }
 
 // Close releases the directory.
-func (a *Authority) Close() error { return a.lock.Close() }
+func (a *Authority) Close() (err error) {
+	if a.store != nil {
+		err = a.store.Close()
+	}
+	return errors.Join(err, a.lock.Close())
+}
 
 // commit appends lines to the log, and makes the archive durable. After an error
 // the caller must Close, because the archive on disk may be either version.
@@ -115,4 +121,23 @@ func runInParallel[Item any](items []Item, process func(Item) error) error {
 		group.Go(func() error { return process(item) })
 	}
 	return group.Wait()
+}
+
+// runInChunks is runInParallel for items that take microseconds each. It returns the error of the first that fails.
+func runInChunks[Item any](items []Item, process func(Item) error) error {
+	const chunkSize = 256
+	errs := make([]error, (len(items)+chunkSize-1)/chunkSize)
+	var starts []int
+	for start := 0; start < len(items); start += chunkSize {
+		starts = append(starts, start)
+	}
+	_ = runInParallel(starts, func(start int) error {
+		for _, item := range items[start:min(start+chunkSize, len(items))] {
+			if errs[start/chunkSize] = process(item); errs[start/chunkSize] != nil {
+				break
+			}
+		}
+		return nil
+	})
+	return cmp.Or(errs...)
 }

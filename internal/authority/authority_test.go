@@ -2,8 +2,6 @@ package authority_test
 
 import (
 	"bytes"
-	"crypto/sha256"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -15,6 +13,7 @@ import (
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/recordfile"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
 
@@ -104,9 +103,10 @@ func TestAnotherEncodingDoesNotRedrawTheCommittee(t *testing.T) {
 	proposal.ExpiryInterval = 0
 	suffix, err := proto.Marshal(proposal)
 	f.requireSuccess(err)
-	path, checksum := filepath.Join(t.TempDir(), "proposal"), sha256.Sum256(slices.Concat(prefix, suffix))
-	f.requireSuccess(os.WriteFile(path,
-		slices.Concat([]byte("fogsum roster proposal v5\n"), prefix, suffix, checksum[:]), 0o600))
+	path := filepath.Join(t.TempDir(), "proposal")
+	schemetest.Must(recordfile.Write(path, []byte("fogsum roster proposal v5\n"), func(w *recordfile.Writer) error {
+		return w.Add(enrollmentpb.HeadKey, slices.Concat(prefix, suffix))
+	}))
 	second, _, err := f.signFile(path)
 	f.requireSuccess(err)
 	if !bytes.Equal(first.Rosters[0].Roster, second.Rosters[0].Roster) {

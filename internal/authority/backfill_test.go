@@ -211,7 +211,7 @@ func TestLateClosureLosesNoTotalWithoutADecision(t *testing.T) {
 	expired := f.findRoster("small")
 	f.now = f.now.Add(53 * day)
 	closure := f.proposeMerge("", "small")
-	warnings, err := f.newCheck().ReviewProposal(closure)
+	warnings, err := f.checkProposal(closure)
 	f.requireSuccess(err)
 	f.requireText(warnings, "the exception closure keeps them")
 	f.requireRefusal(closure, "gap:small")

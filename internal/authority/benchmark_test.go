@@ -45,7 +45,7 @@ func BenchmarkFleet(b *testing.B) {
 	}
 	signPlan := func(name string, plan *enrollment.Plan) {
 		start := time.Now()
-		schemetest.Must(authority.Check{Rosters: f.fleet.Rosters, Now: start}.ReviewProposal(plan.Proposal))
+		schemetest.Must((&authority.Check{Now: start}).ReviewProposal(plan.Proposal, f.fleet.Rosters))
 		fmt.Printf("planner's check of %s: %.1f s\n", name, time.Since(start).Seconds())
 		schemetest.Must(plan.WriteFile("proposal"))
 		runStep(name, "sign", "authority", "proposal", "--output", "signed", "--yes")

@@ -24,19 +24,19 @@ import (
 // assignNumbers gives each neighborhood that the center lacks the number that the archive has for it, or a free one.
 func (r *Review) assignNumbers() {
 	var nextNumber uint32
-	r.numberByID = map[string]uint32{}
-	for number, schedule := range r.authority.signed {
-		r.numberByID[schedule.GetLatest().NeighborhoodID], nextNumber = number, max(nextNumber, number+1)
+	isTaken := map[uint32]bool{}
+	for _, number := range r.archive.NumberById {
+		isTaken[number], nextNumber = true, max(nextNumber, number+1)
 	}
-	for _, proposed := range r.proposal.Rosters {
+	for _, proposed := range r.entries {
 		nextNumber = max(nextNumber, proposed.Neighborhood+1)
 	}
-	for _, proposed := range r.proposal.Rosters {
-		switch number, isSigned := r.numberByID[proposed.NeighborhoodId]; {
+	for _, proposed := range r.entries {
+		switch number, isSigned := r.archive.NumberById[proposed.NeighborhoodId]; {
 		case proposed.BaseVersion > 0:
 		case isSigned:
 			proposed.Neighborhood = number
-		case len(r.authority.signed[proposed.Neighborhood]) > 0:
+		case isTaken[proposed.Neighborhood]:
 			proposed.Neighborhood, nextNumber = nextNumber, nextNumber+1
 		}
 	}
@@ -49,10 +49,13 @@ func (r *Review) findStart() error {
 	p, lead := r.proposal, uint32(0)
 	r.maxStart = r.addDuration(r.currentInterval+1, enrollmentpb.MaxNotice+r.authority.extraNotice)
 	limit := r.maxStart
-	if len(r.authority.signed) == 0 {
+	if len(r.archive.NumberById) == 0 {
 		limit = r.addDuration(r.currentInterval+1, enrollmentpb.MaxLead)
 	}
-	if slices.ContainsFunc(r.changes, func(c *change) bool { return c.previous != nil || c.proposed.BaseVersion > 0 }) {
+	if slices.ContainsFunc(r.entries, func(e *entry) bool {
+		_, isSigned := r.archive.NumberById[e.NeighborhoodId]
+		return isSigned || e.BaseVersion > 0
+	}) {
 		lead = roster.MinLead
 	}
 	notice := p.EffectiveInterval - min(p.PlannedInterval, p.EffectiveInterval)
@@ -78,7 +81,7 @@ func (c *change) compareBase() error {
 	// The center lacks a neighborhood that was closed before its file was applied.
 	isCurrent := bytes.Equal(p.BaseDigest, c.previous.ComputeDigest()) ||
 		len(p.BaseDigest) == 0 && c.previous.IsClosing()
-	switch number, isSigned := r.numberByID[p.NeighborhoodId]; {
+	switch number, isSigned := r.archive.NumberById[p.NeighborhoodId]; {
 	case isSigned && number != p.Neighborhood:
 		return fmt.Errorf("its number is %d, not %d", number, p.Neighborhood)
 	case c.previous != nil && c.previous.NeighborhoodID != p.NeighborhoodId:
@@ -223,8 +226,8 @@ func (c *change) linkMoves() error {
 		switch {
 		case !c.isSuperseding || move.Version <= c.getCenterVersion() && move.Interval <= r.maxStart:
 		case other == nil || move.Interval > r.maxStart && !other.isSuperseding:
-			return fmt.Errorf("its signed move with %q is missed or scheduled; name both neighborhoods",
-				r.authority.signed[number].GetLatest().NeighborhoodID)
+			return fmt.Errorf("its signed move with %q is %w",
+				r.getNeighborhood(number).schedule.GetLatest().NeighborhoodID, enrollmentpb.ErrOneSidedMove)
 		case other.isSuperseding:
 			c.linkWith(other)
 		}
@@ -233,8 +236,8 @@ func (c *change) linkMoves() error {
 }
 
 // alignMoves postpones each side of a move as far as the other.
-func (r *Review) alignMoves() {
-	for pending := slices.Clone(r.changes); len(pending) > 0; pending = pending[1:] {
+func (b *batch) alignMoves() {
+	for pending := slices.Clone(b.changes); len(pending) > 0; pending = pending[1:] {
 		for _, other := range pending[0].linked {
 			if other.firstInterval < pending[0].firstInterval && !pending[0].isRenewal {
 				other.firstInterval, pending = pending[0].firstInterval, append(pending, other)

@@ -118,8 +118,10 @@ func TestWithdrawalRemovesBothSidesOfAMove(t *testing.T) {
 }
 
 func (f *fixture) enableCheck(archivePath string) {
-	f.fleet.ReviewProposal = func(proposal *enrollmentpb.RosterProposal) ([]string, error) {
-		return authority.Check{ArchivePath: archivePath, Rosters: f.fleet.Rosters, Now: f.now}.ReviewProposal(proposal)
+	f.fleet.ReviewProposal = func(proposal *enrollmentpb.RosterProposal, rosters []*roster.Roster) ([]string, error) {
+		check := &authority.Check{ArchivePath: archivePath, Now: f.now}
+		defer check.Close()
+		return check.ReviewProposal(proposal, rosters)
 	}
 }
 

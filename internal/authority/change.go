@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -12,11 +13,12 @@ import (
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
 
-// change is what a proposal adds to the chain of one neighborhood. Each stage of Review.buildRosters sets one group
+// change is what a proposal adds to the chain of one neighborhood. Each stage of batch.runStages sets one group
 // of its fields.
 type change struct {
-	review   *Review
+	review   *batch
 	proposed *enrollmentpb.ProposedRoster
+	stored   *neighborhood
 	// schedule ends with previous, which is the last signed roster or nil.
 	schedule roster.Schedule
 	previous *roster.Roster
@@ -79,7 +81,7 @@ func (c *change) compareMembers() error {
 		c.isLeaving[member.Key] = true
 	}
 	if c.isSuperseding && c.hasScheduledChange() { // It brings those removals forward, which the rules must see.
-		for _, key := range c.review.getScheduledRemovals()[c.proposed.Neighborhood] {
+		for _, key := range c.listScheduledRemovals() {
 			c.isLeaving[key] = true
 		}
 	}
@@ -95,8 +97,22 @@ func (c *change) compareMembers() error {
 
 func (c *change) isClosing() bool { return len(c.members) == 0 }
 
+// listScheduledRemovals returns the keys whose enrollment here ends after maxStart.
+func (c *change) listScheduledRemovals() (removed []keys.Public) {
+	current := slices.Collect(maps.Keys(c.stored.identities))
+	for _, key := range slices.AppendSeq(current, maps.Keys(c.stored.formerKeys)) {
+		if c.findLocalEnrollment(key).GetUntilInterval() > c.review.maxStart {
+			removed = append(removed, key)
+		}
+	}
+	return removed
+}
+
 func (c *change) getIdentity(member roster.Member) *enrollmentpb.MeterIdentity {
-	return c.review.authority.registry[member.Key]
+	if meter := c.stored.identities[member.Key]; meter != nil {
+		return meter
+	}
+	return c.review.findIdentity(member.Key)
 }
 
 // isLocal reports whether enrollment, which may be nil, is in this neighborhood.
@@ -106,7 +122,7 @@ func (c *change) isLocal(enrollment *enrollmentpb.MeterEnrollment) bool {
 
 // findLocalEnrollment returns the last enrollment of key in this neighborhood, or nil.
 func (c *change) findLocalEnrollment(key keys.Public) *enrollmentpb.MeterEnrollment {
-	meter := c.review.authority.registry[key]
+	meter := c.getIdentity(roster.Member{Key: key})
 	for _, enrollment := range []*enrollmentpb.MeterEnrollment{meter.GetCurrent(), meter.GetFormer()} {
 		if c.isLocal(enrollment) {
 			return enrollment

@@ -4,43 +4,70 @@ package authority
 
 import (
 	"errors"
+	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/recordfile"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
 
 // Check is what the planner knows of the authority's state. It cannot see the certificate.
 type Check struct {
-	// ArchivePath names a copy of the authority's archive. If it is "", the archive is derived
-	// from Rosters, and every meter counts as registered.
+	// ArchivePath names a copy of the authority's archive. If it is "", the archive is derived from the center's
+	// rosters, and every meter counts as registered.
 	ArchivePath string
-	// Rosters has the center's current and scheduled rosters, in ascending order.
-	Rosters []*roster.Roster
-	Now     time.Time
+	Now         time.Time
+
+	openOnce sync.Once
+	archive  *archive
+	openErr  error
 }
 
-// ReviewProposal reviews proposal as the authority would. It returns a warning for each exception that proposal needs,
-// and fails if none would help. Without the archive, it can judge only a proposal that supersedes nothing.
-func (k Check) ReviewProposal(proposal *enrollmentpb.RosterProposal) (warnings []string, err error) {
+// Close releases the copy of the archive.
+func (k *Check) Close() error {
+	if k.archive == nil || k.archive.store == nil {
+		return nil
+	}
+	return k.archive.store.Close()
+}
+
+// ReviewProposal reviews proposal, as one batch, as the authority would. rosters has the center's current and scheduled
+// rosters of its neighborhoods, in ascending order. It returns a warning for each exception that proposal needs, and
+// fails if none would help. Without the archive, it can judge only a proposal that supersedes nothing. It is safe for
+// concurrent use.
+func (k *Check) ReviewProposal(
+	proposal *enrollmentpb.RosterProposal, rosters []*roster.Roster,
+) (warnings []string, err error) {
 	if k.ArchivePath == "" && proposal.Kind != enrollmentpb.RosterProposal_KIND_CHANGE {
 		return nil, nil
 	}
-	scratch, err := k.loadArchive(proposal)
-	if err != nil {
+	r := &Review{authority: &Authority{now: k.Now}, proposal: proto.CloneOf(proposal)}
+	if r.deployment, err = deployment.Parse("the proposal's deployment", proposal.Deployment); err != nil {
 		return nil, err
 	}
-	r := &Review{authority: &Authority{now: k.Now, archive: scratch}, proposal: proto.CloneOf(proposal)}
+	b := &batch{Review: r}
+	if b.view, err = k.loadView(proposal, rosters, r.deployment.Timing); err != nil {
+		return nil, err
+	}
+	r.archive = b.source
+	for _, proposed := range r.proposal.Rosters {
+		r.entries = append(r.entries, &entry{ProposedRoster: proposed})
+	}
 	r.assignNumbers()
-	if err := runSteps(r.checkDeployment, r.buildRosters); err != nil {
+	if err := runSteps(r.checkDeployment, r.findStart); err != nil {
+		return nil, err
+	} else if err := b.buildRosters(r.proposal.Rosters); err != nil {
 		return nil, err
 	}
-	_, violations := r.listViolations()
 	unregistered := enrollmentpb.NeighborhoodErrors{}
-	for _, violation := range violations {
+	r.summary.addBatch(b)
+	for _, violation := range r.summary.violations {
 		if violation.Rule == RuleRegistry {
 			unregistered[violation.NeighborhoodID] = errors.New(violation.Detail)
 		}
@@ -49,25 +76,36 @@ func (k Check) ReviewProposal(proposal *enrollmentpb.RosterProposal) (warnings [
 	if len(unregistered) > 0 {
 		return nil, unregistered
 	}
-	return append(warnings, r.listLabelWarnings()...), nil
+	return append(warnings, r.summary.listLabelWarnings()...), nil
 }
 
-// loadArchive returns an archive that is in memory only.
-func (k Check) loadArchive(proposal *enrollmentpb.RosterProposal) (*archive, error) {
+// loadView changes no file.
+func (k *Check) loadView(
+	proposal *enrollmentpb.RosterProposal, rosters []*roster.Roster, timing deployment.Timing,
+) (*view, error) {
 	if k.ArchivePath != "" {
-		return readArchive(k.ArchivePath)
+		k.openOnce.Do(func() {
+			if k.archive, k.openErr = openArchive(k.ArchivePath, ""); k.openErr == nil {
+				k.openErr = k.archive.migrate(timing)
+			}
+		})
+		return newView(k.archive), k.openErr
 	}
-	derived, isProposed := newArchive(), map[string]bool{}
+	head, isProposed := &enrollmentpb.AuthorityArchive{NumberById: map[string]uint32{}}, map[string]bool{}
 	for _, proposed := range proposal.Rosters {
 		isProposed[proposed.NeighborhoodId] = true
+	}
+	rosters = slices.DeleteFunc(slices.Clone(rosters), func(r *roster.Roster) bool {
+		return !isProposed[r.NeighborhoodID]
+	})
+	for _, r := range rosters {
+		head.NumberById[r.NeighborhoodID] = r.Neighborhood
+	}
+	derived, err := newFlatArchive(head, rosters)
+	for _, proposed := range proposal.Rosters {
 		for _, meter := range proposed.Joining {
 			derived.addIdentity(keys.Public(meter.Key)).FirstEpochKey = meter.Key // Any valid key will do.
 		}
 	}
-	for _, r := range k.Rosters {
-		if isProposed[r.NeighborhoodID] {
-			derived.signed[r.Neighborhood] = append(derived.signed[r.Neighborhood], r)
-		}
-	}
-	return derived, nil
+	return derived.loadView(&archive{AuthorityArchive: head, store: recordfile.NewStore("")}, timing), err
 }

@@ -8,11 +8,13 @@ import (
 	"fogsum.example/fogsum/internal/protocol/roster"
 )
 
-// WriteDiff writes a paragraph for each neighborhood, with its violations and a
-// line for each meter that leaves ("-") or joins ("+").
-func (r *Review) WriteDiff(output io.Writer) error {
-	writer := bufio.NewWriter(output)
-	for _, c := range r.changes {
+// writeDetails writes the paragraphs of Decisions.Details.
+func (b *batch) writeDetails() error {
+	if b.decisions.Details == nil {
+		return nil
+	}
+	writer := bufio.NewWriter(b.decisions.Details)
+	for _, c := range b.changes {
 		c.writeHeading(writer)
 		for _, violation := range c.violations {
 			fmt.Fprintln(writer, "  violates", violation)

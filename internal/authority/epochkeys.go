@@ -67,7 +67,7 @@ func (c *change) findOfferedKey(member roster.Member, uploaded []byte) (offered 
 		} else {
 			return offeredKey{}
 		}
-		copy(offered.key[:], meter.FirstEpochKey)
+		offered.key = r.findFirstEpochKey(meter)
 		return offered
 	}
 	signed, err := identity.ParseEpochKey(uploaded)
@@ -75,7 +75,7 @@ func (c *change) findOfferedKey(member roster.Member, uploaded []byte) (offered 
 		return offeredKey{}
 	}
 	offered = offeredKey{signed.Key, unspent}
-	for epoch, start := range r.authority.Histories[signed.Neighborhood].GetEpochStarts() {
+	for epoch, start := range r.getNeighborhood(signed.Neighborhood).history.GetEpochStarts() {
 		if epoch >= uint32(signed.Epoch) {
 			offered.origin = min(offered.origin, start)
 		}
@@ -229,6 +229,14 @@ func clearRepeatedKeys(members []roster.Member) {
 }
 
 func hasEnoughKeys(members []roster.Member) bool {
-	keyed := slices.DeleteFunc(slices.Clone(members), func(m roster.Member) bool { return !m.HasEpochKey() })
-	return len(keyed) >= roster.CountRequiredKeys(len(members))
+	return countKeys(members) >= roster.CountRequiredKeys(len(members))
+}
+
+func countKeys(members []roster.Member) (count int) {
+	for index := range members {
+		if members[index].HasEpochKey() {
+			count++
+		}
+	}
+	return count
 }

@@ -267,22 +267,25 @@ func (f *fixture) signFile(
 		decisions.Exceptions = append(decisions.Exceptions, schemetest.Must(authority.ParseException(text)))
 	}
 	var output strings.Builder
+	decisions.Details = &output
 	err = f.useAuthority(func(a *authority.Authority) error {
 		review, err := a.Review(path, decisions)
 		if err != nil {
 			return err
 		}
-		f.requireSuccess(review.WriteDiff(&output))
 		review.WriteSummary(&output)
-		signed, err = review.Sign()
+		signedPath := filepath.Join(f.TempDir(), "signed")
+		if _, err = review.Sign(signedPath); err == nil {
+			signed = readSigned(signedPath)
+		}
 		return err
 	})
 	return signed, output.String(), err
 }
 
-// newCheck returns the planner's view without a copy of the archive.
-func (f *fixture) newCheck() authority.Check {
-	return authority.Check{Rosters: f.fleet.Rosters, Now: f.now}
+// checkProposal is the planner's review without a copy of the archive.
+func (f *fixture) checkProposal(proposal *enrollmentpb.RosterProposal) (warnings []string, err error) {
+	return (&authority.Check{Now: f.now}).ReviewProposal(proposal, f.fleet.Rosters)
 }
 
 // requireRefusal requires exactly the expected violations, each as RULE:NEIGHBORHOOD.
@@ -309,7 +312,7 @@ func (f *fixture) applyExceptionally(proposal *enrollmentpb.RosterProposal, exce
 func (f *fixture) applyProposal(proposal *enrollmentpb.RosterProposal, exceptions ...string) (diff string) {
 	f.Helper()
 	// The planner sees less than the authority, and must not refuse or warn where that would not.
-	warnings, err := f.newCheck().ReviewProposal(proposal)
+	warnings, err := f.checkProposal(proposal)
 	signed, diff, signErr := f.signProposal(proposal, exceptions...)
 	f.requireSuccess(signErr)
 	if len(f.omittedIDs) == 0 {

@@ -12,11 +12,11 @@ import (
 )
 
 // advanceHistory returns a copy of a neighborhood's history without the entries that have left their windows.
-func (r *Review) advanceHistory(number uint32) *enrollmentpb.NeighborhoodHistory {
+func (r *Review) advanceHistory(stored *enrollmentpb.NeighborhoodHistory) *enrollmentpb.NeighborhoodHistory {
 	history := &enrollmentpb.NeighborhoodHistory{
 		EpochStarts: map[uint32]uint32{0: 0}, Moves: map[uint32]*enrollmentpb.Move{},
 	}
-	proto.Merge(history, r.authority.Histories[number])
+	proto.Merge(history, stored)
 	history.Draws = slices.DeleteFunc(history.Draws, func(draw *enrollmentpb.CommitteeDraw) bool {
 		return r.authority.now.Sub(time.Unix(draw.UnixTime, 0)) >= drawWindow
 	})
@@ -71,7 +71,7 @@ func (c *change) updateHistory() {
 			history.EpochStarts[uint32(next.Epoch)] = next.FirstInterval
 		}
 	}
-	r.authority.signed[c.proposed.Neighborhood], r.authority.Histories[c.proposed.Neighborhood] = schedule, history
+	c.stored.schedule, c.stored.history = schedule, history
 }
 
 // updateRegistry gives the same result whichever side of a move is recorded first.
@@ -117,6 +117,6 @@ func (c *change) updateRegistry() {
 func (c *change) endEnrollment(enrollment *enrollmentpb.MeterEnrollment) {
 	if enrollment.UntilInterval == 0 || enrollment.UntilInterval > c.firstInterval {
 		enrollment.UntilInterval = c.firstInterval
-		enrollment.LiveUntilInterval = c.review.authority.Histories[enrollment.Neighborhood].LiveUntilInterval
+		enrollment.LiveUntilInterval = c.review.getNeighborhood(enrollment.Neighborhood).history.GetLiveUntilInterval()
 	}
 }

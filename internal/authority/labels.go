@@ -61,18 +61,12 @@ func selectBackfillLabels(expired *roster.Roster, spec *roster.Spec) roster.Labe
 }
 
 // listLabelWarnings returns a line for the neighborhoods whose proposed labels break the rule, if there are any.
-func (r *Review) listLabelWarnings() []string {
-	var refused []*change
-	for _, proposed := range r.proposal.Rosters {
-		if c := r.changeByNumber[proposed.Neighborhood]; c != nil && c.labelProblem != nil {
-			refused = append(refused, c)
-		}
-	}
-	if len(refused) == 0 {
+func (s *summary) listLabelWarnings() []string {
+	if len(s.labelProblems) == 0 {
 		return nil
 	}
-	return []string{fmt.Sprintf("Neighborhoods that get no subtotals, under the rule groups: %d (in %q, %v)",
-		len(refused), refused[0].proposed.NeighborhoodId, refused[0].labelProblem)}
+	return []string{fmt.Sprintf("Neighborhoods that get no subtotals, under the rule groups: %d (%s)",
+		len(s.labelProblems), s.labelProblems[0])}
 }
 
 // writeLabels writes the size of each label, and a line for each meter whose label changes ("~").

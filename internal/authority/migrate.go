@@ -26,9 +26,84 @@ func (a *Authority) migrateRoot() error {
 	return atomicfile.Write(filepath.Join(a.path, RootName), a.root.EncodeFile(), 0o644)
 }
 
-// migrate derives what the histories of an archive before version 5 lack. Where that archive does not have a fact, it
-// assumes the worst for privacy.
-func (a *archive) migrate(timing deployment.Timing) {
+// flatArchive is the content of an archive before version 5, which is one message.
+type flatArchive struct {
+	*enrollmentpb.AuthorityArchive
+	// signed replaces Rosters, and is indexed by neighborhood number.
+	signed map[uint32]roster.Schedule
+	// registry indexes Identities.
+	registry map[keys.Public]*enrollmentpb.MeterIdentity
+}
+
+func newFlatArchive(stored *enrollmentpb.AuthorityArchive, rosters []*roster.Roster) (*flatArchive, error) {
+	a := &flatArchive{stored, map[uint32]roster.Schedule{}, map[keys.Public]*enrollmentpb.MeterIdentity{}}
+	for _, r := range rosters {
+		a.signed[r.Neighborhood] = append(a.signed[r.Neighborhood], r)
+	}
+	return a, indexIdentities(a.registry, a.Identities)
+}
+
+// addIdentity returns the registry's entry for key, which it creates if necessary.
+func (a *flatArchive) addIdentity(key keys.Public) *enrollmentpb.MeterIdentity {
+	meter := a.registry[key]
+	if meter == nil {
+		meter = &enrollmentpb.MeterIdentity{Key: key[:]}
+		a.Identities, a.registry[key] = append(a.Identities, meter), meter
+	}
+	return meter
+}
+
+// loadView returns a view of destination that has the completed content of a.
+func (a *flatArchive) loadView(destination *archive, timing deployment.Timing) *view {
+	a.completeHistories(timing)
+	v := newView(destination)
+	v.identities = a.registry
+	for number, schedule := range a.signed {
+		n := v.getNeighborhood(number)
+		n.schedule, n.history = schedule, a.Histories[number]
+	}
+	return v
+}
+
+// migrate moves the content of an archive before version 5 from the head to records. That needs a proposal, because
+// version 1 lacks the timing.
+func (a *archive) migrate(timing deployment.Timing) error {
+	if a.NumberById == nil {
+		a.NumberById = map[string]uint32{}
+	}
+	rosters, err := parseRosters(a.Rosters)
+	if err != nil {
+		return err
+	}
+	flat, err := newFlatArchive(a.AuthorityArchive, rosters)
+	if err != nil {
+		return err
+	}
+	v := flat.loadView(a, timing)
+	if err := a.migrateRegistrations(a.Identities); err != nil {
+		return err
+	}
+	a.Rosters, a.Identities, a.Histories = nil, nil, nil
+	return v.storeChanges()
+}
+
+// migrateRegistrations adds meters to the registry, and moves their first epoch keys there.
+func (a *archive) migrateRegistrations(meters []*enrollmentpb.MeterIdentity) error {
+	added := newRegistrations{}
+	for _, meter := range meters {
+		var key, firstEpochKey keys.Public
+		copy(key[:], meter.Key)
+		copy(firstEpochKey[:], meter.FirstEpochKey)
+		added.add(key, firstEpochKey)
+		meter.FirstEpochKey = nil
+	}
+	_, err := a.putRegistrations(added)
+	return err
+}
+
+// completeHistories derives what the histories lack. Where the archive does not have a fact, it assumes the worst for
+// privacy.
+func (a *flatArchive) completeHistories(timing deployment.Timing) {
 	if a.Histories == nil {
 		a.deriveHistories()
 	}
@@ -87,7 +162,7 @@ func addMove(history *enrollmentpb.NeighborhoodHistory, other, version, interval
 
 // migrateEnrollments adds each meter's key origin, and its last move, for which the steps of version 3 have no links.
 // The registry lacks the source's version, so that is taken to be its last.
-func (a *archive) migrateEnrollments(isOld map[uint32]bool) {
+func (a *flatArchive) migrateEnrollments(isOld map[uint32]bool) {
 	for _, meter := range a.Identities {
 		current, former := meter.Current, meter.Former
 		if current == nil || !isOld[current.Neighborhood] {
@@ -108,7 +183,7 @@ func (a *archive) migrateEnrollments(isOld map[uint32]bool) {
 
 // deriveUnknownCommittees adds a committee for each neighborhood whose last epoch has the keys of a committee that
 // version 3 may have deleted. Every meter that has been enrolled since the origin of those keys counts as its holder.
-func (a *archive) deriveUnknownCommittees(isOld map[uint32]bool, timing deployment.Timing) {
+func (a *flatArchive) deriveUnknownCommittees(isOld map[uint32]bool, timing deployment.Timing) {
 	unknown := map[uint32]*enrollmentpb.Committee{}
 	for number := range isOld {
 		history := a.Histories[number]
@@ -147,7 +222,7 @@ func hasCommitteesBackTo(history *enrollmentpb.NeighborhoodHistory, keyExpiry ui
 // deriveHistories derives the enrollments and the histories from the rosters, which
 // are all that an archive of version 1 holds. Their members become established
 // peers, and the meters that they removed are retired.
-func (a *archive) deriveHistories() {
+func (a *flatArchive) deriveHistories() {
 	a.Histories = map[uint32]*enrollmentpb.NeighborhoodHistory{}
 	for _, number := range slices.Sorted(maps.Keys(a.signed)) {
 		schedule, history := a.signed[number], &enrollmentpb.NeighborhoodHistory{}
@@ -176,7 +251,7 @@ func (a *archive) deriveHistories() {
 	}
 }
 
-func (a *archive) addEnrollment(neighborhood uint32, member roster.Member) *enrollmentpb.MeterEnrollment {
+func (a *flatArchive) addEnrollment(neighborhood uint32, member roster.Member) *enrollmentpb.MeterEnrollment {
 	meter := a.addIdentity(member.Key)
 	enrollment := &enrollmentpb.MeterEnrollment{Neighborhood: neighborhood, FromInterval: member.From}
 	if member.From < meter.Current.GetFromInterval() {

@@ -161,8 +161,8 @@ func TestRulesHoldAfterMigratingAnArchiveOfVersionOne(t *testing.T) {
 }
 
 func (f *fixture) editArchive(edit func(*enrollmentpb.AuthorityArchive)) {
-	path, archive := filepath.Join(f.authorityPath, "archive"), &enrollmentpb.AuthorityArchive{}
-	schemetest.Must(enrollmentpb.ReadFile(path, archive))
+	path := filepath.Join(f.authorityPath, "archive")
+	archive := schemetest.Must(authority.ReadFlatArchive(path))
 	edit(archive)
 	schemetest.Must(enrollmentpb.WriteFile(path, archive))
 }

@@ -93,8 +93,8 @@ func (m *model) fetchEpochKeys([]uint32) (map[keys.Public]identity.EpochKey, err
 // planProposal uses the queue and the review as the commands do.
 func (m *model) planProposal(step int) {
 	m.extraLead = time.Duration(m.random.IntN(46)) * time.Hour
-	m.fleet.ReviewProposal = func(proposal *enrollmentpb.RosterProposal) ([]string, error) {
-		return m.newCheck().ReviewProposal(proposal)
+	m.fleet.ReviewProposal = func(proposal *enrollmentpb.RosterProposal, _ []*roster.Roster) ([]string, error) {
+		return m.checkProposal(proposal)
 	}
 	var plan *enrollment.Plan
 	var err error

@@ -1,16 +1,16 @@
 package authority
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
-	"slices"
 
 	"fogsum.example/fogsum/internal/platform/table"
 	"fogsum.example/fogsum/internal/protocol/identity"
 )
 
-// verificationBatchSize is the number of enrollment records that one goroutine verifies.
-const verificationBatchSize = 1000
+// verificationBatchSize is the number of enrollment records that are read, and then verified in parallel.
+const verificationBatchSize = 1 << 16
 
 // recordFormat refuses a column such as status, by which a manufacturer may have marked a key as
 // revoked. The registry identifies a meter by its key, so its ID and site are harmless.
@@ -31,44 +31,44 @@ type recordRow struct {
 // none, and returns how many of them are new. The file must reach the authority
 // by a path that the operator does not control.
 func (a *Authority) Register(path, manufacturer string) (newCount int, err error) {
-	var rows []recordRow
-	if err := recordFormat.ReadFile(path, func(row table.Row) error {
-		parsed := recordRow{number: row.Number}
-		if err := parsed.record.UnmarshalText([]byte(row.Text("public_key"))); err != nil {
-			return row.Errorf("%v", err)
-		}
-		rows = append(rows, parsed)
-		return nil
-	}); err != nil {
-		return 0, err
-	}
-	if len(rows) == 0 {
-		return 0, fmt.Errorf("%s has no enrollment records", path)
-	}
 	certificate, err := a.readCertificate()
 	if err != nil {
 		return 0, err
 	}
 	firstID, issuerID := a.root.ComputeID(), certificate.GetIssuer(a.root).ComputeID()
-	if err := runInParallel(slices.Collect(slices.Chunk(rows, verificationBatchSize)), func(batch []recordRow) error {
-		for _, row := range batch {
-			rootID := issuerID
-			if row.record.Root == firstID { // The meter follows the succession with its first roster.
-				rootID = firstID
-			}
-			if err := row.record.Verify(rootID); err != nil {
-				return fmt.Errorf("%s row %d: %w", path, row.number, err)
-			}
+	verifyRow := func(row recordRow) error {
+		rootID := issuerID
+		if row.record.Root == firstID { // The meter follows the succession with its first roster.
+			rootID = firstID
+		}
+		if err := row.record.Verify(rootID); err != nil {
+			return fmt.Errorf("%s row %d: %w", path, row.number, err)
 		}
 		return nil
+	}
+	var rows []recordRow
+	added := newRegistrations{}
+	if err := recordFormat.ReadFile(path, func(row table.Row) (err error) {
+		parsed := recordRow{number: row.Number}
+		if err := parsed.record.UnmarshalText([]byte(row.Text("public_key"))); err != nil {
+			return row.Errorf("%v", err)
+		}
+		added.add(parsed.record.Key, parsed.record.EpochKey)
+		if rows = append(rows, parsed); len(rows) == verificationBatchSize {
+			err, rows = runInChunks(rows, verifyRow), rows[:0]
+		}
+		return err
 	}); err != nil {
 		return 0, err
+	} else if len(added) == 0 {
+		return 0, fmt.Errorf("%s has no enrollment records", path)
 	}
-	knownCount := len(a.registry)
-	for _, row := range rows {
-		a.addIdentity(row.record.Key).FirstEpochKey = slices.Clone(row.record.EpochKey[:])
+	if err := cmp.Or(runInChunks(rows, verifyRow), a.migrateRegistrations(a.Identities)); err != nil {
+		return 0, err
 	}
-	newCount = len(a.registry) - knownCount
+	if newCount, err = a.putRegistrations(added); err != nil {
+		return 0, err
+	}
 	return newCount, a.commit(fmt.Sprintf("registered %d new meters of manufacturer %q from %q",
 		newCount, manufacturer, path))
 }

@@ -67,6 +67,49 @@ func (c *change) hasRekeyedMeter() bool {
 	return slices.ContainsFunc(c.added, func(member roster.Member) bool { return isRemoved[member.ID] })
 }
 
+// summary is what a review keeps of its batches.
+type summary struct {
+	proposedCount, changeCount, epochCount, amendmentCount int
+	meterCount, addedCount, removedCount, keylessCount     int
+	firstInterval, lastInterval                            uint32
+	// idsByNote has the quoted IDs of the neighborhoods to which the text of a note applies.
+	idsByNote     map[string][]string
+	violations    []Violation
+	labelProblems []string
+}
+
+func (s *summary) addBatch(b *batch) {
+	if s.idsByNote == nil {
+		s.idsByNote, s.firstInterval = map[string][]string{}, math.MaxUint32
+	}
+	s.proposedCount, s.changeCount = s.proposedCount+len(b.changeByNumber), s.changeCount+len(b.changes)
+	for _, number := range slices.Sorted(maps.Keys(b.changeByNumber)) {
+		if c := b.changeByNumber[number]; c.labelProblem != nil {
+			s.labelProblems = append(s.labelProblems,
+				fmt.Sprintf("in %q, %v", c.proposed.NeighborhoodId, c.labelProblem))
+		}
+	}
+	for _, c := range b.changes {
+		s.violations = append(s.violations, c.violations...)
+		for _, note := range notes {
+			if note.applies(c) {
+				s.idsByNote[note.text] = append(s.idsByNote[note.text], strconv.Quote(c.proposed.NeighborhoodId))
+			}
+		}
+		s.meterCount += len(c.members)
+		s.addedCount += len(c.added)
+		s.removedCount += len(c.removed)
+		s.firstInterval, s.lastInterval = min(s.firstInterval, c.firstInterval), max(s.lastInterval, c.firstInterval)
+		if c.amendment != nil {
+			s.amendmentCount++
+		}
+		if c.epoch != nil {
+			s.epochCount, s.lastInterval = s.epochCount+1, max(s.lastInterval, c.epoch.FirstInterval)
+			s.keylessCount += len(c.epoch.Members) - countKeys(c.epoch.Members)
+		}
+	}
+}
+
 // WriteSummary writes what changes and what needs a decision, in at most 25 lines
 // for a proposal of any size.
 func (r *Review) WriteSummary(output io.Writer) {
@@ -75,23 +118,23 @@ func (r *Review) WriteSummary(output io.Writer) {
 		fmt.Fprintln(output, "This proposal is already signed. Signing it again adds no roster.")
 		return
 	}
-	if len(r.changes) > 0 {
-		r.writeCounts(output)
+	s := &r.summary
+	if s.changeCount > 0 {
+		fmt.Fprintf(output, "Rosters: %d (amendments: %d, new epochs: %d), taking effect from %s to %s\n",
+			s.amendmentCount+s.epochCount, s.amendmentCount, s.epochCount, r.formatInterval(s.firstInterval),
+			r.formatInterval(s.lastInterval))
+		fmt.Fprintf(output, "Meters: %d (joining: %d, leaving: %d, without an epoch key: %d)\n",
+			s.meterCount, s.addedCount, s.removedCount, s.keylessCount)
 	}
-	if count := len(r.changeByNumber) - len(r.changes); count > 0 {
+	if count := s.proposedCount - s.changeCount; count > 0 {
 		fmt.Fprintf(output, "Neighborhoods for which the rosters that are already signed suffice: %d\n", count)
 	}
 	r.writeWarnings(output)
-	for _, warning := range r.listLabelWarnings() {
+	for _, warning := range s.listLabelWarnings() {
 		fmt.Fprintln(output, warning)
 	}
 	for _, note := range notes {
-		var ids []string
-		for _, c := range r.changes {
-			if note.applies(c) {
-				ids = append(ids, strconv.Quote(c.proposed.NeighborhoodId))
-			}
-		}
+		ids := slices.Clone(s.idsByNote[note.text])
 		if count := len(ids); count > 0 {
 			if count > maxExampleCount {
 				// The examples are the reviewer's spot checks, so the operator must not choose them.
@@ -102,33 +145,6 @@ func (r *Review) WriteSummary(output io.Writer) {
 		}
 	}
 	r.writeViolations(output)
-}
-
-func (r *Review) writeCounts(output io.Writer) {
-	var meterCount, addedCount, removedCount, keylessCount, epochCount, amendmentCount int
-	firstInterval, lastInterval := uint32(math.MaxUint32), uint32(0)
-	for _, c := range r.changes {
-		meterCount += len(c.members)
-		addedCount += len(c.added)
-		removedCount += len(c.removed)
-		firstInterval, lastInterval = min(firstInterval, c.firstInterval), max(lastInterval, c.firstInterval)
-		if c.amendment != nil {
-			amendmentCount++
-		}
-		if c.epoch != nil {
-			epochCount, lastInterval = epochCount+1, max(lastInterval, c.epoch.FirstInterval)
-			for _, member := range c.epoch.Members {
-				if !member.HasEpochKey() {
-					keylessCount++
-				}
-			}
-		}
-	}
-	fmt.Fprintf(output, "Rosters: %d (amendments: %d, new epochs: %d), taking effect from %s to %s\n",
-		amendmentCount+epochCount, amendmentCount, epochCount, r.formatInterval(firstInterval),
-		r.formatInterval(lastInterval))
-	fmt.Fprintf(output, "Meters: %d (joining: %d, leaving: %d, without an epoch key: %d)\n",
-		meterCount, addedCount, removedCount, keylessCount)
 }
 
 func (r *Review) writeWarnings(output io.Writer) {

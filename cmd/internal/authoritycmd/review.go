@@ -12,7 +12,7 @@ import (
 )
 
 // addReview makes command review its arguments DIRECTORY and PROPOSAL, and call run.
-func addReview(command *cobra.Command, run func(*authority.Review) error) *cobra.Command {
+func addReview(command *cobra.Command, showsDetails *bool, run func(*authority.Review) error) *cobra.Command {
 	var decisions authority.Decisions
 	flags := command.Flags()
 	exceptions := flags.StringArray("except", nil, "allow one violation, as `RULE:NEIGHBORHOOD`; may be repeated")
@@ -26,6 +26,9 @@ func addReview(command *cobra.Command, run func(*authority.Review) error) *cobra
 				return err
 			}
 			decisions.Exceptions = append(decisions.Exceptions, exception)
+		}
+		if *showsDetails {
+			decisions.Details = command.OutOrStdout()
 		}
 		review, err := a.Review(arguments[0], decisions)
 		if _, isLocal := errors.AsType[enrollmentpb.NeighborhoodErrors](err); isLocal {
@@ -43,12 +46,9 @@ func newReviewCommand() *cobra.Command {
 		Use: "review DIRECTORY PROPOSAL", Short: "Show what a proposal changes, and what needs a decision",
 	}
 	showsDetails := command.Flags().Bool("details", false, "also list every neighborhood, violation and changed meter")
-	return addReview(command, func(review *authority.Review) (err error) {
-		if *showsDetails {
-			err = review.WriteDiff(command.OutOrStdout())
-		}
+	return addReview(command, showsDetails, func(review *authority.Review) error {
 		review.WriteSummary(command.OutOrStdout())
-		return err
+		return nil
 	})
 }
 
@@ -58,7 +58,7 @@ func newSignCommand() *cobra.Command {
 	}
 	outputPath := cli.AddOutputFlag(command, "the signed rosters")
 	askConfirmation := cli.AddConfirmation(command)
-	return addReview(command, func(review *authority.Review) error {
+	return addReview(command, new(false), func(review *authority.Review) error {
 		review.WriteSummary(command.OutOrStdout())
 		if err := review.CheckRules(); err != nil {
 			return err
@@ -66,14 +66,7 @@ func newSignCommand() *cobra.Command {
 		if err := askConfirmation("Sign these rosters?"); err != nil {
 			return err
 		}
-		signed, err := review.Sign()
-		if err != nil {
-			return err
-		}
-		if _, err := enrollmentpb.WriteFile(*outputPath, signed); err != nil {
-			return fmt.Errorf("%w; the rosters are archived, so signing the proposal again gives the same ones", err)
-		}
-		return cli.Confirmf(command, nil, "Wrote %s (signed rosters: %d).%s", *outputPath, len(signed.Rosters),
-			review.DescribeDeadline(signed))
+		description, err := review.Sign(*outputPath)
+		return cli.Confirmf(command, err, "Wrote %s %s", *outputPath, description)
 	})
 }

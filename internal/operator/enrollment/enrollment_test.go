@@ -37,7 +37,7 @@ func TestReadFileRejectsDamageAndOtherTypes(t *testing.T) {
 		t.Fatalf("read %v with digest %x and error %v", proposal, digest, err)
 	}
 	if _, err := enrollmentpb.ReadFile(path, &enrollmentpb.SignedRosters{}); err == nil ||
-		!strings.Contains(err.Error(), `expected "fogsum signed rosters v4"`) {
+		!strings.Contains(err.Error(), `expected "fogsum signed rosters v5"`) {
 		t.Errorf("reading a proposal as signed rosters gave error %v", err)
 	}
 	content, err := os.ReadFile(path)

@@ -43,8 +43,8 @@ type Fleet struct {
 	FetchCapabilities func(neighborhoodID string) (map[string]wire.Capabilities, error)
 	// ClusterVersion is zero for a deployment that has not started.
 	ClusterVersion clusterversion.Version
-	// ReviewProposal, unless it is nil, predicts the authority's answer.
-	ReviewProposal func(*enrollmentpb.RosterProposal) (warnings []string, err error)
+	// ReviewProposal, unless it is nil, predicts the authority's answer, from the center's rosters.
+	ReviewProposal func(*enrollmentpb.RosterProposal, []*roster.Roster) (warnings []string, err error)
 	// AskConfirmation, unless it is nil, fails if the operator rejects what may be a mistake in a file.
 	AskConfirmation func(question string) error
 }
@@ -341,7 +341,7 @@ func (p *planner) buildProposal(selected []*neighborhood, isOmitted map[string]b
 	warnings, err := p.Topology.PlaceReplicas(unplaced)
 	p.Topology.AttachDefinitions(plan.Placement)
 	if plan.Warnings = append(plan.Warnings, warnings...); err == nil && p.ReviewProposal != nil {
-		warnings, err = p.ReviewProposal(plan.Proposal)
+		warnings, err = p.ReviewProposal(plan.Proposal, p.Rosters)
 		plan.Warnings = append(plan.Warnings, warnings...)
 	}
 	return plan, err

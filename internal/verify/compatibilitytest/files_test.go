@@ -113,7 +113,7 @@ func TestEnrollmentFiles(t *testing.T) {
 			BaseDigest: r.ComputeDigest(),
 		}}
 		check := authority.Check{ArchivePath: "authority/archive", Now: f.Deployment.Timing.StartTime(r.FirstInterval)}
-		if _, err := check.ReviewProposal(proposal); !errors.Is(err, expected) {
+		if _, err := check.ReviewProposal(proposal, nil); !errors.Is(err, expected) {
 			t.Errorf("a proposal that follows version %d has the error %v, expected %v", r.Version, err, expected)
 		}
 	}

@@ -121,7 +121,7 @@ func (p *proposer) submitProposal(from uint32, rosters ...*enrollmentpb.Proposed
 			})
 		}
 	}
-	signed, err := schemetest.Must(p.authority.Review(path, decisions)).Sign()
+	signed, err := signProposal(p.authority, path, decisions)
 	if errors.As(err, &p.refusal) {
 		return nil
 	}
@@ -152,4 +152,16 @@ func (e *epoch) deliverToMembers() *epoch {
 		}
 	}
 	return e
+}
+
+// signProposal has a sign the proposal at path, and returns the file that it writes.
+func signProposal(
+	a *authority.Authority, path string, decisions authority.Decisions,
+) (*enrollmentpb.SignedRosters, error) {
+	if _, err := schemetest.Must(a.Review(path, decisions)).Sign(path + ".signed"); err != nil {
+		return nil, err
+	}
+	signed := &enrollmentpb.SignedRosters{}
+	_, err := enrollmentpb.ReadFile(path+".signed", signed)
+	return signed, err
 }

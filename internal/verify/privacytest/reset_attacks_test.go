@@ -130,7 +130,7 @@ func (c *cluster) startNextEpoch(buildPlan planFunc, first uint32) bool {
 	}))
 	schemetest.Must(enrollmentpb.WriteFile(path, plan.Proposal))
 	c.openAuthority(max(signingInterval, first-intervalsPerDay))
-	signed := schemetest.Must(schemetest.Must(c.authority.Review(path, authority.Decisions{})).Sign())
+	signed := schemetest.Must(signProposal(c.authority, path, authority.Decisions{}))
 	if _, err := c.center.CommitChange(schemetest.Must(enrollment.BuildRequest(fleet.Topology, signed))); err != nil {
 		return false
 	}

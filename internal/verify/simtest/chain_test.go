@@ -82,7 +82,7 @@ func (o *chainOperator) fetchFleet() *enrollment.Fleet {
 	fleet := &enrollment.Fleet{Deployment: o.deployment, Rosters: requireValue(c.service.ListRosters(nil)),
 		Queue: o.queue}
 	fleet.Topology.Neighborhoods = requireValue(c.service.ListNeighborhoods(o.getTime()))
-	fleet.ReviewProposal = authority.Check{Rosters: fleet.Rosters, Now: o.getTime()}.ReviewProposal
+	fleet.ReviewProposal = (&authority.Check{Now: o.getTime()}).ReviewProposal
 	fleet.FetchEpochKeys = func(numbers []uint32) (map[keys.Public]identity.EpochKey, error) {
 		uploaded := map[keys.Public]identity.EpochKey{}
 		for _, number := range numbers {
@@ -200,7 +200,11 @@ func (o *chainOperator) signPlan(plan *enrollment.Plan) int {
 	o.useAuthority(func(a *authority.Authority) {
 		var review *authority.Review
 		if review, err = a.Review(path, decisions); err == nil {
-			signed, err = review.Sign()
+			_, err = review.Sign(path + ".signed")
+		}
+		if err == nil {
+			signed = &enrollmentpb.SignedRosters{}
+			requireValue(enrollmentpb.ReadFile(path+".signed", signed))
 		}
 	})
 	if o.tracef("authority: %s has %d rosters: %v", plan.Proposal.Kind, len(signed.GetRosters()), err); err != nil {

@@ -23,20 +23,20 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// An archive of version 1 has only the first three fields.
+// AuthorityArchive is the head of the archive. One of version 1 has only the first three fields.
 type AuthorityArchive struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The deployment file of the last signed proposal.
 	Deployment []byte `protobuf:"bytes,1,opt,name=deployment,proto3" json:"deployment,omitempty"`
-	// Of each neighborhood, the last signed roster of its current and scheduled epochs.
-	Rosters [][]byte `protobuf:"bytes,2,rep,name=rosters,proto3" json:"rosters,omitempty"`
 	// Of every signed proposal. Archives before version 3 have only the last.
-	ProposalDigests [][]byte `protobuf:"bytes,3,rep,name=proposal_digests,json=proposalDigests,proto3" json:"proposal_digests,omitempty"`
-	// The registry. An entry is never deleted.
-	Identities []*MeterIdentity `protobuf:"bytes,4,rep,name=identities,proto3" json:"identities,omitempty"`
-	// By neighborhood number.
+	ProposalDigests [][]byte             `protobuf:"bytes,3,rep,name=proposal_digests,json=proposalDigests,proto3" json:"proposal_digests,omitempty"`
+	Log             []*AuthorityLogEntry `protobuf:"bytes,6,rep,name=log,proto3" json:"log,omitempty"`
+	// The number of each neighborhood that has a StoredNeighborhood.
+	NumberById map[string]uint32 `protobuf:"bytes,7,rep,name=number_by_id,json=numberById,proto3" json:"number_by_id,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Before version 5, these have the content of every StoredNeighborhood, and the registry. The first signing empties them.
+	Rosters       [][]byte                        `protobuf:"bytes,2,rep,name=rosters,proto3" json:"rosters,omitempty"`
+	Identities    []*MeterIdentity                `protobuf:"bytes,4,rep,name=identities,proto3" json:"identities,omitempty"`
 	Histories     map[uint32]*NeighborhoodHistory `protobuf:"bytes,5,rep,name=histories,proto3" json:"histories,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Log           []*AuthorityLogEntry            `protobuf:"bytes,6,rep,name=log,proto3" json:"log,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -78,16 +78,30 @@ func (x *AuthorityArchive) GetDeployment() []byte {
 	return nil
 }
 
-func (x *AuthorityArchive) GetRosters() [][]byte {
+func (x *AuthorityArchive) GetProposalDigests() [][]byte {
 	if x != nil {
-		return x.Rosters
+		return x.ProposalDigests
 	}
 	return nil
 }
 
-func (x *AuthorityArchive) GetProposalDigests() [][]byte {
+func (x *AuthorityArchive) GetLog() []*AuthorityLogEntry {
 	if x != nil {
-		return x.ProposalDigests
+		return x.Log
+	}
+	return nil
+}
+
+func (x *AuthorityArchive) GetNumberById() map[string]uint32 {
+	if x != nil {
+		return x.NumberById
+	}
+	return nil
+}
+
+func (x *AuthorityArchive) GetRosters() [][]byte {
+	if x != nil {
+		return x.Rosters
 	}
 	return nil
 }
@@ -106,9 +120,73 @@ func (x *AuthorityArchive) GetHistories() map[uint32]*NeighborhoodHistory {
 	return nil
 }
 
-func (x *AuthorityArchive) GetLog() []*AuthorityLogEntry {
+type StoredNeighborhood struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last signed roster of its current and scheduled epochs.
+	Rosters [][]byte             `protobuf:"bytes,1,rep,name=rosters,proto3" json:"rosters,omitempty"`
+	History *NeighborhoodHistory `protobuf:"bytes,2,opt,name=history,proto3" json:"history,omitempty"`
+	// The meters whose current enrollment is here, ended or not.
+	Identities []*MeterIdentity `protobuf:"bytes,3,rep,name=identities,proto3" json:"identities,omitempty"`
+	// keys.Size bytes for each meter whose former enrollment is or was here.
+	FormerKeys    []byte `protobuf:"bytes,4,opt,name=former_keys,json=formerKeys,proto3" json:"former_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredNeighborhood) Reset() {
+	*x = StoredNeighborhood{}
+	mi := &file_enrollmentpb_archive_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredNeighborhood) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredNeighborhood) ProtoMessage() {}
+
+func (x *StoredNeighborhood) ProtoReflect() protoreflect.Message {
+	mi := &file_enrollmentpb_archive_proto_msgTypes[1]
 	if x != nil {
-		return x.Log
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredNeighborhood.ProtoReflect.Descriptor instead.
+func (*StoredNeighborhood) Descriptor() ([]byte, []int) {
+	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *StoredNeighborhood) GetRosters() [][]byte {
+	if x != nil {
+		return x.Rosters
+	}
+	return nil
+}
+
+func (x *StoredNeighborhood) GetHistory() *NeighborhoodHistory {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+func (x *StoredNeighborhood) GetIdentities() []*MeterIdentity {
+	if x != nil {
+		return x.Identities
+	}
+	return nil
+}
+
+func (x *StoredNeighborhood) GetFormerKeys() []byte {
+	if x != nil {
+		return x.FormerKeys
 	}
 	return nil
 }
@@ -116,7 +194,7 @@ func (x *AuthorityArchive) GetLog() []*AuthorityLogEntry {
 type MeterIdentity struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	// From the enrollment record. Empty for a meter from an archive of version 1.
+	// From the enrollment record. Empty in a StoredNeighborhood, and for a meter from an archive of version 1.
 	FirstEpochKey []byte `protobuf:"bytes,2,opt,name=first_epoch_key,json=firstEpochKey,proto3" json:"first_epoch_key,omitempty"`
 	// Absent until the meter is in a signed roster.
 	Current *MeterEnrollment `protobuf:"bytes,3,opt,name=current,proto3" json:"current,omitempty"`
@@ -128,7 +206,7 @@ type MeterIdentity struct {
 
 func (x *MeterIdentity) Reset() {
 	*x = MeterIdentity{}
-	mi := &file_enrollmentpb_archive_proto_msgTypes[1]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -140,7 +218,7 @@ func (x *MeterIdentity) String() string {
 func (*MeterIdentity) ProtoMessage() {}
 
 func (x *MeterIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_archive_proto_msgTypes[1]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -153,7 +231,7 @@ func (x *MeterIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterIdentity.ProtoReflect.Descriptor instead.
 func (*MeterIdentity) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{1}
+	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *MeterIdentity) GetKey() []byte {
@@ -204,7 +282,7 @@ type MeterEnrollment struct {
 
 func (x *MeterEnrollment) Reset() {
 	*x = MeterEnrollment{}
-	mi := &file_enrollmentpb_archive_proto_msgTypes[2]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -216,7 +294,7 @@ func (x *MeterEnrollment) String() string {
 func (*MeterEnrollment) ProtoMessage() {}
 
 func (x *MeterEnrollment) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_archive_proto_msgTypes[2]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -229,7 +307,7 @@ func (x *MeterEnrollment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterEnrollment.ProtoReflect.Descriptor instead.
 func (*MeterEnrollment) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{2}
+	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *MeterEnrollment) GetNeighborhood() uint32 {
@@ -313,7 +391,7 @@ type NeighborhoodHistory struct {
 
 func (x *NeighborhoodHistory) Reset() {
 	*x = NeighborhoodHistory{}
-	mi := &file_enrollmentpb_archive_proto_msgTypes[3]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -325,7 +403,7 @@ func (x *NeighborhoodHistory) String() string {
 func (*NeighborhoodHistory) ProtoMessage() {}
 
 func (x *NeighborhoodHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_archive_proto_msgTypes[3]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -338,7 +416,7 @@ func (x *NeighborhoodHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NeighborhoodHistory.ProtoReflect.Descriptor instead.
 func (*NeighborhoodHistory) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{3}
+	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *NeighborhoodHistory) GetDraws() []*CommitteeDraw {
@@ -437,7 +515,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_enrollmentpb_archive_proto_msgTypes[4]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -449,7 +527,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_archive_proto_msgTypes[4]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -462,7 +540,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{4}
+	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Move) GetVersion() uint32 {
@@ -491,7 +569,7 @@ type Signing struct {
 
 func (x *Signing) Reset() {
 	*x = Signing{}
-	mi := &file_enrollmentpb_archive_proto_msgTypes[5]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -503,7 +581,7 @@ func (x *Signing) String() string {
 func (*Signing) ProtoMessage() {}
 
 func (x *Signing) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_archive_proto_msgTypes[5]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -516,7 +594,7 @@ func (x *Signing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signing.ProtoReflect.Descriptor instead.
 func (*Signing) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{5}
+	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Signing) GetProposalDigest() []byte {
@@ -559,7 +637,7 @@ type Committee struct {
 
 func (x *Committee) Reset() {
 	*x = Committee{}
-	mi := &file_enrollmentpb_archive_proto_msgTypes[6]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +649,7 @@ func (x *Committee) String() string {
 func (*Committee) ProtoMessage() {}
 
 func (x *Committee) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_archive_proto_msgTypes[6]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +662,7 @@ func (x *Committee) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Committee.ProtoReflect.Descriptor instead.
 func (*Committee) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{6}
+	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Committee) GetEpoch() uint32 {
@@ -642,7 +720,7 @@ type SigningStep struct {
 
 func (x *SigningStep) Reset() {
 	*x = SigningStep{}
-	mi := &file_enrollmentpb_archive_proto_msgTypes[7]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -654,7 +732,7 @@ func (x *SigningStep) String() string {
 func (*SigningStep) ProtoMessage() {}
 
 func (x *SigningStep) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_archive_proto_msgTypes[7]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -667,7 +745,7 @@ func (x *SigningStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SigningStep.ProtoReflect.Descriptor instead.
 func (*SigningStep) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{7}
+	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SigningStep) GetVersion() uint32 {
@@ -702,7 +780,7 @@ type StepLink struct {
 
 func (x *StepLink) Reset() {
 	*x = StepLink{}
-	mi := &file_enrollmentpb_archive_proto_msgTypes[8]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +792,7 @@ func (x *StepLink) String() string {
 func (*StepLink) ProtoMessage() {}
 
 func (x *StepLink) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_archive_proto_msgTypes[8]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +805,7 @@ func (x *StepLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepLink.ProtoReflect.Descriptor instead.
 func (*StepLink) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{8}
+	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StepLink) GetNeighborhood() uint32 {
@@ -755,7 +833,7 @@ type CommitteeDraw struct {
 
 func (x *CommitteeDraw) Reset() {
 	*x = CommitteeDraw{}
-	mi := &file_enrollmentpb_archive_proto_msgTypes[9]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +845,7 @@ func (x *CommitteeDraw) String() string {
 func (*CommitteeDraw) ProtoMessage() {}
 
 func (x *CommitteeDraw) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_archive_proto_msgTypes[9]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +858,7 @@ func (x *CommitteeDraw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitteeDraw.ProtoReflect.Descriptor instead.
 func (*CommitteeDraw) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{9}
+	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CommitteeDraw) GetUnixTime() int64 {
@@ -818,7 +896,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_enrollmentpb_archive_proto_msgTypes[10]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +908,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_archive_proto_msgTypes[10]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +921,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{10}
+	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Membership) GetVersion() uint32 {
@@ -877,7 +955,7 @@ type AuthorityLogEntry struct {
 
 func (x *AuthorityLogEntry) Reset() {
 	*x = AuthorityLogEntry{}
-	mi := &file_enrollmentpb_archive_proto_msgTypes[11]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +967,7 @@ func (x *AuthorityLogEntry) String() string {
 func (*AuthorityLogEntry) ProtoMessage() {}
 
 func (x *AuthorityLogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_archive_proto_msgTypes[11]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +980,7 @@ func (x *AuthorityLogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthorityLogEntry.ProtoReflect.Descriptor instead.
 func (*AuthorityLogEntry) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{11}
+	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AuthorityLogEntry) GetUnixTime() int64 {
@@ -923,21 +1001,34 @@ var File_enrollmentpb_archive_proto protoreflect.FileDescriptor
 
 const file_enrollmentpb_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x1aenrollmentpb/archive.proto\x12\tfogsum.v1\"\x89\x03\n" +
+	"\x1aenrollmentpb/archive.proto\x12\tfogsum.v1\"\x97\x04\n" +
 	"\x10AuthorityArchive\x12\x1e\n" +
 	"\n" +
 	"deployment\x18\x01 \x01(\fR\n" +
-	"deployment\x12\x18\n" +
-	"\arosters\x18\x02 \x03(\fR\arosters\x12)\n" +
-	"\x10proposal_digests\x18\x03 \x03(\fR\x0fproposalDigests\x128\n" +
+	"deployment\x12)\n" +
+	"\x10proposal_digests\x18\x03 \x03(\fR\x0fproposalDigests\x12.\n" +
+	"\x03log\x18\x06 \x03(\v2\x1c.fogsum.v1.AuthorityLogEntryR\x03log\x12M\n" +
+	"\fnumber_by_id\x18\a \x03(\v2+.fogsum.v1.AuthorityArchive.NumberByIdEntryR\n" +
+	"numberById\x12\x18\n" +
+	"\arosters\x18\x02 \x03(\fR\arosters\x128\n" +
 	"\n" +
 	"identities\x18\x04 \x03(\v2\x18.fogsum.v1.MeterIdentityR\n" +
 	"identities\x12H\n" +
-	"\thistories\x18\x05 \x03(\v2*.fogsum.v1.AuthorityArchive.HistoriesEntryR\thistories\x12.\n" +
-	"\x03log\x18\x06 \x03(\v2\x1c.fogsum.v1.AuthorityLogEntryR\x03log\x1a\\\n" +
+	"\thistories\x18\x05 \x03(\v2*.fogsum.v1.AuthorityArchive.HistoriesEntryR\thistories\x1a=\n" +
+	"\x0fNumberByIdEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a\\\n" +
 	"\x0eHistoriesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x124\n" +
-	"\x05value\x18\x02 \x01(\v2\x1e.fogsum.v1.NeighborhoodHistoryR\x05value:\x028\x01\"\xb3\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x1e.fogsum.v1.NeighborhoodHistoryR\x05value:\x028\x01\"\xc3\x01\n" +
+	"\x12StoredNeighborhood\x12\x18\n" +
+	"\arosters\x18\x01 \x03(\fR\arosters\x128\n" +
+	"\ahistory\x18\x02 \x01(\v2\x1e.fogsum.v1.NeighborhoodHistoryR\ahistory\x128\n" +
+	"\n" +
+	"identities\x18\x03 \x03(\v2\x18.fogsum.v1.MeterIdentityR\n" +
+	"identities\x12\x1f\n" +
+	"\vformer_keys\x18\x04 \x01(\fR\n" +
+	"formerKeys\"\xb3\x01\n" +
 	"\rMeterIdentity\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12&\n" +
 	"\x0ffirst_epoch_key\x18\x02 \x01(\fR\rfirstEpochKey\x124\n" +
@@ -1025,45 +1116,50 @@ func file_enrollmentpb_archive_proto_rawDescGZIP() []byte {
 	return file_enrollmentpb_archive_proto_rawDescData
 }
 
-var file_enrollmentpb_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_enrollmentpb_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_enrollmentpb_archive_proto_goTypes = []any{
 	(*AuthorityArchive)(nil),    // 0: fogsum.v1.AuthorityArchive
-	(*MeterIdentity)(nil),       // 1: fogsum.v1.MeterIdentity
-	(*MeterEnrollment)(nil),     // 2: fogsum.v1.MeterEnrollment
-	(*NeighborhoodHistory)(nil), // 3: fogsum.v1.NeighborhoodHistory
-	(*Move)(nil),                // 4: fogsum.v1.Move
-	(*Signing)(nil),             // 5: fogsum.v1.Signing
-	(*Committee)(nil),           // 6: fogsum.v1.Committee
-	(*SigningStep)(nil),         // 7: fogsum.v1.SigningStep
-	(*StepLink)(nil),            // 8: fogsum.v1.StepLink
-	(*CommitteeDraw)(nil),       // 9: fogsum.v1.CommitteeDraw
-	(*Membership)(nil),          // 10: fogsum.v1.Membership
-	(*AuthorityLogEntry)(nil),   // 11: fogsum.v1.AuthorityLogEntry
-	nil,                         // 12: fogsum.v1.AuthorityArchive.HistoriesEntry
-	nil,                         // 13: fogsum.v1.NeighborhoodHistory.EpochStartsEntry
-	nil,                         // 14: fogsum.v1.NeighborhoodHistory.MovesEntry
+	(*StoredNeighborhood)(nil),  // 1: fogsum.v1.StoredNeighborhood
+	(*MeterIdentity)(nil),       // 2: fogsum.v1.MeterIdentity
+	(*MeterEnrollment)(nil),     // 3: fogsum.v1.MeterEnrollment
+	(*NeighborhoodHistory)(nil), // 4: fogsum.v1.NeighborhoodHistory
+	(*Move)(nil),                // 5: fogsum.v1.Move
+	(*Signing)(nil),             // 6: fogsum.v1.Signing
+	(*Committee)(nil),           // 7: fogsum.v1.Committee
+	(*SigningStep)(nil),         // 8: fogsum.v1.SigningStep
+	(*StepLink)(nil),            // 9: fogsum.v1.StepLink
+	(*CommitteeDraw)(nil),       // 10: fogsum.v1.CommitteeDraw
+	(*Membership)(nil),          // 11: fogsum.v1.Membership
+	(*AuthorityLogEntry)(nil),   // 12: fogsum.v1.AuthorityLogEntry
+	nil,                         // 13: fogsum.v1.AuthorityArchive.NumberByIdEntry
+	nil,                         // 14: fogsum.v1.AuthorityArchive.HistoriesEntry
+	nil,                         // 15: fogsum.v1.NeighborhoodHistory.EpochStartsEntry
+	nil,                         // 16: fogsum.v1.NeighborhoodHistory.MovesEntry
 }
 var file_enrollmentpb_archive_proto_depIdxs = []int32{
-	1,  // 0: fogsum.v1.AuthorityArchive.identities:type_name -> fogsum.v1.MeterIdentity
-	12, // 1: fogsum.v1.AuthorityArchive.histories:type_name -> fogsum.v1.AuthorityArchive.HistoriesEntry
-	11, // 2: fogsum.v1.AuthorityArchive.log:type_name -> fogsum.v1.AuthorityLogEntry
-	2,  // 3: fogsum.v1.MeterIdentity.current:type_name -> fogsum.v1.MeterEnrollment
-	2,  // 4: fogsum.v1.MeterIdentity.former:type_name -> fogsum.v1.MeterEnrollment
-	9,  // 5: fogsum.v1.NeighborhoodHistory.draws:type_name -> fogsum.v1.CommitteeDraw
-	10, // 6: fogsum.v1.NeighborhoodHistory.memberships:type_name -> fogsum.v1.Membership
-	6,  // 7: fogsum.v1.NeighborhoodHistory.committees:type_name -> fogsum.v1.Committee
-	7,  // 8: fogsum.v1.NeighborhoodHistory.steps:type_name -> fogsum.v1.SigningStep
-	13, // 9: fogsum.v1.NeighborhoodHistory.epoch_starts:type_name -> fogsum.v1.NeighborhoodHistory.EpochStartsEntry
-	14, // 10: fogsum.v1.NeighborhoodHistory.moves:type_name -> fogsum.v1.NeighborhoodHistory.MovesEntry
-	5,  // 11: fogsum.v1.NeighborhoodHistory.last_signing:type_name -> fogsum.v1.Signing
-	8,  // 12: fogsum.v1.SigningStep.links:type_name -> fogsum.v1.StepLink
-	3,  // 13: fogsum.v1.AuthorityArchive.HistoriesEntry.value:type_name -> fogsum.v1.NeighborhoodHistory
-	4,  // 14: fogsum.v1.NeighborhoodHistory.MovesEntry.value:type_name -> fogsum.v1.Move
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	12, // 0: fogsum.v1.AuthorityArchive.log:type_name -> fogsum.v1.AuthorityLogEntry
+	13, // 1: fogsum.v1.AuthorityArchive.number_by_id:type_name -> fogsum.v1.AuthorityArchive.NumberByIdEntry
+	2,  // 2: fogsum.v1.AuthorityArchive.identities:type_name -> fogsum.v1.MeterIdentity
+	14, // 3: fogsum.v1.AuthorityArchive.histories:type_name -> fogsum.v1.AuthorityArchive.HistoriesEntry
+	4,  // 4: fogsum.v1.StoredNeighborhood.history:type_name -> fogsum.v1.NeighborhoodHistory
+	2,  // 5: fogsum.v1.StoredNeighborhood.identities:type_name -> fogsum.v1.MeterIdentity
+	3,  // 6: fogsum.v1.MeterIdentity.current:type_name -> fogsum.v1.MeterEnrollment
+	3,  // 7: fogsum.v1.MeterIdentity.former:type_name -> fogsum.v1.MeterEnrollment
+	10, // 8: fogsum.v1.NeighborhoodHistory.draws:type_name -> fogsum.v1.CommitteeDraw
+	11, // 9: fogsum.v1.NeighborhoodHistory.memberships:type_name -> fogsum.v1.Membership
+	7,  // 10: fogsum.v1.NeighborhoodHistory.committees:type_name -> fogsum.v1.Committee
+	8,  // 11: fogsum.v1.NeighborhoodHistory.steps:type_name -> fogsum.v1.SigningStep
+	15, // 12: fogsum.v1.NeighborhoodHistory.epoch_starts:type_name -> fogsum.v1.NeighborhoodHistory.EpochStartsEntry
+	16, // 13: fogsum.v1.NeighborhoodHistory.moves:type_name -> fogsum.v1.NeighborhoodHistory.MovesEntry
+	6,  // 14: fogsum.v1.NeighborhoodHistory.last_signing:type_name -> fogsum.v1.Signing
+	9,  // 15: fogsum.v1.SigningStep.links:type_name -> fogsum.v1.StepLink
+	4,  // 16: fogsum.v1.AuthorityArchive.HistoriesEntry.value:type_name -> fogsum.v1.NeighborhoodHistory
+	5,  // 17: fogsum.v1.NeighborhoodHistory.MovesEntry.value:type_name -> fogsum.v1.Move
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_enrollmentpb_archive_proto_init() }
@@ -1077,7 +1173,7 @@ func file_enrollmentpb_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_enrollmentpb_archive_proto_rawDesc), len(file_enrollmentpb_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

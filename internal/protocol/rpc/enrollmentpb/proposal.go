@@ -24,6 +24,9 @@ const (
 var ErrNotApplied = errors.New("the center lacked the last signed roster when this was planned; apply that file and " +
 	"plan again or, if it is lost or too late, run fogsum roster supersede")
 
+// ErrOneSidedMove means that a proposal supersedes only one side of a signed move.
+var ErrOneSidedMove = errors.New("missed or scheduled; name both neighborhoods")
+
 // ParseOperation returns the joins and removals of proposed.
 func (proposed *ProposedRoster) ParseOperation() (roster.Operation, error) {
 	operation := roster.Operation{Leave: proposed.GetLeavingIds()}
