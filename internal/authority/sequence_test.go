@@ -88,7 +88,7 @@ func (s *sequence) applyFile(signed *enrollmentpb.SignedRosters) error {
 	if s.Log("apply at", s.fleet.Deployment.Timing.IntervalAt(s.now), describeFile(signed), err); err != nil {
 		return err
 	}
-	s.fleet.Rosters = schemetest.Must(s.center.ListRosters(nil))
+	s.fleet.Rosters = s.center.ReadRosters()
 	s.fleet.Topology.Neighborhoods = schemetest.Must(s.center.ListNeighborhoods(s.now))
 	s.fleet.Topology.Meshes = s.center.ListMeshes(s.center.Store, s.now)
 	s.requireEachMeterOnce()

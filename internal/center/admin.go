@@ -44,7 +44,7 @@ func (s *adminServer) serveOperator(ctx context.Context, handle func() error) er
 	if _, err := transport.RequireRole(ctx, pki.RoleOperator); err != nil {
 		return err
 	}
-	if err := s.checkReady(); err != nil {
+	if err := s.checkCurrent(); err != nil {
 		return s.convertError(err)
 	}
 	if err := s.raft.ReadBarrier(ctx); err != nil {
@@ -149,7 +149,11 @@ func (s *adminServer) ListRosters(
 		for err == nil && len(rosters) > 0 {
 			response := &rpc.ListRostersResponse{}
 			for size := 0; size < streamChunkSize && len(rosters) > 0; rosters = rosters[1:] {
-				encoded, err := rosters[0].MarshalBinary()
+				r, err := rosters[0].Read(s.raft.Reader())
+				if err != nil {
+					return err
+				}
+				encoded, err := r.MarshalBinary()
 				if err != nil {
 					return err
 				}

@@ -3,18 +3,12 @@ package center
 import (
 	"context"
 	"runtime"
-	"slices"
 	"time"
 
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
 
 const (
-	// keyChunkLength is the number of rosters after which their preparation notices a shutdown.
-	keyChunkLength = 64
-
-	keyPreparationPeriod    = 200 * time.Millisecond
-	keyEvictionPeriod       = time.Minute
 	cutoffPreparationPeriod = 500 * time.Millisecond
 	expiryPeriod            = 2 * time.Second
 	expiryTimeout           = 10 * time.Second
@@ -33,30 +27,6 @@ func runPeriodically(ctx context.Context, period time.Duration, run func(context
 		}
 	}
 }
-
-// prepareKeys caches the keys of every roster, because any fog node may turn to
-// this center node at the cutoff.
-func (n *node) prepareKeys(ctx context.Context) {
-	revision := n.getState().Metadata.DirectoryRevision
-	if revision == n.preparedRevision {
-		return
-	}
-	n.preparedRevision = revision
-	start, rosters := time.Now(), n.service.ListUnpreparedRosters()
-	for chunk := range slices.Chunk(rosters, keyChunkLength) {
-		if ctx.Err() != nil {
-			return
-		}
-		if err := n.service.PrepareKeys(chunk...); err != nil {
-			n.logger.Error("key precomputation failed", "error", err)
-		}
-	}
-	if len(rosters) > 0 && ctx.Err() == nil {
-		n.logger.Info("precomputed meter keys", "epoch_count", len(rosters), "duration", time.Since(start))
-	}
-}
-
-func (n *node) evictKeys(context.Context) { n.service.EvictKeys() }
 
 // prepareForCutoff empties the memtable and collects garbage once after each close,
 // while meters are still reporting, so that the cutoff's burst triggers neither.
@@ -77,7 +47,7 @@ func (n *node) prepareForCutoff(context.Context) {
 func (n *node) expireIntervals(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, expiryTimeout)
 	defer cancel()
-	for n.raft.Status().IsLeader && n.checkReady() == nil && n.checkNotDrill() == nil &&
+	for n.raft.Status().IsLeader && n.checkCurrent() == nil && n.checkNotDrill() == nil &&
 		n.getState().NeedsExpiry(n.config.Deployment.Timing, n.now()) {
 		result, err := n.proposeCommand(ctx, &ledgerpb.Command{
 			Kind: &ledgerpb.Command_Expire{Expire: &ledgerpb.Expire{}},

@@ -95,15 +95,17 @@ func runService(
 	}
 	defer apiListener.Close()
 
-	serviceConfig.SecretCache, err = secretcache.New(h.FS, c.DataDirectory, c.Secrets.Agreement, logger)
+	secrets, err := secretcache.New(h.FS, c.DataDirectory, c.Secrets.Agreement, logger)
 	if err != nil {
 		return err
 	}
-	serviceConfig.Clock, serviceConfig.Node, serviceConfig.ForEach = newClock(h), c.Node, workers.RunEach
+	serviceConfig.Clock, serviceConfig.Node = newClock(h), c.Node
+	serviceConfig.ForEach, serviceConfig.SecretCache = workers.RunEach, secrets
 	n := &node{
 		config: c, clock: serviceConfig.Clock, now: serviceConfig.Clock.Now, logger: logger,
 		service: service.New(serviceConfig), queryGate: newQueryGate(), archive: newArchiveTracker(),
 	}
+	n.keys = newKeyPreparer(n, secrets)
 	if err := n.loadLaterHistory(); err != nil {
 		return err
 	}
@@ -133,8 +135,8 @@ func runService(
 		})
 	})
 	group.Go(func() error { return telemetry.Serve(groupCtx, selectAddress(c.MetricsListen), registry, n.checkReady) })
-	group.Go(func() error { return runPeriodically(groupCtx, keyPreparationPeriod, n.prepareKeys) })
-	group.Go(func() error { return runPeriodically(groupCtx, keyEvictionPeriod, n.evictKeys) })
+	group.Go(func() error { return runPeriodically(groupCtx, keyPreparationPeriod, n.keys.prepareKeys) })
+	group.Go(func() error { return runPeriodically(groupCtx, keyEvictionPeriod, n.keys.evictKeys) })
 	group.Go(func() error { return runPeriodically(groupCtx, cutoffPreparationPeriod, n.prepareForCutoff) })
 	group.Go(func() error { return runPeriodically(groupCtx, expiryPeriod, n.expireIntervals) })
 	group.Go(func() error { return runPeriodically(groupCtx, rosterIndexPeriod, n.indexRosters) })

@@ -32,7 +32,7 @@ func (s *clockServer) ReadClocks(
 		return nil, err
 	}
 	response := s.clock.ReadClocks()
-	response.LatestClusterVersion = uint32(clusterversion.Latest)
+	response.LatestClusterVersion, response.HasKeys = uint32(clusterversion.Latest), s.keys.hasKeys.Load()
 	response.Measurements, response.MeasurementRevision = s.service.ListMeasurements(request.MeasurementRevision)
 	response.ClockNotices, response.ClockNoticeRevision = s.service.ListClockNotices(request.ClockNoticeRevision)
 	return response, nil
@@ -104,15 +104,16 @@ func (n *node) pollClock(ctx context.Context, h host.Host, peer clockPeer) {
 		return
 	}
 	defer connection.Close()
-	request := &rpc.ReadClocksRequest{}
+	client, request := rpcgrpc.NewClockClient(connection), &rpc.ReadClocksRequest{}
 	readClocks := func(ctx context.Context) {
 		ctx, cancel := context.WithTimeout(ctx, clock.MaxSkew)
 		defer cancel()
 		start := time.Now()
-		response, err := rpcgrpc.NewClockClient(connection).ReadClocks(ctx, request, grpc.WaitForReady(true))
+		response, err := client.ReadClocks(ctx, request, grpc.WaitForReady(true))
 		if err != nil {
 			return
 		}
+		n.keys.recordPeer(peer.node, client, response.HasKeys)
 		n.clock.RecordPeerResponse(peer.node, response, time.Since(start))
 		n.service.MergeMeasurements(response.Measurements)
 		n.service.MergeClockNotices(response.ClockNotices)

@@ -66,7 +66,10 @@ func (s *exchangeServer) serveExchange(
 		return nil, status.Errorf(codes.Unavailable, "fog node %d already has %d requests in progress",
 			fogNode, maxExchangesPerFogNode)
 	}
-	if err := cmp.Or(s.checkReady(), s.checkNotDrill()); err != nil {
+	if err := cmp.Or(s.checkCurrent(), s.checkNotDrill()); err != nil {
+		return nil, err
+	}
+	if err := s.keys.admitFogNode(); err != nil {
 		return nil, err
 	}
 	if err := s.checkHistory(ctx, fogNode, request.History); err != nil {

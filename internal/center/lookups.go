@@ -38,7 +38,7 @@ func (s *apiStore) ListCollectors() []*rpc.CollectorStatus {
 	return s.service.ListCollectors(s.raft.Reader(), s.now())
 }
 
-// indexRosters keeps the index of the meter lookup current, outside bursts of publication.
+// indexRosters keeps the indexes of meter lookups and moves current, outside bursts of publication.
 func (n *node) indexRosters(ctx context.Context) {
 	for _, group := range n.getState().Groups() {
 		if n.queryGate.waitUntilOpen(ctx); ctx.Err() != nil {
@@ -48,5 +48,8 @@ func (n *node) indexRosters(ctx context.Context) {
 			n.logger.Error("roster indexing failed", "neighborhood", group.Id, "error", err)
 			return
 		}
+	}
+	if err := n.service.IndexMoves(n.raft.Reader()); err != nil && ledger.AsRejection(err) == nil {
+		n.logger.Error("move indexing failed", "error", err)
 	}
 }

@@ -39,24 +39,34 @@ type node struct {
 	archive   *archiveTracker
 	// laterHistory is that of the latest restore of which an archive has told this node, or 0.
 	laterHistory atomic.Uint64
-	// preparedRevision is the directory revision whose keys prepareKeys has cached.
-	preparedRevision uint64
+	keys         *keyPreparer
 	// preparedInterval is the interval that was open when prepareForCutoff last ran.
 	preparedInterval uint32
 }
 
 func (n *node) getState() *ledger.State { return n.service.Ledger().GetState() }
 
-func (n *node) isReady(s consensus.Status) bool {
+// isCurrent reports whether the node may use its ledger.
+func (n *node) isCurrent(s consensus.Status) bool {
 	return s.HasLeader && !s.Gated && s.CaughtUp && s.Committed <= s.Applied+maxApplyLag &&
 		n.clock.IsSynchronized() && n.checkNotSuperseded() == nil
 }
 
-func (n *node) checkReady() error {
-	if !n.isReady(n.raft.Status()) {
+func (n *node) isReady(s consensus.Status) bool { return n.isCurrent(s) && n.keys.hasKeys.Load() }
+
+func (n *node) checkCurrent() error {
+	if !n.isCurrent(n.raft.Status()) {
 		return cmp.Or(n.checkNotSuperseded(), errNotReady)
 	}
 	return nil
+}
+
+func (n *node) checkReady() error {
+	err := n.checkCurrent()
+	if err == nil && !n.keys.hasKeys.Load() {
+		return errNoKeys
+	}
+	return err
 }
 
 // proposeCommand is the node's service.ProposeFunc.
@@ -79,7 +89,8 @@ func (n *node) convertError(err error) error {
 		return status.Error(codes.InvalidArgument, err.Error())
 	case errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
 		return status.FromContextError(err).Err()
-	case rejection != nil, errors.Is(err, errNotReady), errors.Is(err, errSuperseded), consensus.IsUnavailable(err):
+	case rejection != nil, errors.Is(err, errNotReady), errors.Is(err, errNoKeys),
+		errors.Is(err, errSuperseded), consensus.IsUnavailable(err):
 		return status.Error(codes.Unavailable, err.Error())
 	case errors.Is(err, consensus.ErrInvalidChange), errors.Is(err, consensus.ErrTooLarge):
 		return status.Error(codes.InvalidArgument, err.Error())

@@ -81,15 +81,12 @@ func (f *fleet) buildTemplates(pool keyPool, class uint32) (templates []*roster.
 	return templates
 }
 
-// enrollNeighborhoods also fills the secret caches, as they are on nodes that have run for a while.
-// The key agreements would take each node 15 core-minutes for 24 million meters.
+// enrollNeighborhoods also fills the secret cache of the first node, as it is once that has run for a while.
+// The key agreements would take 15 core-minutes for 24 million meters.
 func (f *fleet) enrollNeighborhoods(ctx context.Context) {
 	f.cluster.applyChange(ctx, &rpc.ApplyRequest{FogNodes: centertest.NewFogNodes(f.FogNodeCount)})
-	var caches []*secretcache.Cache
-	for _, n := range f.cluster.nodes {
-		caches = append(caches, schemetest.Must(secretcache.New(host.System().FS, n.config.DataDirectory,
-			f.Secrets.Agreement, slog.Default())))
-	}
+	cache := schemetest.Must(secretcache.New(host.System().FS, f.cluster.nodes[0].config.DataDirectory,
+		f.Secrets.Agreement, slog.Default()))
 	pool, templates := newKeyPool(f.Fleet), make([][]*roster.Roster, sizeClassCount)
 	runInParallel(min(sizeClassCount, f.NeighborhoodCount), func(number uint32) {
 		templates[getSizeClass(number)] = f.buildTemplates(pool, getSizeClass(number))
@@ -107,9 +104,7 @@ func (f *fleet) enrollNeighborhoods(ctx context.Context) {
 				r.Neighborhood, r.NeighborhoodID = number, definition.Id
 				requireNoError(r.Sign(f.Deployment, f.Authority))
 				parts[index].Rosters = append(parts[index].Rosters, schemetest.Must(r.MarshalBinary()))
-				for _, cache := range caches {
-					cache.SaveSecrets(r, pool.listSecrets(&r.Header))
-				}
+				cache.SaveSecrets(r, pool.listSecrets(&r.Header))
 			}
 		})
 		applying.Wait()

@@ -67,6 +67,24 @@ func (c *Center) GetGroup(neighborhood uint32) *ledger.Group {
 	return c.Ledger().GetState().GetGroup(neighborhood)
 }
 
+// ReadRoster returns the roster of summary, which may be nil.
+func (c *Center) ReadRoster(summary *ledger.RosterSummary) *roster.Roster {
+	if summary == nil {
+		return nil
+	}
+	return schemetest.Must(summary.Read(c.Store))
+}
+
+// ReadLatestRoster returns the latest roster of a neighborhood, or nil.
+func (c *Center) ReadLatestRoster(neighborhood uint32) *roster.Roster {
+	return c.ReadRoster(c.GetGroup(neighborhood).GetLatestRoster())
+}
+
+// ReadRosters returns the rosters of all unsettled intervals.
+func (c *Center) ReadRosters() []*roster.Roster {
+	return schemetest.Must(schemetest.Must(c.ListRosters(nil)).Read(c.Store))
+}
+
 // BuildReplicaChange returns a change that gives replicas to the mesh of a neighborhood.
 func (c *Center) BuildReplicaChange(neighborhood uint32, replicas ...uint32) *rpc.ApplyRequest {
 	mesh := proto.CloneOf(c.GetMesh(neighborhood).Definition)

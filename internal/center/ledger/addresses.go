@@ -16,9 +16,9 @@ func (u *update) storeAddresses(group *Group, backup *rpc.AddressBackup) *rpc.Re
 	if r == nil {
 		return Failf(rpc.Code_CODE_NOT_FOUND, "epoch %d has no roster", backup.GetEpoch())
 	}
-	if backup.FirstSlot%rpc.AddressBackupLength != 0 || backup.FirstSlot >= uint32(len(r.Members)) {
+	if backup.FirstSlot%rpc.AddressBackupLength != 0 || backup.FirstSlot >= uint32(r.MemberCount) {
 		return Failf(rpc.Code_CODE_INVALID, "first_slot is %d, expected a multiple of %d below %d",
-			backup.FirstSlot, rpc.AddressBackupLength, len(r.Members))
+			backup.FirstSlot, rpc.AddressBackupLength, r.MemberCount)
 	}
 	u.setValue(makeKey(prefixAddresses, group.Number, backup.FirstSlot), appendMessage(nil, backup))
 	return nil

@@ -12,7 +12,6 @@ import (
 
 	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/crypto/keys"
-	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
@@ -20,19 +19,20 @@ import (
 // meterKeyPrefix identifies a meter within a neighborhood. Unlike a slot, it outlives an epoch.
 type meterKeyPrefix [8]byte
 
-func (u *update) storeCapabilities(group *Group, request *rpc.StoreCapabilities) *rpc.Result {
+func (u *update) storeCapabilities(group *Group, request *rpc.StoreCapabilities) (*rpc.Result, error) {
 	if request.GetCapabilities() > math.MaxUint16 {
-		return Failf(rpc.Code_CODE_INVALID, "capabilities is %#x, expected 16 bits", request.Capabilities)
+		return Failf(rpc.Code_CODE_INVALID, "capabilities is %#x, expected 16 bits", request.Capabilities), nil
 	}
-	isMeter := func(member roster.Member) bool { return bytes.Equal(member.Key[:], request.GetMeterKey()) }
-	if !slices.ContainsFunc(group.Rosters, func(r *roster.Roster) bool {
-		return slices.ContainsFunc(r.Members, isMeter)
-	}) {
-		return Failf(rpc.Code_CODE_NOT_FOUND, "meter %x is in no roster", request.GetMeterKey())
+	for _, summary := range group.Rosters {
+		if _, slot, err := u.findMeter(summary, request.GetMeterKey()); err != nil {
+			return nil, err
+		} else if slot >= 0 {
+			key := append(makeKey(prefixCapabilities, group.Number), request.MeterKey[:len(meterKeyPrefix{})]...)
+			u.setValue(key, binary.BigEndian.AppendUint16(nil, uint16(request.Capabilities)))
+			return &rpc.Result{}, nil
+		}
 	}
-	key := append(makeKey(prefixCapabilities, group.Number), request.MeterKey[:len(meterKeyPrefix{})]...)
-	u.setValue(key, binary.BigEndian.AppendUint16(nil, uint16(request.Capabilities)))
-	return nil
+	return Failf(rpc.Code_CODE_NOT_FOUND, "meter %x is in no roster", request.GetMeterKey()), nil
 }
 
 // MeterCapabilities holds what the meters of one neighborhood have stated last.

@@ -88,7 +88,7 @@ func TestInvalidChangeNamesItsCauseAndChangesNothing(t *testing.T) {
 func TestRepeatedChangeHasNoEffect(t *testing.T) {
 	c := centertest.NewProvisionedCenter(centertest.NewSpec(0, 20))
 	change := newValidChange(c)
-	amended := c.SignAmendment(c.GetGroup(0).GetLatestRoster(),
+	amended := c.SignAmendment(c.ReadLatestRoster(0),
 		roster.Amendment{Interval: 103, Remove: []string{"n0-m0"}})
 	change.Rosters = append(change.Rosters, amended, amended, c.SignRoster(centertest.NewSpec(0, 20)))
 	if count := schemetest.Must(c.CommitChange(change)); count != 2 {
@@ -182,7 +182,7 @@ func TestRestoreReplaysLaterRosters(t *testing.T) {
 	c := centertest.NewProvisionedCenter(centertest.NewSpec(0, 20))
 	change := newValidChange(c)
 	change.Rosters = append(change.Rosters,
-		c.SignAmendment(c.GetGroup(0).GetLatestRoster(), roster.Amendment{Interval: 103, Remove: []string{"n0-m0"}}))
+		c.SignAmendment(c.ReadLatestRoster(0), roster.Amendment{Interval: 103, Remove: []string{"n0-m0"}}))
 	c.SetClock(109, 0)
 	if _, err := c.CommitChange(change); err == nil {
 		t.Fatal("the running center accepted a retroactive change")

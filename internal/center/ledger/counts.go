@@ -51,7 +51,7 @@ func (g *Group) ReadProvisional(reader keyvalue.Reader, interval uint32) (*Recor
 	}
 	record := &Record{Epoch: uint32(r.Epoch), RosterVersion: g.findRosterVersion(interval), Outcome: outcome.Outcome{
 		Neighborhood: g.Number, Interval: interval, Status: outcome.Withheld, IsProvisional: true,
-		EnrolledCount: uint32(g.FindEnrolled(r, interval).Count()),
+		EnrolledCount: uint32(r.Enrolled(interval).Count()),
 	}}
 	if record.CountedUnixMs = count.UnixMs; count.Epoch == record.Epoch {
 		record.Slots = count.Reported
@@ -94,7 +94,7 @@ func (u *update) storeCount(group *Group, request *rpc.Count) *rpc.Result {
 	}
 	if !current.Covers(interval) {
 		reported = nil
-	} else if failure := checkEnrolled(group, current, interval, request.Epoch, reported); failure != nil {
+	} else if failure := checkEnrolled(current, interval, request.Epoch, reported); failure != nil {
 		return failure
 	}
 	if !u.hasElapsed(interval, u.ApplyMeshTiming(group, u.timing).Cutoff) {
@@ -103,7 +103,7 @@ func (u *update) storeCount(group *Group, request *rpc.Count) *rpc.Result {
 	if len(reported) == 0 && group.IsProvisional(interval) && current.Covers(interval) {
 		return nil // A leader that had no room for the reports has forgotten them, and the meters have not.
 	}
-	enrolledCount := group.FindEnrolled(current, interval).Count()
+	enrolledCount := current.Enrolled(interval).Count()
 	if current.Limits.Permit(reported.Count(), enrolledCount) {
 		u.deleteCount(group, interval)
 	} else {

@@ -19,8 +19,8 @@ func (u *update) setDiagnosis(group *Group, caller *rpc.Member, request *rpc.Set
 		return Failf(rpc.Code_CODE_NOT_FOUND, "epoch %d has no roster", diagnosis.GetEpoch())
 	}
 	for slot := range diagnosis.ListSlots().All() {
-		if slot >= len(r.Members) {
-			return Failf(rpc.Code_CODE_INVALID, "diagnosis has slot %d, expected less than %d", slot, len(r.Members))
+		if slot >= r.MemberCount {
+			return Failf(rpc.Code_CODE_INVALID, "diagnosis has slot %d, expected less than %d", slot, r.MemberCount)
 		}
 	}
 	group.State.Diagnoses = append(slices.DeleteFunc(group.State.Diagnoses, func(stored *rpc.Diagnosis) bool {

@@ -26,7 +26,7 @@ type enrolledRun struct {
 // CountEnrolled returns the number of meters that group has in interval.
 func (c *EnrolledCounts) CountEnrolled(reader keyvalue.Reader, group *Group, interval uint32) (uint32, error) {
 	if r := group.FindRoster(interval); r != nil {
-		return uint32(group.FindEnrolled(r, interval).Count()), nil
+		return uint32(r.Enrolled(interval).Count()), nil
 	}
 	latest := group.GetLatestRoster()
 	if latest == nil || interval < group.FirstInterval {

@@ -4,62 +4,78 @@ package ledger
 // while its epoch follows that roster's. A late key is stored in its roster.
 
 import (
-	"bytes"
 	"encoding/binary"
 	"math"
 	"slices"
 
 	"fogsum.example/fogsum/internal/center/keyvalue"
+	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/protocol/identity"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 // storeEpochKey stores a key whose signature the proposer has verified.
-func (u *update) storeEpochKey(group *Group, request *rpc.StoreEpochKey) *rpc.Result {
+func (u *update) storeEpochKey(group *Group, request *rpc.StoreEpochKey) (*rpc.Result, error) {
 	signed, err := identity.ParseEpochKey(request.GetSignedKey())
 	if err != nil || signed.Neighborhood != group.Number {
 		return Failf(rpc.Code_CODE_INVALID, "meter %x did not sign a valid epoch key for neighborhood %d",
-			request.GetMeterKey(), group.Number)
+			request.GetMeterKey(), group.Number), nil //nolint:nilerr // The operation fails, and not the command.
 	}
-	r, latest := group.FindEpoch(uint32(signed.Epoch)), group.GetLatestRoster()
+	summary, latest := group.FindEpoch(uint32(signed.Epoch)), group.GetLatestRoster()
 	if latest != nil && signed.Epoch == latest.Epoch+1 {
-		r = latest
+		summary = latest
 	}
-	slot := -1
-	if r != nil {
-		slot = slices.IndexFunc(r.Members, func(m roster.Member) bool {
-			return bytes.Equal(m.Key[:], request.MeterKey)
-		})
-	}
+	r, slot, err := u.findMeter(summary, request.MeterKey)
 	switch {
+	case err != nil:
+		return nil, err
 	case slot < 0:
-		return Failf(rpc.Code_CODE_NOT_FOUND, "meter %x needs no key for epoch %d", request.MeterKey, signed.Epoch)
+		return Failf(rpc.Code_CODE_NOT_FOUND, "meter %x needs no key for epoch %d", request.MeterKey, signed.Epoch), nil
 	case r.Epoch != signed.Epoch:
 		u.setValue(makeKey(prefixNextKey, group.Number, uint32(slot)), request.SignedKey)
 	case !r.CanReport(slot):
 		next := r.AddLateKeys(roster.LateKey{Slot: slot, Key: signed.Key, Signature: signed.Signature})
-		group.Rosters[slices.Index(group.Rosters, r)] = next
+		group.Rosters[slices.Index(group.Rosters, summary)] = u.storeRoster(next)
 		group.ConfigVersion++
 		u.storeGroup(group)
-		u.storeRoster(next)
 	case r.GetEpochKey(slot) != signed.Key:
-		return Failf(rpc.Code_CODE_INVALID, "slot %d of epoch %d has another key", slot, r.Epoch)
+		return Failf(rpc.Code_CODE_INVALID, "slot %d of epoch %d has another key", slot, r.Epoch), nil
 	}
-	return nil
+	return &rpc.Result{}, nil
 }
 
-func (u *update) storeRoster(r *roster.Roster) {
-	data, _ := r.MarshalBinary() // only an unsigned roster fails
-	u.setValue(makeKey(prefixRoster, r.Neighborhood, uint32(r.Epoch)), data)
+// findMeter returns the roster of summary, which may be nil, and the slot of the meter with key there, or -1.
+func (u *update) findMeter(summary *RosterSummary, key []byte) (r *roster.Roster, slot int, err error) {
+	if summary == nil || len(key) != keys.Size {
+		return nil, -1, nil
+	}
+	if r, err = u.readRoster(summary); err != nil {
+		return nil, -1, err
+	}
+	return r, FindSlot(r, keys.Public(key)), nil
+}
+
+// FindSlot returns the slot of the member of r with key, or -1.
+func FindSlot(r *roster.Roster, key keys.Public) int {
+	for slot := range r.Members {
+		if r.Members[slot].Key == key {
+			return slot
+		}
+	}
+	return -1
 }
 
 // ReadNextKeyRosters returns, in ascending order, the rosters under which the current next keys were uploaded. The
 // cancellation of a closure needs those of the last open epoch, and of any that the closure has superseded.
 func (g *Group) ReadNextKeyRosters(reader keyvalue.Reader) (rosters []*roster.Roster, err error) {
-	open := g.FindRoster(g.LimitToOpen(math.MaxUint32) - 1)
-	if open == nil {
+	summary := g.FindRoster(g.LimitToOpen(math.MaxUint32) - 1)
+	if summary == nil {
 		return nil, nil
+	}
+	open, err := summary.Read(reader)
+	if err != nil {
+		return nil, err
 	}
 	if rosters = append(rosters, open); g.GetLatestRoster().Epoch-open.Epoch > 1 {
 		err = scanRosters(reader, g.Number, func(r *roster.Roster) {

@@ -51,22 +51,23 @@ func (u *update) applyExchange(exchange *ledgerpb.Exchange) error {
 	}
 	response.Results = make([]*rpc.Result, len(exchange.Writes))
 	for index, operation := range exchange.Writes {
-		response.Results[index] = u.applyWrite(caller, operation)
+		if response.Results[index], err = u.applyWrite(caller, operation); err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
-func (u *update) applyWrite(caller *rpc.Member, operation *ledgerpb.Write) *rpc.Result {
+func (u *update) applyWrite(caller *rpc.Member, operation *ledgerpb.Write) (result *rpc.Result, err error) {
 	if lead := operation.GetLead(); lead != nil {
-		return cmp.Or(u.leadMesh(caller, lead), &rpc.Result{})
+		return cmp.Or(u.leadMesh(caller, lead), &rpc.Result{}), nil
 	}
 	group := u.GetAssignedGroup(caller.Node, operation.Neighborhood)
 	if group == nil {
-		return NewNotAssignedResult(caller.Node, operation.Neighborhood)
+		return NewNotAssignedResult(caller.Node, operation.Neighborhood), nil
 	}
 	// Each handler stores the clone if it changes it.
 	group = group.clone()
-	var result *rpc.Result
 	switch kind := operation.Kind.(type) {
 	case *ledgerpb.Write_Freeze:
 		if result = checkFence(u.GetMesh(group.Mesh), caller, kind.Freeze.Fence); result == nil {
@@ -79,25 +80,25 @@ func (u *update) applyWrite(caller *rpc.Member, operation *ledgerpb.Write) *rpc.
 	case *ledgerpb.Write_SetDiagnosis:
 		result = u.setDiagnosis(group, caller, kind.SetDiagnosis)
 	case *ledgerpb.Write_StoreEpochKey:
-		result = u.storeEpochKey(group, kind.StoreEpochKey)
+		result, err = u.storeEpochKey(group, kind.StoreEpochKey)
 	case *ledgerpb.Write_StoreAddresses:
 		result = u.storeAddresses(group, kind.StoreAddresses)
 	case *ledgerpb.Write_Settle:
 		result = u.settleFrozen(group, caller, kind.Settle)
 	default:
-		result = u.applyV5Write(group, operation)
+		result, err = u.applyV5Write(group, operation)
 	}
 	if result == nil {
 		result = &rpc.Result{}
 	}
 	result.State = u.GetGroup(operation.Neighborhood).State
-	return result
+	return result, err
 }
 
 // applyV5Write applies the kinds of write that cluster version 5 adds.
-func (u *update) applyV5Write(group *Group, operation *ledgerpb.Write) *rpc.Result {
+func (u *update) applyV5Write(group *Group, operation *ledgerpb.Write) (*rpc.Result, error) {
 	if request := operation.GetStoreCapabilities(); request != nil && u.HasVersion(clusterversion.V5) {
 		return u.storeCapabilities(group, request)
 	}
-	return Failf(rpc.Code_CODE_INVALID, "operation has no known kind")
+	return Failf(rpc.Code_CODE_INVALID, "operation has no known kind"), nil
 }

@@ -6,21 +6,19 @@ package ledger
 //     interval's close, by the center's time.
 
 import (
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/protocol/outcome"
-	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
 // findClosedRoster returns the roster in force for an interval that has closed. It may have expired.
-func (u *update) findClosedRoster(group *Group, interval uint32) (*roster.Roster, *rpc.Result) {
+func (u *update) findClosedRoster(group *Group, interval uint32) (*RosterSummary, *rpc.Result) {
 	switch current := group.FindRoster(interval); {
 	case current == nil || current.IsClosing():
 		return nil, Failf(rpc.Code_CODE_INVALID, "no roster is in force for interval %d", interval)
@@ -32,11 +30,11 @@ func (u *update) findClosedRoster(group *Group, interval uint32) (*roster.Roster
 }
 
 // checkEnrolled fails unless slots, which belong to epoch, are enrolled in current for interval.
-func checkEnrolled(group *Group, current *roster.Roster, interval, epoch uint32, slots slotset.Set) *rpc.Result {
+func checkEnrolled(current *RosterSummary, interval, epoch uint32, slots slotset.Set) *rpc.Result {
 	if epoch != uint32(current.Epoch) {
 		return Failf(rpc.Code_CODE_INVALID, "epoch is %d, expected %d for interval %d", epoch, current.Epoch, interval)
 	}
-	enrolled := group.FindEnrolled(current, interval)
+	enrolled := current.Enrolled(interval)
 	for slot := range slots.All() {
 		if !enrolled.Contains(slot) {
 			return Failf(rpc.Code_CODE_INVALID, "slot %d is not enrolled for interval %d", slot, interval)
@@ -54,17 +52,17 @@ func (u *update) freezeInterval(group *Group, request *rpc.Freeze) *rpc.Result {
 	if failure != nil {
 		return failure
 	}
-	if failure := checkEnrolled(group, current, interval, request.Epoch, included); failure != nil {
+	if failure := checkEnrolled(current, interval, request.Epoch, included); failure != nil {
 		return failure
 	}
-	includedCount, enrolledCount := included.Count(), group.FindEnrolled(current, interval).Count()
+	includedCount, enrolledCount := included.Count(), current.Enrolled(interval).Count()
 	switch {
 	case !current.Covers(interval):
 		return Failf(rpc.Code_CODE_INVALID, "the roster expired before interval %d", interval)
 	case !current.Limits.Permit(includedCount, enrolledCount):
 		return Failf(rpc.Code_CODE_INVALID, "included has %d of %d enrolled meters, expected at least %d",
 			includedCount, enrolledCount, current.Limits.CountRequired(enrolledCount))
-	case slices.ContainsFunc(group.findKeylessSlots(current), included.Contains):
+	case included.Intersects(current.KeylessSlots):
 		return Failf(rpc.Code_CODE_INVALID, "included has a slot without an epoch key")
 	case len(request.Aggregate) == 0:
 		return Failf(rpc.Code_CODE_INVALID, "aggregate is empty")

@@ -7,7 +7,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
@@ -15,11 +14,10 @@ import (
 // Group is the record of one neighborhood.
 type Group struct {
 	*ledgerpb.Group
-	// Rosters holds the latest roster of each epoch in RosterVersions, ascending.
-	Rosters roster.Schedule
+	// Rosters describes the latest roster of each epoch in RosterVersions, ascending.
+	Rosters RosterSummaries
 
-	// Both caches may be nil. latestFrozen is the stored record of a frozen interval.
-	enrollment   *enrollment
+	// latestFrozen is the stored record of a frozen interval, or nil.
 	latestFrozen *rpc.Frozen
 }
 
@@ -55,15 +53,15 @@ func (g *Group) setReplicas(replicas []uint32, interval uint32) {
 }
 
 // GetLatestRoster returns the roster with the highest version, or nil.
-func (g *Group) GetLatestRoster() *roster.Roster { return g.Rosters.GetLatest() }
+func (g *Group) GetLatestRoster() *RosterSummary { return g.Rosters.GetLatest() }
 
 // FindRoster returns the element of Rosters whose epoch is in force for interval,
 // or nil. It may have expired.
-func (g *Group) FindRoster(interval uint32) *roster.Roster { return g.Rosters.FindRoster(interval) }
+func (g *Group) FindRoster(interval uint32) *RosterSummary { return g.Rosters.FindRoster(interval) }
 
 // ListUnsettledRosters returns the elements of Rosters from the epoch of the oldest
 // unsettled interval on.
-func (g *Group) ListUnsettledRosters() []*roster.Roster {
+func (g *Group) ListUnsettledRosters() RosterSummaries {
 	return g.Rosters.SelectFrom(g.State.SettledBefore)
 }
 
@@ -84,7 +82,7 @@ func (g *Group) HasIntervals() bool {
 func (g *Group) LimitToOpen(end uint32) uint32 { return min(end, cmp.Or(g.GetClosingInterval(), end)) }
 
 // FindEpoch returns the element of Rosters for epoch, or nil.
-func (g *Group) FindEpoch(epoch uint32) *roster.Roster {
+func (g *Group) FindEpoch(epoch uint32) *RosterSummary {
 	for _, candidate := range g.Rosters {
 		if uint32(candidate.Epoch) == epoch {
 			return candidate

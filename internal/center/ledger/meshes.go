@@ -44,7 +44,7 @@ func (s *State) ListMeshGroups(mesh uint32) []*Group {
 func (s *State) CountMeshMeters(mesh uint32) (count int) {
 	for _, group := range s.ListMeshGroups(mesh) {
 		if latest := group.GetLatestRoster(); latest != nil {
-			count += len(latest.Members)
+			count += latest.MemberCount
 		}
 	}
 	return count

@@ -4,6 +4,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"math/bits"
 	"net/netip"
@@ -23,7 +24,7 @@ func (u *update) replayFormat2(command *ledgerpb.Command) error {
 		caller, err := u.identifyOutdatedCaller(kind.Exchange)
 		if caller != nil {
 			for _, write := range kind.Exchange.Writes {
-				u.replayWrite(caller, write)
+				err = cmp.Or(err, u.replayWrite(caller, write))
 			}
 		}
 		return err
@@ -52,7 +53,7 @@ func (u *update) identifyOutdatedCaller(exchange *ledgerpb.Exchange) (*rpc.Membe
 	return caller, err
 }
 
-func (u *update) replayWrite(caller *rpc.Member, write *ledgerpb.Write) {
+func (u *update) replayWrite(caller *rpc.Member, write *ledgerpb.Write) (err error) {
 	group := u.GetAssignedGroup(caller.Node, write.Neighborhood)
 	decide := func(fence uint64, interval uint32) {
 		if group != nil && checkFence(u.GetMesh(group.Mesh), caller, fence) == nil {
@@ -69,8 +70,9 @@ func (u *update) replayWrite(caller *rpc.Member, write *ledgerpb.Write) {
 			u.replaySettle(group.clone(), kind.Settle)
 		}
 	default:
-		u.applyWrite(caller, write)
+		_, err = u.applyWrite(caller, write)
 	}
+	return err
 }
 
 // replayDecision applies a leader's Freeze or Withhold. A dropout and a lapsed roster were final.
@@ -85,8 +87,8 @@ func (u *update) replayDecision(group *Group, write *ledgerpb.Write, interval ui
 	case request == nil:
 		u.freezeInterval(group, write.GetFreeze())
 		return
-	case checkEnrolled(group, r, interval, request.Epoch, reported) != nil ||
-		r.Limits.Permit(reported.Count(), group.FindEnrolled(r, interval).Count()) ||
+	case checkEnrolled(r, interval, request.Epoch, reported) != nil ||
+		r.Limits.Permit(reported.Count(), r.Enrolled(interval).Count()) ||
 		!u.hasElapsed(interval, timing.Deadline-(timing.Deadline-timing.Cutoff)/10):
 		return
 	case reported.Count() < r.Limits.MinIncluded:

@@ -36,7 +36,9 @@ func (u *update) replayFormat3(command *ledgerpb.Command) error {
 // and each count of a minority advanced PassedBefore by 2.
 func (u *update) replayFormat3Write(caller *rpc.Member, operation *ledgerpb.Write) error {
 	writeCount := len(u.writes)
-	u.applyWrite(caller, operation)
+	if _, err := u.applyWrite(caller, operation); err != nil {
+		return err
+	}
 	for _, w := range u.writes[writeCount:] {
 		if w.key[0] == prefixCount && !w.isDeletion {
 			count := &ledgerpb.Count{}

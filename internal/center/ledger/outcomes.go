@@ -59,7 +59,7 @@ func (u *update) storeWithheld(group *Group, interval uint32, reason outcome.Rea
 	}}
 	if current := group.FindRoster(interval); current != nil {
 		record.Epoch, record.RosterVersion = uint32(current.Epoch), group.findRosterVersion(interval)
-		record.EnrolledCount = uint32(group.FindEnrolled(current, interval).Count())
+		record.EnrolledCount = uint32(current.Enrolled(interval).Count())
 	}
 	u.signer.SelectKey(group.GetCenterKeySerial()).Sign(&record.Outcome, group.Id, nil)
 	u.storeOutcome(group, interval, record.Encode())

@@ -7,6 +7,7 @@ package ledger
 // first interval of any later roster with its epoch number.
 
 import (
+	"bytes"
 	"math"
 	"slices"
 
@@ -46,12 +47,12 @@ func (u *update) revokeEpochs(group *Group, next *roster.Roster) error {
 }
 
 // findRevokedRoster returns the latest roster if next starts an epoch under a certificate that revokes it, or nil.
-func (g *Group) findRevokedRoster(next *roster.Roster) (*roster.Roster, error) {
+func (g *Group) findRevokedRoster(next *roster.Roster) (*RosterSummary, error) {
 	latest, amended := g.GetLatestRoster(), g.FindEpoch(uint32(next.Epoch))
 	if latest == nil || !latest.IsRevokedBy(next) || amended != nil && amended.Seed == next.Seed {
 		return nil, nil
 	}
-	if err := roster.CheckCertificateOrder(latest, next); err != nil {
+	if err := roster.CheckCertificateOrder(&roster.Roster{Certificate: latest.Certificate}, next); err != nil {
 		return nil, Rejectf("neighborhood %q: %v", g.Id, err)
 	}
 	return latest, nil
@@ -72,7 +73,9 @@ func (u *update) removeEpochs(group *Group, firstRevoked uint16, usedBefore uint
 	var remaining roster.Schedule
 	if err := scanRosters(u.tx, group.Number, func(r *roster.Roster) {
 		if r.Epoch < firstRevoked {
-			remaining = remaining.Put(r).SelectFrom(group.State.SettledBefore)
+			if r = u.findCurrentRoster(r); r != nil {
+				remaining = remaining.Put(r).SelectFrom(group.State.SettledBefore)
+			}
 			return
 		}
 		u.deleteKey(makeKey(prefixRoster, group.Number, uint32(r.Epoch)))
@@ -83,7 +86,7 @@ func (u *update) removeEpochs(group *Group, firstRevoked uint16, usedBefore uint
 	}); err != nil {
 		return err
 	}
-	group.restoreSchedule(remaining)
+	u.restoreSchedule(group, remaining)
 	group.State.Diagnoses = slices.DeleteFunc(group.State.Diagnoses, func(d *rpc.Diagnosis) bool {
 		return group.FindEpoch(d.Epoch) == nil
 	})
@@ -94,20 +97,35 @@ func (u *update) removeEpochs(group *Group, firstRevoked uint16, usedBefore uint
 		})
 }
 
-// restoreSchedule replaces Rosters by stored, which may have epochs that g had dropped.
-func (g *Group) restoreSchedule(stored roster.Schedule) {
+// findCurrentRoster returns stored, or what an earlier roster of this command has left of its epoch, which may be nil.
+func (u *update) findCurrentRoster(stored *roster.Roster) *roster.Roster {
+	key := makeKey(prefixRoster, stored.Neighborhood, uint32(stored.Epoch))
+	for _, w := range slices.Backward(u.writes) {
+		if bytes.Equal(w.key, key) {
+			written, _ := roster.Parse(w.value) // only a deletion fails
+			return written
+		}
+	}
+	return stored
+}
+
+// restoreSchedule gives g the epochs of stored, which may have some that g had dropped.
+func (u *update) restoreSchedule(g *Group, stored roster.Schedule) {
+	var summaries RosterSummaries
 	var versions []*ledgerpb.RosterVersion
 	for _, r := range stored {
-		if g.FindEpoch(uint32(r.Epoch)) == nil {
-			versions = append(versions, newRosterVersion(r))
+		summary := g.FindEpoch(uint32(r.Epoch))
+		if summary == nil {
+			summary, versions = u.summarizeRoster(r), append(versions, newRosterVersion(r))
 		}
+		summaries = append(summaries, summary)
 		for _, version := range g.RosterVersions {
 			if version.Epoch == uint32(r.Epoch) {
 				versions = append(versions, version)
 			}
 		}
 	}
-	g.Rosters, g.RosterVersions = stored, versions
+	g.Rosters, g.RosterVersions = summaries, versions
 }
 
 // readRevokedRoster returns the revoked roster of record, or nil.

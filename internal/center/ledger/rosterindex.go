@@ -17,11 +17,11 @@ import (
 // is derived from the store on demand, takes 4 bytes for each meter ever enrolled, and
 // is safe for concurrent use. See journal/meter-lookup.md.
 type RosterIndex struct {
-	// summaries maps the number of a neighborhood to its *rosterSummary.
+	// summaries maps the number of a neighborhood to its *indexedGroup.
 	summaries sync.Map
 }
 
-type rosterSummary struct {
+type indexedGroup struct {
 	// signature is that of the latest roster. Every change to any epoch replaces it.
 	signature []byte
 	// meterHashes is ascending. A collision only costs a needless read.
@@ -47,24 +47,24 @@ func (i *RosterIndex) ListLimits(
 	}
 	var limits []roster.DatedLimits
 	for _, r := range group.Rosters {
-		limits = appendLimits(limits, r)
+		limits = appendLimits(limits, &r.Header)
 	}
 	return limits, nil
 }
 
-func (i *RosterIndex) loadSummary(reader keyvalue.Reader, group *Group) (*rosterSummary, error) {
+func (i *RosterIndex) loadSummary(reader keyvalue.Reader, group *Group) (*indexedGroup, error) {
 	latest := group.GetLatestRoster()
 	if latest == nil {
-		return &rosterSummary{}, nil
+		return &indexedGroup{}, nil
 	}
 	if value, found := i.summaries.Load(group.Number); found {
-		if cached := value.(*rosterSummary); bytes.Equal(cached.signature, latest.Signature) {
+		if cached := value.(*indexedGroup); bytes.Equal(cached.signature, latest.Signature) {
 			return cached, nil
 		}
 	}
-	summary, hashes := &rosterSummary{signature: bytes.Clone(latest.Signature)}, map[uint32]struct{}{}
+	summary, hashes := &indexedGroup{signature: bytes.Clone(latest.Signature)}, map[uint32]struct{}{}
 	if err := scanRosters(reader, group.Number, func(r *roster.Roster) {
-		summary.limits = appendLimits(summary.limits, r)
+		summary.limits = appendLimits(summary.limits, &r.Header)
 		for slot := range r.Members {
 			hashes[hashName(r.Members[slot].ID)] = struct{}{}
 		}
@@ -79,7 +79,7 @@ func (i *RosterIndex) loadSummary(reader keyvalue.Reader, group *Group) (*roster
 
 // appendLimits adds the limits of the next epoch, which supersedes those that do not
 // start before it.
-func appendLimits(limits []roster.DatedLimits, next *roster.Roster) []roster.DatedLimits {
+func appendLimits(limits []roster.DatedLimits, next *roster.Header) []roster.DatedLimits {
 	limits = slices.DeleteFunc(limits, func(l roster.DatedLimits) bool { return l.FirstInterval >= next.FirstInterval })
 	if next.IsClosing() || len(limits) > 0 && limits[len(limits)-1].Limits == next.Limits {
 		return limits
@@ -96,7 +96,7 @@ func hashName(name string) uint32 {
 // HasListedKey reports whether any stored roster of neighborhood has a member with key.
 func HasListedKey(reader keyvalue.Reader, neighborhood uint32, key keys.Public) (isListed bool, err error) {
 	err = scanRosters(reader, neighborhood, func(r *roster.Roster) {
-		isListed = isListed || slices.ContainsFunc(r.Members, func(m roster.Member) bool { return m.Key == key })
+		isListed = isListed || FindSlot(r, key) >= 0
 	})
 	return isListed, err
 }

@@ -84,7 +84,7 @@ func storeFleetRosters(b *testing.B, epochCount int) (diskScanner, *State) {
 			schemetest.Must(0, database.Set(key, schemetest.Must(r.MarshalBinary()), pebble.NoSync))
 		}
 		state.groups.ReplaceOrInsert(number,
-			&Group{Group: &ledgerpb.Group{Number: number}, Rosters: roster.Schedule{&r}})
+			&Group{Group: &ledgerpb.Group{Number: number}, Rosters: RosterSummaries{state.summarizeRoster(&r)}})
 	}
 	schemetest.Must(0, database.Flush())
 	return diskScanner{database: database}, state

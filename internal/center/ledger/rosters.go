@@ -25,9 +25,13 @@ func (u *update) putRoster(next, following *roster.Roster, findEarliestChange fu
 			return err
 		}
 	}
+	schedule, err := group.Rosters.readWith(u.readRoster)
+	if err != nil {
+		return err
+	}
 	earliestChange, isFirst := findEarliestChange(group), len(group.Rosters) == 0
 	closure := u.findReopening(group, next)
-	if closure == nil && group.Rosters.IsBackfill(next, following) {
+	if closure == nil && schedule.IsBackfill(next, following) {
 		earliestChange = min(earliestChange, next.FirstInterval)
 	}
 	group = group.clone()
@@ -59,20 +63,23 @@ func (u *update) findRosterGroup(next *roster.Roster) (*Group, error) {
 
 // commitRoster stores next in group, which is a clone, if it may follow the rosters there.
 func (u *update) commitRoster(group *Group, next *roster.Roster, earliestChange uint32, isFirst bool) error {
-	if err := u.checkRoster(group, next, earliestChange); err != nil {
+	schedule, err := group.Rosters.readWith(u.readRoster)
+	if err != nil {
+		return err
+	}
+	if err := checkRoster(group, schedule, next, earliestChange); err != nil {
 		return Rejectf("%v", err)
 	}
-	group.addRoster(next, earliestChange, isFirst)
+	u.addRoster(group, schedule, next, earliestChange, isFirst)
 	group.ConfigVersion++
 	u.storeGroup(group)
-	u.storeRoster(next)
 	u.setValue(makeKey(prefixSignature, group.Number, uint32(next.Version)), next.Signature)
 	u.Metadata.DirectoryRevision++
 	u.result.Count++
 	return checkCenterKeys(u.signer.Deployment, group)
 }
 
-func (u *update) checkRoster(group *Group, next *roster.Roster, earliestChange uint32) error {
+func checkRoster(group *Group, schedule roster.Schedule, next *roster.Roster, earliestChange uint32) error {
 	latest, closing := group.GetLatestRoster(), group.GetClosingInterval()
 	switch isNewEpoch := latest != nil && next.Epoch > latest.Epoch; {
 	case isNewEpoch && group.FirstInterval < closing && closing < next.FirstInterval &&
@@ -82,22 +89,25 @@ func (u *update) checkRoster(group *Group, next *roster.Roster, earliestChange u
 	case isNewEpoch && next.IsClosing() && earliestChange <= group.FirstInterval:
 		earliestChange = 0 // The neighborhood never opens, so the closure may precede its first interval.
 	}
-	return group.Rosters.CheckNext(next, earliestChange)
+	return schedule.CheckNext(next, earliestChange)
 }
 
 func newRosterVersion(r *roster.Roster) *ledgerpb.RosterVersion {
 	return &ledgerpb.RosterVersion{Epoch: uint32(r.Epoch), Version: uint32(r.Version), FirstInterval: r.FirstInterval}
 }
 
-func (g *Group) addRoster(next *roster.Roster, earliestChange uint32, isFirst bool) {
+// addRoster stores next, and adds it to g, whose rosters are schedule.
+func (u *update) addRoster(
+	g *Group, schedule roster.Schedule, next *roster.Roster, earliestChange uint32, isFirst bool,
+) {
 	version := newRosterVersion(next)
-	if amended := g.FindEpoch(version.Epoch); amended != nil {
-		next.LateKeys = amended.LateKeys
-		version.FirstInterval = max(min(earliestChange, amended.ExpiryInterval), next.FirstInterval)
+	if index := slices.Index(g.Rosters, g.FindEpoch(version.Epoch)); index >= 0 {
+		next.LateKeys = schedule[index].LateKeys
+		version.FirstInterval = max(min(earliestChange, schedule[index].ExpiryInterval), next.FirstInterval)
 	} else if isFirst || !next.IsClosing() && g.LimitToOpen(math.MaxUint32) <= g.FirstInterval {
-		g.Rosters, g.FirstInterval, g.State.SettledBefore = nil, next.FirstInterval, next.FirstInterval
+		schedule, g.FirstInterval, g.State.SettledBefore = nil, next.FirstInterval, next.FirstInterval
 	}
-	g.Rosters = g.Rosters.Put(next)
+	g.setRosters(schedule.Put(next), u.storeRoster(next))
 	g.RosterVersions = slices.DeleteFunc(append(g.RosterVersions, version), func(v *ledgerpb.RosterVersion) bool {
 		return g.FindEpoch(v.Epoch) == nil
 	})
@@ -132,7 +142,7 @@ func applyEachRoster(encoded [][]byte, apply func(next, following *roster.Roster
 
 func (s *State) checkRosterOrder() error {
 	for _, group := range s.Groups() {
-		if !slices.IsSortedFunc(group.Rosters, func(a, b *roster.Roster) int {
+		if !slices.IsSortedFunc(group.Rosters, func(a, b *RosterSummary) int {
 			return cmp.Or(cmp.Compare(a.Certificate.GetRank(), b.Certificate.GetRank()),
 				cmp.Compare(a.Version, b.Version))
 		}) {
@@ -144,7 +154,10 @@ func (s *State) checkRosterOrder() error {
 
 // ReadRoster returns the latest roster of the epoch of record, which is in reader and may be newer than g.
 func (g *Group) ReadRoster(reader keyvalue.Reader, record *Record) (r *roster.Roster, err error) {
-	if r = g.FindEpoch(record.Epoch); r == nil || uint32(r.Version) < record.RosterVersion {
+	if summary := g.FindEpoch(record.Epoch); summary != nil && uint32(summary.Version) >= record.RosterVersion {
+		r, _ = summary.Read(reader) // The second read reports any error other than a newer roster.
+	}
+	if r == nil {
 		r, err = readRoster(reader, g.Number, record.Epoch)
 	}
 	if err != nil || record.Interval < r.FirstInterval {
@@ -157,8 +170,8 @@ func (g *Group) ReadRoster(reader keyvalue.Reader, record *Record) (r *roster.Ro
 
 // ReadRosterInForce is FindRoster over all stored epochs.
 func (g *Group) ReadRosterInForce(reader keyvalue.Reader, interval uint32) (inForce *roster.Roster, err error) {
-	if cached := g.FindRoster(interval); cached != nil {
-		return cached, nil
+	if summary := g.FindRoster(interval); summary != nil {
+		return summary.Read(reader)
 	}
 	err = scanRange(reader, makeKey(prefixRoster, g.Number), makeKey(prefixRoster, g.Number, math.MaxUint32),
 		func(_, value []byte) error {

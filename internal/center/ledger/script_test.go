@@ -108,7 +108,8 @@ func dumpState(c *centertest.Center) []string {
 			lines = append(lines, schemetest.Must(group.ReadFrozen(c.Store, interval)).String())
 		}
 		for _, r := range group.Rosters {
-			lines = append(lines, fmt.Sprint(r.Header))
+			lines = append(lines, fmt.Sprintf("%v %x %x %v", r.Header, r.KeylessSlots, r.FindRetired(),
+				c.ReadRoster(r).LateKeys))
 		}
 	}
 	return lines
@@ -238,7 +239,8 @@ func (s *script) buildChange(name string) *rpc.ApplyRequest {
 	case "amend":
 		amendment := roster.Amendment{Interval: s.takeNumber("from", 0), Remove: []string{s.takeText("remove", "")}}
 		amendment.ExpiryInterval = s.takeNumber("expiry", 0)
-		amended, request := schemetest.Must(s.GetGroup(0).Rosters.Amend(amendment)), &rpc.ApplyRequest{}
+		schedule := schemetest.Must(s.GetGroup(0).Rosters.Read(s.Store))
+		amended, request := schemetest.Must(schedule.Amend(amendment)), &rpc.ApplyRequest{}
 		for _, r := range amended[:s.takeNumber("epochs", uint32(len(amended)))] {
 			r.Version-- // The empty amendment raises it again.
 			request.Rosters = append(request.Rosters, s.SignAmendment(r, roster.Amendment{}))

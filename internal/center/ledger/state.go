@@ -18,7 +18,7 @@ import (
 // treeDegree is small because each write copies one B-tree node per level.
 const treeDegree = 8
 
-// State is an immutable snapshot of everything but frozen sets, outcomes and past
+// State is an immutable snapshot of everything but frozen sets, outcomes and the members of
 // rosters. It is safe for concurrent use, and callers modify nothing in it.
 type State struct {
 	// Metadata holds the counters of the ledger.
@@ -29,6 +29,8 @@ type State struct {
 	fogNodes *btreemap.BTreeMap[uint32, *ledgerpb.FogNode]
 	groups   *btreemap.BTreeMap[uint32, *Group]
 	meshes   *btreemap.BTreeMap[uint32, *ledgerpb.Mesh]
+	// rosterCache is shared with the clones.
+	rosterCache *rosterCache
 	// The relations are derived from the records.
 	meshesByNode, groupsByNode, groupsByMesh relation
 	groupsByFormerNode, meshesByNameHash     relation
@@ -45,6 +47,7 @@ func newState() *State {
 		meshesByNode: newRelation(),
 		groupsByMesh: newRelation(),
 
+		rosterCache:        newRosterCache(),
 		groupsByFormerNode: newRelation(),
 		meshesByNameHash:   newRelation(),
 	}
@@ -63,6 +66,7 @@ func (s *State) clone() *State {
 		meshesByNode: s.meshesByNode.clone(),
 		groupsByMesh: s.groupsByMesh.clone(),
 
+		rosterCache:        s.rosterCache,
 		groupsByFormerNode: s.groupsByFormerNode.clone(),
 		meshesByNameHash:   s.meshesByNameHash.clone(),
 	}
@@ -173,7 +177,7 @@ func (s *State) loadGroup(reader keyvalue.Reader, value []byte) error {
 			if err != nil {
 				return err
 			}
-			group.Rosters = append(group.Rosters, stored)
+			group.Rosters = append(group.Rosters, s.summarizeRoster(stored))
 		}
 	}
 	if err := s.decodeFormat1(group); err != nil {
@@ -193,7 +197,6 @@ func (s *State) loadGroup(reader keyvalue.Reader, value []byte) error {
 	}
 	s.groupsByMesh.addPair(group.Mesh, group.Number)
 	s.indexFormerReplicas(group.Number, nil, group.FormerReplicas)
-	group.cacheEnrollment()
 	s.groups.ReplaceOrInsert(group.Number, group)
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/clusterversion"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/outcome"
+	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
 
@@ -35,6 +36,8 @@ type update struct {
 	hooks                 replayHooks
 
 	writes []write
+	// writtenRosters has those of writes.
+	writtenRosters map[*RosterSummary]*roster.Roster
 	// feedEntries lists the outcomes of this command, in feed record format.
 	feedEntries []byte
 	result      Result
@@ -184,7 +187,6 @@ func (u *update) storeGroup(group *Group) {
 		u.hooks.prepareGroup(group, previous)
 	}
 	group.dropObsolete()
-	group.cacheEnrollment()
 	group.State.Revision++
 	u.setMessage(makeKey(prefixGroup, group.Number), group.Group)
 	u.groups.ReplaceOrInsert(group.Number, group)

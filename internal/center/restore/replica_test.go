@@ -117,7 +117,7 @@ func TestReplayReturnsEveryKindOfState(t *testing.T) {
 	schemetest.Must(f.CommitChange(&rpc.ApplyRequest{
 		SiteChanges: []*rpc.SiteChange{{FirstInterval: 100, Feeder: "F1"}},
 		Rosters: [][]byte{
-			f.SignAmendment(f.GetGroup(0).GetLatestRoster(),
+			f.SignAmendment(f.ReadLatestRoster(0),
 				roster.Amendment{Interval: 105, Remove: []string{"n0-m1"}}),
 		},
 	}))
@@ -130,9 +130,9 @@ func TestReplayReturnsEveryKindOfState(t *testing.T) {
 	}
 	restored, result := f.restoreCenter(restore.Options{}, f.Now.Add(time.Hour))
 	group := restored.GetGroup(0)
-	if r := group.GetLatestRoster(); r.Version != 2 || !r.CanReport(19) {
+	if r := group.GetLatestRoster(); r.Version != 2 || r.KeylessSlots.Contains(19) {
 		t.Errorf("the roster has version %d and CanReport(19) is %t, expected 2 and the late key", r.Version,
-			r.CanReport(19))
+			!r.KeylessSlots.Contains(19))
 	}
 	if before := f.GetGroup(0).RouteVersion; group.RouteVersion <= before ||
 		uint8(group.RouteVersion) != uint8(before) {
@@ -187,12 +187,12 @@ func TestUntilUndoesChangesButKeepsRostersAndOutcomes(t *testing.T) {
 		Neighborhoods: []*rpc.Neighborhood{centertest.NewNeighborhood(1, 6, 1, 2)},
 		SiteChanges:   []*rpc.SiteChange{{FirstInterval: 105, Feeder: "wrong"}},
 		Rosters: [][]byte{
-			f.SignAmendment(f.GetGroup(0).GetLatestRoster(),
+			f.SignAmendment(f.ReadLatestRoster(0),
 				roster.Amendment{Interval: 105, Remove: []string{"n0-m0"}}),
 			f.SignRoster(added),
 		},
 	}))
-	rejected := f.SignAmendment(f.GetGroup(0).GetLatestRoster(),
+	rejected := f.SignAmendment(f.ReadLatestRoster(0),
 		roster.Amendment{Interval: 110, Remove: []string{"n0-m1"}})
 	if _, err := f.CommitChange(&rpc.ApplyRequest{Rosters: [][]byte{rejected},
 		RemovedFogNodes: []uint32{0}}); err == nil {

@@ -1,5 +1,6 @@
 // Package secretcache keeps the center's X25519 secrets with the meters on a node's
-// own disk, so that a restart repeats no key agreement. See journal/secret-cache.md.
+// own disk, so that neither a restart nor a new node repeats a key agreement.
+// See journal/secret-cache.md.
 //
 // Invariants:
 //   - A file is useless without the center's agreement key, from which, with the
@@ -58,8 +59,46 @@ func New(fileSystem vfs.FS, dataDirectory string, agreementKey *keys.Private, lo
 	return c, err
 }
 
-func (c *Cache) getPath(r *roster.Roster) string {
-	return c.fs.PathJoin(c.directory, fmt.Sprintf(fileNameFormat, r.Neighborhood, r.Epoch))
+func (c *Cache) getPath(r *roster.Roster) string { return c.getEpochPath(r.Neighborhood, r.Epoch) }
+
+func (c *Cache) getEpochPath(neighborhood uint32, epoch uint16) string {
+	return c.fs.PathJoin(c.directory, fmt.Sprintf(fileNameFormat, neighborhood, epoch))
+}
+
+// HasFile reports whether an epoch has a file, which may be outdated or damaged.
+func (c *Cache) HasFile(neighborhood uint32, epoch uint16) bool {
+	_, err := c.fs.Stat(c.getEpochPath(neighborhood, epoch))
+	return err == nil
+}
+
+// ExportFile returns the encrypted file of an epoch for another center node, or nil.
+func (c *Cache) ExportFile(neighborhood uint32, epoch uint16) []byte {
+	path := c.getEpochPath(neighborhood, epoch)
+	data, err := c.readFile(path, roster.MaxSlotCount)
+	c.logFailure(path, err)
+	return data
+}
+
+// ImportFile stores a result of ExportFile. Like any file, it is authenticated when it is loaded.
+func (c *Cache) ImportFile(neighborhood uint32, epoch uint16, data []byte) {
+	path := c.getEpochPath(neighborhood, epoch)
+	c.logFailure(path, c.writeFile(path, data))
+}
+
+// readFile truncates a file with more than slotCount secrets, which then fails authentication.
+func (c *Cache) readFile(path string, slotCount int) ([]byte, error) {
+	file, err := c.fs.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, min(info.Size(), int64(1+c.aead.Overhead()+slotCount*keys.Size)))
+	size, err := io.ReadFull(file, data)
+	return data[:size], err
 }
 
 func encodeAssociatedData(r *roster.Roster, slotCount int) []byte {
@@ -83,22 +122,23 @@ func (c *Cache) LoadSecrets(r *roster.Roster) []keys.Secret {
 }
 
 func (c *Cache) decryptFile(r *roster.Roster) ([]byte, error) {
-	file, err := c.fs.Open(c.getPath(r))
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	// A file with more slots than r is truncated here, and fails authentication.
-	overhead := 1 + c.aead.Overhead()
-	data := make([]byte, overhead+len(r.Members)*keys.Size)
-	size, err := io.ReadFull(file, data)
+	data, err := c.readFile(c.getPath(r), len(r.Members))
+	size, overhead := len(data), 1+c.aead.Overhead()
 	switch {
-	case size < overhead:
+	case err != nil:
 		return nil, err
+	case size < overhead:
+		return nil, io.ErrUnexpectedEOF
 	case data[0] != formatVersion:
 		return nil, fmt.Errorf("format version is %d, expected %d", data[0], formatVersion)
 	}
-	return c.aead.Open(data[1:1], nil, data[1:size], encodeAssociatedData(r, (size-overhead)/keys.Size))
+	// The file may be from before any of the late keys, whose secrets are then zero.
+	for earlier := *r; ; earlier.LateKeys = earlier.LateKeys[:len(earlier.LateKeys)-1] {
+		plaintext, err := c.aead.Open(nil, nil, data[1:size], encodeAssociatedData(&earlier, (size-overhead)/keys.Size))
+		if err == nil || len(earlier.LateKeys) == 0 {
+			return plaintext, err
+		}
+	}
 }
 
 // SaveSecrets implements service.SecretCache.

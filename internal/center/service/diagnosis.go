@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/protocol/roster"
@@ -16,13 +17,15 @@ const quarantineRemedy = "Repair or swap the meters: each counts towards the dro
 	"A repaired meter returns by itself."
 
 // checkDiagnostic tells a fog node only whether a group passes, and never a plaintext.
-func (s *Service) checkDiagnostic(group *ledger.Group, request *rpc.CheckDiagnostic, result *rpc.Result) error {
+func (s *Service) checkDiagnostic(
+	reader keyvalue.Reader, group *ledger.Group, request *rpc.CheckDiagnostic, result *rpc.Result,
+) error {
 	r := group.FindEpoch(request.GetEpoch())
 	if r == nil {
 		result.Code, result.Detail = rpc.Code_CODE_NOT_FOUND, fmt.Sprintf("epoch %d has no roster", request.GetEpoch())
 		return nil
 	}
-	k, err := s.getKeys(r)
+	k, err := s.getKeys(reader, r)
 	if err != nil {
 		return err
 	}
@@ -42,13 +45,19 @@ type currentDiagnosis struct {
 }
 
 // findCurrentDiagnosis returns a value without findings if the group has no diagnosis.
-func (s *Service) findCurrentDiagnosis(group *ledger.Group, now time.Time) currentDiagnosis {
-	for _, r := range slices.Backward(group.Rosters) {
-		if diagnosis := group.State.FindDiagnosis(r.Epoch); diagnosis != nil {
-			return currentDiagnosis{diagnosis, r, s.config.Deployment.Timing.IntervalAt(now)}
+func (s *Service) findCurrentDiagnosis(
+	reader keyvalue.Reader, group *ledger.Group, now time.Time,
+) (d currentDiagnosis, err error) {
+	for _, summary := range slices.Backward(group.Rosters) {
+		if d.Diagnosis = group.State.FindDiagnosis(summary.Epoch); d.Diagnosis == nil {
+			continue
 		}
+		if d.interval = s.config.Deployment.Timing.IntervalAt(now); d.ListSlots().Count() > 0 {
+			d.roster, err = summary.Read(reader)
+		}
+		break
 	}
-	return currentDiagnosis{}
+	return d, err
 }
 
 // listIDs returns the IDs of the meters in slots that have not been retired.

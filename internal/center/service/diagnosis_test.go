@@ -17,7 +17,7 @@ import (
 func TestStatusAndExplainNameQuarantinedMeters(t *testing.T) {
 	c := centertest.NewProvisionedCenter(centertest.NewSpec(0, 30))
 	c.LeadMesh(0, 0, 1, 2)
-	members := c.GetGroup(0).GetLatestRoster().Members
+	members := c.ReadLatestRoster(0).Members
 	request := &rpc.SetDiagnosis{Fence: c.GetMesh(0).Fence, Diagnosis: &rpc.Diagnosis{
 		Epoch: 1, Suspects: slotset.New(1), Failed: slotset.New(4), Unresponsive: slotset.New(9),
 		WrongHolders: slotset.New(7),

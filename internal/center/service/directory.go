@@ -7,7 +7,6 @@ import (
 	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/center/site"
-	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
@@ -94,7 +93,7 @@ func (s *Service) ListNeighborhoods(now time.Time) ([]*rpc.NeighborhoodStatus, e
 			interval := max(timing.IntervalAt(now), group.Rosters[0].FirstInterval)
 			status.Epoch, status.RosterVersion = uint32(latest.Epoch), uint32(latest.Version)
 			status.ExpiryInterval, status.HasIntervals = latest.ExpiryInterval, group.HasIntervals()
-			status.EnrolledCount = uint32(group.FindEnrolled(group.FindRoster(interval), interval).Count())
+			status.EnrolledCount = uint32(group.FindRoster(interval).Enrolled(interval).Count())
 		}
 		list = append(list, status)
 	}
@@ -107,7 +106,7 @@ func (s *Service) ListNeighborhoods(now time.Time) ([]*rpc.NeighborhoodStatus, e
 
 // ListRosters returns the rosters of the unsettled intervals of each neighborhood in ids.
 // If ids is empty, it covers all neighborhoods.
-func (s *Service) ListRosters(ids []string) ([]*roster.Roster, error) {
+func (s *Service) ListRosters(ids []string) (ledger.RosterSummaries, error) {
 	state := s.ledger.GetState()
 	if len(ids) == 0 {
 		for _, group := range state.Groups() {
@@ -115,7 +114,7 @@ func (s *Service) ListRosters(ids []string) ([]*roster.Roster, error) {
 		}
 	}
 	groups := indexGroups(state)
-	var rosters []*roster.Roster
+	var rosters ledger.RosterSummaries
 	for _, id := range ids {
 		group, err := groups.findGroup(id)
 		if err != nil {

@@ -12,7 +12,7 @@ import (
 func TestEnrolledCountOutlivesTheRosterInMemory(t *testing.T) {
 	const first = centertest.FirstInterval
 	c := centertest.NewProvisionedCenter(centertest.NewSpec(0, 20))
-	amendment := c.SignAmendment(c.GetGroup(0).GetLatestRoster(),
+	amendment := c.SignAmendment(c.ReadLatestRoster(0),
 		roster.Amendment{Interval: first + 5, Remove: []string{"n0-m4"}})
 	schemetest.Must(c.CommitChange(&rpc.ApplyRequest{Rosters: [][]byte{amendment}}))
 	for epoch := range uint16(2) {

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"slices"
 
 	"fogsum.example/fogsum/internal/center/keyvalue"
@@ -33,15 +34,19 @@ func (s *Service) ListEpochKeys(reader keyvalue.Reader, neighborhood uint32) (li
 	isListed := map[keys.Public]bool{}
 	for _, r := range slices.Backward(rosters) {
 		if err := ledger.ScanNextKeys(reader, r, func(slot int, key identity.EpochKey) {
-			// A meter that moves spends this key in its next neighborhood.
-			meterKey := r.Members[slot].Key
-			if !isListed[meterKey] && s.moves.findDestination(state, neighborhood, meterKey[:]) == nil {
+			if meterKey := r.Members[slot].Key; !isListed[meterKey] {
 				list = append(list, &rpc.StoreEpochKey{MeterKey: meterKey[:], SignedKey: key.Append(nil)})
+				isListed[meterKey] = true
 			}
-			isListed[meterKey] = true
 		}); err != nil {
 			return nil, err
 		}
 	}
-	return list, nil
+	// A meter that moves spends its key in its next neighborhood.
+	list = slices.DeleteFunc(list, func(upload *rpc.StoreEpochKey) bool {
+		periods, listErr := s.moves.listPeriods(reader, state, keys.Public(upload.MeterKey), true)
+		err = cmp.Or(err, listErr)
+		return findDestination(state, group, periods) != nil
+	})
+	return list, err
 }

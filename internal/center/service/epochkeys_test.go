@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fogsum.example/fogsum/internal/center/centertest"
+	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/protocol/identity"
@@ -42,7 +43,7 @@ func TestNextKeysAreListedUntilTheirEpochBegins(t *testing.T) {
 	for _, upload := range []*rpc.StoreEpochKey{kept, kept, makeUpload(c, "n0-m4", 0, 2, "leaving")} {
 		centertest.RequireOK(c.RunOperation(1, 0, upload))
 	}
-	removal := c.SignAmendment(c.GetGroup(0).GetLatestRoster(),
+	removal := c.SignAmendment(c.ReadLatestRoster(0),
 		roster.Amendment{Interval: 110, Remove: []string{"n0-m4"}})
 	schemetest.Must(c.CommitChange(&rpc.ApplyRequest{Rosters: [][]byte{removal}}))
 	slots := slotset.Set(c.RunOperation(0, 0, &rpc.GetConfig{}).Config.Epochs[0].NextKeySlots)
@@ -79,7 +80,7 @@ func TestSlotCountsOnlyWithALateKey(t *testing.T) {
 		roster.Amendment{Interval: 120, Remove: []string{"n0-m4"}})
 	schemetest.Must(c.CommitChange(&rpc.ApplyRequest{Rosters: [][]byte{amendment}}))
 	c.PublishInterval(0, 0, 110, everyone)
-	if reloaded := centertest.NewCenter(c.Store).GetGroup(0).GetLatestRoster(); !reloaded.CanReport(7) ||
+	if reloaded := centertest.NewCenter(c.Store).ReadLatestRoster(0); !reloaded.CanReport(7) ||
 		reloaded.Verify(c.Deployment) != nil {
 		t.Error("the late key did not survive an amendment and a restart")
 	}
@@ -100,5 +101,23 @@ func TestNextKeysOutlastAClosureThatSupersedesTheirRoster(t *testing.T) {
 	slices.Reverse(expected)
 	if !slices.EqualFunc(actual, expected, func(a, b *rpc.StoreEpochKey) bool { return proto.Equal(a, b) }) {
 		t.Errorf("the keys are %v, expected %v", actual, expected)
+	}
+}
+
+// A request keeps its state while the store advances. A restarted center has no roster in its cache.
+func TestOutdatedStateReadsItsOwnRosterOrFails(t *testing.T) {
+	c, spec := newServingCenter(40), centertest.NewSpec(0, 40)
+	spec.Epoch, spec.Version, spec.FirstInterval, spec.Members[7].EpochKey = 2, 2, 110, keys.Public{}
+	schemetest.Must(c.CommitChange(&rpc.ApplyRequest{Rosters: [][]byte{c.SignRoster(spec)}}))
+	first, second := centertest.NewCenter(c.Store), centertest.NewCenter(c.Store)
+	centertest.RequireOK(c.RunOperation(0, 0, makeUpload(c, "n0-m7", 0, 2, "n0-m7")))
+	if first.ReadLatestRoster(0).CanReport(7) || !c.ReadLatestRoster(0).CanReport(7) {
+		t.Error("expected the late key in the roster of the later state only")
+	}
+	removal := c.SignAmendment(c.ReadLatestRoster(0), roster.Amendment{Interval: 120, Remove: []string{"n0-m4"}})
+	schemetest.Must(c.CommitChange(&rpc.ApplyRequest{Rosters: [][]byte{removal}}))
+	_, err := second.Respond(t.Context(), c.Store, 0, c.NewRequest(0, 0, &rpc.GetConfig{}), nil)
+	if rejection := ledger.AsRejection(err); rejection == nil || !rejection.IsTransient {
+		t.Errorf("the config of a replaced roster gives the error %v, expected a transient one", err)
 	}
 }

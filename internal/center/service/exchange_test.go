@@ -14,8 +14,6 @@ import (
 	"fogsum.example/fogsum/internal/center/service"
 	"fogsum.example/fogsum/internal/crypto/centerlink"
 	"fogsum.example/fogsum/internal/crypto/keys"
-	"fogsum.example/fogsum/internal/crypto/scheme"
-	"fogsum.example/fogsum/internal/crypto/scheme/schemes"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/platform/transport"
 	"fogsum.example/fogsum/internal/protocol/roster"
@@ -77,7 +75,7 @@ func TestHoldersAreAuthorizedOnlyForTheSetThatWon(t *testing.T) {
 	if string(frozen.Aggregate) != "first" {
 		t.Errorf("aggregate is %q", frozen.Aggregate)
 	}
-	r := c.GetGroup(0).GetLatestRoster()
+	r := c.ReadLatestRoster(0)
 	context := r.ComputeContext(c.Deployment.ID)
 	for holder, slot := range r.Committee {
 		secret := schemetest.Must(centertest.DeriveEpochKey(r.Members[slot].ID).Agree(c.Deployment.CenterAgreementKey))
@@ -169,7 +167,7 @@ func TestPollCarriesEachNewAssignmentWithoutALogEntry(t *testing.T) {
 		t.Errorf("route is %+v with error %v, expected version 2 with the new address", route, err)
 	}
 
-	amended := c.SignAmendment(c.GetGroup(0).GetLatestRoster(),
+	amended := c.SignAmendment(c.ReadLatestRoster(0),
 		roster.Amendment{Interval: 110, Remove: []string{"n0-m0"}})
 	schemetest.Must(c.CommitChange(&rpc.ApplyRequest{Rosters: [][]byte{amended}}))
 	checkPoll("[config 4 127.0.0.1:9 127.0.0.1:2]")
@@ -204,10 +202,10 @@ func TestLocateMeterFindsOnlyMetersThatLeftTheCallersNeighborhood(t *testing.T) 
 	rotated := centertest.NewSpec(2, 39)
 	rotated.Epoch, rotated.Version, rotated.FirstInterval = 2, 2, 105
 	schemetest.Must(c.CommitChange(&rpc.ApplyRequest{Rosters: [][]byte{
-		c.SignAmendment(c.GetGroup(0).GetLatestRoster(), roster.Amendment{
+		c.SignAmendment(c.ReadLatestRoster(0), roster.Amendment{
 			Interval: 105, Remove: []string{"n0-m0", "n0-m1"},
 		}),
-		c.SignAmendment(c.GetGroup(1).GetLatestRoster(), roster.Amendment{
+		c.SignAmendment(c.ReadLatestRoster(1), roster.Amendment{
 			Interval: 105, Add: []roster.Member{centertest.NewMember("n0-m0"), centertest.NewMember("n2-m39")},
 		}),
 		c.SignRoster(rotated),
@@ -239,62 +237,77 @@ func TestRequestsAndResponsesAreBounded(t *testing.T) {
 	}
 }
 
-func TestKeysArePreparedForUnsettledEpochs(t *testing.T) {
+func TestOnlyEpochsInForceHaveKeysInMemory(t *testing.T) {
 	c := newServingCenter(20)
-	prepareKeys := func(expectedVersions ...uint16) {
+	// expected has the versions that need keys, and then those that need secrets.
+	prepareKeys := func(expected string) {
 		t.Helper()
-		c.EvictKeys()
-		var versions []uint16
-		for _, r := range c.ListUnpreparedRosters() {
-			versions = append(versions, schemetest.Must(r.Version, c.PrepareKeys(r)))
+		c.EvictKeys(c.Now)
+		inForce, others := c.ListUnpreparedRosters(c.Now)
+		var versions [2][]uint16
+		for _, r := range inForce {
+			versions[0] = append(versions[0], schemetest.Must(r.Version, c.PrepareKeys(c.Store, r)))
 		}
-		if !slices.Equal(versions, expectedVersions) {
-			t.Errorf("unprepared roster versions are %v, expected %v", versions, expectedVersions)
+		for _, r := range others {
+			versions[1] = append(versions[1], schemetest.Must(r.Version, c.PrepareSecrets(c.Store, r)))
+		}
+		if actual := fmt.Sprint(versions); actual != expected {
+			t.Errorf("unprepared roster versions are %s, expected %s", actual, expected)
 		}
 	}
-	prepareKeys(1)
-	prepareKeys()
+	prepareKeys("[[1] []]")
+	prepareKeys("[[] []]")
 	rotated := centertest.NewSpec(0, 20)
 	rotated.Epoch, rotated.Version, rotated.FirstInterval = 2, 3, 105
-	amended := c.SignAmendment(c.GetGroup(0).GetLatestRoster(), roster.Amendment{
+	amended := c.SignAmendment(c.ReadLatestRoster(0), roster.Amendment{
 		Interval: 104, Add: []roster.Member{centertest.NewMember("new")},
 	})
 	schemetest.Must(c.CommitChange(&rpc.ApplyRequest{Rosters: [][]byte{amended, c.SignRoster(rotated)}}))
-	prepareKeys(2, 3)
+	prepareKeys("[[2] [3]]")
+	prepareKeys("[[] []]")
 
 	c.SetClock(104, time.Minute)
 	for interval := uint32(100); interval < 105; interval++ {
 		c.PublishInterval(0, 0, interval, c.GetGroup(0).FindRoster(interval).Enrolled(interval))
 	}
-	prepareKeys()
+	prepareKeys("[[3] []]")
 	if ids := schemetest.Must(c.ListIncluded(c.Store, 0, 104)); len(ids) != 21 || ids[20] != "new" {
 		t.Errorf("included meters are %v, expected the added one last", ids)
 	}
 }
 
+// observedCache holds the secrets of one epoch, and records the class of work that saves them.
+type observedCache struct {
+	service.SecretCache
+	secrets      []keys.Secret
+	class        admission.Class
+	savedClasses []admission.Class
+}
+
+func (c *observedCache) LoadSecrets(*roster.Roster) []keys.Secret { return c.secrets }
+
+func (c *observedCache) SaveSecrets(_ *roster.Roster, secrets []keys.Secret) {
+	c.secrets, c.savedClasses = secrets, append(c.savedClasses, c.class)
+}
+
 func TestGetConfigComputesKeysOutsideTheQueueOfTotals(t *testing.T) {
 	c := newServingCenter(10)
-	var isInKeySetup bool
-	var observed []bool
+	cache := &observedCache{}
 	restarted := service.New(service.Config{
-		Deployment: c.Deployment, Secrets: c.Secrets,
+		Deployment: c.Deployment, Secrets: c.Secrets, SecretCache: cache,
 		ForEach: func(class admission.Class, count int, run func(int)) {
 			for index := range count {
-				isInKeySetup = class == admission.Config
+				cache.class = class
 				run(index)
-				isInKeySetup = false
+				cache.class = -1
 			}
-		},
-		NewEpoch: func(params scheme.Params) (scheme.Epoch, error) {
-			observed = append(observed, isInKeySetup)
-			return schemes.NewEpoch(params)
 		},
 	})
 	schemetest.Must(restarted, restarted.Ledger().Reload(c.Store))
 	for range 2 {
 		schemetest.Must(restarted.Respond(t.Context(), c.Store, 0, c.NewRequest(0, 0, &rpc.GetConfig{}), nil))
 	}
-	if !slices.Equal(observed, []bool{true}) {
-		t.Errorf("isInKeySetup at each key computation is %v, expected [true]", observed)
+	if expected := []admission.Class{admission.Config}; !slices.Equal(cache.savedClasses, expected) {
+		t.Errorf("the classes of the key computations are %v, expected %v", cache.savedClasses, expected)
 	}
 }

@@ -103,11 +103,7 @@ func (s *Service) ListIncluded(reader keyvalue.Reader, neighborhood, interval ui
 	if len(record.IncludedIDs) > 0 {
 		return record.IncludedIDs, nil
 	}
-	r, err := group.ReadRoster(reader, record)
-	if err != nil {
-		return nil, err
-	}
-	return ledger.ListMeterIDs(r, record.Slots), nil
+	return s.listMeterIDs(reader, group, record, record.Slots)
 }
 
 // Explain describes the state of one neighborhood's interval to an operator.
@@ -144,8 +140,12 @@ func (s *Service) Explain(
 		TotalWh: record.TotalWh, EnrolledCount: record.EnrolledCount, ReportedCount: record.ReportedCount,
 		Final: record.IsFinal(), SettledUnixMs: record.SettledUnixMs,
 		State: group.State, Mesh: s.describeMesh(state, group.Mesh),
-		Quarantine: s.findCurrentDiagnosis(group, now).describeQuarantine(group.Id),
 	}
+	diagnosis, err := s.findCurrentDiagnosis(reader, group, now)
+	if err != nil {
+		return nil, err
+	}
+	response.Quarantine = diagnosis.describeQuarantine(group.Id)
 	var r *roster.Roster
 	if hasReportedSlots(record) {
 		if r, err = group.ReadRoster(reader, record); err != nil {
@@ -211,11 +211,11 @@ func describeCause(state *ledger.State, group *ledger.Group, record *ledger.Reco
 	case record.Reason == outcome.ReasonRecovering:
 		return fmt.Sprintf("%d of the %d holders must answer.", r.Threshold, r.CommitteeSize)
 	default:
-		return describeCounts(record, r)
+		return describeCounts(record, &r.Header)
 	}
 }
 
-func describeCounts(record *ledger.Record, r *roster.Roster) string {
+func describeCounts(record *ledger.Record, r *roster.Header) string {
 	return fmt.Sprintf("%d of %d enrolled meters reported, and a total needs %d.",
 		record.ReportedCount, record.EnrolledCount, r.Limits.CountRequired(int(record.EnrolledCount)))
 }
@@ -247,16 +247,16 @@ func formatNodes(state *ledger.State, nodes ...uint32) string {
 
 func formatTime(instant time.Time) string { return instant.UTC().Format(time.RFC3339) }
 
-// findMissingSlots returns the slots of r that are enrolled and absent in each of
-// records.
-func findMissingSlots(r *roster.Roster, records ...*ledger.Record) slotset.Set {
-	var missing slotset.Set
-	for slot := range r.Members {
-		if !slices.ContainsFunc(records, func(record *ledger.Record) bool {
-			return record.Slots.Contains(slot) || !r.IsEnrolled(slot, record.Interval)
-		}) {
-			missing.Add(slot)
-		}
+// enrollmentSource is a roster or its summary.
+type enrollmentSource interface {
+	Enrolled(interval uint32) slotset.Set
+}
+
+// findMissingSlots returns the slots of r that are enrolled and absent in each of records, which is not empty.
+func findMissingSlots(r enrollmentSource, records ...*ledger.Record) slotset.Set {
+	missing := r.Enrolled(records[0].Interval).Subtract(records[0].Slots)
+	for _, record := range records[1:] {
+		missing = missing.Intersect(r.Enrolled(record.Interval)).Subtract(record.Slots)
 	}
 	return missing
 }

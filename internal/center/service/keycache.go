@@ -1,38 +1,56 @@
 package service
 
+// A node has in memory what totals need of the epochs in force, about 85 bytes for each meter. Of the other
+// epochs in a config it has only the secrets, in the SecretCache. See journal/rosters-on-disk.md.
+
 import (
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"fogsum.example/fogsum/internal/center/admission"
+	"fogsum.example/fogsum/internal/center/keyvalue"
+	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/crypto/centerlink"
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
-// SecretCache keeps the results of key agreements across restarts. It may lose any
-// of them, and is safe for concurrent use on different epochs.
-type SecretCache interface {
-	// LoadSecrets returns the secrets of a possibly empty prefix of the slots of r.
-	LoadSecrets(r *roster.Roster) []keys.Secret
-	// SaveSecrets stores the secret of every slot of r.
-	SaveSecrets(r *roster.Roster, secrets []keys.Secret)
-	// DeleteSecrets deletes the epochs for which isObsolete returns true.
-	DeleteSecrets(isObsolete func(neighborhood uint32, epoch uint16) bool)
+// coverage identifies a version of an epoch's members by two counts, neither of which ever falls.
+type coverage struct{ slotCount, lateKeyCount int }
+
+func (c *coverage) coversRoster(r *ledger.RosterSummary) bool {
+	return c != nil && c.slotCount >= r.MemberCount && c.lateKeyCount >= r.LateKeyCount
 }
 
-// epochKeys is the center's immutable key material for the first len(secrets)
-// slots of one epoch. It is derived, and is not part of the ledger.
+// epochKeys is what the freezes and decryptions of one epoch need. It is immutable, and is not part of the ledger.
 type epochKeys struct {
+	coverage
 	context           [32]byte
-	scale             scheme.ScaleSeed
-	secrets           []keys.Secret
 	authorizationKeys []keys.Symmetric
 	decrypter         scheme.Decrypter
+	// memberKeys has the epoch key of each slot, and encodedIDs its ID, after one byte with the length.
+	memberKeys []keys.Public
+	encodedIDs string
+}
+
+// selectIDs iterates over the IDs of slots.
+func (k *epochKeys) selectIDs(slots slotset.Set) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for slot, rest := 0, k.encodedIDs; rest != ""; slot++ {
+			end := 1 + int(rest[0])
+			if slots.Contains(slot) && !yield(rest[1:end]) {
+				return
+			}
+			rest = rest[end:]
+		}
+	}
 }
 
 type epochID struct {
@@ -43,51 +61,59 @@ type epochID struct {
 	centerSerial        uint16
 }
 
+func newEpochID(h *roster.Header, seed roster.Seed) epochID {
+	return epochID{h.Neighborhood, h.Epoch, seed, h.CommitteeHash, h.Center.Serial}
+}
+
 type keyCache struct {
 	mutex   sync.Mutex
 	entries map[epochID]*keyCacheEntry
 }
 
 type keyCacheEntry struct {
-	// mutex is held while keys is computed.
+	// mutex is held while keys or secrets are computed.
 	mutex sync.Mutex
 	keys  atomic.Pointer[epochKeys]
+	// savedSecrets describes those that the SecretCache had last.
+	savedSecrets atomic.Pointer[coverage]
 }
 
-func (c *keyCache) getEntry(r *roster.Roster) *keyCacheEntry {
+func (c *keyCache) getEntry(r *ledger.RosterSummary) *keyCacheEntry {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	id := epochID{r.Neighborhood, r.Epoch, r.Seed, r.CommitteeHash, r.Center.Serial}
-	if c.entries[id] == nil {
-		c.entries[id] = &keyCacheEntry{}
+	id := newEpochID(&r.Header, r.Seed)
+	entry := c.entries[id]
+	if entry == nil {
+		entry = &keyCacheEntry{}
+		c.entries[id] = entry
 	}
-	return c.entries[id]
+	return entry
 }
 
-func (c *keyCache) containsRoster(r *roster.Roster) bool {
-	return c.getEntry(r).keys.Load().coversRoster(r)
+// findKeys returns the keys for every slot of r, or nil.
+func (e *keyCacheEntry) findKeys(r *ledger.RosterSummary) *epochKeys {
+	if k := e.keys.Load(); k != nil && k.coversRoster(r) {
+		return k
+	}
+	return nil
 }
 
-func (k *epochKeys) coversRoster(r *roster.Roster) bool {
-	return k != nil && len(k.secrets) >= len(r.Members) &&
-		!slices.ContainsFunc(r.LateKeys, func(late roster.LateKey) bool {
-			return k.secrets[late.Slot] == keys.Secret{}
-		})
-}
-
-// getKeys returns the keys for every slot of r, and computes those not yet cached.
-func (s *Service) getKeys(r *roster.Roster) (*epochKeys, error) {
-	entry := s.keys.getEntry(r)
-	if cached := entry.keys.Load(); cached.coversRoster(r) {
+// getKeys returns the keys for every slot of summary, and computes them unless they are in memory.
+func (s *Service) getKeys(reader keyvalue.Reader, summary *ledger.RosterSummary) (*epochKeys, error) {
+	entry := s.keys.getEntry(summary)
+	if cached := entry.findKeys(summary); cached != nil {
 		return cached, nil
 	}
 	entry.mutex.Lock()
 	defer entry.mutex.Unlock()
-	cached := entry.keys.Load()
-	if cached.coversRoster(r) {
+	if cached := entry.findKeys(summary); cached != nil {
 		return cached, nil
 	}
-	computed, err := s.computeKeys(r, cached)
+	r, err := summary.Read(reader)
+	if err != nil {
+		return nil, err
+	}
+	computed, err := s.computeKeys(entry, r)
 	if err != nil {
 		return nil, fmt.Errorf("keys of neighborhood %q, epoch %d: %w", r.NeighborhoodID, r.Epoch, err)
 	}
@@ -95,97 +121,109 @@ func (s *Service) getKeys(r *roster.Roster) (*epochKeys, error) {
 	return computed, nil
 }
 
-// computeSecrets runs the key agreements for the slots of r that are neither in
-// previous, which may be nil, nor in the SecretCache. A slot without a key has a zero secret.
-func (s *Service) computeSecrets(r *roster.Roster, previous *epochKeys) (secrets []keys.Secret, err error) {
-	cache := s.config.SecretCache
-	if previous != nil {
-		secrets = previous.secrets
-	} else if cache != nil {
-		secrets = cache.LoadSecrets(r)
-	}
-	secrets = slices.Concat(secrets, make([]keys.Secret, max(len(r.Members)-len(secrets), 0)))
-	hasNewSecret := false
-	for slot := range r.Members {
-		if secrets[slot] == (keys.Secret{}) && r.CanReport(slot) {
-			if secrets[slot], err = s.getSecrets(r.Center.Serial).Agreement.Agree(r.GetEpochKey(slot)); err != nil {
-				return nil, err
-			}
-			hasNewSecret = true
-		}
-	}
-	if hasNewSecret && len(secrets) == len(r.Members) && cache != nil {
-		cache.SaveSecrets(r, secrets)
-	}
-	return secrets, nil
-}
-
-// computeKeys extends previous, which may be nil, to the slots of r.
-func (s *Service) computeKeys(r *roster.Roster, previous *epochKeys) (*epochKeys, error) {
+// computeKeys needs entry.mutex.
+func (s *Service) computeKeys(entry *keyCacheEntry, r *roster.Roster) (*epochKeys, error) {
 	if r.IsClosing() {
 		return &epochKeys{}, nil
 	}
-	secrets, err := s.computeSecrets(r, previous)
+	secrets, err := s.computeSecrets(entry, r)
 	if err != nil {
 		return nil, err
 	}
-	params := r.SchemeParams(s.config.Deployment)
+	params, center := r.SchemeParams(s.config.Deployment), s.getSecrets(r.Center.Serial)
 	k := &epochKeys{
-		context:           params.Context,
-		scale:             centerlink.DeriveScaleSeed(s.getSecrets(r.Center.Serial).Agreement, params.Context),
-		secrets:           secrets,
-		authorizationKeys: make([]keys.Symmetric, len(r.Committee)),
+		coverage: coverage{len(r.Members), len(r.LateKeys)}, context: params.Context,
+		authorizationKeys: make([]keys.Symmetric, len(r.Committee)), memberKeys: r.ListEpochKeys(),
 	}
 	for holder, slot := range r.Committee {
-		k.authorizationKeys[holder] = centerlink.DeriveAuthorizationKey(k.secrets[slot], k.context)
+		k.authorizationKeys[holder] = centerlink.DeriveAuthorizationKey(secrets[slot], k.context)
 	}
+	var encodedIDs []byte
+	for slot := range r.Members {
+		encodedIDs = append(append(encodedIDs, byte(len(r.Members[slot].ID))), r.Members[slot].ID...)
+	}
+	k.encodedIDs = string(encodedIDs)
 	epoch, err := s.config.NewEpoch(params)
 	if err != nil {
 		return nil, err
 	}
 	k.decrypter, err = epoch.NewDecrypter(scheme.CenterSecrets{
-		PaillierKey: s.getSecrets(r.Center.Serial).Paillier, Meters: k.secrets, Scale: k.scale,
+		PaillierKey: center.Paillier, Meters: secrets,
+		Scale: centerlink.DeriveScaleSeed(center.Agreement, params.Context),
 	})
 	return k, err
 }
 
-// ListUnpreparedRosters returns the rosters of unsettled intervals whose keys are
-// not cached.
-func (s *Service) ListUnpreparedRosters() []*roster.Roster {
-	var unprepared []*roster.Roster
+// listMeterIDs returns the IDs of slots in the epoch of record. It reads no roster if the epoch is in force.
+func (s *Service) listMeterIDs(
+	reader keyvalue.Reader, group *ledger.Group, record *ledger.Record, slots slotset.Set,
+) ([]string, error) {
+	if r := group.FindEpoch(record.Epoch); r != nil && uint32(r.Version) >= record.RosterVersion &&
+		r.FirstInterval <= record.Interval {
+		if k := s.keys.getEntry(r).findKeys(r); k != nil {
+			return slices.AppendSeq(make([]string, 0, slots.Count()), k.selectIDs(slots)), nil
+		}
+	}
+	r, err := group.ReadRoster(reader, record)
+	if err != nil {
+		return nil, err
+	}
+	return ledger.ListMeterIDs(r, slots), nil
+}
+
+// isInForce reports whether r, of group, is that of the open interval or of the last closed one, and has an
+// unsettled interval. An epoch's first total is due a whole interval after this begins to hold.
+func (s *Service) isInForce(group *ledger.Group, r *ledger.RosterSummary, now time.Time) bool {
+	interval := s.config.Deployment.Timing.IntervalAt(now)
+	return (r == group.FindRoster(interval) || r == group.FindRoster(interval-1)) &&
+		slices.Contains(group.ListUnsettledRosters(), r)
+}
+
+// ListUnpreparedRosters returns the rosters that need PrepareKeys, because they are in force, and the others
+// that need PrepareSecrets.
+func (s *Service) ListUnpreparedRosters(now time.Time) (inForce, others ledger.RosterSummaries) {
 	for _, group := range s.ledger.GetState().Groups() {
-		for _, r := range group.ListUnsettledRosters() {
-			if !s.keys.containsRoster(r) {
-				unprepared = append(unprepared, r)
+		for _, r := range group.Rosters {
+			switch entry := s.keys.getEntry(r); {
+			case r.IsClosing():
+			case s.isInForce(group, r, now) && entry.findKeys(r) == nil:
+				inForce = append(inForce, r)
+			case !entry.savedSecrets.Load().coversRoster(r):
+				others = append(others, r)
 			}
 		}
 	}
-	return unprepared
+	return inForce, others
 }
 
-// PrepareKeys caches the keys of rosters, so that no later request waits for them.
-func (s *Service) PrepareKeys(rosters ...*roster.Roster) error {
-	rosters = slices.DeleteFunc(slices.Clone(rosters), s.keys.containsRoster)
+// PrepareKeys computes the keys of rosters, so that no total waits for them.
+func (s *Service) PrepareKeys(reader keyvalue.Reader, rosters ...*ledger.RosterSummary) error {
 	return s.runInClass(admission.Background, len(rosters), func(index int) error {
-		_, err := s.getKeys(rosters[index])
+		_, err := s.getKeys(reader, rosters[index])
 		return err
 	})
 }
 
-// EvictKeys drops the keys of the epochs that have no unsettled interval.
-func (s *Service) EvictKeys() {
-	isObsolete := func(neighborhood uint32, epoch uint16) bool {
-		group := s.ledger.GetState().GetGroup(neighborhood)
-		return group == nil || !slices.ContainsFunc(group.ListUnsettledRosters(), func(r *roster.Roster) bool {
-			return r.Epoch == epoch
-		})
+// EvictKeys drops the keys of the epochs that are not in force, and the secrets of those that no config has.
+func (s *Service) EvictKeys(now time.Time) {
+	// A request may add an epoch at any time, so each call uses the latest state.
+	findEpoch := func(neighborhood uint32, epoch uint16) (*ledger.Group, *ledger.RosterSummary) {
+		if group := s.ledger.GetState().GetGroup(neighborhood); group != nil {
+			return group, group.FindEpoch(uint32(epoch))
+		}
+		return nil, nil
 	}
-	if s.config.SecretCache != nil {
-		s.config.SecretCache.DeleteSecrets(isObsolete)
-	}
+	s.config.SecretCache.DeleteSecrets(func(neighborhood uint32, epoch uint16) bool {
+		_, r := findEpoch(neighborhood, epoch)
+		return r == nil
+	})
 	s.keys.mutex.Lock()
 	defer s.keys.mutex.Unlock()
-	maps.DeleteFunc(s.keys.entries, func(id epochID, _ *keyCacheEntry) bool {
-		return isObsolete(id.neighborhood, id.epoch)
+	maps.DeleteFunc(s.keys.entries, func(id epochID, entry *keyCacheEntry) bool {
+		group, r := findEpoch(id.neighborhood, id.epoch)
+		if r != nil && !s.isInForce(group, r, now) {
+			entry.keys.Store(nil)
+		}
+		return r == nil || id != newEpochID(&r.Header, r.Seed)
 	})
 }

@@ -10,7 +10,10 @@ import (
 	"sync"
 	"time"
 
+	"fogsum.example/fogsum/internal/center/keyvalue"
+	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
 const (
@@ -75,7 +78,7 @@ func (s *Service) MergeClockNotices(notices []*rpc.ClockNotice) {
 }
 
 // listWrongClocks returns the latest recent notice of each meter, by neighborhood and meter ID.
-func (b *statusBuilder) listWrongClocks() map[uint32]map[string]*rpc.ClockNotice {
+func (b *statusBuilder) listWrongClocks(reader keyvalue.Reader) (map[uint32]map[string]*rpc.ClockNotice, error) {
 	own, _ := b.ownClockNotices.getNotices()
 	merged, _ := b.peerClockNotices.getNotices()
 	latest, maxAge := map[uint32]map[string]*rpc.ClockNotice{}, recentIntervalCount*b.config.Deployment.Timing.Interval
@@ -85,22 +88,30 @@ func (b *statusBuilder) listWrongClocks() map[uint32]map[string]*rpc.ClockNotice
 			continue
 		}
 		r := group.FindEpoch(notice.Epoch)
-		if r == nil || int(notice.Slot) >= len(r.Members) {
+		if r == nil || int(notice.Slot) >= r.MemberCount {
 			continue
+		}
+		record := &ledger.Record{Epoch: notice.Epoch}
+		record.Interval = r.FirstInterval
+		ids, err := b.listMeterIDs(reader, group, record, slotset.New(int(notice.Slot)))
+		if err != nil {
+			return nil, err
+		} else if len(ids) == 0 {
+			continue // The epoch has just been revoked.
 		}
 		if latest[notice.Neighborhood] == nil {
 			latest[notice.Neighborhood] = map[string]*rpc.ClockNotice{}
 		}
-		byID, id := latest[notice.Neighborhood], r.Members[notice.Slot].ID
+		byID, id := latest[notice.Neighborhood], ids[0]
 		if notice.ReceivedUnixMs >= byID[id].GetReceivedUnixMs() {
 			byID[id] = notice
 		}
 	}
-	return latest
+	return latest, nil
 }
 
-func (b *statusBuilder) checkMeterClocks() {
-	wrongClocks := b.listWrongClocks()
+func (b *statusBuilder) checkMeterClocks(reader keyvalue.Reader) error {
+	wrongClocks, err := b.listWrongClocks(reader)
 	for _, neighborhood := range slices.Sorted(maps.Keys(wrongClocks)) {
 		byID := wrongClocks[neighborhood]
 		notices := slices.SortedFunc(maps.Values(byID), func(a, b *rpc.ClockNotice) int {
@@ -111,4 +122,5 @@ func (b *statusBuilder) checkMeterClocks() {
 				"They are %+d to %+d s off the center's time.",
 			recentIntervalCount, len(byID), notices[0].ErrorS, notices[len(notices)-1].ErrorS)
 	}
+	return err
 }

@@ -50,8 +50,11 @@ func (s *Service) FindMeter(
 	if err := s.searchTotals(ctx, reader, memberships, openInterval, now, response); err != nil {
 		return nil, err
 	}
-	quarantine := s.findCurrentDiagnosis(state.GetGroup(current.Roster.Neighborhood), now).
-		describeQuarantine(response.NeighborhoodId)
+	diagnosis, err := s.findCurrentDiagnosis(reader, state.GetGroup(current.Roster.Neighborhood), now)
+	if err != nil {
+		return nil, err
+	}
+	quarantine := diagnosis.describeQuarantine(response.NeighborhoodId)
 	switch {
 	case openInterval < current.From:
 		response.State = "scheduled"

@@ -16,9 +16,9 @@ func TestLocateMeterFindsAnEnrollmentWithAScheduledEnd(t *testing.T) {
 	for source := range uint32(2) {
 		interval := 105 + 10*source
 		schemetest.Must(c.CommitChange(&rpc.ApplyRequest{Rosters: [][]byte{
-			c.SignAmendment(c.GetGroup(source).GetLatestRoster(),
+			c.SignAmendment(c.ReadLatestRoster(source),
 				roster.Amendment{Interval: interval, Remove: []string{mover.ID}}),
-			c.SignAmendment(c.GetGroup(source+1).GetLatestRoster(),
+			c.SignAmendment(c.ReadLatestRoster(source+1),
 				roster.Amendment{Interval: interval, Add: []roster.Member{mover}}),
 		}}))
 	}

@@ -189,7 +189,7 @@ func (s *Service) decryptFrozen(
 		return err
 	}
 	r := group.FindEpoch(frozen.Epoch)
-	k, err := s.getKeys(r)
+	k, err := s.getKeys(reader, r)
 	if err != nil {
 		return err
 	}
@@ -198,7 +198,7 @@ func (s *Service) decryptFrozen(
 		Outcome: outcome.Outcome{Neighborhood: group.Number, Interval: settle.Interval, SettledUnixMs: now.UnixMilli()},
 	}
 	record.ReportedCount = uint32(record.Slots.Count())
-	enrolled := group.FindEnrolled(r, settle.Interval)
+	enrolled := r.Enrolled(settle.Interval)
 	record.EnrolledCount = uint32(enrolled.Count())
 	split := r.SplitByLabel(r.LabelIndexes, record.Slots, enrolled)
 	switch sumsWh, err := parts.Decrypt(k.decrypter, settle.Interval, record.Slots, split.Included, request.Unmasked,
@@ -214,12 +214,12 @@ func (s *Service) decryptFrozen(
 		settle.DecryptionFailed = true
 		return nil
 	}
-	for holder := range uint32(len(r.Committee)) {
+	for holder := range uint32(r.CommitteeSize) {
 		if slices.Contains(request.FaultyHolders, holder) {
 			record.FaultyHolders = append(record.FaultyHolders, holder)
 		}
 	}
-	s.signer.SelectKey(group.GetCenterKeySerial()).Sign(&record.Outcome, group.Id, ledger.MeterIDs(r, record.Slots))
+	s.signer.SelectKey(group.GetCenterKeySerial()).Sign(&record.Outcome, group.Id, k.selectIDs(record.Slots))
 	settle.Record = record.Encode()
 	return nil
 }

@@ -89,11 +89,15 @@ func (b *statusBuilder) checkProvisional(
 	}
 	if latest != nil && b.now.Sub(timing.CloseTime(latest.Interval)) <= timing.Deadline+2*timing.Interval {
 		r := group.FindEpoch(latest.Epoch)
+		ids, err := b.listMeterIDs(reader, group, latest, findMissingSlots(r, latest))
+		if err != nil {
+			return nil, err
+		}
 		b.appendFinding(&rpc.Finding{
 			Kind: outcome.ReasonBelowFloor.String(), NeighborhoodId: group.Id, Reason: latest.Reason.String(),
-			MeterIds: ledger.ListMeterIDs(r, findMissingSlots(r, latest)),
+			MeterIds: ids,
 			Detail: fmt.Sprintf("Totals withheld provisionally: %d. At %s, %s",
-				len(intervals), b.formatStart(latest.Interval), describeCounts(latest, r)),
+				len(intervals), b.formatStart(latest.Interval), describeCounts(latest, &r.Header)),
 		})
 	}
 	slices.SortFunc(records, func(a, b *ledger.Record) int { return cmp.Compare(a.Interval, b.Interval) })

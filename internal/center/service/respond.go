@@ -3,7 +3,6 @@ package service
 import (
 	"context"
 	"slices"
-	"sync"
 
 	"fogsum.example/fogsum/internal/center/admission"
 	"fogsum.example/fogsum/internal/center/keyvalue"
@@ -133,9 +132,7 @@ func authorizeRead(state *ledger.State, node uint32, operation *rpc.Operation, c
 			result.Code, result.Detail = rpc.Code_CODE_TOO_EARLY, "the response is full: repeat the operation"
 		}
 		for _, r := range group.Rosters {
-			for slot := range r.Members {
-				*configBytes += len(r.Members[slot].ID) + roster.EntrySize + centerlink.GrantSize
-			}
+			*configBytes += r.IDSize + r.MemberCount*(roster.EntrySize+centerlink.GrantSize)
 		}
 	}
 	return result
@@ -172,7 +169,7 @@ func (s *Service) addPayload(
 	case *rpc.Operation_Freeze:
 		err = s.addFrozen(reader, group, kind.Freeze.GetInterval(), result)
 	case *rpc.Operation_CheckDiagnostic:
-		err = s.checkDiagnostic(group, kind.CheckDiagnostic, result)
+		err = s.checkDiagnostic(reader, group, kind.CheckDiagnostic, result)
 	case *rpc.Operation_LocateMeter:
 		return s.addRoute(reader, state, group, kind.LocateMeter.GetMeterKey(), result)
 	}
@@ -194,11 +191,13 @@ func (s *Service) buildConfig(
 	if err != nil {
 		return nil, err
 	}
-	for _, r := range group.Rosters {
-		k, err := s.getKeys(r)
+	for _, summary := range group.Rosters {
+		r, secrets, err := s.readSecrets(reader, summary)
 		if err != nil {
 			return nil, err
 		}
+		epochContext := r.ComputeContext(s.config.Deployment.ID)
+		scale := centerlink.DeriveScaleSeed(s.getSecrets(r.Center.Serial).Agreement, epochContext)
 		epoch := &rpc.EpochConfig{
 			Grants:       make([]byte, len(r.Members)*centerlink.GrantSize),
 			Capabilities: listSlotCapabilities(capabilities, r),
@@ -206,10 +205,10 @@ func (s *Service) buildConfig(
 		for slot := range r.Members {
 			if r.CanReport(slot) {
 				copy(epoch.Grants[slot*centerlink.GrantSize:],
-					centerlink.SealGrant(k.secrets[slot], k.context, slot, k.scale))
+					centerlink.SealGrant(secrets[slot], epochContext, slot, scale))
 			}
 		}
-		if r == group.GetLatestRoster() {
+		if summary == group.GetLatestRoster() {
 			addSlot := func(slot int, _ identity.EpochKey) { (*slotset.Set)(&epoch.NextKeySlots).Add(slot) }
 			if err := ledger.ScanNextKeys(reader, r, addSlot); err != nil {
 				return nil, err
@@ -255,30 +254,15 @@ func (s *Service) addFrozen(reader keyvalue.Reader, group *ledger.Group, interva
 	if err != nil || len(frozen.Aggregate) == 0 {
 		return err
 	}
-	r := group.FindEpoch(frozen.Epoch)
-	k, err := s.getKeys(r)
+	k, err := s.getKeys(reader, group.FindEpoch(frozen.Epoch))
 	if err != nil {
 		return err
 	}
-	setHash := hashIncludedSet(k.context, r, frozen.Included)
+	setHash := centerlink.HashIncludedSet(k.context, k.memberKeys, frozen.Included)
 	frozen.Authorizations = make([]byte, 0, len(k.authorizationKeys)*keys.TagSize)
 	for holder := range k.authorizationKeys {
 		tag := centerlink.AuthorizeSet(&k.authorizationKeys[holder], interval, setHash)
 		frozen.Authorizations = append(frozen.Authorizations, tag[:]...)
 	}
 	return nil
-}
-
-// memberKeyBuffers saves an allocation of 32 bytes per meter in every freeze.
-var memberKeyBuffers = sync.Pool{New: func() any { return new([]keys.Public) }}
-
-func hashIncludedSet(context [32]byte, r *roster.Roster, included slotset.Set) [32]byte {
-	buffer := memberKeyBuffers.Get().(*[]keys.Public)
-	defer memberKeyBuffers.Put(buffer)
-	*buffer = slices.Grow(*buffer, len(r.Members))
-	memberKeys := (*buffer)[:len(r.Members)]
-	for slot := range memberKeys {
-		memberKeys[slot] = r.GetEpochKey(slot)
-	}
-	return centerlink.HashIncludedSet(context, memberKeys, included)
 }

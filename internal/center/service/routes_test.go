@@ -75,7 +75,7 @@ func TestMeshKeyFollowsTheCenterKeysOfItsNeighborhood(t *testing.T) {
 	rotated.Epoch, rotated.Version, rotated.FirstInterval = 2, 2, 105
 	schemetest.Must(c.CommitChange(&rpc.ApplyRequest{Rosters: [][]byte{
 		c.SignRoster(rotated),
-		c.SignAmendment(c.GetGroup(1).GetLatestRoster(), roster.Amendment{Interval: 105, Add: []roster.Member{mover}}),
+		c.SignAmendment(c.ReadLatestRoster(1), roster.Amendment{Interval: 105, Add: []roster.Member{mover}}),
 	}}))
 	if route := fetchKeyedRoute(t, c, 1, 0); route.KeySerial != 1 || route.MeshKey == source.MeshKey {
 		t.Errorf("the rotated route is %+v, expected serial 1 and a new mesh key", route)

@@ -31,7 +31,7 @@ type Config struct {
 	// Clock belongs to the center node Node. Without it, the status has no clock findings.
 	Clock *clock.Clock
 	Node  uint32
-	// SecretCache may be nil.
+	// The default SecretCache is in memory.
 	SecretCache SecretCache
 	// NewEpoch instantiates a scheme. The default is schemes.NewEpoch.
 	NewEpoch func(scheme.Params) (scheme.Epoch, error)
@@ -64,6 +64,9 @@ func New(c Config) *Service {
 				run(index)
 			}
 		}
+	}
+	if c.SecretCache == nil {
+		c.SecretCache = &memorySecretCache{}
 	}
 	if c.NewEpoch == nil {
 		c.NewEpoch = schemes.NewEpoch

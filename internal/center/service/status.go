@@ -64,7 +64,7 @@ func (s *Service) GetStatus(
 	state := s.ledger.GetState()
 	b := statusBuilder{Service: s, state: state, now: now, findingLimit: findingLimit, response: &rpc.GetStatusResponse{
 		NowUnixMs:            now.UnixMilli(),
-		UnpreparedEpochCount: uint32(len(s.ListUnpreparedRosters())),
+		UnpreparedEpochCount: uint32(len(slices.Concat(s.ListUnpreparedRosters(now)))),
 		CenterKeySerial:      uint32(s.config.Deployment.GetCenterKeys().Serial),
 		PublishedCount:       state.Metadata.PublishedCount,
 		WithheldCount:        state.Metadata.WithheldCount,
@@ -93,18 +93,28 @@ func (s *Service) GetStatus(
 		b.checkReplicas(group)
 		b.checkProgress(group)
 		b.checkWithheld(group)
-		if finding := s.findCurrentDiagnosis(group, now).describeQuarantine(group.Id); finding != nil {
+		diagnosis, err := s.findCurrentDiagnosis(reader, group, now)
+		if err != nil {
+			return nil, err
+		}
+		if finding := diagnosis.describeQuarantine(group.Id); finding != nil {
 			b.appendFinding(finding)
 		}
 		records, err := b.checkProvisional(reader, group, recentRecords[number])
 		if err != nil {
 			return nil, err
 		}
-		b.checkRoster(group, b.checkMeters(group, records))
+		silent, err := b.checkMeters(reader, group, records, diagnosis)
+		if err != nil {
+			return nil, err
+		}
+		b.checkRoster(group, silent)
 	}
 	b.checkCollectors(reader)
 	b.checkClocks()
-	b.checkMeterClocks()
+	if err := b.checkMeterClocks(reader); err != nil {
+		return nil, err
+	}
 	b.checkFogContact()
 	return b.response, nil
 }
@@ -196,14 +206,16 @@ func (b *statusBuilder) checkProgress(group *ledger.Group) {
 
 // checkMeters reports on the recent records of group, and returns the silent slots
 // of its latest roster.
-func (b *statusBuilder) checkMeters(group *ledger.Group, records []*ledger.Record) (silent slotset.Set) {
+func (b *statusBuilder) checkMeters(
+	reader keyvalue.Reader, group *ledger.Group, records []*ledger.Record, diagnosis currentDiagnosis,
+) (silent slotset.Set, err error) {
 	if len(records) == 0 {
-		return nil
+		return nil, nil
 	}
 	latest := records[len(records)-1]
 	r := group.FindEpoch(latest.Epoch)
 	if r == nil {
-		return nil
+		return nil, nil
 	}
 	records = records[max(len(records)-recentIntervalCount, 0):]
 	records = slices.DeleteFunc(records, func(record *ledger.Record) bool { return record.Epoch != latest.Epoch })
@@ -213,38 +225,54 @@ func (b *statusBuilder) checkMeters(group *ledger.Group, records []*ledger.Recor
 	permittedCount := enrolledCount - r.Limits.CountRequired(enrolledCount)
 	if missingCount > 0 && 100*missingCount >= dropoutWarningPercent*permittedCount {
 		b.addFinding("near_dropout_limit", group, nil, "At %s, %s",
-			b.formatStart(latest.Interval), describeCounts(latest, r))
+			b.formatStart(latest.Interval), describeCounts(latest, &r.Header))
 	}
-	var faultyHolders []uint32
-	for _, record := range records {
-		faultyHolders = append(faultyHolders, record.FaultyHolders...)
-	}
-	diagnosis := b.findCurrentDiagnosis(group, b.now)
-	ids := append(listHolderIDs(r, faultyHolders), diagnosis.listIDs(diagnosis.GetWrongHolders())...)
-	if ids = slices.Compact(slices.Sorted(slices.Values(ids))); len(ids) > 0 {
-		b.addFinding("faulty_holders", group, ids, "Share holders that sent wrong responses: %d.", len(ids))
+	if err := b.checkHolders(reader, group, records, diagnosis); err != nil {
+		return nil, err
 	}
 	if len(records) == recentIntervalCount {
 		silent = findMissingSlots(r, records...)
 	}
+	if silent.Count() == 0 {
+		return nil, nil
+	}
+	ids, err := b.listMeterIDs(reader, group, latest, silent)
 	// A quarantined meter is missing from the totals too, but has its own finding and remedy.
 	quarantinedIDs := diagnosis.describeQuarantine(group.Id).GetMeterIds()
-	if ids := slices.DeleteFunc(ledger.ListMeterIDs(r, silent), func(id string) bool {
-		return slices.Contains(quarantinedIDs, id)
-	}); len(ids) > 0 {
+	if ids = slices.DeleteFunc(ids, func(id string) bool { return slices.Contains(quarantinedIDs, id) }); len(ids) > 0 {
 		b.response.SilentMeterCount += uint32(len(ids))
 		b.addFinding("silent_meters", group, ids, "Meters that missed each of the last %d intervals: %d.",
 			recentIntervalCount, len(ids))
 	}
 	if r != b.findCommitteeRoster(group) {
-		return nil
+		return nil, err
 	}
-	return silent
+	return silent, err
+}
+
+// checkHolders reports the faulty holders of diagnosis and of records, which are of one epoch.
+func (b *statusBuilder) checkHolders(
+	reader keyvalue.Reader, group *ledger.Group, records []*ledger.Record, diagnosis currentDiagnosis,
+) error {
+	ids := diagnosis.listIDs(diagnosis.GetWrongHolders())
+	for _, record := range records {
+		if len(record.FaultyHolders) > 0 {
+			r, err := group.ReadRoster(reader, record)
+			if err != nil {
+				return err
+			}
+			ids = append(ids, listHolderIDs(r, record.FaultyHolders)...)
+		}
+	}
+	if ids = slices.Compact(slices.Sorted(slices.Values(ids))); len(ids) > 0 {
+		b.addFinding("faulty_holders", group, ids, "Share holders that sent wrong responses: %d.", len(ids))
+	}
+	return nil
 }
 
 // findCommitteeRoster returns the roster whose committee needs attention if it is thin: the one
 // in force in a week, because a rotation is nearly always scheduled, and may be a month away.
-func (b *statusBuilder) findCommitteeRoster(group *ledger.Group) *roster.Roster {
+func (b *statusBuilder) findCommitteeRoster(group *ledger.Group) *ledger.RosterSummary {
 	interval := b.config.Deployment.Timing.IntervalAt(b.now.AddDate(0, 0, 7))
 	return cmp.Or(group.FindRoster(interval), group.GetLatestRoster())
 }
@@ -270,12 +298,7 @@ func (b *statusBuilder) checkRoster(group *ledger.Group, silent slotset.Set) {
 			r.Certificate.Serial, formatTime(r.Certificate.NotAfter))
 	}
 	r = b.findCommitteeRoster(group)
-	unavailableCount := 0
-	for _, slot := range r.Committee {
-		if r.Members[slot].Until != 0 || silent.Contains(slot) {
-			unavailableCount++
-		}
-	}
+	unavailableCount := r.CommitteeSize - r.Holders.Subtract(r.FindRetired()).Subtract(silent).Count()
 	if r.IsCommitteeThin(r.CommitteeSize - unavailableCount) {
 		b.addFinding("thin_committee", group, nil,
 			"%d of %d share holders are retired or silent, and a total needs %d.",

@@ -75,7 +75,7 @@ func TestStatusNamesSilentMetersAndFaultyHolders(t *testing.T) {
 	publish.FaultyHolders = []uint32{7, 7, 999}
 	centertest.RequireOK(c.RunOperation(0, 0, freeze))
 	centertest.RequireOK(c.RunOperation(0, 0, publish))
-	r := c.GetGroup(0).GetLatestRoster()
+	r := c.ReadLatestRoster(0)
 	faulty := fmt.Sprintf("faulty_holders: Share holders that sent wrong responses: 1. [%s]",
 		r.Members[r.Committee[7]].ID)
 	checkFindings(t, c, faulty)

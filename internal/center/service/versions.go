@@ -105,7 +105,11 @@ func (s *Service) ListCapabilities(reader keyvalue.Reader, neighborhoodID string
 		if err != nil {
 			return nil, err
 		}
-		for _, member := range latest.Members {
+		r, err := latest.Read(reader)
+		if err != nil {
+			return nil, err
+		}
+		for _, member := range r.Members {
 			if member.Until != 0 {
 				continue
 			}

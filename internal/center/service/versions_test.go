@@ -55,7 +55,7 @@ func TestFogNodeThatIsRolledBackAroundTheFinalizationIsRefused(t *testing.T) {
 func TestCapabilitiesAreStoredOnlyAfterTheFinalization(t *testing.T) {
 	spec := centertest.NewSpec(0, 10)
 	c := centertest.NewUnfinalizedCenter(spec)
-	member := c.GetGroup(0).GetLatestRoster().Members[4]
+	member := c.ReadLatestRoster(0).Members[4]
 	checkCode := func(request *rpc.StoreCapabilities, expected rpc.Code) {
 		t.Helper()
 		if result := c.RunOperation(0, 0, request); result.Code != expected {

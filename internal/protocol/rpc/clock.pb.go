@@ -90,8 +90,10 @@ type ReadClocksResponse struct {
 	ClockNoticeRevision uint64         `protobuf:"varint,61,opt,name=clock_notice_revision,json=clockNoticeRevision,proto3" json:"clock_notice_revision,omitempty"`
 	// The highest cluster version that the answering node supports. See package clusterversion.
 	LatestClusterVersion uint32 `protobuf:"varint,10,opt,name=latest_cluster_version,json=latestClusterVersion,proto3" json:"latest_cluster_version,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// True once the answering node has prepared the keys of the epochs in force.
+	HasKeys       bool `protobuf:"varint,110,opt,name=has_keys,json=hasKeys,proto3" json:"has_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadClocksResponse) Reset() {
@@ -173,6 +175,120 @@ func (x *ReadClocksResponse) GetLatestClusterVersion() uint32 {
 	return 0
 }
 
+func (x *ReadClocksResponse) GetHasKeys() bool {
+	if x != nil {
+		return x.HasKeys
+	}
+	return false
+}
+
+// ReadSecretsRequest asks for files of another center node's secret cache.
+type ReadSecretsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without their data.
+	Files         []*SecretFile `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadSecretsRequest) Reset() {
+	*x = ReadSecretsRequest{}
+	mi := &file_clock_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadSecretsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadSecretsRequest) ProtoMessage() {}
+
+func (x *ReadSecretsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_clock_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadSecretsRequest.ProtoReflect.Descriptor instead.
+func (*ReadSecretsRequest) Descriptor() ([]byte, []int) {
+	return file_clock_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ReadSecretsRequest) GetFiles() []*SecretFile {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+type SecretFile struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Neighborhood uint32                 `protobuf:"varint,1,opt,name=neighborhood,proto3" json:"neighborhood,omitempty"`
+	Epoch        uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Encrypted under the center's agreement key: see package secretcache.
+	Data          []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SecretFile) Reset() {
+	*x = SecretFile{}
+	mi := &file_clock_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SecretFile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SecretFile) ProtoMessage() {}
+
+func (x *SecretFile) ProtoReflect() protoreflect.Message {
+	mi := &file_clock_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SecretFile.ProtoReflect.Descriptor instead.
+func (*SecretFile) Descriptor() ([]byte, []int) {
+	return file_clock_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SecretFile) GetNeighborhood() uint32 {
+	if x != nil {
+		return x.Neighborhood
+	}
+	return 0
+}
+
+func (x *SecretFile) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *SecretFile) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 type FogClockReading struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -187,7 +303,7 @@ type FogClockReading struct {
 
 func (x *FogClockReading) Reset() {
 	*x = FogClockReading{}
-	mi := &file_clock_proto_msgTypes[2]
+	mi := &file_clock_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -199,7 +315,7 @@ func (x *FogClockReading) String() string {
 func (*FogClockReading) ProtoMessage() {}
 
 func (x *FogClockReading) ProtoReflect() protoreflect.Message {
-	mi := &file_clock_proto_msgTypes[2]
+	mi := &file_clock_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -212,7 +328,7 @@ func (x *FogClockReading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FogClockReading.ProtoReflect.Descriptor instead.
 func (*FogClockReading) Descriptor() ([]byte, []int) {
-	return file_clock_proto_rawDescGZIP(), []int{2}
+	return file_clock_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FogClockReading) GetNode() uint32 {
@@ -251,7 +367,7 @@ const file_clock_proto_rawDesc = "" +
 	"link.proto\"z\n" +
 	"\x11ReadClocksRequest\x121\n" +
 	"\x14measurement_revision\x18\x01 \x01(\x04R\x13measurementRevision\x122\n" +
-	"\x15clock_notice_revision\x18< \x01(\x04R\x13clockNoticeRevision\"\x80\x03\n" +
+	"\x15clock_notice_revision\x18< \x01(\x04R\x13clockNoticeRevision\"\x9b\x03\n" +
 	"\x12ReadClocksResponse\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x127\n" +
 	"\tfog_nodes\x18\x02 \x03(\v2\x1a.fogsum.v1.FogClockReadingR\bfogNodes\x12>\n" +
@@ -260,7 +376,15 @@ const file_clock_proto_rawDesc = "" +
 	"\rclock_notices\x18< \x03(\v2\x16.fogsum.v1.ClockNoticeR\fclockNotices\x122\n" +
 	"\x15clock_notice_revision\x18= \x01(\x04R\x13clockNoticeRevision\x124\n" +
 	"\x16latest_cluster_version\x18\n" +
-	" \x01(\rR\x14latestClusterVersion\"\x84\x01\n" +
+	" \x01(\rR\x14latestClusterVersion\x12\x19\n" +
+	"\bhas_keys\x18n \x01(\bR\ahasKeys\"A\n" +
+	"\x12ReadSecretsRequest\x12+\n" +
+	"\x05files\x18\x01 \x03(\v2\x15.fogsum.v1.SecretFileR\x05files\"Z\n" +
+	"\n" +
+	"SecretFile\x12\"\n" +
+	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x12\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\x84\x01\n" +
 	"\x0fFogClockReading\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x15\n" +
@@ -279,23 +403,26 @@ func file_clock_proto_rawDescGZIP() []byte {
 	return file_clock_proto_rawDescData
 }
 
-var file_clock_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_clock_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_clock_proto_goTypes = []any{
 	(*ReadClocksRequest)(nil),  // 0: fogsum.v1.ReadClocksRequest
 	(*ReadClocksResponse)(nil), // 1: fogsum.v1.ReadClocksResponse
-	(*FogClockReading)(nil),    // 2: fogsum.v1.FogClockReading
-	(*LinkMeasurement)(nil),    // 3: fogsum.v1.LinkMeasurement
-	(*ClockNotice)(nil),        // 4: fogsum.v1.ClockNotice
+	(*ReadSecretsRequest)(nil), // 2: fogsum.v1.ReadSecretsRequest
+	(*SecretFile)(nil),         // 3: fogsum.v1.SecretFile
+	(*FogClockReading)(nil),    // 4: fogsum.v1.FogClockReading
+	(*LinkMeasurement)(nil),    // 5: fogsum.v1.LinkMeasurement
+	(*ClockNotice)(nil),        // 6: fogsum.v1.ClockNotice
 }
 var file_clock_proto_depIdxs = []int32{
-	2, // 0: fogsum.v1.ReadClocksResponse.fog_nodes:type_name -> fogsum.v1.FogClockReading
-	3, // 1: fogsum.v1.ReadClocksResponse.measurements:type_name -> fogsum.v1.LinkMeasurement
-	4, // 2: fogsum.v1.ReadClocksResponse.clock_notices:type_name -> fogsum.v1.ClockNotice
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 0: fogsum.v1.ReadClocksResponse.fog_nodes:type_name -> fogsum.v1.FogClockReading
+	5, // 1: fogsum.v1.ReadClocksResponse.measurements:type_name -> fogsum.v1.LinkMeasurement
+	6, // 2: fogsum.v1.ReadClocksResponse.clock_notices:type_name -> fogsum.v1.ClockNotice
+	3, // 3: fogsum.v1.ReadSecretsRequest.files:type_name -> fogsum.v1.SecretFile
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_clock_proto_init() }
@@ -311,7 +438,7 @@ func file_clock_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clock_proto_rawDesc), len(file_clock_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

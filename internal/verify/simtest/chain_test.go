@@ -79,7 +79,8 @@ func (o *chainOperator) fetchFleet() *enrollment.Fleet {
 	if !c.isReady() {
 		return nil
 	}
-	fleet := &enrollment.Fleet{Deployment: o.deployment, Rosters: requireValue(c.service.ListRosters(nil)),
+	rosters := requireValue(requireValue(c.service.ListRosters(nil)).Read(c.raft.Reader()))
+	fleet := &enrollment.Fleet{Deployment: o.deployment, Rosters: rosters,
 		Queue: o.queue}
 	fleet.Topology.Neighborhoods = requireValue(c.service.ListNeighborhoods(o.getTime()))
 	fleet.ReviewProposal = (&authority.Check{Now: o.getTime()}).ReviewProposal
@@ -271,7 +272,8 @@ func (o *chainOperator) repairChains() {
 func (o *chainOperator) requirePlannedMembers() {
 	actualIDs := map[string]string{}
 	for _, group := range o.history.state.Groups() {
-		for _, member := range group.GetLatestRoster().ListRemainingMembers() {
+		latest := o.history.signedRosters[string(group.GetLatestRoster().Signature)]
+		for _, member := range latest.ListRemainingMembers() {
 			actualIDs[member.ID] += group.Id
 		}
 	}

@@ -25,20 +25,25 @@ var File_rpcgrpc_clock_proto protoreflect.FileDescriptor
 
 const file_rpcgrpc_clock_proto_rawDesc = "" +
 	"\n" +
-	"\x13rpcgrpc/clock.proto\x12\tfogsum.v1\x1a\vclock.proto2R\n" +
+	"\x13rpcgrpc/clock.proto\x12\tfogsum.v1\x1a\vclock.proto2\x99\x01\n" +
 	"\x05Clock\x12I\n" +
 	"\n" +
-	"ReadClocks\x12\x1c.fogsum.v1.ReadClocksRequest\x1a\x1d.fogsum.v1.ReadClocksResponseB5Z3fogsum.example/fogsum/internal/protocol/rpc/rpcgrpcb\x06proto3"
+	"ReadClocks\x12\x1c.fogsum.v1.ReadClocksRequest\x1a\x1d.fogsum.v1.ReadClocksResponse\x12E\n" +
+	"\vReadSecrets\x12\x1d.fogsum.v1.ReadSecretsRequest\x1a\x15.fogsum.v1.SecretFile0\x01B5Z3fogsum.example/fogsum/internal/protocol/rpc/rpcgrpcb\x06proto3"
 
 var file_rpcgrpc_clock_proto_goTypes = []any{
 	(*rpc.ReadClocksRequest)(nil),  // 0: fogsum.v1.ReadClocksRequest
-	(*rpc.ReadClocksResponse)(nil), // 1: fogsum.v1.ReadClocksResponse
+	(*rpc.ReadSecretsRequest)(nil), // 1: fogsum.v1.ReadSecretsRequest
+	(*rpc.ReadClocksResponse)(nil), // 2: fogsum.v1.ReadClocksResponse
+	(*rpc.SecretFile)(nil),         // 3: fogsum.v1.SecretFile
 }
 var file_rpcgrpc_clock_proto_depIdxs = []int32{
 	0, // 0: fogsum.v1.Clock.ReadClocks:input_type -> fogsum.v1.ReadClocksRequest
-	1, // 1: fogsum.v1.Clock.ReadClocks:output_type -> fogsum.v1.ReadClocksResponse
-	1, // [1:2] is the sub-list for method output_type
-	0, // [0:1] is the sub-list for method input_type
+	1, // 1: fogsum.v1.Clock.ReadSecrets:input_type -> fogsum.v1.ReadSecretsRequest
+	2, // 2: fogsum.v1.Clock.ReadClocks:output_type -> fogsum.v1.ReadClocksResponse
+	3, // 3: fogsum.v1.Clock.ReadSecrets:output_type -> fogsum.v1.SecretFile
+	2, // [2:4] is the sub-list for method output_type
+	0, // [0:2] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name

@@ -20,7 +20,8 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Clock_ReadClocks_FullMethodName = "/fogsum.v1.Clock/ReadClocks"
+	Clock_ReadClocks_FullMethodName  = "/fogsum.v1.Clock/ReadClocks"
+	Clock_ReadSecrets_FullMethodName = "/fogsum.v1.Clock/ReadSecrets"
 )
 
 // ClockClient is the client API for Clock service.
@@ -29,6 +30,8 @@ const (
 type ClockClient interface {
 	// ReadClocks needs a center certificate, and answers also without a quorum.
 	ReadClocks(ctx context.Context, in *rpc.ReadClocksRequest, opts ...grpc.CallOption) (*rpc.ReadClocksResponse, error)
+	// ReadSecrets needs a center certificate. It omits the files that the node lacks.
+	ReadSecrets(ctx context.Context, in *rpc.ReadSecretsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[rpc.SecretFile], error)
 }
 
 type clockClient struct {
@@ -49,12 +52,33 @@ func (c *clockClient) ReadClocks(ctx context.Context, in *rpc.ReadClocksRequest,
 	return out, nil
 }
 
+func (c *clockClient) ReadSecrets(ctx context.Context, in *rpc.ReadSecretsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[rpc.SecretFile], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Clock_ServiceDesc.Streams[0], Clock_ReadSecrets_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[rpc.ReadSecretsRequest, rpc.SecretFile]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Clock_ReadSecretsClient = grpc.ServerStreamingClient[rpc.SecretFile]
+
 // ClockServer is the server API for Clock service.
 // All implementations must embed UnimplementedClockServer
 // for forward compatibility.
 type ClockServer interface {
 	// ReadClocks needs a center certificate, and answers also without a quorum.
 	ReadClocks(context.Context, *rpc.ReadClocksRequest) (*rpc.ReadClocksResponse, error)
+	// ReadSecrets needs a center certificate. It omits the files that the node lacks.
+	ReadSecrets(*rpc.ReadSecretsRequest, grpc.ServerStreamingServer[rpc.SecretFile]) error
 	mustEmbedUnimplementedClockServer()
 }
 
@@ -67,6 +91,9 @@ type UnimplementedClockServer struct{}
 
 func (UnimplementedClockServer) ReadClocks(context.Context, *rpc.ReadClocksRequest) (*rpc.ReadClocksResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadClocks not implemented")
+}
+func (UnimplementedClockServer) ReadSecrets(*rpc.ReadSecretsRequest, grpc.ServerStreamingServer[rpc.SecretFile]) error {
+	return status.Error(codes.Unimplemented, "method ReadSecrets not implemented")
 }
 func (UnimplementedClockServer) mustEmbedUnimplementedClockServer() {}
 func (UnimplementedClockServer) testEmbeddedByValue()               {}
@@ -107,6 +134,17 @@ func _Clock_ReadClocks_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Clock_ReadSecrets_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(rpc.ReadSecretsRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(ClockServer).ReadSecrets(m, &grpc.GenericServerStream[rpc.ReadSecretsRequest, rpc.SecretFile]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Clock_ReadSecretsServer = grpc.ServerStreamingServer[rpc.SecretFile]
+
 // Clock_ServiceDesc is the grpc.ServiceDesc for Clock service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -119,6 +157,12 @@ var Clock_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Clock_ReadClocks_Handler,
 		},
 	},
-	Streams:  []grpc.StreamDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "ReadSecrets",
+			Handler:       _Clock_ReadSecrets_Handler,
+			ServerStreams: true,
+		},
+	},
 	Metadata: "rpcgrpc/clock.proto",
 }
