@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"fogsum.example/fogsum/internal/fog/compression"
 	"fogsum.example/fogsum/internal/fog/node"
 	"fogsum.example/fogsum/internal/fog/replica"
 	"fogsum.example/fogsum/internal/platform/pki"
@@ -31,7 +32,7 @@ const (
 type peerSender struct {
 	address     string
 	centers     *centerList
-	queue       chan *rpc.Envelope
+	queue       chan replica.Envelope
 	queuedBytes atomic.Int64
 	// connected is false while there is no stream to the peer.
 	connected atomic.Bool
@@ -52,7 +53,7 @@ func (s *server) sendEnvelope(ctx context.Context, envelope replica.Envelope) {
 		}
 		sender = &peerSender{
 			address: envelope.Address, centers: s.centers.centerList,
-			queue: make(chan *rpc.Envelope, maxQueuedEnvelopes),
+			queue: make(chan replica.Envelope, maxQueuedEnvelopes),
 		}
 		ctx, sender.stop = context.WithCancel(ctx)
 		s.senders[envelope.Node] = sender
@@ -62,13 +63,13 @@ func (s *server) sendEnvelope(ctx context.Context, envelope replica.Envelope) {
 	for len(sender.queue) > 0 && !sender.connected.Load() {
 		select {
 		case stale := <-sender.queue:
-			sender.queuedBytes.Add(-int64(proto.Size(stale)))
+			sender.queuedBytes.Add(-int64(proto.Size(stale.Message)))
 		default:
 		}
 	}
 	if len(sender.queue) < maxQueuedEnvelopes && sender.queuedBytes.Load() < maxQueuedBytes {
 		sender.queuedBytes.Add(int64(proto.Size(envelope.Message)))
-		sender.queue <- envelope.Message
+		sender.queue <- envelope
 	}
 }
 
@@ -98,14 +99,19 @@ func (p *peerSender) runStream(ctx context.Context, client rpcgrpc.FogClient) {
 	p.connected.Store(err == nil)
 	defer p.connected.Store(false)
 	var sentMembers []string
+	var encoder compression.Encoder
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case envelope := <-p.queue:
+		case queued := <-p.queue:
+			envelope := queued.Message
 			p.queuedBytes.Add(-int64(proto.Size(envelope)))
 			if members := p.centers.getListedMembers(); !slices.Equal(members, sentMembers) {
 				envelope.CenterAddresses, sentMembers = members, members
+			}
+			if err == nil && queued.MayCompress {
+				envelope, err = encoder.Encode(envelope)
 			}
 			if err != nil || stream.Send(envelope) != nil {
 				return
@@ -145,12 +151,17 @@ func (r *peerReceiver) Deliver(stream grpc.ClientStreamingServer[rpc.Envelope, r
 			r.server.enqueueEvent(func(machine *node.Node) { machine.HandleDisconnect(sender) })
 		}
 	}()
+	decoder := compression.Decoder{MaxSize: transport.MaxMessageSize}
 	for {
 		envelope, err := stream.Recv()
 		if errors.Is(err, io.EOF) {
 			return stream.SendAndClose(&rpc.DeliverResponse{})
 		} else if err != nil {
 			return err
+		}
+		if envelope, err = decoder.Decode(envelope); err != nil {
+			r.server.logger.Error("cannot decode an envelope", "peer", sender, "error", err)
+			return status.Error(codes.InvalidArgument, err.Error())
 		}
 		if len(envelope.CenterAddresses) > 0 {
 			r.server.centers.setPeerMembers(sender, envelope.CenterAddresses)

@@ -5,6 +5,7 @@ import (
 
 	"fogsum.example/fogsum/internal/fog/peer"
 	"fogsum.example/fogsum/internal/fog/wakeup"
+	"fogsum.example/fogsum/internal/protocol/clusterversion"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
@@ -13,6 +14,8 @@ type Envelope struct {
 	Node    uint32
 	Address string
 	Message *rpc.Envelope
+	// MayCompress means that every fog node reads the encoding of package compression.
+	MayCompress bool
 }
 
 // UpdateHeartbeatPeriod sets what m needs of this node's envelopes. isCollecting means that this node leads and has a
@@ -58,7 +61,10 @@ func (a *Assignment) TakeEnvelopes(
 			if addLeaderStatus(p, envelope); envelope.ReceiverIncarnation == 0 {
 				envelope.Certificates = a.listCertificates(p)
 			}
-			envelopes = append(envelopes, Envelope{Node: p.Node, Address: p.Address, Message: envelope})
+			envelopes = append(envelopes, Envelope{
+				Node: p.Node, Address: p.Address, Message: envelope,
+				MayCompress: h.Center.GetClusterVersion() >= clusterversion.V5,
+			})
 		}
 		h.Timer.WakeBy(p.SendAt)
 	}

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"slices"
 )
 
 // Kind is the type of a record. Tables are copied in ascending order of Kind,
@@ -81,7 +82,7 @@ func parseRecord(data []byte) (record Record, rest []byte, err error) {
 	record.Epoch = binary.BigEndian.Uint16(data[1:])
 	record.Interval = binary.BigEndian.Uint32(data[3:])
 	record.Slot = int(binary.BigEndian.Uint16(data[7:]))
-	valueSize := int(binary.BigEndian.Uint16(data[9:]))
+	valueSize := getValueSize(data)
 	data = data[recordHeaderSize:]
 	switch {
 	case record.Kind < KindOffsets || record.Kind >= kindCount:
@@ -110,3 +111,33 @@ func ForEachRecord(records []byte, put func(Record) (changed bool, err error)) e
 	}
 	return nil
 }
+
+// SplitRecords returns the headers of a concatenation of records, and values with their values appended.
+func SplitRecords(records, values []byte) (headers, _ []byte, err error) {
+	for len(records) > 0 {
+		record, rest, err := parseRecord(records)
+		if err != nil {
+			return nil, nil, err
+		}
+		headers, values = append(headers, records[:recordHeaderSize]...), append(values, record.Value...)
+		records = rest
+	}
+	return headers, values, nil
+}
+
+// JoinRecords reverses SplitRecords, and returns the values that remain. It does not validate the records.
+func JoinRecords(headers, values []byte) (records, rest []byte, err error) {
+	for header := range slices.Chunk(headers, recordHeaderSize) {
+		if len(header) < recordHeaderSize {
+			return nil, nil, fmt.Errorf("record header has %d bytes, expected %d", len(header), recordHeaderSize)
+		}
+		valueSize := getValueSize(header)
+		if valueSize > len(values) {
+			return nil, nil, fmt.Errorf("record value length is %d, expected at most %d", valueSize, len(values))
+		}
+		records, values = append(append(records, header...), values[:valueSize]...), values[valueSize:]
+	}
+	return records, values, nil
+}
+
+func getValueSize(header []byte) int { return int(binary.BigEndian.Uint16(header[9:])) }

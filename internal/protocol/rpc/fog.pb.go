@@ -95,8 +95,11 @@ type Envelope struct {
 	AcceptsFrozenSets bool `protobuf:"varint,16,opt,name=accepts_frozen_sets,json=acceptsFrozenSets,proto3" json:"accepts_frozen_sets,omitempty"`
 	// The center nodes that the sender uses: in the first envelope of a stream, and after a change.
 	CenterAddresses []string `protobuf:"bytes,30,rep,name=center_addresses,json=centerAddresses,proto3" json:"center_addresses,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From cluster version 5 on, these replace all other fields on the stream. See package compression.
+	Deflated      []byte `protobuf:"bytes,17,opt,name=deflated,proto3" json:"deflated,omitempty"`
+	RecordValues  []byte `protobuf:"bytes,18,opt,name=record_values,json=recordValues,proto3" json:"record_values,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Envelope) Reset() {
@@ -244,6 +247,20 @@ func (x *Envelope) GetAcceptsFrozenSets() bool {
 func (x *Envelope) GetCenterAddresses() []string {
 	if x != nil {
 		return x.CenterAddresses
+	}
+	return nil
+}
+
+func (x *Envelope) GetDeflated() []byte {
+	if x != nil {
+		return x.Deflated
+	}
+	return nil
+}
+
+func (x *Envelope) GetRecordValues() []byte {
+	if x != nil {
+		return x.RecordValues
 	}
 	return nil
 }
@@ -1301,7 +1318,7 @@ var File_fog_proto protoreflect.FileDescriptor
 const file_fog_proto_rawDesc = "" +
 	"\n" +
 	"\tfog.proto\x12\rfogsum.fog.v3\x1a\fcenter.proto\"\x11\n" +
-	"\x0fDeliverResponse\"\xa9\x05\n" +
+	"\x0fDeliverResponse\"\xea\x05\n" +
 	"\bEnvelope\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x121\n" +
 	"\x14receiver_incarnation\x18\x02 \x01(\x04R\x13receiverIncarnation\x12\x1a\n" +
@@ -1322,7 +1339,9 @@ const file_fog_proto_rawDesc = "" +
 	"\bmessages\x18\x0e \x03(\v2\x1b.fogsum.fog.v3.GroupMessageR\bmessages\x12A\n" +
 	"\fcertificates\x18\x0f \x03(\v2\x1d.fogsum.v1.ReplicaCertificateR\fcertificates\x12.\n" +
 	"\x13accepts_frozen_sets\x18\x10 \x01(\bR\x11acceptsFrozenSets\x12)\n" +
-	"\x10center_addresses\x18\x1e \x03(\tR\x0fcenterAddresses\"\xd1\x02\n" +
+	"\x10center_addresses\x18\x1e \x03(\tR\x0fcenterAddresses\x12\x1a\n" +
+	"\bdeflated\x18\x11 \x01(\fR\bdeflated\x12#\n" +
+	"\rrecord_values\x18\x12 \x01(\fR\frecordValues\"\xd1\x02\n" +
 	"\fLeaderStatus\x12\x12\n" +
 	"\x04mesh\x18\x01 \x01(\rR\x04mesh\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12+\n" +
