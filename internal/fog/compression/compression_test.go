@@ -45,7 +45,8 @@ func buildEnvelope(random *rand.Rand, sequence uint64, reportCount int) *rpc.Env
 }
 
 func TestEveryEnvelopeOfAStreamDecodesToItsOriginal(t *testing.T) {
-	random, encoder, decoder := rand.New(rand.NewPCG(2, 2)), compression.Encoder{}, compression.Decoder{MaxSize: maxSize}
+	random := rand.New(rand.NewPCG(2, 2))
+	encoder, decoder := compression.Encoder{}, compression.Decoder{MaxSize: maxSize}
 	for sequence := range uint64(3000) {
 		envelope := buildEnvelope(random, sequence, random.IntN(1<<random.IntN(11)))
 		envelope.Meshes[0].Absences[0].Slots = drawBytes(random, random.IntN(1<<random.IntN(17)))
