@@ -191,11 +191,17 @@ func (o *observer) convertTotal(total client.Total, observedMs int64) record.Tot
 	if total.Included == nil {
 		total.Included = []string{}
 	}
-	return record.Total{
+	line := record.Total{
 		Neighborhood: total.Neighborhood, Interval: int(total.Interval) - int(o.run.plan.FirstInterval),
 		ObservedMs: observedMs,
 		Status:     total.Status, TotalWh: total.TotalWh, Included: total.Included, Reason: total.Reason,
 	}
+	for _, subtotal := range total.Subtotals {
+		if subtotal.TotalWh != nil {
+			line.AddSubtotal(subtotal.Label, *subtotal.TotalWh)
+		}
+	}
+	return line
 }
 
 // countUnansweredReadings counts the readings of live meters that lack the ack of an observed outcome.

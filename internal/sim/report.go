@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/protocol/partition"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/sim/checker"
 	"fogsum.example/fogsum/internal/sim/record"
@@ -36,10 +37,17 @@ func BuildTopology(
 	}
 	for _, n := range neighborhoods {
 		committeeSize := min(n.MeterCount, roster.MaxCommitteeSize)
-		topology.Neighborhoods = append(topology.Neighborhoods, record.Neighborhood{
+		line := record.Neighborhood{
 			ID: n.ID, MeterCount: n.MeterCount, Fog: n.Fog,
 			SpareHolders: committeeSize - roster.ComputeThreshold(committeeSize),
-		})
+		}
+		if n.LabelCount > 0 {
+			line.SpareHolders, line.LabelSizes = committeeSize-partition.Threshold, map[string]int{}
+			for index := range n.MeterCount {
+				line.LabelSizes[scenario.GetLabel(index, n.LabelCount)]++
+			}
+		}
+		topology.Neighborhoods = append(topology.Neighborhoods, line)
 	}
 	return topology
 }

@@ -122,9 +122,11 @@ func (o *operator) signSwap(previous *roster.Roster, faultIndex int, interval ui
 	if err != nil {
 		return nil, err
 	}
-	next, err := previous.Amend(roster.Amendment{
+	amendment := roster.Amendment{
 		Interval: interval, IssuedInterval: o.getCurrentInterval(), Add: joining, Remove: leavingIDs,
-	})
+	}
+	amendment.Labels = scenario.InheritLabels(previous, amendment)
+	next, err := previous.Amend(amendment)
 	if err != nil {
 		return nil, err
 	}
@@ -154,6 +156,6 @@ func (o *operator) signRotation(
 	return o.signEpoch(roster.Spec{
 		Neighborhood: previous.Neighborhood, NeighborhoodID: previous.NeighborhoodID,
 		Epoch: previous.Epoch + 1, Version: previous.Version + 1, Scheme: schemeID, FirstInterval: interval,
-		Members: members,
+		Members: members, Labels: previous.GetLabels(),
 	})
 }

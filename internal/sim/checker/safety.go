@@ -31,7 +31,9 @@ type neighborhoodState struct {
 	record.Neighborhood
 	meterIndexes map[string]int32
 	meterIDs     []string
-	totals       []totalState
+	// labels is indexed like meterIDs.
+	labels []string
+	totals []totalState
 }
 
 type totalState struct {
@@ -115,14 +117,12 @@ func checkSafety(directory string, topology *record.Topology) ([]record.Result, 
 	return results, nil
 }
 
-// CheckTotal is the part of Check that needs only one total: its readings, its final outcome, the number of its
+// CheckTotal is the part of Check that needs only one total: its readings, its final outcome, the counts of its
 // enrolled meters and the time of its cutoff. A simulator can call it as soon as the total is final.
 func CheckTotal(
-	readings []record.Reading, outcome record.Total, enrolledCount int, cutoffMs int64,
+	readings []record.Reading, outcome record.Total, enrolled record.Neighborhood, cutoffMs int64,
 ) (record.Result, error) {
-	state := neighborhoodState{
-		Neighborhood: record.Neighborhood{MeterCount: enrolledCount}, meterIndexes: map[string]int32{},
-	}
+	state := neighborhoodState{Neighborhood: enrolled, meterIndexes: map[string]int32{}}
 	total := &totalState{result: record.Result{Neighborhood: outcome.Neighborhood, Interval: outcome.Interval}}
 	for index := range readings {
 		if err := state.addReading(total, &readings[index]); err != nil {
@@ -130,7 +130,7 @@ func CheckTotal(
 		}
 	}
 	err := state.addObservation(total, &outcome)
-	total.measureArrivals(enrolledCount, cutoffMs)
+	total.measureArrivals(enrolled.MeterCount, cutoffMs)
 	return total.result, err
 }
 
@@ -139,7 +139,7 @@ func (n *neighborhoodState) internMeter(id string) int32 {
 	if !known {
 		index = int32(len(n.meterIDs))
 		n.meterIndexes[id] = index
-		n.meterIDs = append(n.meterIDs, id)
+		n.meterIDs, n.labels = append(n.meterIDs, id), append(n.labels, "")
 	}
 	return index
 }
@@ -152,6 +152,7 @@ func (n *neighborhoodState) addReading(total *totalState, line *record.Reading) 
 	if total.readings[index].taken {
 		return fmt.Errorf("meter %q has a second reading for interval %d", line.Meter, line.Interval)
 	}
+	n.labels[index] = line.Label
 	// In a record without available_ms, meters sent each reading as soon as they had it.
 	availableMs := getTime(cmp.Or(line.AvailableMs, line.FirstSentMs))
 	total.readings[index] = reading{
@@ -175,6 +176,9 @@ func (n *neighborhoodState) addObservation(total *totalState, line *record.Total
 	slices.Sort(included)
 	if line.Status == record.StatusPublished {
 		n.checkPublished(total, included, *line.TotalWh)
+		n.checkSubtotals(total, included, line.SubtotalWh)
+	} else if line.SubtotalWh != nil {
+		total.addViolation(BelowPrivacyFloor, "a %s outcome discloses subtotals", line.Status)
 	} else if line.TotalWh != nil && *line.TotalWh != 0 {
 		total.addViolation(BelowPrivacyFloor, "a %s outcome discloses a total of %d Wh", line.Status, *line.TotalWh)
 	}

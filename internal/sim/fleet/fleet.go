@@ -219,11 +219,11 @@ func (f *Fleet) Enroll(r *roster.Roster, route []byte) {
 	slots := maps.Clone(*n.slots.Load())
 	slots[0], slots[r.Epoch] = n.meters, n.rosterSlots
 	n.slots.Store(&slots)
-	holders := n.listHolders()
+	holders, labels := n.listHolders(), r.GetLabels()
 	enqueueForMeters(n.rosterSlots, func(m *simulatedMeter) {
 		m.untilInterval = members[m].Until
 		if m.route == nil {
-			m.route, m.fromInterval = route, members[m].From
+			m.route, m.fromInterval, m.label = route, members[m].From, labels.ByID[m.id]
 			m.shard.queueStart(m, slices.Contains(holders, m))
 		}
 	})

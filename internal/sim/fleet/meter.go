@@ -28,6 +28,7 @@ type simulatedMeter struct {
 	// keySeed lets a faulty meter authenticate the datagrams that it damages.
 	keySeed [keys.Size]byte
 	route   []byte
+	label   string
 	// The meter takes readings for fromInterval <= t < untilInterval, or
 	// without end if untilInterval is 0.
 	fromInterval, untilInterval uint32

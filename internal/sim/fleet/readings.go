@@ -66,6 +66,7 @@ func (m *simulatedMeter) finishReading(index int, isAcked bool) {
 	m.readings = slices.Delete(m.readings, index, index+1)
 	line := record.Reading{
 		Neighborhood: m.neighborhood.ID, Meter: m.id, Interval: int(reading.interval - f.FirstInterval), Wh: reading.wh,
+		Label: m.label,
 	}
 	if reading.availableMs != 0 {
 		line.AvailableMs = &reading.availableMs

@@ -65,6 +65,8 @@ type Neighborhood struct {
 	Fog        []int  `json:"fog"`
 	// SpareHolders is the committee size minus the threshold.
 	SpareHolders int `json:"spare_holders"`
+	// LabelSizes has the number of meters with each label, if the neighborhood has subtotals.
+	LabelSizes map[string]int `json:"label_sizes,omitempty"`
 }
 
 // Reading is one reading, as its meter saw it.
@@ -73,6 +75,7 @@ type Reading struct {
 	Meter        string `json:"meter"`
 	Interval     int    `json:"interval"`
 	Wh           int64  `json:"wh"`
+	Label        string `json:"label,omitempty"`
 	// AvailableMs is the first instant at which the meter had the reading and was not dark.
 	AvailableMs *int64 `json:"available_ms"`
 	FirstSentMs *int64 `json:"first_sent_ms"`
@@ -91,10 +94,20 @@ type Total struct {
 	TotalWh      *int64   `json:"total_wh"`
 	Included     []string `json:"included"`
 	Reason       string   `json:"reason"`
+	// SubtotalWh is by label, and absent if only the total was released.
+	SubtotalWh map[string]int64 `json:"subtotal_wh,omitempty"`
 	// Center is the node that answered a read at the end of the run.
 	Center *int `json:"center,omitempty"`
 	// IsPendingAgain marks a provisional row whose total was pending at the end of the run.
 	IsPendingAgain bool `json:"pending_again,omitempty"`
+}
+
+// AddSubtotal sets one element of SubtotalWh.
+func (t *Total) AddSubtotal(label string, wh int64) {
+	if t.SubtotalWh == nil {
+		t.SubtotalWh = map[string]int64{}
+	}
+	t.SubtotalWh[label] = wh
 }
 
 // Fault is the effect of one fault on one node.

@@ -5,6 +5,9 @@ import (
 	"math"
 	"slices"
 	"strconv"
+
+	"fogsum.example/fogsum/internal/protocol/partition"
+	"fogsum.example/fogsum/internal/protocol/roster"
 )
 
 // Neighborhood is one placed neighborhood.
@@ -14,8 +17,44 @@ type Neighborhood struct {
 	// FirstMeter is the fleet-wide index of the neighborhood's first meter.
 	FirstMeter int
 	MeterCount int
+	// LabelCount is the number of its subtotals.
+	LabelCount int
 	// Fog lists the replicas, the primary first.
 	Fog []int
+}
+
+// GetLabel returns the phase of the initial meter at index in a neighborhood with labelCount subtotals, or "".
+func GetLabel(index, labelCount int) string {
+	if labelCount == 0 {
+		return ""
+	}
+	return []string{"A", "B", "C"}[index%labelCount]
+}
+
+// AssignLabels returns the labels of the initial members of a neighborhood with labelCount subtotals.
+func AssignLabels(members []roster.Member, labelCount int) roster.Labels {
+	if labelCount == 0 {
+		return roster.Labels{}
+	}
+	labels := roster.Labels{Kind: partition.Phase, ByID: map[string]string{}}
+	for index, member := range members {
+		labels.ByID[member.ID] = GetLabel(index, labelCount)
+	}
+	return labels
+}
+
+// InheritLabels returns the labels of r, and gives each meter that amendment adds the label of one that it removes.
+// A meter beyond those gets that of slot 0.
+func InheritLabels(r *roster.Roster, amendment roster.Amendment) roster.Labels {
+	labels := r.GetLabels()
+	for index := 0; index < len(amendment.Add) && r.LabelCount > 0; index++ {
+		label := r.GetLabel(0)
+		if index < len(amendment.Remove) {
+			label = labels.ByID[amendment.Remove[index]]
+		}
+		labels.ByID[amendment.Add[index].ID] = label
+	}
+	return labels
 }
 
 // GetMeshNumber returns the number, from 1, of the mesh that all neighborhoods with this primary share.
@@ -60,7 +99,7 @@ func (s *Scenario) placeNeighborhoods() {
 			}
 			s.layout = append(s.layout, Neighborhood{
 				Number: number, ID: "n" + strconv.Itoa(number),
-				FirstMeter: firstMeter, MeterCount: group.Meters, Fog: replicas,
+				FirstMeter: firstMeter, MeterCount: group.Meters, LabelCount: group.Subtotals, Fog: replicas,
 			})
 			firstMeter += group.Meters
 		}

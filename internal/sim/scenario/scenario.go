@@ -48,6 +48,8 @@ type Scenario struct {
 type NeighborhoodGroup struct {
 	Count  int `yaml:"count"`
 	Meters int `yaml:"meters"`
+	// Subtotals is the number of phases that the meters get in turn, or 0.
+	Subtotals int `yaml:"subtotals,omitempty"`
 }
 
 // Arrivals describes when readings become available after a close.

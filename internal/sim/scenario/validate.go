@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/crypto/scheme"
+	"fogsum.example/fogsum/internal/protocol/partition"
 	"fogsum.example/fogsum/internal/sim/radio"
 )
 
@@ -157,12 +158,21 @@ func (s *Scenario) validateCollectorSizes() error {
 	return nil
 }
 
+func checkSubtotals(group NeighborhoodGroup) error {
+	if group.Subtotals == 0 {
+		return nil
+	}
+	return cmp.Or(checkRange("subtotals", group.Subtotals, 2, partition.MaxLabelCount),
+		checkRange("meters", group.Meters, group.Subtotals*partition.CountRequiredMembers(0), maxNeighborhoodSize))
+}
+
 func (s *Scenario) validateNeighborhoods() error {
 	var neighborhoodCount, meterCount int64
 	for index, group := range s.Neighborhoods {
 		if err := cmp.Or(
 			checkRange("count", group.Count, 1, maxNeighborhoods),
 			checkRange("meters", group.Meters, 1, maxNeighborhoodSize),
+			checkSubtotals(group),
 		); err != nil {
 			return fmt.Errorf("neighborhoods[%d].%w", index, err)
 		}

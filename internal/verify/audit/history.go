@@ -23,6 +23,7 @@ type History struct {
 // row is a row of the API. Its Interval counts from the Unix epoch.
 type row struct {
 	outcome
+	subtotalFields
 	Start         time.Time `json:"interval_start"`
 	End           time.Time `json:"interval_end"`
 	IncludedCount int       `json:"included_count"`
@@ -114,7 +115,7 @@ func (c *checker) checkRows() {
 			continue
 		}
 		recorded := t.outcomes[0]
-		if !hasSameResult(recorded, r.outcome) || r.IncludedCount != len(recorded.Included) ||
+		if !hasSameResult(recorded, r.getResult()) || r.IncludedCount != len(recorded.Included) ||
 			r.EnrolledCount != t.neighborhood.MeterCount || r.Included != nil && !hasSameMeters(recorded, r.outcome) {
 			c.addViolation("changed_outcome", key, "row %d of the history differs from the record", rowIndex)
 		}

@@ -52,6 +52,8 @@ type neighborhood struct {
 	ID         string `json:"id"`
 	MeterCount int    `json:"meter_count"`
 	Fog        []int  `json:"fog"`
+	// LabelSizes is empty without subtotals.
+	LabelSizes map[string]int `json:"label_sizes"`
 }
 
 type totalKey struct {
@@ -68,6 +70,7 @@ type reading struct {
 	AvailableMs *int64 `json:"available_ms"`
 	FirstSentMs *int64 `json:"first_sent_ms"`
 	AckedMs     *int64 `json:"acked_ms"`
+	Label       string `json:"label"`
 }
 
 type outcome struct {
@@ -77,6 +80,8 @@ type outcome struct {
 	TotalWh    *int64   `json:"total_wh"`
 	Included   []string `json:"included"`
 	Reason     string   `json:"reason"`
+	// SubtotalWh is a field of the record, and not of the API.
+	SubtotalWh map[string]int64 `json:"subtotal_wh,omitempty"`
 }
 
 type provisionalOutcome struct {

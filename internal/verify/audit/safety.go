@@ -3,6 +3,7 @@ package audit
 // No fault excuses a violation of the checks in this file.
 
 import (
+	"maps"
 	"reflect"
 	"slices"
 )
@@ -34,6 +35,7 @@ func (c *checker) checkSafety(t *total) {
 	switch {
 	case first.Status == statusPublished && first.TotalWh != nil:
 		c.checkPublished(t, first)
+		c.checkSubtotals(t, first)
 	case first.Status != statusWithheld:
 		c.addViolation("invalid_record", t, "status is %q, expected withheld, or published with total_wh", first.Status)
 	}
@@ -78,7 +80,8 @@ func (c *checker) checkPublished(t *total, o outcome) {
 }
 
 func hasSameResult(a, b outcome) bool {
-	return a.Status == b.Status && a.Reason == b.Reason && reflect.DeepEqual(a.TotalWh, b.TotalWh)
+	return a.Status == b.Status && a.Reason == b.Reason && reflect.DeepEqual(a.TotalWh, b.TotalWh) &&
+		maps.Equal(a.SubtotalWh, b.SubtotalWh)
 }
 
 func hasSameMeters(a, b outcome) bool {

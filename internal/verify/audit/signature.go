@@ -21,14 +21,15 @@ var (
 func (h *History) verifyRow(r row) error {
 	key, keyErr := hex.DecodeString(h.SigningKey)
 	signature, signatureErr := hex.DecodeString(r.Signature)
-	message, messageErr := h.encodeSignedMessage(r)
+	message, messageErr := h.encodeSignedMessage("fogsum/v1/outcome", r)
 	switch err := errors.Join(keyErr, signatureErr, messageErr); {
 	case err != nil:
 		return err
 	case len(key) != ed25519.PublicKeySize || !ed25519.Verify(key, message, signature):
 		return fmt.Errorf("signature does not verify under key %s", h.SigningKey)
-	case r.Included == nil:
-		return nil
+	}
+	if err := h.verifySubtotals(key, r); err != nil || r.Included == nil {
+		return err
 	}
 	includedHash, err := hashIncluded(r)
 	if err == nil && includedHash != r.IncludedHash {
@@ -37,8 +38,8 @@ func (h *History) verifyRow(r row) error {
 	return err
 }
 
-func (h *History) encodeSignedMessage(r row) ([]byte, error) {
-	message, err := hex.AppendDecode(appendString(nil, "fogsum/v1/outcome"), []byte(h.DeploymentID))
+func (h *History) encodeSignedMessage(label string, r row) ([]byte, error) {
+	message, err := hex.AppendDecode(appendString(nil, label), []byte(h.DeploymentID))
 	if err != nil {
 		return nil, err
 	}

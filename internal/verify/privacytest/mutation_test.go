@@ -24,7 +24,7 @@ const (
 
 // mutations lists how to remove each rule. A pattern is source text in a package,
 // with the expression to replace between « and ». The rules that are absent here
-// (closing-mask, durable-storage, collusion-bound) have test doubles instead.
+// (closing-mask, durable-storage, whole-reading and the collusion bounds) have test doubles instead.
 var mutations = []struct{ rule, directory, pattern, replacement string }{
 	{"answer-once", "meter/internal/holder", "«h.Store.Get(state.KindAnswer, uint64(request.Interval))»", "nil"},
 	{
@@ -115,6 +115,13 @@ var mutations = []struct{ rule, directory, pattern, replacement string }{
 	{"minimum-count", "internal/protocol/roster", "max(floorMinIncluded, «l.MinIncluded»,", "1"},
 	{"minimum-count", "internal/protocol/roster", "max(«floorMinIncluded»,", "1"},
 	{"dropout-limit", "internal/protocol/roster", "enrolledCount*«l.MaxMissingPermille»", "1000"},
+	{"label-size", "internal/protocol/roster", "«slots.Count() < required»", "false"},
+	{"label-minimum-count", "internal/protocol/roster", "«slots.Count() >= partition.MinIncludedCount»", "true"},
+	{
+		"label-dropout-limit", "internal/protocol/roster",
+		"«h.Limits.Permit(slots.Count(), split.Enrolled[index].Count())»", "true",
+	},
+	{"label-threshold", "internal/protocol/roster", "return «partition.Threshold»", "43"},
 	{"bind-epoch", "internal/protocol/roster", "AppendUint16(message, «h.Epoch»)", "0"},
 	{
 		"bind-neighborhood", "internal/protocol/roster", "labelMessage(contextLabel, deploymentID), «h.Neighborhood»",

@@ -208,7 +208,6 @@ func (e *epoch) requestShares(interval uint32, set slotset.Set) []scheme.Respons
 // requestShareCount takes the colluders' responses, then asks honest holders in
 // committee order until it has responseCount.
 func (e *epoch) requestShareCount(interval uint32, set slotset.Set, responseCount int) (responses []scheme.Response) {
-	members := e.roster.ListEpochKeys()
 	for holder := range e.roster.Committee {
 		if state := e.colluderStates[holder]; state != nil {
 			responses = append(responses, scheme.Response{
@@ -216,24 +215,29 @@ func (e *epoch) requestShareCount(interval uint32, set slotset.Set, responseCoun
 			})
 		}
 	}
-	setHash := centerlink.HashIncludedSet(e.params.Context, members, set)
-	for holder, slot := range e.roster.Committee {
-		d := e.getDevice(slot)
-		if d.colluderKey != nil || len(responses) >= responseCount {
+	for holder := range e.roster.Committee {
+		if e.colluderStates[holder] != nil || len(responses) >= responseCount {
 			continue
 		}
-		key := centerlink.DeriveAuthorizationKey(e.center.Meters[slot], e.params.Context)
-		request := wire.ShareRequest{
-			Interval: interval, RosterVersion: e.roster.Version, SlotCount: len(members), Included: set,
-			Authorization: centerlink.AuthorizeSet(&key, interval, setHash),
-		}
-		e.sendDatagram(d, e.makeHeader(wire.TypeShareRequest), request.Append(nil))
-		response, err := wire.ParseShareResponse(d.takeMessage(wire.TypeShareResponse, e.roster.Neighborhood))
-		if err == nil {
-			responses = append(responses, scheme.Response{Holder: holder, Value: response.Value})
+		if value := e.requestShare(holder, interval, set); value != nil {
+			responses = append(responses, scheme.Response{Holder: holder, Value: value})
 		}
 	}
 	return responses
+}
+
+// requestShare returns the payload with which an honest holder answers for set, or nil.
+func (e *epoch) requestShare(holder int, interval uint32, set slotset.Set) []byte {
+	slot, members := e.roster.Committee[holder], e.roster.ListEpochKeys()
+	d, key := e.getDevice(slot), centerlink.DeriveAuthorizationKey(e.center.Meters[slot], e.params.Context)
+	setHash := centerlink.HashIncludedSet(e.params.Context, members, set)
+	request := wire.ShareRequest{
+		Interval: interval, RosterVersion: e.roster.Version, SlotCount: len(members), Included: set,
+		Authorization: centerlink.AuthorizeSet(&key, interval, setHash),
+	}
+	e.sendDatagram(d, e.makeHeader(wire.TypeShareRequest), request.Append(nil))
+	response, _ := wire.ParseShareResponse(d.takeMessage(wire.TypeShareResponse, e.roster.Neighborhood))
+	return response.Value
 }
 
 // makeZeroResponses returns shares of a mask of zero.

@@ -55,6 +55,8 @@ var (
 	uncappedPlan = newMeshPlan(0, useDiagnosisTiming, useLongBurst, useOneNeighborhood(scheme.ElGamal, 500))
 	paillierPlan = newMeshPlan(0, useDiagnosisTiming, useLongBurst, useOneNeighborhood(scheme.Paillier, 250))
 	narrowPlan   = newMeshPlan(100, useDiagnosisTiming)
+	labelledPlan = newMeshPlan(0, useDiagnosisTiming, useLongBurst, useOneNeighborhood(scheme.ElGamal, 450),
+		useSubtotals)
 
 	diagnosisCases = []diagnosisCase{
 		{name: "meters", plan: uncappedPlan, keyCount: 4, ciphertextCount: 3, offsetsCount: 3, maxLostCount: 1},
@@ -63,6 +65,11 @@ var (
 		{name: "keys-100kbps", plan: narrowPlan, keyCount: 10, maxLostCount: 1},
 		{name: "holders", plan: uncappedPlan, padCount: 10, responseCount: 10},
 		{name: "holders-paillier", plan: paillierPlan, padCount: 10, responseCount: 10},
+		{
+			name: "meters-subtotals", plan: labelledPlan, keyCount: 4, ciphertextCount: 3, offsetsCount: 3,
+			maxLostCount: 1,
+		},
+		{name: "holders-subtotals", plan: labelledPlan, padCount: 5, responseCount: 5},
 		{name: "holders-100kbps", plan: narrowPlan, padCount: 10, responseCount: 10},
 	}
 )

@@ -18,6 +18,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
+	"fogsum.example/fogsum/internal/sim/scenario"
 )
 
 // Change is an operator's action on the running cluster.
@@ -147,8 +148,9 @@ func (s *simulation) hasKeysForAnyEpoch() bool {
 }
 
 func (s *simulation) amendRoster(current *roster.Roster, amendment roster.Amendment) *roster.Roster {
+	amendment.Labels = scenario.InheritLabels(current, amendment)
 	amended, err := current.Amend(amendment)
-	if errors.Is(err, roster.ErrChangeLimit) {
+	if errors.Is(err, roster.ErrChangeLimit) || current.CheckAmendedLabels(amendment, nil) != nil {
 		return s.startEpoch(current, current.Scheme, amendment)
 	}
 	s.counts["roster_amendments"]++
@@ -156,11 +158,16 @@ func (s *simulation) amendRoster(current *roster.Roster, amendment roster.Amendm
 }
 
 func (s *simulation) startEpoch(current *roster.Roster, schemeID scheme.ID, amendment roster.Amendment) *roster.Roster {
+	members := append(s.listNextMembers(current, amendment.Remove), amendment.Add...)
+	labels := scenario.InheritLabels(current, amendment)
+	if labels.CheckSizes(members, nil) != nil {
+		labels = roster.Labels{}
+	}
 	return requireValue(roster.New(roster.Spec{
 		Neighborhood: current.Neighborhood, NeighborhoodID: current.NeighborhoodID, Epoch: current.Epoch + 1,
 		Version: current.Version + 1,
 		Scheme:  schemeID, FirstInterval: amendment.Interval, ExpiryInterval: current.ExpiryInterval,
-		Members: append(s.listNextMembers(current, amendment.Remove), amendment.Add...),
+		Members: members, Labels: labels,
 	}, s.entropy))
 }
 

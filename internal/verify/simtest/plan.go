@@ -19,6 +19,8 @@ type Plan struct {
 	// MeshCount, and mesh k has the fog nodes k, k+1, ... modulo FogCount as replicas.
 	MeterCounts                                    []int
 	MeshCount, ReplicaCount, FogCount, CenterCount int
+	// LabelCounts has the number of subtotals of the first neighborhoods.
+	LabelCounts []int
 	// SetupIntervalCount is the number of intervals before the first roster is in force.
 	SetupIntervalCount int
 	// IntervalCount is the number of intervals that close before the faults heal.

@@ -18,6 +18,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/trust"
 	"fogsum.example/fogsum/internal/sim/accelerator"
+	"fogsum.example/fogsum/internal/sim/scenario"
 	"fogsum.example/fogsum/meter"
 )
 
@@ -182,6 +183,9 @@ func (s *simulation) createNeighborhood(meterCount int) *neighborhood {
 	}
 	for range meterCount {
 		spec.Members = append(spec.Members, s.createMeter().getMember())
+	}
+	if number < len(s.LabelCounts) {
+		spec.Labels = scenario.AssignLabels(spec.Members, s.LabelCounts[number])
 	}
 	return s.operator.addNeighborhood(definition, requireValue(roster.New(spec, s.entropy)))
 }

@@ -27,6 +27,7 @@ func formatNeighborhoodID(number uint32) string { return fmt.Sprint("n", number)
 
 // listReadingRecords returns the readings of the meters of id, whose interval has the number offset in the record.
 func (h *history) listReadingRecords(id totalID, offset int) (lines []record.Reading) {
+	labels := h.indexLabels(id)
 	for _, m := range h.listEnrolledMeters(id) {
 		r := m.readings[id.interval]
 		if r == nil {
@@ -34,7 +35,7 @@ func (h *history) listReadingRecords(id totalID, offset int) (lines []record.Rea
 		}
 		line := record.Reading{
 			Neighborhood: formatNeighborhoodID(id.neighborhood), Meter: m.name, Interval: offset, Wh: r.wh,
-			AvailableMs: convertTime(r.availableAt),
+			AvailableMs: convertTime(r.availableAt), Label: labels[m.name],
 		}
 		if r.report != nil && r.neighborhood == id.neighborhood {
 			line.FirstSentMs = line.AvailableMs
@@ -45,6 +46,19 @@ func (h *history) listReadingRecords(id totalID, offset int) (lines []record.Rea
 		lines = append(lines, line)
 	}
 	return lines
+}
+
+// indexLabels returns the label of each meter that is enrolled for id, by name, or nil if it has no subtotals.
+func (h *history) indexLabels(id totalID) map[string]string {
+	r := h.findRoster(id)
+	if r.LabelCount == 0 {
+		return nil
+	}
+	labels := map[string]string{}
+	for slot := range r.Enrolled(id.interval).All() {
+		labels[r.Members[slot].ID] = r.GetLabel(slot)
+	}
+	return labels
 }
 
 // buildRecord requires that t is settled.
@@ -60,14 +74,23 @@ func (t *total) buildRecord(offset int) record.Total {
 	for _, m := range t.meters {
 		line.Included = append(line.Included, m.name)
 	}
+	if subtotals := &t.record.Subtotals; subtotals.IsReleased() {
+		for index, label := range subtotals.ListLabels() {
+			line.AddSubtotal(label, subtotals.Values[index].TotalWh)
+		}
+	}
 	return line
 }
 
 // judgeTotal returns the checker's result for id, which must be settled.
 func (s *simulation) judgeTotal(id totalID) record.Result {
 	h, offset := &s.history, int(id.interval)-firstInterval
+	enrolled := record.Neighborhood{MeterCount: len(h.listEnrolledMeters(id)), LabelSizes: map[string]int{}}
+	for _, label := range h.indexLabels(id) {
+		enrolled.LabelSizes[label]++
+	}
 	return requireValue(checker.CheckTotal(h.listReadingRecords(id, offset), h.totals[id].buildRecord(offset),
-		len(h.listEnrolledMeters(id)), (s.getCloseTime(id.interval) + s.Timing.Cutoff).Milliseconds()))
+		enrolled, (s.getCloseTime(id.interval) + s.Timing.Cutoff).Milliseconds()))
 }
 
 // findReadyTime returns the time from which the added latency of id counts, or never. id must be settled.

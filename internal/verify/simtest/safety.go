@@ -66,6 +66,11 @@ func (s *simulation) checkOutcome(t *total) {
 		s.failf(Exactness, "%s: published with %d of %d meters, expected %d of %d",
 			t, r.ReportedCount, r.EnrolledCount, len(t.meters), enrolledCount)
 	}
+	if subtotals := &t.record.Subtotals; subtotals.IsReleased() {
+		s.counts["subtotals/released"]++
+	} else if subtotals.IsPresent() {
+		s.counts["subtotals/withheld"]++
+	}
 	if len(t.record.FaultyHolders) > 0 && !s.hasFaultyParticipant() {
 		s.failf(Exactness, "%s: the correct holders %v are named as faulty", t, t.record.FaultyHolders)
 	}

@@ -289,6 +289,7 @@ func (r *scenarioRun) changeRosters(fault *scheduledFault) {
 			amendment.Remove = append(amendment.Remove, m.name)
 			amendment.Add = append(amendment.Add, joining.getMember())
 		}
+		amendment.Labels = scenario.InheritLabels(current, amendment)
 		request.Rosters = append(request.Rosters, r.signRoster(requireValue(current.Amend(amendment))))
 	}
 	r.applyChange(request)
