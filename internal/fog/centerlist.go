@@ -32,6 +32,7 @@ const (
 	centersFormatVersion = 1
 	// maxPeerAddressCount bounds the connections that one peer's list can cause.
 	maxPeerAddressCount = 16
+	returnDelay         = time.Minute
 )
 
 // centersFile holds the center's members for the next start.
@@ -68,8 +69,11 @@ type centerList struct {
 	members, storedMembers []string
 	standby, storedStandby []string
 	history, storedHistory uint64
-	// preferredIndex locates in members the node that is asked first.
+	// order has the members as this node tries them. preferredIndex locates there the one that is asked first.
+	order          []string
 	preferredIndex int
+	// returnAt is the time at which a node that has left order[0] next tries to return to it.
+	returnAt time.Time
 	// peerMembers maps a fog node to its listedMembers.
 	peerMembers map[uint32][]string
 }
@@ -120,11 +124,11 @@ func (l *centerList) setMembers(members []string) error {
 			l.conns[address] = centerConn{conn, address, traffic}
 		}
 	}
-	preferredIndex := int(l.config.Node % uint32(len(members)))
-	if len(l.members) > 0 && slices.Contains(members, l.members[l.preferredIndex]) {
-		preferredIndex = slices.Index(members, l.members[l.preferredIndex])
+	order, preferredIndex := orderMembers(members, l.config.Node), 0
+	if len(l.order) > 0 {
+		preferredIndex = max(slices.Index(order, l.order[l.preferredIndex]), 0)
 	}
-	l.members, l.preferredIndex = members, preferredIndex
+	l.members, l.order, l.preferredIndex = members, order, preferredIndex
 	maps.DeleteFunc(l.conns, func(address string, conn centerConn) bool {
 		isUnused := !slices.Contains(addresses, address)
 		if isUnused {
@@ -133,6 +137,15 @@ func (l *centerList) setMembers(members []string) error {
 		return isUnused
 	})
 	return nil
+}
+
+// orderMembers spreads the fog nodes evenly over members, and those of a failed member over the others.
+func orderMembers(members []string, node uint32) []string {
+	count := uint32(len(members))
+	first := node % count
+	others := slices.Concat(members[first+1:], members[:first])
+	offset := node / count % max(count-1, 1)
+	return slices.Concat(members[first:first+1], others[offset:], others[:offset])
 }
 
 // updateAddresses follows the members and standby addresses that the node at source has listed. If members does not
@@ -226,7 +239,7 @@ func (l *centerList) listInOrder() (conns []centerConn) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	index := l.preferredIndex
-	for _, address := range slices.Concat(l.members[index:], l.members[:index], l.listFallbacks()) {
+	for _, address := range slices.Concat(l.order[index:], l.order[:index], l.listFallbacks()) {
 		if conn := l.conns[address]; !slices.Contains(conns, conn) {
 			conns = append(conns, conn)
 		}
@@ -238,8 +251,29 @@ func (l *centerList) listInOrder() (conns []centerConn) {
 func (l *centerList) recordFailure(address string) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.members[l.preferredIndex] == address {
-		l.preferredIndex = (l.preferredIndex + 1) % len(l.members)
+	if l.order[l.preferredIndex] == address {
+		l.preferredIndex, l.returnAt = (l.preferredIndex+1)%len(l.order), time.Now().Add(returnDelay)
+	}
+}
+
+// findReturn returns the first member once in each returnDelay, while another is preferred. Without a return,
+// a restart of each center node in turn would leave every fog node on one of them.
+func (l *centerList) findReturn() (conn centerConn, isDue bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.preferredIndex == 0 || time.Now().Before(l.returnAt) {
+		return conn, false
+	}
+	l.returnAt = time.Now().Add(returnDelay)
+	return l.conns[l.order[0]], true
+}
+
+// recordReturn prefers the first member, if that is the node at address.
+func (l *centerList) recordReturn(address string) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.order[0] == address {
+		l.preferredIndex = 0
 	}
 }
 

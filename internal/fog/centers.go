@@ -80,6 +80,9 @@ func (p *CenterPool) Exchange(ctx context.Context, request *rpc.ExchangeRequest)
 		request.RegistrationNonce = rand.Uint64()
 	}
 	request.History = p.getHistory()
+	if conn, isDue := p.findReturn(); isDue {
+		go p.probeReturn(conn)
+	}
 	conns, uploadTime := p.listInOrder(), time.Duration(proto.Size(request)/uploadSizePerSecond)*time.Second
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -131,6 +134,17 @@ func (p *CenterPool) Exchange(ctx context.Context, request *rpc.ExchangeRequest)
 		})
 	}
 	return nil
+}
+
+// probeReturn returns to a center node that answers a poll, so that no exchange waits for one that is still down.
+func (p *CenterPool) probeReturn(conn centerConn) {
+	ctx, cancel := context.WithTimeout(context.Background(), pollTimeout)
+	defer cancel()
+	request := rpc.NewPollRequest()
+	request.History = p.getHistory()
+	if _, err := rpcgrpc.NewCenterClient(conn).Exchange(ctx, request); err == nil {
+		p.recordReturn(conn.address)
+	}
 }
 
 // cancelWithoutProgress cancels ctx after a timeout in which too little has arrived on conns.

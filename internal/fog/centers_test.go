@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -310,5 +311,43 @@ func TestPoolFindsARestoredCenterAtAStandbyAddress(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+func TestPoolReturnsToItsCenterNodeOnceThatAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, second := newSilentCenter(), &scriptedCenter{}
+		pool := startCenterPool(t, first, second)
+		pool.measureExchange(t, second)
+		for range 2 {
+			time.Sleep(returnDelay)
+			if delay := pool.measureExchange(t, second); delay > 0 {
+				t.Errorf("an exchange waited %s for the silent node, expected no delay", delay)
+			}
+		}
+		time.Sleep(returnDelay)
+		synctest.Wait()
+		first.requestDelay, first.pollDelay = 0, time.Millisecond
+		pool.measureExchange(t, second)
+		time.Sleep(time.Second)
+		pool.measureExchange(t, first)
+	})
+}
+
+func TestFogNodesOfAFailedCenterNodeSpreadEvenly(t *testing.T) {
+	members, counts := []string{"a", "b", "c", "d"}, map[string]int{}
+	for node := range uint32(120) {
+		order := orderMembers(members, node)
+		if counts[order[0]+order[1]]++; !slices.Equal(slices.Sorted(slices.Values(order)), members) {
+			t.Fatalf("node %d has the order %v, expected each member once", node, order)
+		}
+	}
+	for pair, count := range counts {
+		if count != 10 {
+			t.Errorf("%d fog nodes try %s first, expected 10", count, pair)
+		}
+	}
+	if order := orderMembers(members[:1], 7); !slices.Equal(order, members[:1]) {
+		t.Errorf("the order of one member is %v", order)
 	}
 }
