@@ -49,6 +49,7 @@ type Node struct {
 	published   atomic.Pointer[publishedStatus]
 	// cancelSnapshot ends the latest incoming transfer.
 	cancelSnapshot atomic.Pointer[context.CancelFunc]
+	lanes          laneRegistry
 }
 
 type publishedStatus struct {

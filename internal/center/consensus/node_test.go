@@ -200,7 +200,9 @@ func TestOnlyCenterCertificatesAreServed(t *testing.T) {
 		requireNoError(t, err)
 		snapshots, err := rpcgrpc.NewRaftClient(connection).InstallSnapshot(t.Context())
 		requireNoError(t, err)
-		for _, stream := range []grpc.ClientStream{messages, snapshots} {
+		lane, err := rpcgrpc.NewRaftClient(connection).CarrySnapshot(t.Context())
+		requireNoError(t, err)
+		for _, stream := range []grpc.ClientStream{messages, snapshots, lane} {
 			if err := stream.RecvMsg(&rpc.RaftReceipt{}); status.Code(err) != codes.PermissionDenied {
 				t.Errorf("role %v: the stream ended with %v, expected PermissionDenied", role, err)
 			}

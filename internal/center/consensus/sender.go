@@ -1,11 +1,9 @@
 package consensus
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"io"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,9 +41,12 @@ type sender struct {
 	snapshotRequest atomic.Pointer[core.Message]
 }
 
+func dialPeer(config Config, peer uint32, address string) (*grpc.ClientConn, error) {
+	return transport.Dial(config.Host, config.TLS, address, pki.Identity{Role: pki.RoleCenter, Node: peer})
+}
+
 func newSender(n *Node, peer uint32, address, ownAddress string) (*sender, error) {
-	connection, err := transport.Dial(n.config.Host, n.config.TLS, address,
-		pki.Identity{Role: pki.RoleCenter, Node: peer})
+	connection, err := dialPeer(n.config, peer, address)
 	if err != nil {
 		return nil, err
 	}
@@ -170,39 +171,7 @@ func (s *sender) startSnapshot(m core.Message) {
 }
 
 func (s *sender) sendSnapshot() error {
-	ctx, cancel := context.WithCancel(s.running)
-	defer cancel()
-	stream, err := rpcgrpc.NewRaftClient(s.connection).InstallSnapshot(ctx)
-	if err != nil {
-		return err
-	}
-	// After io.EOF, the receive reports the cause.
-	if err = s.sendChunks(stream); err == nil || errors.Is(err, io.EOF) {
-		_, err = stream.CloseAndRecv()
-	}
-	return err
-}
-
-func (s *sender) sendChunks(stream rpcgrpc.Raft_InstallSnapshotClient) error {
-	if err := s.node.database.newReader().writeStream(chunkWriter{stream}); err != nil {
-		return err
-	}
-	encoded, err := encodeMessage(*s.snapshotRequest.Load())
-	if err != nil {
-		return err
-	}
-	return stream.Send(&rpc.RaftSnapshotChunk{Message: encoded})
-}
-
-type chunkWriter struct {
-	stream rpcgrpc.Raft_InstallSnapshotClient
-}
-
-func (w chunkWriter) Write(data []byte) (int, error) {
-	for chunk := range slices.Chunk(data, core.MaxMessageBytes) {
-		if err := w.stream.Send(&rpc.RaftSnapshotChunk{Data: bytes.Clone(chunk)}); err != nil {
-			return 0, err
-		}
-	}
-	return len(data), nil
+	dial := func() (*grpc.ClientConn, error) { return dialPeer(s.node.config, s.peer, s.address) }
+	return transferSnapshot(s.running, s.connection, dial, s.node.database.newReader().writeStream,
+		func() (*rpc.RaftMessage, error) { return encodeMessage(*s.snapshotRequest.Load()) })
 }

@@ -102,7 +102,7 @@ func (s raftServer) InstallSnapshot(stream rpcgrpc.Raft_InstallSnapshotServer) e
 		if cancelPrevious := s.node.cancelSnapshot.Swap(&cancel); cancelPrevious != nil {
 			(*cancelPrevious)()
 		}
-		source := &chunkReader{stream: stream}
+		source := s.node.lanes.newReader(peer, stream)
 		tables, checkpoint, err := s.node.database.stageStream(source)
 		if err != nil {
 			s.node.logger.Warn("cannot receive a snapshot", "peer", peer, "error", err)
@@ -121,21 +121,8 @@ func (s raftServer) InstallSnapshot(stream rpcgrpc.Raft_InstallSnapshotServer) e
 	})
 }
 
-type chunkReader struct {
-	stream  rpcgrpc.Raft_InstallSnapshotServer
-	unread  []byte
-	message *rpc.RaftMessage
-}
-
-func (r *chunkReader) Read(buffer []byte) (int, error) {
-	for len(r.unread) == 0 {
-		chunk, err := r.stream.Recv()
-		if err != nil {
-			return 0, err
-		}
-		r.unread, r.message = chunk.Data, chunk.Message
-	}
-	n := copy(buffer, r.unread)
-	r.unread = r.unread[n:]
-	return n, nil
+func (s raftServer) CarrySnapshot(stream rpcgrpc.Raft_CarrySnapshotServer) error {
+	return serveStream(s.node.database.health, stream, func(peer uint32) error {
+		return s.node.lanes.serveLane(peer, stream)
+	})
 }

@@ -352,8 +352,14 @@ func (x *GateReply) GetHasCommitted() bool {
 type RaftSnapshotChunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The MsgSnap, in the last chunk only.
-	Message       *RaftMessage `protobuf:"bytes,1,opt,name=message,proto3" json:"message,omitempty"`
-	Data          []byte       `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	Message *RaftMessage `protobuf:"bytes,1,opt,name=message,proto3" json:"message,omitempty"`
+	Data    []byte       `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	// In the first chunk of each stream: a random number that the streams of one snapshot share.
+	Transfer uint64 `protobuf:"fixed64,3,opt,name=transfer,proto3" json:"transfer,omitempty"`
+	// In the first chunk of InstallSnapshot, which is lane 0. Chunk k is on lane k modulo this. Zero means one.
+	LaneCount uint32 `protobuf:"varint,4,opt,name=lane_count,json=laneCount,proto3" json:"lane_count,omitempty"`
+	// In the first chunk of CarrySnapshot, which does not count as one of the snapshot's.
+	Lane          uint32 `protobuf:"varint,5,opt,name=lane,proto3" json:"lane,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -400,6 +406,27 @@ func (x *RaftSnapshotChunk) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *RaftSnapshotChunk) GetTransfer() uint64 {
+	if x != nil {
+		return x.Transfer
+	}
+	return 0
+}
+
+func (x *RaftSnapshotChunk) GetLaneCount() uint32 {
+	if x != nil {
+		return x.LaneCount
+	}
+	return 0
+}
+
+func (x *RaftSnapshotChunk) GetLane() uint32 {
+	if x != nil {
+		return x.Lane
+	}
+	return 0
 }
 
 type RaftMember struct {
@@ -687,10 +714,14 @@ const file_consensus_proto_rawDesc = "" +
 	"membership\x18\a \x01(\v2\x19.fogsum.v1.RaftMembershipR\n" +
 	"membership\x120\n" +
 	"\x14pending_change_index\x18\b \x01(\x04R\x12pendingChangeIndex\x12#\n" +
-	"\rhas_committed\x18\t \x01(\bR\fhasCommitted\"Y\n" +
+	"\rhas_committed\x18\t \x01(\bR\fhasCommitted\"\xa8\x01\n" +
 	"\x11RaftSnapshotChunk\x120\n" +
 	"\amessage\x18\x01 \x01(\v2\x16.fogsum.v1.RaftMessageR\amessage\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"P\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1a\n" +
+	"\btransfer\x18\x03 \x01(\x06R\btransfer\x12\x1d\n" +
+	"\n" +
+	"lane_count\x18\x04 \x01(\rR\tlaneCount\x12\x12\n" +
+	"\x04lane\x18\x05 \x01(\rR\x04lane\"P\n" +
 	"\n" +
 	"RaftMember\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x18\n" +

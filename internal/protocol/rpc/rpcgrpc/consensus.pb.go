@@ -25,10 +25,11 @@ var File_rpcgrpc_consensus_proto protoreflect.FileDescriptor
 
 const file_rpcgrpc_consensus_proto_rawDesc = "" +
 	"\n" +
-	"\x17rpcgrpc/consensus.proto\x12\tfogsum.v1\x1a\x0fconsensus.proto2\x8c\x01\n" +
+	"\x17rpcgrpc/consensus.proto\x12\tfogsum.v1\x1a\x0fconsensus.proto2\xd5\x01\n" +
 	"\x04Raft\x129\n" +
 	"\aDeliver\x12\x14.fogsum.v1.RaftBatch\x1a\x16.fogsum.v1.RaftReceipt(\x01\x12I\n" +
-	"\x0fInstallSnapshot\x12\x1c.fogsum.v1.RaftSnapshotChunk\x1a\x16.fogsum.v1.RaftReceipt(\x01B5Z3fogsum.example/fogsum/internal/protocol/rpc/rpcgrpcb\x06proto3"
+	"\x0fInstallSnapshot\x12\x1c.fogsum.v1.RaftSnapshotChunk\x1a\x16.fogsum.v1.RaftReceipt(\x01\x12G\n" +
+	"\rCarrySnapshot\x12\x1c.fogsum.v1.RaftSnapshotChunk\x1a\x16.fogsum.v1.RaftReceipt(\x01B5Z3fogsum.example/fogsum/internal/protocol/rpc/rpcgrpcb\x06proto3"
 
 var file_rpcgrpc_consensus_proto_goTypes = []any{
 	(*rpc.RaftBatch)(nil),         // 0: fogsum.v1.RaftBatch
@@ -38,10 +39,12 @@ var file_rpcgrpc_consensus_proto_goTypes = []any{
 var file_rpcgrpc_consensus_proto_depIdxs = []int32{
 	0, // 0: fogsum.v1.Raft.Deliver:input_type -> fogsum.v1.RaftBatch
 	1, // 1: fogsum.v1.Raft.InstallSnapshot:input_type -> fogsum.v1.RaftSnapshotChunk
-	2, // 2: fogsum.v1.Raft.Deliver:output_type -> fogsum.v1.RaftReceipt
-	2, // 3: fogsum.v1.Raft.InstallSnapshot:output_type -> fogsum.v1.RaftReceipt
-	2, // [2:4] is the sub-list for method output_type
-	0, // [0:2] is the sub-list for method input_type
+	1, // 2: fogsum.v1.Raft.CarrySnapshot:input_type -> fogsum.v1.RaftSnapshotChunk
+	2, // 3: fogsum.v1.Raft.Deliver:output_type -> fogsum.v1.RaftReceipt
+	2, // 4: fogsum.v1.Raft.InstallSnapshot:output_type -> fogsum.v1.RaftReceipt
+	2, // 5: fogsum.v1.Raft.CarrySnapshot:output_type -> fogsum.v1.RaftReceipt
+	3, // [3:6] is the sub-list for method output_type
+	0, // [0:3] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name

@@ -22,6 +22,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Raft_Deliver_FullMethodName         = "/fogsum.v1.Raft/Deliver"
 	Raft_InstallSnapshot_FullMethodName = "/fogsum.v1.Raft/InstallSnapshot"
+	Raft_CarrySnapshot_FullMethodName   = "/fogsum.v1.Raft/CarrySnapshot"
 )
 
 // RaftClient is the client API for Raft service.
@@ -34,6 +35,8 @@ type RaftClient interface {
 	Deliver(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[rpc.RaftBatch, rpc.RaftReceipt], error)
 	// InstallSnapshot carries the state machine, in the backup format.
 	InstallSnapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[rpc.RaftSnapshotChunk, rpc.RaftReceipt], error)
+	// CarrySnapshot is a further lane of a later InstallSnapshot. The response header confirms it.
+	CarrySnapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[rpc.RaftSnapshotChunk, rpc.RaftReceipt], error)
 }
 
 type raftClient struct {
@@ -70,6 +73,19 @@ func (c *raftClient) InstallSnapshot(ctx context.Context, opts ...grpc.CallOptio
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Raft_InstallSnapshotClient = grpc.ClientStreamingClient[rpc.RaftSnapshotChunk, rpc.RaftReceipt]
 
+func (c *raftClient) CarrySnapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[rpc.RaftSnapshotChunk, rpc.RaftReceipt], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Raft_ServiceDesc.Streams[2], Raft_CarrySnapshot_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[rpc.RaftSnapshotChunk, rpc.RaftReceipt]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Raft_CarrySnapshotClient = grpc.ClientStreamingClient[rpc.RaftSnapshotChunk, rpc.RaftReceipt]
+
 // RaftServer is the server API for Raft service.
 // All implementations must embed UnimplementedRaftServer
 // for forward compatibility.
@@ -80,6 +96,8 @@ type RaftServer interface {
 	Deliver(grpc.ClientStreamingServer[rpc.RaftBatch, rpc.RaftReceipt]) error
 	// InstallSnapshot carries the state machine, in the backup format.
 	InstallSnapshot(grpc.ClientStreamingServer[rpc.RaftSnapshotChunk, rpc.RaftReceipt]) error
+	// CarrySnapshot is a further lane of a later InstallSnapshot. The response header confirms it.
+	CarrySnapshot(grpc.ClientStreamingServer[rpc.RaftSnapshotChunk, rpc.RaftReceipt]) error
 	mustEmbedUnimplementedRaftServer()
 }
 
@@ -95,6 +113,9 @@ func (UnimplementedRaftServer) Deliver(grpc.ClientStreamingServer[rpc.RaftBatch,
 }
 func (UnimplementedRaftServer) InstallSnapshot(grpc.ClientStreamingServer[rpc.RaftSnapshotChunk, rpc.RaftReceipt]) error {
 	return status.Error(codes.Unimplemented, "method InstallSnapshot not implemented")
+}
+func (UnimplementedRaftServer) CarrySnapshot(grpc.ClientStreamingServer[rpc.RaftSnapshotChunk, rpc.RaftReceipt]) error {
+	return status.Error(codes.Unimplemented, "method CarrySnapshot not implemented")
 }
 func (UnimplementedRaftServer) mustEmbedUnimplementedRaftServer() {}
 func (UnimplementedRaftServer) testEmbeddedByValue()              {}
@@ -131,6 +152,13 @@ func _Raft_InstallSnapshot_Handler(srv interface{}, stream grpc.ServerStream) er
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Raft_InstallSnapshotServer = grpc.ClientStreamingServer[rpc.RaftSnapshotChunk, rpc.RaftReceipt]
 
+func _Raft_CarrySnapshot_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(RaftServer).CarrySnapshot(&grpc.GenericServerStream[rpc.RaftSnapshotChunk, rpc.RaftReceipt]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Raft_CarrySnapshotServer = grpc.ClientStreamingServer[rpc.RaftSnapshotChunk, rpc.RaftReceipt]
+
 // Raft_ServiceDesc is the grpc.ServiceDesc for Raft service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -147,6 +175,11 @@ var Raft_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "InstallSnapshot",
 			Handler:       _Raft_InstallSnapshot_Handler,
+			ClientStreams: true,
+		},
+		{
+			StreamName:    "CarrySnapshot",
+			Handler:       _Raft_CarrySnapshot_Handler,
 			ClientStreams: true,
 		},
 	},
