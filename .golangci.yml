@@ -186,6 +186,9 @@ linters:
             - fogsum.example/fogsum/client
             - fogsum.example/fogsum/meter
             - fogsum.example/fogsum/internal/center/api
+            - fogsum.example/fogsum/internal/center/keyvalue
+            - fogsum.example/fogsum/internal/center/segment/cellset
+            - fogsum.example/fogsum/internal/center/segment/summary
             - fogsum.example/fogsum/internal/center/site
             - fogsum.example/fogsum/internal/crypto
             - fogsum.example/fogsum/internal/operator

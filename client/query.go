@@ -28,11 +28,13 @@ type Query struct {
 	// PageSize is the number of rows in a response. Zero is the server's default.
 	PageSize int
 
-	// Period (interval, hour or day), GroupBy (neighborhood, feeder, substation or
+	// Period (interval, hour, day or month), GroupBy (neighborhood, feeder, substation or
 	// fleet) and TimeZone (an IANA name) apply to roll-ups, whose range is extended
 	// to whole periods. TimeZone also applies to an export in the format espi.
 	// The defaults are interval, neighborhood and UTC.
 	Period, GroupBy, TimeZone string
+	// Subtotals (phase or tariff_class) splits each roll-up into one for each label.
+	Subtotals string
 }
 
 func (q Query) encode() url.Values {
@@ -42,7 +44,9 @@ func (q Query) encode() url.Values {
 			parameters.Set(name, instant.UTC().Format(time.RFC3339Nano))
 		}
 	}
-	for name, value := range map[string]string{"period": q.Period, "group_by": q.GroupBy, "time_zone": q.TimeZone} {
+	for name, value := range map[string]string{
+		"period": q.Period, "group_by": q.GroupBy, "time_zone": q.TimeZone, "subtotals": q.Subtotals,
+	} {
 		if value != "" {
 			parameters.Set(name, value)
 		}

@@ -119,6 +119,11 @@ type Rollup struct {
 	// Final reports whether every total of the period is final, and no neighborhood can still join
 	// the group in it, so that the sums will not change.
 	Final bool `json:"final" parquet:"final"`
+	// With Query.Subtotals, a group has a row for each Label, and a row without one for the UnsplitCount published
+	// totals that lack those subtotals. The sums, IncludedCount and EnrolledCount are then the row's own, and add up
+	// to the group's. A label's CoveragePercent is that of all labels together.
+	Label        string `json:"label" parquet:"label,dict"`
+	UnsplitCount int64  `json:"unsplit_count" parquet:"unsplit_count"`
 }
 
 // Gap is a run of consecutive totals of one neighborhood that a Rollup lacks.
@@ -218,6 +223,10 @@ type Info struct {
 	// FeedCursor is the position after every outcome that is settled now.
 	FeedCursor string   `json:"feed_cursor"`
 	Scopes     []string `json:"scopes"`
+	// The retention has deleted the totals before TotalsFrom, and the meter lists before MeterListsFrom. Each is zero
+	// until it has deleted any.
+	TotalsFrom     time.Time `json:"totals_from,omitzero"`
+	MeterListsFrom time.Time `json:"meter_lists_from,omitzero"`
 	// Reasons maps each value of Total.Reason to an explanation.
 	Reasons map[string]string `json:"reasons"`
 	// Remedies maps each value of Total.Reason to what an operator can do.

@@ -2,11 +2,14 @@ package main
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
 	"fogsum.example/fogsum/cmd/internal/cli"
+	"fogsum.example/fogsum/internal/center/backup"
 	"fogsum.example/fogsum/internal/center/restore"
+	"fogsum.example/fogsum/internal/center/segment"
 )
 
 func init() {
@@ -16,11 +19,37 @@ func init() {
 
 func newBackupCreateCommand() *cobra.Command {
 	return addOperatorFlags(&cobra.Command{
-		Use: "create FILE", Short: "Write a consistent copy of the running center's ledger", Args: cobra.ExactArgs(1),
+		Use: "create FILE|DIRECTORY/", Short: "Write a consistent copy of the running center's ledger",
+		Long: `Write a consistent copy of the running center's ledger, with all its history.
+
+A file is complete by itself, and grows with the history. A directory gets center.backup and
+segments/, and each later backup into it copies only the recent totals and the new segments.`,
+		Args: cobra.ExactArgs(1),
 	}, func(call operatorCall) error {
-		path := call.arguments[0]
-		return call.confirmf(call.client.WriteBackup(call.Context(), path), "Wrote %s.", path)
+		ctx, path := call.Context(), call.arguments[0]
+		center := backup.Center{
+			WriteSnapshot: func(path string) error { return call.client.DownloadSnapshot(ctx, path) },
+		}
+		connections, err := call.client.DialCenters()
+		if err != nil {
+			return err
+		}
+		for _, connection := range connections {
+			center.Sources = append(center.Sources, segment.NewRemoteSource(ctx, connection))
+		}
+		result, err := backup.Write(path, center)
+		if err != nil {
+			return err
+		}
+		return call.confirmf(call.client.ConfirmBackup(ctx, path), "Wrote %s%s.", path, describeSegments(result))
 	})
+}
+
+func describeSegments(result backup.Result) string {
+	if result.SegmentCount == 0 {
+		return ""
+	}
+	return fmt.Sprintf(" (segments: %d, of which copied now: %d)", result.SegmentCount, result.CopiedCount)
 }
 
 func newBackupListCommand() *cobra.Command {

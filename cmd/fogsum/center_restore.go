@@ -14,9 +14,11 @@ import (
 
 	"fogsum.example/fogsum/cmd/internal/cli"
 	"fogsum.example/fogsum/internal/center"
+	"fogsum.example/fogsum/internal/center/backup"
 	"fogsum.example/fogsum/internal/center/consensus"
 	"fogsum.example/fogsum/internal/center/consensus/core"
 	"fogsum.example/fogsum/internal/center/restore"
+	"fogsum.example/fogsum/internal/center/segment"
 	"fogsum.example/fogsum/internal/center/service"
 	"fogsum.example/fogsum/internal/operator/admin"
 	"fogsum.example/fogsum/internal/operator/enrollment"
@@ -174,7 +176,7 @@ func printRestoreResult(command *cobra.Command, result *restore.Result) {
 
 func newCenterBackupCommand() *cobra.Command {
 	return addCenterConfig(&cobra.Command{
-		Use:   "backup-offline FILE",
+		Use:   "backup-offline FILE|DIRECTORY/",
 		Short: "Write a backup from the data directory of a stopped center node",
 		Long: `Write a backup from the data directory of a stopped center node, which stays unchanged.
 Use it when the center has lost its quorum permanently. For a running center, use
@@ -187,17 +189,24 @@ each remaining one, and restore the backup with the highest history, then term, 
 		var history uint64
 		var last core.Position
 		var incompleteErr error
-		if err := atomicfile.Stream(arguments[0], 0o600, func(output io.Writer) (err error) {
-			history, last, err = center.BackUpOffline(c, host.System(), output)
-			if errors.Is(err, consensus.ErrIncompleteBackup) {
-				incompleteErr, err = err, nil
-			}
-			return err
-		}); err != nil {
+		writeSnapshot := func(path string) error {
+			return atomicfile.Stream(path, 0o600, func(output io.Writer) (err error) {
+				history, last, err = center.BackUpOffline(c, host.System(), output)
+				if errors.Is(err, consensus.ErrIncompleteBackup) {
+					incompleteErr, err = err, nil
+				}
+				return err
+			})
+		}
+		result, err := backup.Write(arguments[0], backup.Center{
+			WriteSnapshot: writeSnapshot,
+			Sources:       []segment.Source{segment.NewStore(host.System().FS, c.DataDirectory).CopyTo},
+		})
+		if err != nil && !errors.Is(err, backup.ErrIncomplete) {
 			return err
 		}
-		fmt.Fprintf(command.OutOrStdout(), "Wrote %s, up to history %d, term %d, index %d.\n",
-			arguments[0], history, last.Term, last.Index)
-		return incompleteErr
+		fmt.Fprintf(command.OutOrStdout(), "Wrote %s%s, up to history %d, term %d, index %d.\n",
+			arguments[0], describeSegments(result), history, last.Term, last.Index)
+		return errors.Join(err, incompleteErr)
 	})
 }

@@ -50,8 +50,9 @@ and lists what each sum lacks.`,
 	flags.StringVar(&f.to, "to", "", "exclusive end of the range (default: the latest close)")
 	flags.StringVar(&f.query.TimeZone, "time-zone", "UTC",
 		"IANA time zone of --from, --to, --period and the format espi")
-	flags.StringVar(&f.query.Period, "period", "", "sum over each interval, hour or day")
+	flags.StringVar(&f.query.Period, "period", "", "sum over each interval, hour, day or month")
 	flags.StringVar(&f.query.GroupBy, "group-by", "", "sum over each neighborhood, feeder or substation, or the fleet")
+	flags.StringVar(&f.query.Subtotals, "subtotals", "", "split each sum by its labels of phase or tariff_class")
 	flags.BoolVar(&f.query.Included, "included", false,
 		`list the included and the missing meters; needs the scope "meters" and jsonl or parquet`)
 	flags.BoolVar(&f.query.Provisional, "provisional", true,
@@ -62,6 +63,7 @@ and lists what each sum lacks.`,
 		"file to create once the export is complete (default: standard output)")
 	command.MarkFlagsMutuallyExclusive("included", "period")
 	command.MarkFlagsMutuallyExclusive("included", "group-by")
+	command.MarkFlagsMutuallyExclusive("included", "subtotals")
 	return command
 }
 
@@ -79,7 +81,7 @@ func (f *totalsFlags) exportTotals(command *cobra.Command) (err error) {
 	}
 	defer c.Close()
 	exportRows := c.ExportRollups
-	if query.Period == "" && query.GroupBy == "" {
+	if query.Period == "" && query.GroupBy == "" && query.Subtotals == "" {
 		exportRows = c.ExportTotals
 	}
 	defaultFormat, permissions := "table", os.FileMode(0o666)

@@ -118,6 +118,25 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The archive has lacked the center's latest entries for 5 minutes, so changes are refused. Read the log of fogsum-archive.service."
+      - alert: FogsumCenterDiskLow
+        expr: max by (subject) (fogsum_center_finding{kind="low_disk"}) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.subject }} is filling up. Enlarge it, or shorten a retention: see fogsum history status."
+      - alert: FogsumSegmentsMissing
+        expr: fogsum_center_missing_segments > 0 and deriv(fogsum_center_missing_segments[30m]) >= 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lacks a part of the history, and is not getting it. Run fogsum status."
+      # Even with the longest segments, a healthy center has fewer intervals outside them.
+      - alert: FogsumHistoryUnsealed
+        expr: min(fogsum_center_unsealed_outcomes) > 1600 * max(fogsum_center_neighborhoods)
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "History accumulates in the Raft snapshot, which slows a new node. Run fogsum upgrade status, and read the leader's log."
       - alert: FogsumExportStalled
         expr: time() - (max(max_over_time(fogsum_api_feed_caught_up_timestamp_seconds{token=~"export.*"}[1h])) or vector(0)) > 30 * 60
         for: 10m

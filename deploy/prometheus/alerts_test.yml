@@ -28,6 +28,12 @@ tests:
       - {series: 'fogsum_api_feed_caught_up_timestamp_seconds{instance="leader",token="export"}', values: 0+60x40 2400x180}
       - {series: 'fogsum_api_feed_caught_up_timestamp_seconds{instance="follower",token="export-2"}', values: _x41 2460+60x79 7200x100}
       - {series: 'fogsum_api_feed_caught_up_timestamp_seconds{instance="leader",token="billing"}', values: 0+60x220}
+      - {series: 'fogsum_center_finding{instance="leader",kind="low_disk",subject="center-1"}', values: _x121 1x100}
+      - {series: 'fogsum_center_missing_segments{instance="leader"}', values: 0x120 1x100}
+      # A new node that makes progress is no reason for an alert.
+      - {series: 'fogsum_center_missing_segments{instance="follower"}', values: 300-1x220}
+      - {series: 'fogsum_center_neighborhoods{instance="leader"}', values: 4800x220}
+      - {series: 'fogsum_center_unsealed_outcomes{instance="leader"}', values: 1x120 1000000000x100}
       - {series: 'fogsum_center_archive_expected{instance="leader"}', values: 1x220}
       - {series: 'fogsum_center_archive_lag_seconds{instance="leader"}', values: 0x120 60+60x99}
       - {series: 'up{job="fogsum"}', values: 1x120 0x100}
@@ -40,7 +46,7 @@ tests:
     promql_expr_test:
       - {eval_time: 119m, expr: ALERTS, exp_samples: []}
       # Every rule but FogsumCenterHasNoLeader.
-      - {eval_time: 195m, expr: 'count(ALERTS{alertstate="firing"})', exp_samples: [{value: 26}]}
+      - {eval_time: 195m, expr: 'count(ALERTS{alertstate="firing"})', exp_samples: [{value: 29}]}
       - {eval_time: 210m, expr: 'count(ALERTS{alertstate="firing",alertname="FogsumCenterHasNoLeader"})', exp_samples: [{value: 1}]}
     alert_rule_test:
       - eval_time: 195m

@@ -99,6 +99,11 @@ func (s *adminServer) applyChange(ctx context.Context, change *rpc.ApplyRequest)
 			return err
 		}
 	}
+	if change.HistoryPolicy != nil {
+		if err := s.getState().RequireVersion(clusterversion.V5, "a retention"); err != nil {
+			return err
+		}
+	}
 	for _, address := range change.Standby.GetAddresses() {
 		if _, _, err := config.SplitAddress(address); err != nil {
 			return ledger.Rejectf("standby: %v", err)
@@ -170,7 +175,7 @@ func (s *adminServer) ListEpochKeys(
 ) error {
 	return s.serveOperator(stream.Context(), func() error {
 		for _, neighborhood := range request.Neighborhoods {
-			list, err := s.service.ListEpochKeys(s.raft.Reader(), neighborhood)
+			list, err := s.service.ListEpochKeys(s.getReader(), neighborhood)
 			if err == nil {
 				err = stream.Send(&rpc.ListEpochKeysResponse{Keys: list})
 			}
@@ -214,7 +219,7 @@ func (s *adminServer) GetStatus(ctx context.Context, request *rpc.GetStatusReque
 		return nil, err
 	}
 	raftStatus := s.raft.Status()
-	response, err := s.service.GetStatus(s.raft.Reader(), request.FindingLimit, s.now())
+	response, err := s.service.GetStatus(s.getReader(), request.FindingLimit, s.now())
 	if err != nil {
 		return nil, s.convertError(err)
 	}
@@ -246,7 +251,7 @@ func (s *adminServer) Explain(
 	ctx context.Context, request *rpc.ExplainRequest,
 ) (response *rpc.ExplainResponse, err error) {
 	err = s.serveOperator(ctx, func() (err error) {
-		response, err = s.service.Explain(s.raft.Reader(), request.NeighborhoodId, request.Interval, s.now())
+		response, err = s.service.Explain(s.getReader(), request.NeighborhoodId, request.Interval, s.now())
 		return err
 	})
 	return response, err

@@ -100,7 +100,8 @@ func (n *node) awaitArchive(ctx context.Context) error {
 // archiveServer serves archives.
 type archiveServer struct {
 	rpcgrpc.UnimplementedArchiveServer
-	admin *adminServer
+	admin  *adminServer
+	repair *repairState
 	*node
 }
 
@@ -176,7 +177,7 @@ func (s *archiveServer) ReportProgress(
 				func() error { return s.registerArchive(ctx) })
 		}
 	}
-	return &rpc.ReportProgressResponse{}, nil
+	return &rpc.ReportProgressResponse{RequestedSegments: s.repair.listRequested()}, nil
 }
 
 func (n *node) registerArchive(ctx context.Context) error {

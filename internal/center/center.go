@@ -20,6 +20,7 @@ import (
 	"fogsum.example/fogsum/internal/center/consensus"
 	"fogsum.example/fogsum/internal/center/consensus/core"
 	"fogsum.example/fogsum/internal/center/secretcache"
+	"fogsum.example/fogsum/internal/center/segment"
 	"fogsum.example/fogsum/internal/center/service"
 	"fogsum.example/fogsum/internal/platform/config"
 	"fogsum.example/fogsum/internal/platform/host"
@@ -104,6 +105,7 @@ func runService(
 	n := &node{
 		config: c, clock: serviceConfig.Clock, now: serviceConfig.Clock.Now, logger: logger,
 		service: service.New(serviceConfig), queryGate: newQueryGate(), archive: newArchiveTracker(),
+		segments: segment.NewStore(h.FS, c.DataDirectory),
 	}
 	n.keys = newKeyPreparer(n, secrets)
 	if err := n.loadLaterHistory(); err != nil {
@@ -112,17 +114,19 @@ func runService(
 	if n.raft, err = consensus.Open(newConsensusConfig(c, h, logger), n.service.Ledger()); err != nil {
 		return err
 	}
+	group, groupCtx := errgroup.WithContext(ctx)
+	segments := newSegmentService(groupCtx, n, h)
 	n.metrics = registerMetrics(registry, n)
 	n.raft.Register(rpcServer)
 	rpcgrpc.RegisterCenterServer(rpcServer, &exchangeServer{node: n})
 	rpcgrpc.RegisterClockServer(rpcServer, &clockServer{node: n})
 	admin := &adminServer{node: n, host: h, startTime: time.Now()}
 	rpcgrpc.RegisterAdminServer(rpcServer, admin)
-	rpcgrpc.RegisterArchiveServer(rpcServer, &archiveServer{node: n, admin: admin})
+	rpcgrpc.RegisterArchiveServer(rpcServer, &archiveServer{node: n, admin: admin, repair: &segments.repair})
+	rpcgrpc.RegisterSegmentsServer(rpcServer, &segmentServer{segmentService: segments})
 	logger.Info("center node started", "node", c.Node, "rpc_address", rpcListener.Addr().String(), "api_address",
 		apiListener.Addr().String())
 
-	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error { return rpcServer.Serve(rpcListener) })
 	group.Go(func() error {
 		defer rpcServer.Stop()
@@ -130,8 +134,8 @@ func runService(
 	})
 	group.Go(func() error {
 		return api.Serve(groupCtx, apiListener, api.Config{
-			Store: &apiStore{node: n}, Signer: n.service.Signer(), TLS: credentials.NewHTTPSConfig(),
-			Now: n.now, Logger: logger, Registry: registry,
+			Store: &apiStore{node: n, history: segments}, Signer: n.service.Signer(),
+			TLS: credentials.NewHTTPSConfig(), Now: n.now, Logger: logger, Registry: registry,
 		})
 	})
 	group.Go(func() error { return telemetry.Serve(groupCtx, selectAddress(c.MetricsListen), registry, n.checkReady) })
@@ -141,6 +145,11 @@ func runService(
 	group.Go(func() error { return runPeriodically(groupCtx, expiryPeriod, n.expireIntervals) })
 	group.Go(func() error { return runPeriodically(groupCtx, rosterIndexPeriod, n.indexRosters) })
 	group.Go(func() error { return n.pollClocks(groupCtx, h) })
+	group.Go(func() error { return segments.sealHistory(groupCtx) })
+	group.Go(func() error { return segments.repairSegments(groupCtx) })
+	group.Go(func() error { return segments.scrubSegments(groupCtx) })
+	group.Go(func() error { return segments.watchStorage(groupCtx) })
+	group.Go(func() error { return segments.summarizeRecent(groupCtx) })
 	if err := group.Wait(); ctx.Err() == nil {
 		return err
 	}

@@ -33,6 +33,7 @@ func (s *clockServer) ReadClocks(
 	}
 	response := s.clock.ReadClocks()
 	response.LatestClusterVersion, response.HasKeys = uint32(clusterversion.Latest), s.keys.hasKeys.Load()
+	response.Storage = s.service.GetStorage(s.config.Node)
 	response.Measurements, response.MeasurementRevision = s.service.ListMeasurements(request.MeasurementRevision)
 	response.ClockNotices, response.ClockNoticeRevision = s.service.ListClockNotices(request.ClockNoticeRevision)
 	return response, nil
@@ -117,6 +118,7 @@ func (n *node) pollClock(ctx context.Context, h host.Host, peer clockPeer) {
 		n.clock.RecordPeerResponse(peer.node, response, time.Since(start))
 		n.service.MergeMeasurements(response.Measurements)
 		n.service.MergeClockNotices(response.ClockNotices)
+		n.service.RecordStorage(response.Storage, n.now())
 		request = &rpc.ReadClocksRequest{
 			MeasurementRevision: response.MeasurementRevision, ClockNoticeRevision: response.ClockNoticeRevision,
 		}

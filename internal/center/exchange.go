@@ -85,7 +85,7 @@ func (s *exchangeServer) serveExchange(
 			return nil, err
 		}
 	}
-	command, err := s.service.Prepare(s.raft.Reader(), fogNode, request, s.now)
+	command, err := s.service.Prepare(s.getReader(), fogNode, request, s.now)
 	if err != nil {
 		return nil, err
 	}
@@ -99,7 +99,7 @@ func (s *exchangeServer) serveExchange(
 			return nil, err
 		}
 	}
-	return s.service.Respond(ctx, s.raft.Reader(), fogNode, request, applied)
+	return s.service.Respond(ctx, s.getReader(), fogNode, request, applied)
 }
 
 // checkHistory refuses a fog node that knows a later restore: the nodes that it left out may have formed this
@@ -126,7 +126,7 @@ func (s *exchangeServer) importCopies(
 	if err := s.raft.ReadBarrier(ctx); err != nil {
 		return nil, err
 	}
-	result, err := s.service.ImportCopies(ctx, s.proposeCommand, s.raft.Reader(), copies)
+	result, err := s.service.ImportCopies(ctx, s.proposeCommand, s.getReader(), copies)
 	if err != nil {
 		return nil, err
 	}

@@ -16,26 +16,26 @@ func (s *adminServer) FindMeter(
 	ctx context.Context, request *rpc.FindMeterRequest,
 ) (response *rpc.FindMeterResponse, err error) {
 	err = s.serveOperator(ctx, func() (err error) {
-		response, err = s.service.FindMeter(ctx, s.raft.Reader(), request.MeterId, s.now())
+		response, err = s.service.FindMeter(ctx, s.getReader(), request.MeterId, s.now())
 		return err
 	})
 	return response, err
 }
 
 func (s *apiStore) FindMeter(ctx context.Context, meterID string) (*rpc.FindMeterResponse, error) {
-	response, err := s.service.FindMeter(ctx, s.raft.Reader(), meterID, s.now())
+	response, err := s.service.FindMeter(ctx, s.getReader(), meterID, s.now())
 	if ledger.AsRejection(err) != nil {
 		return nil, nil
 	}
-	return response, err
+	return response, convertHistoryError(err)
 }
 
 func (s *apiStore) ReadThresholds(neighborhood, firstInterval uint32) (deployment.Timing, []roster.DatedLimits, error) {
-	return s.service.ReadThresholds(s.raft.Reader(), neighborhood, firstInterval)
+	return s.service.ReadThresholds(s.getReader(), neighborhood, firstInterval)
 }
 
 func (s *apiStore) ListCollectors() []*rpc.CollectorStatus {
-	return s.service.ListCollectors(s.raft.Reader(), s.now())
+	return s.service.ListCollectors(s.getReader(), s.now())
 }
 
 // indexRosters keeps the indexes of meter lookups and moves current, outside bursts of publication.
@@ -44,7 +44,7 @@ func (n *node) indexRosters(ctx context.Context) {
 		if n.queryGate.waitUntilOpen(ctx); ctx.Err() != nil {
 			return
 		}
-		if err := n.service.IndexRosters(n.raft.Reader(), group); err != nil {
+		if err := n.service.IndexRosters(n.getReader(), group); err != nil {
 			n.logger.Error("roster indexing failed", "neighborhood", group.Id, "error", err)
 			return
 		}

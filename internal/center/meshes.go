@@ -11,13 +11,13 @@ import (
 func (s *adminServer) ListMeshes(ctx context.Context, _ *rpc.ListMeshesRequest) (*rpc.ListMeshesResponse, error) {
 	response := &rpc.ListMeshesResponse{}
 	return response, s.serveOperator(ctx, func() error {
-		response.Meshes = s.service.ListMeshes(s.raft.Reader(), s.now())
+		response.Meshes = s.service.ListMeshes(s.getReader(), s.now())
 		return nil
 	})
 }
 
 func (n *node) collectCollectorMetrics(output chan<- prometheus.Metric) {
-	for _, collector := range n.service.ListCollectors(n.raft.Reader(), n.now()) {
+	for _, collector := range n.service.ListCollectors(n.getReader(), n.now()) {
 		emitGauge := func(name, help string, value float64) {
 			labels := prometheus.Labels{"mesh": collector.Mesh, "collector": collector.Prefix}
 			description := prometheus.NewDesc(metricPrefix+"collector_"+name, help, nil, labels)

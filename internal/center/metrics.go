@@ -95,6 +95,17 @@ func (n *node) collectMetrics(output chan<- prometheus.Metric) {
 	emitGauge("archive_lag_seconds", "The time since the archive last had every entry that this node had applied.",
 		uint64(archiveLag.Seconds()))
 
+	if storage := n.service.GetStorage(n.config.Node); storage != nil {
+		emitGauge("disk_free_bytes", "The free space of the disk with the data directory.", storage.FreeBytes)
+		emitGauge("disk_bytes", "The size of that disk.", storage.TotalBytes)
+		emitGauge("segments", "Segments of sealed history in the ledger.", uint64(storage.SegmentCount))
+		emitGauge("missing_segments", "Those that this node lacks, or has found damaged.",
+			uint64(storage.MissingSegmentCount))
+		emitGauge("segment_bytes", "The size of this node's segments.", storage.SegmentBytes)
+	}
+	emitGauge("unsealed_outcomes", "Final outcomes that are in the Raft snapshot, and in no segment.",
+		n.getState().CountUnsealed())
+
 	for name, offsetMs := range n.service.MeasureClockSkews() {
 		description := prometheus.NewDesc(metricPrefix+"clock_skew_seconds",
 			"The wall clock of this node, and of each skewed node, minus the center's time.",
@@ -102,7 +113,7 @@ func (n *node) collectMetrics(output chan<- prometheus.Metric) {
 		output <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(offsetMs)/1000)
 	}
 
-	status, err := n.service.GetStatus(n.raft.Reader(), maxFindingSeries, n.now())
+	status, err := n.service.GetStatus(n.getReader(), maxFindingSeries, n.now())
 	if err != nil {
 		n.logger.Error("ledger metrics are unavailable", "error", err)
 		return

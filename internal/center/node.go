@@ -14,6 +14,7 @@ import (
 	"fogsum.example/fogsum/internal/center/clock"
 	"fogsum.example/fogsum/internal/center/consensus"
 	"fogsum.example/fogsum/internal/center/ledger"
+	"fogsum.example/fogsum/internal/center/segment"
 	"fogsum.example/fogsum/internal/center/service"
 	"fogsum.example/fogsum/internal/platform/config"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
@@ -34,6 +35,7 @@ type node struct {
 	logger    *slog.Logger
 	service   *service.Service
 	raft      *consensus.Node
+	segments  *segment.Store
 	metrics   *metrics
 	queryGate *queryGate
 	archive   *archiveTracker
@@ -90,9 +92,10 @@ func (n *node) convertError(err error) error {
 	case errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
 		return status.FromContextError(err).Err()
 	case rejection != nil, errors.Is(err, errNotReady), errors.Is(err, errNoKeys),
-		errors.Is(err, errSuperseded), consensus.IsUnavailable(err):
+		errors.Is(err, errSuperseded), errors.Is(err, ledger.ErrSegmentUnavailable), consensus.IsUnavailable(err):
 		return status.Error(codes.Unavailable, err.Error())
-	case errors.Is(err, consensus.ErrInvalidChange), errors.Is(err, consensus.ErrTooLarge):
+	case errors.Is(err, consensus.ErrInvalidChange), errors.Is(err, consensus.ErrTooLarge),
+		errors.Is(err, ledger.ErrDeleted):
 		return status.Error(codes.InvalidArgument, err.Error())
 	default:
 		n.logger.Error("request failed", "error", err)

@@ -3,10 +3,13 @@ package center
 import (
 	"context"
 	"crypto/subtle"
+	"errors"
+	"fmt"
 	"sync/atomic"
 
 	"fogsum.example/fogsum/internal/center/api"
 	"fogsum.example/fogsum/internal/center/ledger"
+	"fogsum.example/fogsum/internal/center/segment/summary"
 	"fogsum.example/fogsum/internal/center/service"
 	"fogsum.example/fogsum/internal/center/site"
 	"fogsum.example/fogsum/internal/protocol/outcome"
@@ -16,6 +19,7 @@ import (
 // apiStore implements api.Store.
 type apiStore struct {
 	*node
+	history   *segmentService
 	directory atomic.Pointer[directory]
 }
 
@@ -59,15 +63,34 @@ func (s *apiStore) ListNeighborhoods() []api.Neighborhood {
 }
 
 func (s *apiStore) ScanOutcomes(neighborhoods []uint32, from, to uint32, visit func(*outcome.Outcome)) error {
-	return ledger.ScanOutcomes(s.raft.Reader(), neighborhoods, from, to, visit)
+	return convertHistoryError(ledger.ScanOutcomes(s.getReader(), neighborhoods, from, to, visit))
+}
+
+func convertHistoryError(err error) error {
+	if errors.Is(err, ledger.ErrSegmentUnavailable) {
+		return fmt.Errorf("%w: %w", err, api.ErrHistoryUnavailable)
+	}
+	return err
+}
+
+func (s *apiStore) CheckHistory(from, to uint32) error {
+	return convertHistoryError(s.history.checkSegments(from, to))
+}
+
+func (s *apiStore) ListSummaries(from, to uint32) ([]summary.Part, error) {
+	parts, err := ledger.ListSummaries(s.getReader(), from, to)
+	if len(parts) > 0 {
+		from = parts[len(parts)-1].Cells.To
+	}
+	return append(parts, s.history.recent.ListParts(from, to)...), err
 }
 
 func (s *apiStore) DescribePending(neighborhood, interval uint32) (outcome.Reason, uint32, error) {
-	return s.service.DescribePending(s.raft.Reader(), neighborhood, interval, s.now())
+	return s.service.DescribePending(s.getReader(), neighborhood, interval, s.now())
 }
 
 func (s *apiStore) ReadProvisional(neighborhood, interval uint32) (*outcome.Outcome, error) {
-	record, err := s.service.ReadProvisional(s.raft.Reader(), neighborhood, interval, s.now())
+	record, err := s.service.ReadProvisional(s.getReader(), neighborhood, interval, s.now())
 	if record == nil {
 		return nil, err
 	}
@@ -75,24 +98,30 @@ func (s *apiStore) ReadProvisional(neighborhood, interval uint32) (*outcome.Outc
 }
 
 func (s *apiStore) ListIncluded(neighborhood, interval uint32) ([]string, error) {
-	return s.service.ListIncluded(s.raft.Reader(), neighborhood, interval)
+	return s.service.ListIncluded(s.getReader(), neighborhood, interval)
 }
 
 func (s *apiStore) ListMissing(neighborhood, interval uint32) ([]string, error) {
-	return s.service.ListMissing(s.raft.Reader(), neighborhood, interval, s.now())
+	return s.service.ListMissing(s.getReader(), neighborhood, interval, s.now())
 }
 
 func (s *apiStore) FindHeldRange() (from, to uint32) { return s.getState().FindHeldRange() }
 
 func (s *apiStore) GetFeedHead() api.FeedHead {
 	state := s.getState()
+	segments := state.Metadata.Segments
 	return api.FeedHead{
 		History: state.Metadata.History, Sequence: state.CountOutcomes(), LatestInterval: state.Metadata.LatestInterval,
+		Retention: api.Retention{
+			OutcomesFrom: segments.GetOutcomesDeletedBefore(), MeterListsFrom: segments.GetMeterListsDeletedBefore(),
+			FeedAfter: segments.GetFeedDeletedUntil(),
+		},
 	}
 }
 
 func (s *apiStore) ReadFeed(after uint64, limit int) ([]outcome.Outcome, error) {
-	return ledger.ReadFeed(s.raft.Reader(), after, limit)
+	outcomes, err := ledger.ReadFeed(s.getReader(), after, limit)
+	return outcomes, convertHistoryError(err)
 }
 
 func (s *apiStore) WaitForFeed(ctx context.Context, after uint64) error {
@@ -128,7 +157,7 @@ func (s *apiStore) CountOverdue(neighborhood uint32) (count, oldestInterval uint
 }
 
 func (s *apiStore) GetStatus(findingLimit uint32) (*rpc.GetStatusResponse, error) {
-	return s.service.GetStatus(s.raft.Reader(), findingLimit, s.now())
+	return s.service.GetStatus(s.getReader(), findingLimit, s.now())
 }
 
 func (*apiStore) GetRemedy(reason outcome.Reason) string { return service.GetRemedy(reason) }

@@ -79,7 +79,7 @@ func (s *adminServer) ListCapabilities(
 ) (*rpc.ListCapabilitiesResponse, error) {
 	response := &rpc.ListCapabilitiesResponse{}
 	return response, s.serveOperator(ctx, func() (err error) {
-		response.Classes, err = s.service.ListCapabilities(s.raft.Reader(), request.NeighborhoodId)
+		response.Classes, err = s.service.ListCapabilities(s.getReader(), request.NeighborhoodId)
 		return err
 	})
 }

@@ -5,9 +5,14 @@ package api
 // total belongs to the feeder and substation of its own interval.
 
 import (
+	"maps"
+	"slices"
+
 	"fogsum.example/fogsum/client"
+	"fogsum.example/fogsum/internal/center/segment/summary"
 	"fogsum.example/fogsum/internal/center/site"
 	"fogsum.example/fogsum/internal/protocol/outcome"
+	"fogsum.example/fogsum/internal/protocol/partition"
 )
 
 // accumulator sums one period at a time, for every group.
@@ -19,10 +24,14 @@ type accumulator struct {
 	// groups are in the order of their first neighborhoods.
 	groups []*group
 	// memberships has an element for each span of the selection.
-	memberships  []membership
+	memberships []membership
+	// boundaries ascend, and are the first and the end intervals of all spans.
+	boundaries   []uint32
 	emittedCount int
 	// omitMissing leaves only the counts of what each roll-up lacks.
 	omitMissing bool
+	// splitBy is the kind of subtotals for which each label gets its own roll-up, or None.
+	splitBy partition.Kind
 	// earliestChange is the first interval from which a neighborhood can still join a group.
 	earliestChange uint32
 	openInterval   uint32
@@ -31,12 +40,26 @@ type accumulator struct {
 }
 
 type group struct {
-	rollup client.Rollup
-	sumWh  int64
-	// readingCount is the number of readings that the period should have.
-	readingCount int64
+	// key is the neighborhood's ID, or the name of the feeder or substation.
+	key string
+	// names has the fields of a roll-up that say whose it is.
+	names client.Rollup
 	// isNamed means that the filter names one of its spans in the period.
 	isNamed bool
+	// uncoveredCount is scratch space of readSummaries.
+	uncoveredCount int64
+	periodSums
+}
+
+// periodSums is what a group has in the current period.
+type periodSums struct {
+	final summary.Sums
+	// byLabel has the series of the accumulator's splitBy.
+	byLabel                        map[string]*summary.Sums
+	pendingCount, provisionalCount int64
+	// unsettledReadingCount is the number of readings that those two should have.
+	unsettledReadingCount int64
+	missing               []client.Gap
 }
 
 // membership assigns a span to a group.
@@ -47,8 +70,7 @@ type membership struct {
 	latestGap *gapPosition
 }
 
-// gapPosition is the index of a gap in Rollup.Missing, and the interval after the
-// gap. end is zero if the period has no gap yet.
+// gapPosition is the index of a gap in the group's missing, and the interval after the gap.
 type gapPosition struct {
 	index int
 	end   uint32
@@ -56,20 +78,21 @@ type gapPosition struct {
 
 func newAccumulator(spans []span, groupBy string, periods calendar) *accumulator {
 	a := &accumulator{periods: periods, groupBy: groupBy, memberships: make([]membership, len(spans))}
-	groupByKey := map[string]*group{}
+	groupByKey, isBoundary := map[string]*group{}, map[uint32]bool{}
 	for index := range spans {
 		s := &spans[index]
 		key := getGroupKey(groupBy, s.neighborhood, s.site)
 		if groupByKey[key] == nil {
-			groupByKey[key] = &group{}
+			groupByKey[key] = &group{key: key}
 			a.groups = append(a.groups, groupByKey[key])
 		}
 		m := membership{span: s, group: groupByKey[key], latestGap: &gapPosition{}}
 		if index > 0 && spans[index-1].neighborhood == s.neighborhood && a.memberships[index-1].group == m.group {
 			m.latestGap = a.memberships[index-1].latestGap
 		}
-		a.memberships[index] = m
+		a.memberships[index], isBoundary[s.from], isBoundary[s.to] = m, true, true
 	}
+	a.boundaries = slices.Sorted(maps.Keys(isBoundary))
 	return a
 }
 
@@ -85,28 +108,38 @@ func getGroupKey(groupBy string, neighborhood *Neighborhood, s *site.Site) strin
 	return ""
 }
 
+// hasBoundary reports whether a span begins or ends at an interval from <= t <= to.
+func (a *accumulator) hasBoundary(from, to uint32) bool {
+	index, _ := slices.BinarySearch(a.boundaries, from)
+	return index < len(a.boundaries) && a.boundaries[index] <= to
+}
+
 // beginPeriod resets the sums for the period that contains interval.
 func (a *accumulator) beginPeriod(interval uint32) {
+	previousFrom := a.from
 	a.from, a.to = a.periods.findPeriod(interval)
-	start, end := a.periods.getStartTime(a.from), a.periods.getStartTime(a.to)
 	for _, g := range a.groups {
-		*g = group{rollup: client.Rollup{
-			Start: start, End: end, IntervalCount: int(a.to - a.from), Missing: []client.Gap{},
-		}}
+		g.periodSums = periodSums{}
+	}
+	if previousFrom > 0 && !a.hasBoundary(previousFrom, a.to) {
+		return // The spans are those of the previous period. A year has 8,760 hours, and a fleet 48,000 spans.
+	}
+	for _, g := range a.groups {
+		g.names, g.isNamed = client.Rollup{}, false
 	}
 	for index := range a.memberships {
 		if m := &a.memberships[index]; m.from < a.to && a.from < m.to {
-			m.latestGap.end, m.group.isNamed = 0, m.group.isNamed || m.isNamed
-			a.labelGroup(m)
+			m.group.isNamed = m.group.isNamed || m.isNamed
+			a.nameGroup(m)
 			a.addUnenrolled(m)
 		}
 	}
 }
 
-// labelGroup is called in order of time, so a neighborhood's roll-up has the last
+// nameGroup is called in order of time, so a neighborhood's roll-up has the last
 // site of its period.
-func (a *accumulator) labelGroup(m *membership) {
-	switch rollup := &m.group.rollup; a.groupBy {
+func (a *accumulator) nameGroup(m *membership) {
+	switch rollup := &m.group.names; a.groupBy {
 	case "neighborhood":
 		rollup.Neighborhood, rollup.Name = m.neighborhood.ID, m.site.Name
 		rollup.Feeder, rollup.Substation = m.site.Feeder, m.site.Substation
@@ -122,7 +155,7 @@ func (a *accumulator) labelGroup(m *membership) {
 // moved to another neighborhood, or are retired.
 func (a *accumulator) addUnenrolled(m *membership) {
 	addGap := func(from, to uint32) {
-		m.group.rollup.Missing = append(m.group.rollup.Missing, client.Gap{
+		m.group.missing = append(m.group.missing, client.Gap{
 			Neighborhood: m.neighborhood.ID, Start: a.periods.getStartTime(from), End: a.periods.getStartTime(to),
 			Status: client.StatusUnenrolled, Reason: outcome.ReasonNoRoster.String(), Final: true,
 		})
@@ -140,15 +173,31 @@ func (a *accumulator) addUnenrolled(m *membership) {
 // addRow adds a row of the current period. Each neighborhood's rows ascend.
 func (a *accumulator) addRow(s *span, row *outcome.Outcome) {
 	m := &a.memberships[s.index]
-	m.group.readingCount += int64(row.EnrolledCount)
+	if row.IsFinal() {
+		summary.Split(row, func(label summary.Label, sums summary.Sums) { a.addSums(m.group, label, &sums) })
+	} else if m.group.unsettledReadingCount += int64(row.EnrolledCount); row.IsProvisional {
+		m.group.provisionalCount++
+	} else {
+		m.group.pendingCount++
+	}
 	if row.Status != outcome.Published {
 		a.addGap(m, row.Interval, row.Interval+1, row)
-		return
 	}
-	m.group.sumWh += row.TotalWh
-	m.group.rollup.PublishedCount++
-	m.group.rollup.IncludedCount += int64(row.IncludedCount())
-	m.group.rollup.EnrolledCount += int64(row.EnrolledCount)
+}
+
+// addSums adds final outcomes of the current period to a series of g, without the gaps of the withheld ones.
+func (a *accumulator) addSums(g *group, label summary.Label, sums *summary.Sums) {
+	if label.Kind == partition.None {
+		g.final.Add(sums)
+	} else if label.Kind == a.splitBy && sums[summary.PublishedCount] > 0 {
+		if g.byLabel == nil {
+			g.byLabel = map[string]*summary.Sums{}
+		}
+		if g.byLabel[label.Name] == nil {
+			g.byLabel[label.Name] = &summary.Sums{}
+		}
+		g.byLabel[label.Name].Add(sums)
+	}
 }
 
 // addFuture marks the period from firstInterval on as not closed, so that a day in
@@ -161,31 +210,27 @@ func (a *accumulator) addFuture(firstInterval uint32, store Store) error {
 			if err != nil {
 				return err
 			}
-			m.group.readingCount += int64(enrolledCount) * int64(to-from)
+			m.group.pendingCount += int64(to - from)
+			m.group.unsettledReadingCount += int64(enrolledCount) * int64(to-from)
 			a.addGap(m, from, to, &outcome.Outcome{Reason: outcome.ReasonOpen})
 		}
 	}
 	return nil
 }
 
-// addGap adds the intervals from <= t < to, which have the status and reason of row.
+// addGap lists the intervals from <= t < to, which have the status and reason of row.
 func (a *accumulator) addGap(m *membership, from, to uint32, row *outcome.Outcome) {
-	rollup, latest := &m.group.rollup, m.latestGap
-	if row.Status == outcome.Withheld {
-		rollup.WithheldCount += int64(to - from)
-	} else {
-		rollup.PendingCount += int64(to - from)
+	if a.omitMissing {
+		return
 	}
-	if row.IsProvisional {
-		rollup.ProvisionalCount += int64(to - from)
-	}
+	g, latest := m.group, m.latestGap
 	gap := client.Gap{Status: row.Status.String(), Reason: row.Reason.String(), Final: row.IsFinal()}
-	if latest.end != from || !hasSameCause(&rollup.Missing[latest.index], &gap) {
+	if latest.end != from || from == a.from || !hasSameCause(&g.missing[latest.index], &gap) {
 		gap.Neighborhood, gap.Start = m.neighborhood.ID, a.periods.getStartTime(from)
-		latest.index = len(rollup.Missing)
-		rollup.Missing = append(rollup.Missing, gap)
+		latest.index = len(g.missing)
+		g.missing = append(g.missing, gap)
 	}
-	latest.end, rollup.Missing[latest.index].End = to, a.periods.getStartTime(to)
+	latest.end, g.missing[latest.index].End = to, a.periods.getStartTime(to)
 }
 
 func hasSameCause(a, b *client.Gap) bool {
@@ -198,25 +243,65 @@ func (a *accumulator) emitPeriod(emit func(*client.Rollup) error) error {
 	// A closed neighborhood can open again until the period ends.
 	isMembershipFinal := a.groupBy == "neighborhood" && a.to <= a.openInterval ||
 		a.to <= a.earliestChange && (a.to <= a.heldFrom || a.from >= a.heldBefore)
+	start, end := a.periods.getStartTime(a.from), a.periods.getStartTime(a.to)
+	var rollup client.Rollup
 	for _, g := range a.groups {
-		rollup := &g.rollup
+		rollup = g.names
+		rollup.Start, rollup.End, rollup.IntervalCount = start, end, int(a.to-a.from)
+		rollup.PublishedCount, rollup.PendingCount = g.final[summary.PublishedCount], g.pendingCount
+		rollup.WithheldCount = g.final[summary.WithheldCount] + g.provisionalCount
+		rollup.ProvisionalCount = g.provisionalCount
 		rollup.ExpectedCount = rollup.PublishedCount + rollup.WithheldCount + rollup.PendingCount
 		if rollup.ExpectedCount == 0 || !g.isNamed {
 			continue
 		}
 		rollup.Final = isMembershipFinal && rollup.PendingCount+rollup.ProvisionalCount == 0
-		rollup.CoveragePercent = outcome.ComputeCoveragePercent(rollup.IncludedCount, g.readingCount)
-		if rollup.PublishedCount > 0 {
-			rollup.PublishedWh = &g.sumWh
-		}
-		if rollup.Complete = isMembershipFinal && len(rollup.Missing) == 0; rollup.Complete {
-			rollup.TotalWh = &g.sumWh
-		}
-		if a.omitMissing {
+		rollup.Complete = isMembershipFinal && rollup.PublishedCount == rollup.ExpectedCount && len(g.missing) == 0
+		if rollup.Missing = g.missing; a.omitMissing {
 			rollup.Missing = nil
+		} else if g.missing == nil {
+			rollup.Missing = []client.Gap{}
+		}
+		if err := a.emitLabels(g, &rollup, emit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// emitLabels emits a roll-up for each label of g, and one without a label for the totals that are not split, if there
+// are any, or no label. So the rows add up to the group's sum. rollup has the fields that they share.
+func (a *accumulator) emitLabels(g *group, rollup *client.Rollup, emit func(*client.Rollup) error) error {
+	readingCount := g.final[summary.EnrolledCount] + g.final[summary.WithheldEnrolledCount] + g.unsettledReadingCount
+	emitSums := func(label string, sums *summary.Sums, coveredCount int64) error {
+		rollup.Label, rollup.PublishedWh, rollup.TotalWh = label, nil, nil
+		rollup.IncludedCount, rollup.EnrolledCount = sums[summary.IncludedCount], sums[summary.EnrolledCount]
+		rollup.CoveragePercent = outcome.ComputeCoveragePercent(coveredCount, readingCount)
+		if sums[summary.PublishedCount] > 0 {
+			rollup.PublishedWh = &sums[summary.TotalWh]
+		}
+		if rollup.Complete {
+			rollup.TotalWh = &sums[summary.TotalWh]
 		}
 		a.emittedCount++
-		if err := emit(rollup); err != nil {
+		return emit(rollup)
+	}
+	if a.splitBy == partition.None {
+		return emitSums("", &g.final, g.final[summary.IncludedCount])
+	}
+	unsplit, split := g.final, g.byLabel[""]
+	if split != nil {
+		unsplit.Subtract(split)
+	}
+	rollup.UnsplitCount = unsplit[summary.PublishedCount]
+	rollup.Complete = rollup.Complete && rollup.UnsplitCount == 0
+	if split == nil || rollup.UnsplitCount > 0 {
+		if err := emitSums("", &unsplit, unsplit[summary.IncludedCount]); split == nil || err != nil {
+			return err
+		}
+	}
+	for _, label := range slices.Sorted(maps.Keys(g.byLabel))[1:] {
+		if err := emitSums(label, g.byLabel[label], split[summary.IncludedCount]); err != nil {
 			return err
 		}
 	}

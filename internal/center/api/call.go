@@ -56,6 +56,9 @@ func (s *server) reportError(c *call, err error) int {
 	if err == nil {
 		return http.StatusOK
 	}
+	if errors.Is(err, ErrHistoryUnavailable) {
+		err = newError(http.StatusServiceUnavailable, "unavailable", "%v", err)
+	}
 	refusal, isRefusal := errors.AsType[*client.Error](err)
 	if c.ctx.Err() != nil || errors.Is(err, errClientClosed) {
 		c.hasHeader = true // The response is aborted.

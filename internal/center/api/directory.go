@@ -21,6 +21,8 @@ func (s *server) serveInfo(c *call) error {
 		DeadlineMs:          float64(s.timing.Deadline) / millisecond,
 		LatestIntervalStart: s.timing.StartTime(s.getOpenInterval() - 1),
 		FeedCursor:          formatCursor(feedCursorPrefix, feedCursor{head.History, head.Sequence}),
+		TotalsFrom:          s.getOptionalStart(head.Retention.OutcomesFrom),
+		MeterListsFrom:      s.getOptionalStart(head.Retention.MeterListsFrom),
 		Scopes:              c.token.Scopes,
 		Reasons:             map[string]string{},
 		Remedies:            map[string]string{},

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/client"
+	"fogsum.example/fogsum/internal/protocol/outcome"
 )
 
 // feedCursor is the position after the outcome with number Sequence.
@@ -46,9 +47,28 @@ func (s *server) serveFeed(c *call) error {
 	if _, err := s.authenticate(c.request); err != nil {
 		return err
 	}
+	// Stored outcomes can be ahead of the head, and so of the directory, while a snapshot is loaded.
+	head, directory := s.Store.GetFeedHead(), s.Store.ListNeighborhoods()
+	var outcomes []outcome.Outcome
+	// A late total is deleted with its interval, before the entries around it. A client expects an empty page
+	// only at the head.
+	for len(outcomes) == 0 && cursor.Sequence < head.Sequence {
+		rowCount := min(uint64(min(limit, maxFeedPageRows)), head.Sequence-cursor.Sequence)
+		if outcomes, err = s.Store.ReadFeed(cursor.Sequence, int(rowCount)); err != nil {
+			return err
+		} else if len(outcomes) == 0 {
+			return fmt.Errorf("the feed has no entry %d, although its head is %d", cursor.Sequence+1, head.Sequence)
+		}
+		cursor.Sequence += uint64(len(outcomes))
+		outcomes = slices.DeleteFunc(outcomes, func(o outcome.Outcome) bool { return o.Status == outcome.Pending })
+	}
+	for index := range outcomes {
+		if err := s.checkRetained(c, head.Retention, outcomes[index].Interval); err != nil {
+			return err
+		}
+	}
 	return sendPage(c, func(emit func(*client.Total) error) (string, error) {
-		rowCount, err := s.scanFeed(cursor.Sequence, min(limit, maxFeedPageRows), s.newTotalVisitor(c, emit))
-		return formatCursor(feedCursorPrefix, feedCursor{cursor.History, cursor.Sequence + uint64(rowCount)}), err
+		return formatCursor(feedCursorPrefix, cursor), visitFeed(directory, outcomes, s.newTotalVisitor(c, emit))
 	})
 }
 
@@ -60,35 +80,32 @@ func (s *server) parseFeedCursor(c *call) (cursor feedCursor, err error) {
 	case err != nil:
 		return cursor, err
 	case !hasCursor:
-		return feedCursor{History: head.History}, nil
+		return feedCursor{head.History, head.Retention.FeedAfter}, nil
 	case cursor.History != head.History || cursor.Sequence > head.Sequence:
 		return cursor, newError(http.StatusGone, "cursor_expired",
 			"cursor is from another deployment, or from before the center was restored: take feed_cursor from "+
 				"/v1/info, then reread the recent range from /v1/totals")
+	case cursor.Sequence < head.Retention.FeedAfter:
+		return cursor, newError(http.StatusGone, "cursor_expired",
+			"the retention has deleted the outcomes that follow cursor: read the feed without a cursor")
 	}
 	return cursor, nil
 }
 
-func (s *server) scanFeed(after uint64, limit int, visit visitor) (rowCount int, err error) {
-	// Stored outcomes can be ahead of the head, and so of the directory, while a snapshot is loaded.
-	head, directory := s.Store.GetFeedHead(), s.Store.ListNeighborhoods()
-	outcomes, err := s.Store.ReadFeed(after, int(min(uint64(limit), head.Sequence-after)))
-	if err != nil {
-		return 0, err
-	}
+func visitFeed(directory []Neighborhood, outcomes []outcome.Outcome, visit visitor) error {
 	for index := range outcomes {
 		directoryIndex, exists := findNeighborhood(directory, outcomes[index].Neighborhood)
 		if !exists {
-			return 0, fmt.Errorf("neighborhood %d has an outcome but is not in the directory",
+			return fmt.Errorf("neighborhood %d has an outcome but is not in the directory",
 				outcomes[index].Neighborhood)
 		}
 		neighborhood := &directory[directoryIndex]
 		rowSpan := span{neighborhood: neighborhood, site: neighborhood.Sites.FindSite(outcomes[index].Interval)}
 		if err := visit(&rowSpan, &outcomes[index]); err != nil {
-			return 0, err
+			return err
 		}
 	}
-	return len(outcomes), nil
+	return nil
 }
 
 func findNeighborhood(neighborhoods []Neighborhood, number uint32) (index int, exists bool) {

@@ -64,8 +64,9 @@ paths:
         - $ref: "#/components/parameters/provisional"
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/cursor"
-        - {name: period, in: query, schema: {type: string, enum: [interval, hour, day], default: interval}}
+        - {name: period, in: query, schema: {type: string, enum: [interval, hour, day, month], default: interval}}
         - {name: group_by, in: query, schema: {type: string, enum: [neighborhood, feeder, substation, fleet], default: neighborhood}}
+        - {name: subtotals, in: query, description: Splits each row into one for each label of this kind., schema: {type: string, enum: [none, phase, tariff_class], default: none}}
         - {name: missing, in: query, description: Whether to list the gaps., schema: {type: boolean, default: true}}
         - {name: format, in: query, schema: {type: string, enum: [json, table, csv, jsonl, parquet], default: json}}
       responses:
@@ -298,7 +299,7 @@ components:
     Error:
       description: |
         400 invalid_parameter, 401 unauthenticated, 403 missing_scope, 404 not_found,
-        410 cursor_expired, 429 too_many_requests, 500 internal or 503 unavailable.
+        410 cursor_expired or history_deleted, 429 too_many_requests, 500 internal or 503 unavailable.
       content:
         application/json:
           schema:
@@ -363,7 +364,7 @@ components:
         enrolled_count: {type: integer}
     Rollup:
       type: object
-      required: [neighborhood, feeder, period_start, period_end, interval_count, complete, total_wh, published_wh, expected_count, published_count, withheld_count, pending_count, included_count, enrolled_count, missing, name, substation, coverage_percent, provisional_count, final]
+      required: [neighborhood, feeder, period_start, period_end, interval_count, complete, total_wh, published_wh, expected_count, published_count, withheld_count, pending_count, included_count, enrolled_count, missing, name, substation, coverage_percent, provisional_count, final, label, unsplit_count]
       properties:
         neighborhood: {type: string, description: Empty unless grouped by neighborhood.}
         name: {type: string, description: The neighborhood's last name in the period.}
@@ -381,6 +382,8 @@ components:
         withheld_count: {type: integer, format: int64}
         provisional_count: {type: integer, format: int64, description: The part of withheld_count that is not final.}
         final: {type: boolean, description: "Every total is final, so the sums will not change."}
+        label: {type: string, description: "Empty without the parameter subtotals, and in the row of the totals that lack them. The sums, included_count and enrolled_count of a group's rows add up to those of the group."}
+        unsplit_count: {type: integer, format: int64, description: "The group's published totals that lack the requested subtotals. A row is complete only if this is 0."}
         pending_count: {type: integer, format: int64, description: Includes the period's future intervals.}
         included_count: {type: integer, format: int64, description: Summed over the published totals.}
         enrolled_count: {type: integer, format: int64, description: Summed over the published totals.}
@@ -530,6 +533,8 @@ components:
         deadline_ms: {type: number}
         latest_interval_start: {type: string, format: date-time, description: The start of the latest closed interval.}
         feed_cursor: {type: string}
+        totals_from: {type: string, format: date-time, description: The retention has deleted the earlier totals. Absent until it has deleted any.}
+        meter_lists_from: {type: string, format: date-time, description: The same for meter lists.}
         scopes: {type: array, items: {type: string, enum: [totals, meters, health]}}
         reasons: {type: object, additionalProperties: {type: string}, description: An explanation of each reason.}
         remedies: {type: object, additionalProperties: {type: string}, description: What an operator can do about each reason.}

@@ -9,19 +9,19 @@ import (
 	"fogsum.example/fogsum/internal/protocol/deployment"
 )
 
-// calendar divides intervals into periods. An interval belongs to the local hour
-// or day in which it starts.
+// calendar divides intervals into periods. An interval belongs to the local hour,
+// day or month in which it starts.
 type calendar struct {
 	timing   deployment.Timing
 	period   string
 	location *time.Location
 }
 
-// maxPeriod exceeds the longest local day.
-const maxPeriod = 50 * time.Hour
+// maxPeriods exceed the longest local periods.
+var maxPeriods = map[string]time.Duration{"hour": 50 * time.Hour, "day": 50 * time.Hour, "month": 33 * 24 * time.Hour}
 
 func (s *server) parseCalendar(c *call) (calendar, error) {
-	period, err := c.parseChoice("period", "interval", "hour", "day")
+	period, err := c.parseChoice("period", "interval", "hour", "day", "month")
 	if err != nil {
 		return calendar{}, err
 	}
@@ -51,7 +51,7 @@ func (c calendar) findPeriod(interval uint32) (from, to uint32) {
 	if c.period == "interval" {
 		return interval, interval + 1
 	}
-	key, maxCount := c.getPeriodKey(interval), uint32(maxPeriod/c.timing.Interval)+1
+	key, maxCount := c.getPeriodKey(interval), uint32(maxPeriods[c.period]/c.timing.Interval)+1
 	earlierCount := sort.Search(int(min(maxCount, interval)), func(n int) bool {
 		return c.getPeriodKey(interval-1-uint32(n)) != key
 	})
@@ -59,11 +59,15 @@ func (c calendar) findPeriod(interval uint32) (from, to uint32) {
 	return interval - uint32(earlierCount), interval + 1 + uint32(laterCount)
 }
 
-type periodKey struct{ year, yearDay, hour, zoneOffset int }
+type periodKey struct{ year, month, day, hour, zoneOffset int }
 
 func (c calendar) getPeriodKey(interval uint32) periodKey {
 	start := c.getStartTime(interval)
-	key := periodKey{year: start.Year(), yearDay: start.YearDay()}
+	year, month, day := start.Date()
+	key := periodKey{year: year, month: int(month)}
+	if c.period != "month" {
+		key.day = day
+	}
 	if c.period == "hour" {
 		key.hour = start.Hour()
 		_, key.zoneOffset = start.Zone() // Distinguishes the repeated hour in autumn.

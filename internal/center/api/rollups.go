@@ -1,10 +1,13 @@
 package api
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 
 	"fogsum.example/fogsum/client"
 	"fogsum.example/fogsum/internal/protocol/outcome"
+	"fogsum.example/fogsum/internal/protocol/partition"
 )
 
 func (s *server) serveRollups(c *call) error {
@@ -20,6 +23,10 @@ func (s *server) serveRollups(c *call) error {
 		return err
 	}
 	withMissing, err := c.parseChoice("missing", "true", "false")
+	if err != nil {
+		return err
+	}
+	splitName, err := c.parseChoice("subtotals", "none", "phase", "tariff_class")
 	if err != nil {
 		return err
 	}
@@ -44,49 +51,81 @@ func (s *server) serveRollups(c *call) error {
 	sums := newAccumulator(selected.spans, groupBy, periods)
 	sums.omitMissing, sums.earliestChange = withMissing == "false", selected.earliestChange
 	sums.heldFrom, sums.heldBefore, sums.openInterval = heldFrom, heldBefore, openInterval
-	emitRollups := func(emit func(*client.Rollup) error) (string, error) {
-		return s.scanRollups(c, selected, sums, limit, emit)
+	if sums.splitBy, err = partition.ParseKind(splitName); err != nil {
+		return err
+	}
+	// The range is extended to whole periods.
+	scan := &rollupScan{server: s, call: c, selected: selected, sums: sums, limit: limit}
+	if _, periodEnd := periods.findPeriod(selected.to - 1); selected.to > 0 && selected.from < periodEnd {
+		scan.from, _ = periods.findPeriod(selected.from)
+		scan.to = min(periodEnd, max(selected.to, s.getOpenInterval()))
+	}
+	if err := s.checkHistory(c, scan.from, scan.to); err != nil {
+		return err
 	}
 	if format == nil {
-		return sendPage(c, emitRollups)
+		return sendPage(c, scan.emitRollups)
 	}
-	return sendFile(c, format, "rollups", format.NewRollupWriter, emitRollups)
+	return sendFile(c, format, "rollups", format.NewRollupWriter, scan.emitRollups)
 }
 
-// scanRollups emits every period that overlaps the selection. A page ends with
-// the first period that brings it to limit rows, so no period is read twice.
-func (s *server) scanRollups(
-	c *call, selected selection, sums *accumulator, limit int, emit func(*client.Rollup) error,
-) (nextCursor string, err error) {
-	_, periodEnd := sums.periods.findPeriod(selected.to - 1)
-	if selected.to == 0 || selected.from >= periodEnd {
+// rollupScan is the execution of one request for roll-ups.
+type rollupScan struct {
+	*server
+	call     *call
+	selected selection
+	sums     *accumulator
+	// groupsByKey has the groups of sums, sorted.
+	groupsByKey []*group
+	// The intervals from <= t < to are read. Both are zero if no period overlaps the selection.
+	from, to uint32
+	limit    int
+	emit     func(*client.Rollup) error
+}
+
+// emitRollups is a rowSource. A page ends with the first period that brings it to limit rows, so no period is
+// read twice.
+func (r *rollupScan) emitRollups(emit func(*client.Rollup) error) (nextCursor string, err error) {
+	if r.to == 0 {
 		return "", nil
 	}
-	sums.beginPeriod(selected.from)
-	scanned := selection{
-		spans: selected.spans, from: sums.from, earliestChange: selected.earliestChange,
-		to: min(periodEnd, max(selected.to, s.getOpenInterval())),
-	}
-	err = s.scanByInterval(c, scanned, func(rowSpan *span, row *outcome.Outcome) error {
-		if row.Interval >= sums.to {
-			if err := sums.emitPeriod(emit); err != nil {
-				return err
-			}
-			if sums.emittedCount >= limit {
-				return errPageFull
-			}
-			sums.beginPeriod(row.Interval)
-		}
-		sums.addRow(rowSpan, row)
-		return nil
-	})
-	if errors.Is(err, errPageFull) {
-		return formatCursor(pageCursorPrefix, pageCursor{Interval: sums.to, To: selected.to}), nil
+	r.emit = emit
+	r.groupsByKey = slices.SortedFunc(slices.Values(r.sums.groups),
+		func(a, b *group) int { return cmp.Compare(a.key, b.key) })
+	r.sums.beginPeriod(r.from)
+	if err := r.addRange(r.from, r.to); errors.Is(err, errPageFull) {
+		return formatCursor(pageCursorPrefix, pageCursor{Interval: r.sums.to, To: r.selected.to}), nil
 	} else if err != nil {
 		return "", err
 	}
-	if err := sums.addFuture(scanned.to, s.Store); err != nil {
+	if err := r.sums.addFuture(r.to, r.Store); err != nil {
 		return "", err
 	}
-	return "", sums.emitPeriod(emit)
+	return "", r.sums.emitPeriod(emit)
+}
+
+// enterPeriod emits the current period, unless it has interval, and begins the one that does.
+func (r *rollupScan) enterPeriod(interval uint32) error {
+	if interval < r.sums.to {
+		return nil
+	} else if err := r.sums.emitPeriod(r.emit); err != nil {
+		return err
+	} else if r.sums.emittedCount >= r.limit {
+		return errPageFull
+	}
+	r.sums.beginPeriod(interval)
+	return nil
+}
+
+func (r *rollupScan) addRow(rowSpan *span, row *outcome.Outcome) error {
+	if err := r.enterPeriod(row.Interval); err != nil {
+		return err
+	}
+	r.sums.addRow(rowSpan, row)
+	return nil
+}
+
+func (r *rollupScan) scanRows(spans []span, from, to uint32, visit visitor) error {
+	part := selection{spans: spans, from: from, to: to, earliestChange: r.selected.earliestChange}
+	return r.scanByInterval(r.call, part, visit)
 }

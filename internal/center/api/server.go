@@ -74,7 +74,7 @@ var endpoints = []endpoint{
 	{"/v1/meter", ScopeMeters, []string{"id"}, (*server).serveMeter},
 	{"/v1/totals", ScopeTotals, append([]string{"included"}, rangeParameters...), (*server).serveTotals},
 	{
-		"/v1/rollups", ScopeTotals, append([]string{"period", "group_by", "missing"}, rangeParameters...),
+		"/v1/rollups", ScopeTotals, append([]string{"period", "group_by", "missing", "subtotals"}, rangeParameters...),
 		(*server).serveRollups,
 	},
 	{feedPath, ScopeTotals, []string{"cursor", "limit", "wait", "included"}, (*server).serveFeed},

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"fogsum.example/fogsum/internal/center/segment/summary"
 	"fogsum.example/fogsum/internal/center/site"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/outcome"
@@ -30,10 +31,15 @@ type Store interface {
 	// The caller does not modify the slice, so a Store may return a cached one.
 	ListNeighborhoods() []Neighborhood
 	// ScanOutcomes calls visit, in any order, for each stored outcome of
-	// neighborhoods (ascending numbers) with from <= Interval < to. visit neither
+	// neighborhoods (ascending numbers) with from <= Interval < to. It may repeat one. visit neither
 	// blocks nor retains its argument. A scan covers about 20,000 outcomes at
 	// most: many neighborhoods for a few intervals, or the reverse.
 	ScanOutcomes(neighborhoods []uint32, from, to uint32, visit func(*outcome.Outcome)) error
+	// CheckHistory fails with ErrHistoryUnavailable if the node is known to lack outcomes with from <= Interval < to.
+	CheckHistory(from, to uint32) error
+	// ListSummaries returns summaries that have an interval from <= t < to, in ascending order of interval. Two of
+	// them have either the same intervals and no cell in common, or no interval in common.
+	ListSummaries(from, to uint32) ([]summary.Part, error)
 	// DescribePending returns the pending reason and the enrolled count of an
 	// interval that had no outcome a moment ago.
 	DescribePending(neighborhood, interval uint32) (reason outcome.Reason, enrolledCount uint32, err error)
@@ -52,7 +58,7 @@ type Store interface {
 	GetFeedHead() FeedHead
 	// ReadFeed returns up to limit outcomes, whose sequence numbers are after+1,
 	// after+2 and so on. Sequence numbers follow the commit order from 1, without
-	// gaps, and are equal on all nodes.
+	// gaps, and are equal on all nodes. An outcome that the retention has deleted is Pending.
 	ReadFeed(after uint64, limit int) ([]outcome.Outcome, error)
 	// WaitForFeed returns nil once GetFeedHead().Sequence exceeds after, or the
 	// error of ctx.
@@ -111,4 +117,5 @@ type FeedHead struct {
 	Sequence uint64
 	// LatestInterval is the highest interval that has an outcome.
 	LatestInterval uint32
+	Retention      Retention
 }

@@ -26,6 +26,9 @@ func (s *server) serveTotals(c *call) error {
 	if err != nil {
 		return err
 	}
+	if err := s.checkHistory(c, selected.from, selected.to); err != nil {
+		return err
+	}
 	scan := s.scanWithCurrentSites
 	if format != nil && format.ByNeighborhood {
 		scan = s.scanByNeighborhood

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
+	"fogsum.example/fogsum/internal/center/segment"
 	"fogsum.example/fogsum/internal/platform/config"
 	"fogsum.example/fogsum/internal/platform/host"
 	"fogsum.example/fogsum/internal/platform/pki"
@@ -67,6 +68,8 @@ type follower struct {
 	timing deployment.Timing
 	// progressSignal has an element if the restorable index may have risen since the last report.
 	progressSignal chan struct{}
+	// segmentRequests is unbuffered, because a node repeats its request in each response.
+	segmentRequests chan segmentRequest
 
 	mutex       sync.Mutex
 	connections map[string]connection
@@ -85,6 +88,7 @@ func Run(ctx context.Context, c Config) error {
 	f := &follower{
 		Config: c, tls: operator.TLS, timing: operator.Deployment.Timing,
 		configured: operator.Centers, progressSignal: make(chan struct{}, 1), connections: map[string]connection{},
+		segmentRequests: make(chan segmentRequest),
 	}
 	if f.store, err = openStore(c.Directory, operator.Deployment.ID, c.Logger); err != nil {
 		return err
@@ -94,6 +98,8 @@ func Run(ctx context.Context, c Config) error {
 	group.Go(func() error { return f.copyLog(ctx) })
 	group.Go(func() error { return f.takeSnapshots(ctx) })
 	group.Go(func() error { return f.reportProgress(ctx) })
+	group.Go(func() error { return f.scrubSegments(ctx) })
+	group.Go(func() error { return f.uploadSegments(ctx) })
 	err = group.Wait()
 	for _, conn := range f.connections {
 		_ = conn.Close()
@@ -255,20 +261,36 @@ func (f *follower) isSnapshotDue(t tail, now time.Time) bool {
 
 // takeSnapshots runs beside copyLog, because the center may compact its log within the time of a download.
 func (f *follower) takeSnapshots(ctx context.Context) error {
+	var repairTime time.Time
+	discardedCount := 0
+	fetchSegments := func(digests []segment.Digest) error {
+		err := f.fetchSegments(ctx, digests)
+		if discardedCount++; discardedCount > strictSnapshotCount && errors.Is(err, errMissingSegments) {
+			return nil // repairSegments logs that, and tries again.
+		}
+		return err
+	}
 	for delay := retryDelay; sleep(ctx, delay); {
 		source, _ := f.getAddresses()
-		if _, t := f.store.getState(); source == "" || !f.isSnapshotDue(t, time.Now()) {
+		if source == "" {
+			continue
+		} else if _, t := f.store.getState(); !f.isSnapshotDue(t, time.Now()) {
+			if time.Since(repairTime) >= repairPeriod {
+				f.repairSegments(ctx, false)
+				repairTime = time.Now()
+			}
 			continue
 		}
 		index, err := f.store.addSnapshot(func(output io.Writer) error {
 			return f.callNode(ctx, source, func(ctx context.Context, conn *grpc.ClientConn) error {
 				return rpcgrpc.DownloadBackup(ctx, rpcgrpc.NewAdminClient(conn), output)
 			})
-		}, f.SnapshotCount)
+		}, fetchSegments, f.SnapshotCount)
 		if err == nil {
-			delay = retryDelay
+			delay, discardedCount = retryDelay, 0
 			f.Logger.Info("stored a snapshot", "index", index)
 			f.signalProgress()
+			f.repairSegments(ctx, true)
 		} else if delay = min(2*delay, time.Minute); ctx.Err() == nil {
 			f.Logger.Warn("cannot store a snapshot", "center", source, "error", err)
 		}
@@ -299,7 +321,13 @@ func (f *follower) reportProgress(ctx context.Context) error {
 		for _, address := range listUnique([]string{source}, state.Members, configured, state.FormerMembers) {
 			reports.DoChan(address, func() (any, error) {
 				return nil, f.callNode(ctx, address, func(ctx context.Context, conn *grpc.ClientConn) error {
-					_, err := rpcgrpc.NewArchiveClient(conn).ReportProgress(ctx, progress)
+					response, err := rpcgrpc.NewArchiveClient(conn).ReportProgress(ctx, progress)
+					if digests := response.GetRequestedSegments(); len(digests) > 0 {
+						select {
+						case f.segmentRequests <- segmentRequest{address, digests}:
+						default:
+						}
+					}
 					return err
 				})
 			})

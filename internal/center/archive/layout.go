@@ -6,6 +6,7 @@
 //	NUMBER-CLUSTER/              a generation: the life of the center between two restores
 //	NUMBER-CLUSTER/INDEX.backup  a snapshot that includes the entries up to INDEX
 //	NUMBER-CLUSTER/INDEX.log     consecutive entries from INDEX on
+//	segments/DIGEST              a segment that a snapshot lists
 //
 // Invariants:
 //   - The archive reports an index only if a snapshot and every later entry up to that index are synced.
@@ -22,6 +23,7 @@ import (
 	"strconv"
 	"strings"
 
+	"fogsum.example/fogsum/internal/center/backup"
 	"fogsum.example/fogsum/internal/platform/atomicfile"
 	"fogsum.example/fogsum/internal/platform/yamlfile"
 )
@@ -117,7 +119,7 @@ func (g *Generation) GetSnapshotPath(index uint64) string {
 
 // VerifySnapshot reads the file of an element of SnapshotIndexes, and checks its checksums.
 func (g *Generation) VerifySnapshot(index uint64) error {
-	if _, err := verifySnapshot(g.GetSnapshotPath(index)); err != nil {
+	if _, _, err := backup.ReadManifest(g.GetSnapshotPath(index)); err != nil {
 		return fmt.Errorf("%s: %w", g.GetSnapshotPath(index), err)
 	}
 	return nil

@@ -13,7 +13,10 @@ import (
 	"sync"
 	"time"
 
-	"fogsum.example/fogsum/internal/center/consensus"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"fogsum.example/fogsum/internal/center/backup"
+	"fogsum.example/fogsum/internal/center/segment"
 	"fogsum.example/fogsum/internal/platform/atomicfile"
 	"fogsum.example/fogsum/internal/platform/filelock"
 	"fogsum.example/fogsum/internal/platform/yamlfile"
@@ -29,8 +32,11 @@ const (
 
 // store is an archive directory that is open for writing. It is safe for concurrent use.
 type store struct {
-	lock   *os.File
-	logger *slog.Logger
+	lock     *os.File
+	logger   *slog.Logger
+	segments *segment.Store
+	// manifests caches the segments of each snapshot, by its path. Only the caller of addSnapshot uses it.
+	manifests map[string]manifest
 
 	mutex   sync.Mutex
 	catalog *Catalog
@@ -90,7 +96,7 @@ func openStore(path string, deploymentID []byte, logger *slog.Logger) (_ *store,
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, err
 	}
-	s := &store{logger: logger}
+	s := &store{logger: logger, segments: segment.NewStore(vfs.Default, path), manifests: map[string]manifest{}}
 	if s.lock, err = filelock.LockDirectory(path); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -109,6 +115,8 @@ func openStore(path string, deploymentID []byte, logger *slog.Logger) (_ *store,
 	if err != nil {
 		return nil, err
 	} else if err := s.catalog.CheckDeployment(deploymentID); err != nil {
+		return nil, err
+	} else if err := errors.Join(s.segments.DeletePartial(), s.segments.Sync()); err != nil {
 		return nil, err
 	}
 	if count := len(s.catalog.Generations); count > 0 {
@@ -156,15 +164,6 @@ func syncFile(path string) error {
 		return err
 	}
 	return errors.Join(file.Sync(), file.Close())
-}
-
-func verifySnapshot(path string) (consensus.BackupSummary, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return consensus.BackupSummary{}, err
-	}
-	defer file.Close()
-	return consensus.VerifyBackup(file)
 }
 
 func (s *store) close() error {
@@ -281,8 +280,10 @@ func insertSorted(indexes []uint64, index uint64) []uint64 {
 }
 
 // addSnapshot stores what download writes, if that is a valid snapshot of the latest generation, and then keeps
-// snapshotCount snapshots. It must not be called concurrently.
-func (s *store) addSnapshot(download func(io.Writer) error, snapshotCount int) (index uint64, err error) {
+// snapshotCount snapshots. It first passes the snapshot's segments to fetch. It must not be called concurrently.
+func (s *store) addSnapshot(
+	download func(io.Writer) error, fetch func([]segment.Digest) error, snapshotCount int,
+) (index uint64, err error) {
 	path := filepath.Join(s.catalog.path, downloadName)
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
@@ -292,8 +293,10 @@ func (s *store) addSnapshot(download func(io.Writer) error, snapshotCount int) (
 	if err := errors.Join(download(file), file.Sync(), file.Close()); err != nil {
 		return 0, err
 	}
-	summary, err := verifySnapshot(path)
+	summary, digests, err := backup.ReadManifest(path)
 	if err != nil {
+		return 0, err
+	} else if err := fetch(digests); err != nil {
 		return 0, err
 	}
 	s.mutex.Lock()
@@ -308,6 +311,7 @@ func (s *store) addSnapshot(download func(io.Writer) error, snapshotCount int) (
 	} else if err := atomicfile.SyncDirectory(g.path); err != nil {
 		return 0, err
 	}
+	s.manifests[g.GetSnapshotPath(summary.Index)] = manifest{digests: digests}
 	g.SnapshotIndexes = insertSorted(g.SnapshotIndexes, summary.Index)
 	t.snapshotIndex, t.snapshotTime, t.logBytes = summary.Index, time.Now(), 0
 	return summary.Index, s.catalog.deleteExpired(snapshotCount)

@@ -16,6 +16,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"fogsum.example/fogsum/internal/center/segment"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
@@ -79,7 +80,7 @@ func TestEveryReportedIndexIsRestorable(t *testing.T) {
 				centerIndex += 3
 				schemetest.Must(0, s.appendBatch(makeBatch(centerIndex+1, 0)))
 			case choice < 5:
-				schemetest.Must(s.addSnapshot(writeEmptySnapshot(cluster, centerIndex), snapshotCount))
+				schemetest.Must(s.addSnapshot(writeEmptySnapshot(cluster, centerIndex), fetchNothing, snapshotCount))
 			case choice < 9: // A crash interrupts the next frame.
 				if writer := s.tail.writer; writer != nil {
 					schemetest.Must(writer.file.Write([]byte{0, 0, 0, 9, 0, 0, 0, 0, 1}[:random.IntN(10)]))
@@ -122,7 +123,7 @@ func newFilledStore(t *testing.T) (*store, string) {
 			schemetest.Must(0, s.tail.closeWriter())
 		}
 	}
-	schemetest.Must(s.addSnapshot(writeEmptySnapshot(1, 5), 1))
+	schemetest.Must(s.addSnapshot(writeEmptySnapshot(1, 5), fetchNothing, 1))
 	return s, path
 }
 
@@ -155,7 +156,7 @@ func TestMissingLogFileNeedsANewSnapshot(t *testing.T) {
 		t.Fatalf("the archive reports %d and continues after %d, expected 0 and 11", reported, s.tail.lastIndex)
 	}
 	schemetest.Must(0, s.appendBatch(makeBatch(12, 3)))
-	schemetest.Must(s.addSnapshot(writeEmptySnapshot(1, 12), 1))
+	schemetest.Must(s.addSnapshot(writeEmptySnapshot(1, 12), fetchNothing, 1))
 	if lastIndex, err := replayLatest(t, path); lastIndex != 14 || err != nil ||
 		len(s.tail.generation.logIndexes) != 1 {
 		t.Errorf("the log ends at %d with %v, in the files %v; expected 14 in one", lastIndex, err,
@@ -190,3 +191,5 @@ func TestRunningArchiveNoticesTheLossOfAnyFileThatARestoreNeeds(t *testing.T) {
 		t.Error("the archive has not noticed the replacement of its open log file")
 	}
 }
+
+func fetchNothing([]segment.Digest) error { return nil }

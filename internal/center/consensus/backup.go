@@ -102,10 +102,15 @@ type BackupSummary struct {
 
 // VerifyBackup reads a backup to its end and checks its checksums.
 func VerifyBackup(source io.Reader) (BackupSummary, error) {
+	return ScanBackup(source, func(_, _ []byte) error { return nil })
+}
+
+// ScanBackup is VerifyBackup, and also passes each record to visit.
+func ScanBackup(source io.Reader, visit func(key, value []byte) error) (BackupSummary, error) {
 	var summary BackupSummary
-	checkpoint, err := readStream(source, func(_, _ []byte) error {
+	checkpoint, err := readStream(source, func(key, value []byte) error {
 		summary.RecordCount++
-		return nil
+		return visit(key, value)
 	})
 	summary.Index, summary.Cluster = checkpoint.GetIndex(), checkpoint.GetMembership().GetCluster()
 	return summary, err

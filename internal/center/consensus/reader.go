@@ -86,3 +86,10 @@ func (t transaction) Delete(key []byte) error {
 	}
 	return t.batch.Delete(key, nil)
 }
+
+func (t transaction) DeleteRange(lower, upper []byte) error {
+	if err := errors.Join(keyvalue.ValidateKey(lower), keyvalue.ValidateKey(upper)); err != nil {
+		return err
+	}
+	return t.batch.DeleteRange(lower, upper, nil)
+}

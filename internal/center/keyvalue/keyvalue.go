@@ -35,4 +35,12 @@ type Transaction interface {
 	Reader
 	Set(key, value []byte) error
 	Delete(key []byte) error
+	// DeleteRange deletes the keys in [lower, upper), in a time that does not depend on their number.
+	DeleteRange(lower, upper []byte) error
+}
+
+// Table is an open, immutable set of keys. It is not safe for concurrent use, and visit must not read it.
+type Table interface {
+	Reader
+	Close() error
 }

@@ -11,6 +11,7 @@ import (
 
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/outcome"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 // maxExpiryCount bounds the signatures that one command computes, to about 25 ms.
@@ -54,16 +55,7 @@ func (s *State) NeedsExpiry(timing deployment.Timing, now time.Time) bool {
 // are past their deadline and meters have passed through them: either its own, or
 // those of half of the open neighborhoods.
 func (s *State) findOverdueBounds(timing deployment.Timing, now time.Time) iter.Seq2[*Group, uint32] {
-	var passed []uint32
-	for _, group := range s.Groups() {
-		if r := group.FindRoster(timing.IntervalAt(now)); r != nil && !r.IsClosing() {
-			passed = append(passed, group.getExpiryProgress())
-		}
-	}
-	var medianPassed uint32
-	if slices.Sort(passed); len(passed) > 0 {
-		medianPassed = passed[len(passed)/2]
-	}
+	medianPassed := s.findMedianProgress(timing, now)
 	return func(yield func(*Group, uint32) bool) {
 		for _, group := range s.Groups() {
 			overdueBefore := timing.IntervalAt(now.Add(-s.ApplyMeshTiming(group, timing).Deadline))
@@ -72,6 +64,20 @@ func (s *State) findOverdueBounds(timing deployment.Timing, now time.Time) iter.
 			}
 		}
 	}
+}
+
+// findMedianProgress returns the interval below which the meters of half of the open neighborhoods have passed.
+func (s *State) findMedianProgress(timing deployment.Timing, now time.Time) uint32 {
+	var passed []uint32
+	for _, group := range s.Groups() {
+		if r := group.FindRoster(timing.IntervalAt(now)); r != nil && !r.IsClosing() {
+			passed = append(passed, group.getExpiryProgress())
+		}
+	}
+	if slices.Sort(passed); len(passed) == 0 {
+		return 0
+	}
+	return passed[len(passed)/2]
 }
 
 func (u *update) expireOverdue() error {
@@ -118,8 +124,8 @@ func (u *update) storeExpired(group *Group, interval uint32) error {
 		u.storeWithheld(group, interval, provisional.Reason, provisional.Slots, false)
 		return nil
 	}
-	frozen, err := ReadFrozen(u.tx, group.Number, interval)
-	if err == nil {
+	var frozen rpc.Frozen
+	if _, err = readMessage(u.tx, makeKey(prefixFrozen, group.Number, interval), &frozen); err == nil {
 		u.storeWithheld(group, interval, outcome.ReasonExpired, frozen.Included, group.State.IsFrozen(interval))
 	}
 	return err

@@ -151,7 +151,9 @@ func ReadFrozen(reader keyvalue.Reader, neighborhood, interval uint32) (*rpc.Fro
 		return frozen, err
 	}
 	record, err := ReadRecord(reader, neighborhood, interval)
-	if record != nil {
+	if record != nil && record.LacksMeterLists {
+		return frozen, ErrDeleted
+	} else if record != nil {
 		frozen.Epoch, frozen.RosterVersion = record.Epoch, record.RosterVersion
 		if record.IsFrozen {
 			frozen.Included = record.Slots

@@ -28,11 +28,15 @@ func (u *update) importOutcomes(request *ledgerpb.ImportOutcomes) error {
 	return applyEach(request.Outcomes, outcomeImport{u, make(map[string]*Record)}.importOutcome)
 }
 
-func (i outcomeImport) readRecord(neighborhood, interval uint32) (*Record, error) {
+// findRecord reports whether an interval has an outcome. It returns no record for a sealed one.
+func (i outcomeImport) findRecord(neighborhood, interval uint32) (record *Record, exists bool, err error) {
 	if record := i.imported[string(makeOutcomeKey(neighborhood, interval))]; record != nil {
-		return record, nil
+		return record, true, nil
+	} else if isSealed, err := i.isSealed(neighborhood, interval); isSealed || err != nil {
+		return nil, isSealed, err
 	}
-	return ReadRecord(i.tx, neighborhood, interval)
+	record, err = ReadRecord(i.tx, neighborhood, interval)
+	return record, record != nil, err
 }
 
 // ParseImportedRecord decodes item.Record.
@@ -45,7 +49,7 @@ func (i outcomeImport) importOutcome(item *ledgerpb.ImportedOutcome) error {
 	if err != nil {
 		return Rejectf("%v", err)
 	}
-	stored, err := i.readRecord(item.Neighborhood, item.Interval)
+	stored, exists, err := i.findRecord(item.Neighborhood, item.Interval)
 	group, startTime := i.GetGroup(item.Neighborhood), i.timing.StartTime(item.Interval).Format(time.RFC3339)
 	switch {
 	case err != nil:
@@ -56,7 +60,7 @@ func (i outcomeImport) importOutcome(item *ledgerpb.ImportedOutcome) error {
 		return Rejectf("neighborhood %q has no roster for the interval at %s", group.Id, startTime)
 	case stored != nil && stored.Signature != record.Signature:
 		return Rejectf("neighborhood %q already has a different outcome for the interval at %s", group.Id, startTime)
-	case stored != nil:
+	case exists:
 		return nil
 	}
 	group = group.clone()
@@ -98,9 +102,9 @@ func (i outcomeImport) importSite(group *Group, item *ledgerpb.ImportedOutcome) 
 	i.insertSiteChange(group, change)
 	changedHistory := site.BuildHistory(group.SiteChanges)
 	for interval := item.Interval + 1; interval <= i.Metadata.LatestInterval; interval++ {
-		if record, err := i.readRecord(group.Number, interval); err != nil {
+		if _, exists, err := i.findRecord(group.Number, interval); err != nil {
 			return err
-		} else if record != nil || !group.IsHeld(interval) {
+		} else if exists || !group.IsHeld(interval) {
 			i.insertSiteChange(group,
 				subtractSite(group, interval, *history.FindSite(interval), *changedHistory.FindSite(interval)))
 			break

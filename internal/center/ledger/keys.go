@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
+
+	"fogsum.example/fogsum/internal/center/segment/summary"
 )
 
 // The first byte of each key. Numbers in keys are big-endian. The measurements
@@ -28,11 +30,15 @@ const (
 	prefixCapabilities  = 0x2c // neighborhood, meterKeyPrefix: wire.Capabilities
 	prefixOutcome       = 0x30 // block, neighborhood, interval within the block: outcome record
 	prefixFeed          = 0x31 // sequence of the last entry: neighborhood and interval of each
+	prefixSegment       = 0x32 // end interval, sequence: ledgerpb.Segment
+	// sequence of a segment's last feed entry: its digest, or nothing if those entries are deleted
+	prefixSealedFeed      = 0x33
+	prefixProposedSegment = 0x34 // ledgerpb.Segment
 )
 
 // outcomeBlockLength is the number of consecutive intervals whose outcomes are
 // adjacent for one neighborhood.
-const outcomeBlockLength = 4
+const outcomeBlockLength = summary.WindowLength
 
 var (
 	metadataKey = []byte{prefixMetadata}

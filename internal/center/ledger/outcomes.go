@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -67,16 +68,18 @@ func (u *update) storeWithheld(group *Group, interval uint32, reason outcome.Rea
 
 // ReadRecord returns the outcome of a neighborhood's interval, or nil.
 func ReadRecord(reader keyvalue.Reader, neighborhood, interval uint32) (*Record, error) {
-	value, found, err := reader.Get(makeOutcomeKey(neighborhood, interval))
-	if !found || err != nil {
+	records := recordReader{reader: reader}
+	defer records.close()
+	value, err := records.readValue(neighborhood, interval)
+	if value == nil {
 		return nil, err
 	}
 	return parseRecord(neighborhood, interval, value)
 }
 
-// ScanOutcomes calls visit for each outcome of neighborhoods, which is ascending,
-// with from <= Interval < to. The intervals of one neighborhood are visited in
-// ascending order. visit must not retain its argument.
+// ScanOutcomes calls visit for each outcome of neighborhoods, which is ascending, with from <= Interval < to.
+// Unless a segment has some of them, the intervals of one neighborhood are visited in ascending order. An outcome that
+// is sealed during the call may be visited twice. visit must not retain its argument.
 func ScanOutcomes(
 	reader keyvalue.Reader, neighborhoods []uint32, from, to uint32, visit func(*outcome.Outcome),
 ) error {
@@ -101,10 +104,22 @@ func ScanRecords(reader keyvalue.Reader, neighborhoods []uint32, from, to uint32
 	})
 }
 
-func scanEncodedRecords(
-	reader keyvalue.Reader, neighborhoods []uint32, from, to uint32,
-	visit func(neighborhood, interval uint32, value []byte) error,
-) error {
+type recordVisitor func(neighborhood, interval uint32, value []byte) error
+
+func scanEncodedRecords(reader keyvalue.Reader, neighborhoods []uint32, from, to uint32, visit recordVisitor) error {
+	// Most ranges that are sealed have no outcome in the database, which one seek shows.
+	first, found, err := findFirstBlock(reader, from)
+	if found {
+		err = scanStoredRecords(reader, neighborhoods, max(from, first), to, visit)
+	}
+	if err != nil {
+		return err
+	}
+	return scanSealedRecords(reader, neighborhoods, from, to, visit)
+}
+
+// scanStoredRecords reads the database, or one segment.
+func scanStoredRecords(reader keyvalue.Reader, neighborhoods []uint32, from, to uint32, visit recordVisitor) error {
 	for len(neighborhoods) > 0 && from < to {
 		runLength := 1
 		for runLength < len(neighborhoods) && neighborhoods[runLength]-neighborhoods[runLength-1] <= maxScanGap {
@@ -133,32 +148,66 @@ func scanEncodedRecords(
 // FeedEntry identifies an outcome.
 type FeedEntry struct{ Neighborhood, Interval uint32 }
 
+func parseFeedEntry(encoded []byte) FeedEntry {
+	return FeedEntry{binary.BigEndian.Uint32(encoded), binary.BigEndian.Uint32(encoded[4:])}
+}
+
+// scanFeed visits the entries from sequence after+1 on that the database or one segment has, until visit returns false.
+func scanFeed(reader keyvalue.Reader, after uint64, visit func(sequence uint64, entry FeedEntry) bool) error {
+	return reader.Scan(append(makeFeedKey(after), 0), makeKey(prefixFeed+1), func(key, value []byte) bool {
+		sequence := binary.BigEndian.Uint64(key[1:]) - uint64(len(value)/feedEntrySize)
+		for entry := range slices.Chunk(value, feedEntrySize) {
+			if sequence++; sequence > after && !visit(sequence, parseFeedEntry(entry)) {
+				return false
+			}
+		}
+		return true
+	})
+}
+
 // ReadFeedEntries returns up to limit entries in commit order, beginning with sequence
 // after+1. The first outcome has sequence 1.
 func ReadFeedEntries(reader keyvalue.Reader, after uint64, limit int) (entries []FeedEntry, err error) {
-	err = reader.Scan(append(makeFeedKey(after), 0), makeKey(prefixFeed+1), func(key, value []byte) bool {
-		unreadCount := min(binary.BigEndian.Uint64(key[1:])-after, uint64(len(value)/feedEntrySize))
-		for entry := range slices.Chunk(value[len(value)-int(unreadCount)*feedEntrySize:], feedEntrySize) {
-			entries = append(entries, FeedEntry{binary.BigEndian.Uint32(entry), binary.BigEndian.Uint32(entry[4:])})
+	appendEntries := func(source keyvalue.Reader) error {
+		return scanFeed(source, after, func(sequence uint64, entry FeedEntry) bool {
+			if sequence != after+1 || len(entries) == limit {
+				return false
+			}
+			entries, after = append(entries, entry), sequence
+			return true
+		})
+	}
+	for previousCount := -1; previousCount < len(entries); {
+		if err := appendEntries(reader); err != nil || len(entries) == limit {
+			return entries, err
 		}
-		return len(entries) < limit
-	})
-	return entries[:min(limit, len(entries))], err
+		previousCount = len(entries)
+		digest, isSealed, err := findFeedSegment(reader, after)
+		if isSealed {
+			err = readSegment(reader, digest, appendEntries)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return entries, nil
 }
 
-// ReadFeed returns the outcomes of ReadFeedEntries.
+// ReadFeed returns the outcomes of ReadFeedEntries. One that the retention has deleted before its feed entry
+// has the status Pending.
 func ReadFeed(reader keyvalue.Reader, after uint64, limit int) ([]outcome.Outcome, error) {
 	entries, err := ReadFeedEntries(reader, after, limit)
 	if err != nil {
 		return nil, err
 	}
-	outcomes := make([]outcome.Outcome, len(entries))
+	outcomes, records := make([]outcome.Outcome, len(entries)), recordReader{reader: reader}
+	defer records.close()
 	for index, entry := range entries {
-		value, _, err := reader.Get(makeOutcomeKey(entry.Neighborhood, entry.Interval))
+		value, err := records.readValue(entry.Neighborhood, entry.Interval)
 		if err == nil {
 			outcomes[index], err = outcome.Parse(entry.Neighborhood, entry.Interval, value)
 		}
-		if err != nil {
+		if err != nil && !errors.Is(err, ErrDeleted) {
 			return nil, fmt.Errorf("feed sequence %d: %w", after+uint64(index)+1, err)
 		}
 	}

@@ -29,6 +29,8 @@ type Record struct {
 	UnconfirmedReports []*rpc.SuppliedReports
 	// IncludedIDs replaces Slots in an imported outcome whose roster is not stored.
 	IncludedIDs []string
+	// LacksMeterLists means that the retention has deleted the roster, the slots and all other lists.
+	LacksMeterLists bool
 	// CountedUnixMs is the time of a provisional total's count, or 0.
 	CountedUnixMs int64
 }
@@ -39,6 +41,7 @@ func (r *Record) Encode() []byte {
 	detail := &ledgerpb.OutcomeDetail{
 		Epoch: r.Epoch, RosterVersion: r.RosterVersion, Frozen: r.IsFrozen,
 		FaultyHolders: r.FaultyHolders, IncludedIds: r.IncludedIDs, UnconfirmedReports: r.UnconfirmedReports,
+		LacksMeterLists: r.LacksMeterLists,
 	}
 	var gap uint32
 	for slot := range r.Slots.All() {
@@ -71,7 +74,7 @@ func parseRecord(neighborhood, interval uint32, data []byte) (*Record, error) {
 	return &Record{
 		Outcome: parsed, Epoch: detail.Epoch, RosterVersion: detail.RosterVersion, Slots: slots,
 		IsFrozen: detail.Frozen, FaultyHolders: detail.FaultyHolders, IncludedIDs: detail.IncludedIds,
-		UnconfirmedReports: detail.UnconfirmedReports,
+		UnconfirmedReports: detail.UnconfirmedReports, LacksMeterLists: detail.LacksMeterLists,
 	}, nil
 }
 

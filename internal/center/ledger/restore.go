@@ -177,6 +177,7 @@ func (u *update) finishRestore(restoration Restoration) error {
 		}
 	}
 	u.holdStoppedIntervals()
+	u.withdrawProposal() // The nodes that have confirmed it are gone.
 	if !restoration.KeepsTokens {
 		u.result.RevokedTokens, u.Tokens = u.Tokens, nil
 		u.deleteKey(tokensKey)

@@ -46,6 +46,8 @@ type update struct {
 type write struct {
 	key, value []byte
 	isDeletion bool
+	// upper, unless nil, makes a deletion cover the keys in [key, upper).
+	upper []byte
 }
 
 // AsRejection returns the Rejection that err wraps, or nil.
@@ -105,6 +107,8 @@ func (u *update) applyCommand(command *ledgerpb.Command) error {
 		u.result.Additions = selectAdditions(change)
 		if err := u.changeRecovery(change); err != nil {
 			return err
+		} else if err := u.changeHistoryPolicy(change.HistoryPolicy); err != nil {
+			return err
 		}
 		return u.applyChange(change, func(group *Group) uint32 { return u.FindEarliestChange(group, u.timing, u.now) })
 	case *ledgerpb.Command_Expire:
@@ -123,6 +127,8 @@ func (u *update) applyV5Command(command *ledgerpb.Command) error {
 	switch command.Kind.(type) {
 	case *ledgerpb.Command_Finalize:
 		return nil // The version of its entry has already converted the records.
+	case *ledgerpb.Command_Segment:
+		return u.applySegmentCommand(command.GetSegment())
 	default:
 		return errUnknownCommand
 	}
@@ -138,6 +144,10 @@ func (u *update) deleteKey(key []byte) {
 	u.writes = append(u.writes, write{key: key, isDeletion: true})
 }
 
+func (u *update) deleteRange(lower, upper []byte) {
+	u.writes = append(u.writes, write{key: lower, upper: upper, isDeletion: true})
+}
+
 func (u *update) flushWrites() (err error) {
 	if err := checkDeployment(u.signer.Deployment, u.Metadata); err != nil {
 		return err
@@ -147,7 +157,9 @@ func (u *update) flushWrites() (err error) {
 	}
 	u.setMessage(metadataKey, u.Metadata)
 	for _, w := range u.writes {
-		if w.isDeletion {
+		if w.upper != nil {
+			err = u.tx.DeleteRange(w.key, w.upper)
+		} else if w.isDeletion {
 			err = u.tx.Delete(w.key)
 		} else {
 			err = u.tx.Set(w.key, w.value)

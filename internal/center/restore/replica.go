@@ -62,10 +62,10 @@ type Result struct {
 	Warnings []string
 }
 
-// Replica is a ledger that follows an archived log. It does no I/O other than through its transaction.
+// Replica is a ledger that follows an archived log. It does no I/O other than through its transaction and Segments.
 type Replica struct {
 	service *service.Service
-	tx      keyvalue.Transaction
+	tx      segmentedTransaction
 	// lastIndex is that of the last entry applied, and lastTime the time of the last accepted command.
 	lastIndex uint64
 	lastTime  time.Time
@@ -75,8 +75,8 @@ type Replica struct {
 }
 
 // LoadReplica returns the ledger of the snapshot in tx, which includes the entries up to index.
-func LoadReplica(config service.Config, tx keyvalue.Transaction, index uint64) (*Replica, error) {
-	r := &Replica{service: service.New(config), tx: tx, lastIndex: index}
+func LoadReplica(config service.Config, tx keyvalue.Transaction, index uint64, segments Segments) (*Replica, error) {
+	r := &Replica{service: service.New(config), tx: segmentedTransaction{tx, segments}, lastIndex: index}
 	return r, r.service.Ledger().Reload(tx)
 }
 
@@ -104,7 +104,13 @@ func (r *Replica) Replay(entries iter.Seq2[archive.Entry, error], untilIndex uin
 }
 
 func (r *Replica) applyCommand(entry archive.Entry) error {
-	applied, err := r.service.Ledger().Apply(r.tx, entry.Index, entry.Command)
+	command := parseCommand(entry)
+	if command.GetSegment().GetCommit() != nil {
+		if err := r.buildProposedSegment(); err != nil {
+			return err
+		}
+	}
+	applied, err := r.service.Ledger().Apply(r.tx.Transaction, entry.Index, entry.Command)
 	if err != nil {
 		return err
 	}
@@ -112,7 +118,7 @@ func (r *Replica) applyCommand(entry archive.Entry) error {
 	if result.Rejection != nil {
 		return nil
 	}
-	r.lastTime = time.UnixMilli(parseCommand(entry).GetNowUnixMs())
+	r.lastTime = time.UnixMilli(command.GetNowUnixMs())
 	if result.Additions != nil && r.KeepsChanges {
 		r.Changes = append(r.Changes, result.Additions)
 	}
@@ -158,9 +164,12 @@ func (r *Replica) Finish(options Options, later *Replica, issueHistory HistoryIs
 	findNext := func(previous uint64) uint64 {
 		return latest.service.Ledger().GetState().FindNextHistory(max(previous, options.AfterHistory), now)
 	}
-	result := &Result{LastIndex: r.lastIndex, LastTime: r.lastTime}
+	warnings, err := r.importSegments()
+	if err != nil {
+		return nil, err
+	}
+	result := &Result{LastIndex: r.lastIndex, LastTime: r.lastTime, Warnings: warnings}
 	before := r.service.Ledger().GetState()
-	var err error
 	if restoration.History = findNext(0); issueHistory != nil && !options.IsDrill {
 		if restoration.History, err = issueHistory(findNext); err != nil {
 			return nil, err

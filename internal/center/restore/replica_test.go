@@ -51,7 +51,7 @@ func (f *fixture) readLog(afterIndex uint64) iter.Seq2[archive.Entry, error] {
 func (f *fixture) loadReplica() (*restore.Replica, *keyvaluetest.MemoryStore) {
 	store := f.snapshot.Clone()
 	config := service.Config{Deployment: f.Deployment, Secrets: f.Secrets}
-	return schemetest.Must(restore.LoadReplica(config, store, f.snapshotIndex)), store
+	return schemetest.Must(restore.LoadReplica(config, store, f.snapshotIndex, restore.Segments{})), store
 }
 
 // restoreCenter returns a center that was restored under the clock now.

@@ -8,8 +8,10 @@ import (
 	"slices"
 
 	"fogsum.example/fogsum/internal/center/archive"
+	"fogsum.example/fogsum/internal/center/backup"
 	"fogsum.example/fogsum/internal/center/consensus"
 	"fogsum.example/fogsum/internal/center/ledger"
+	"fogsum.example/fogsum/internal/center/segment"
 	"fogsum.example/fogsum/internal/center/service"
 	"fogsum.example/fogsum/internal/platform/config"
 	"fogsum.example/fogsum/internal/platform/host"
@@ -64,18 +66,18 @@ func Run(c *config.Center, h host.Host, sourcePath string, options Options) (*Re
 	if err != nil {
 		return nil, err
 	}
-	j := job{c, h, options}
+	j, isArchive := job{c, h, options}, info.IsDir() && !backup.IsDirectory(sourcePath)
 	switch {
 	case options.AfterHistory > ledger.MaxHistory:
 		return nil, fmt.Errorf("--after-history is %d, expected at most %d", options.AfterHistory, ledger.MaxHistory)
-	case options.KeepsTokens && (options.UntilIndex != 0 || !info.IsDir()):
+	case options.KeepsTokens && (options.UntilIndex != 0 || !isArchive):
 		return nil, errors.New("--keep-tokens needs a whole archive, because no other source has every revocation")
-	case info.IsDir() && len(options.SignedFiles) > 0:
+	case isArchive && len(options.SignedFiles) > 0:
 		return nil, errors.New("--rosters is for a backup file; an archive has every roster")
-	case info.IsDir():
+	case isArchive:
 		return j.restoreArchive(sourcePath)
 	case options.UntilIndex != 0:
-		return nil, errors.New("--until needs an archive directory, and the source is a file")
+		return nil, errors.New("--until needs an archive directory, and the source is a backup")
 	case options.Stopped.IsZero():
 		// The clock of a rebuilt machine may be wrong, so it cannot be the default.
 		return nil, errors.New("a restore from a backup file needs --stopped-at")
@@ -181,15 +183,17 @@ func (j job) finishWithSalvage(s source, replica *Replica) (result *Result, err 
 
 // loadSnapshot creates a node in directory from the snapshot of s, as update leaves it.
 func (j job) loadSnapshot(s source, directory string, update func(*Replica) error) error {
-	file, err := os.Open(s.snapshotPath)
+	file, err := backup.Open(s.snapshotPath)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
+	segments := Segments{Store: segment.NewStore(j.host.FS, directory), Import: file.ImportSegment}
 	c := j.config
 	nodeConfig := consensus.Config{Node: c.Node, Directory: directory, Peers: c.Peers, Host: j.host}
-	err = consensus.Restore(nodeConfig, file, func(tx consensus.Transaction, _ uint64) error {
-		replica, err := LoadReplica(service.Config{Deployment: c.Deployment, Secrets: c.Secrets}, tx, s.snapshotIndex)
+	err = consensus.Restore(nodeConfig, file.Snapshot, func(tx consensus.Transaction, _ uint64) error {
+		serviceConfig := service.Config{Deployment: c.Deployment, Secrets: c.Secrets}
+		replica, err := LoadReplica(serviceConfig, tx, s.snapshotIndex, segments)
 		if err != nil {
 			return err
 		}

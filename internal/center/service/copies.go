@@ -66,7 +66,9 @@ func newCopyPage(state *ledger.State, cursor *rpc.CopyCursor) *rpc.CopyPage {
 // fillCopyPage adds the copies for node to an empty page that has more, and advances its cursor.
 func (s *Service) fillCopyPage(reader keyvalue.Reader, state *ledger.State, node uint32, page *rpc.CopyPage) error {
 	entries, through, err := s.feed.listEntries(reader, state, node, page.NextCursor.Sequence)
-	if err != nil {
+	if s.isHistoryLost(err) {
+		entries, through = nil, max(page.NextCursor.Sequence, state.GetSegmentState().FeedSealedUntil)
+	} else if err != nil {
 		return err
 	}
 	size := 0
@@ -76,7 +78,9 @@ func (s *Service) fillCopyPage(reader keyvalue.Reader, state *ledger.State, node
 			break
 		}
 		sealed, err := s.sealCopy(reader, state, state.GetGroup(entry.Neighborhood), entry.Interval)
-		if err != nil {
+		if s.isHistoryLost(err) {
+			continue
+		} else if err != nil {
 			return err
 		}
 		page.Copies, page.Sequences = append(page.Copies, sealed), append(page.Sequences, entry.sequence)
@@ -105,9 +109,10 @@ func (s *Service) readMissingCopies(
 				continue
 			}
 			record, err := ledger.ReadRecord(reader, group.Number, interval)
-			if err != nil {
+			if err != nil && !s.isHistoryLost(err) {
 				return nil, err
-			} else if record == nil || age >= deployment.RetainedIntervals && record.SettledUnixMs <= retainedUnixMs {
+			} else if record == nil || record.LacksMeterLists ||
+				age >= deployment.RetainedIntervals && record.SettledUnixMs <= retainedUnixMs {
 				continue
 			}
 			sealed, err := s.sealCopy(reader, state, group, interval)
@@ -124,6 +129,9 @@ func readImportedOutcome(
 	reader keyvalue.Reader, state *ledger.State, group *ledger.Group, interval uint32,
 ) (*ledgerpb.ImportedOutcome, error) {
 	record, err := ledger.ReadRecord(reader, group.Number, interval)
+	if record != nil && record.LacksMeterLists { // No center could verify its copy.
+		record, err = nil, ledger.ErrDeleted
+	}
 	if record == nil {
 		return nil, fmt.Errorf("neighborhood %q, interval %d: %w", group.Id, interval, cmp.Or(err, errNoOutcome))
 	}
@@ -182,10 +190,11 @@ func (s *Service) ImportCopies(
 		if group == nil || state.Metadata.History == 0 || item.Interval < group.FirstInterval || isSelected[key] {
 			continue
 		}
-		if stored, err := ledger.ReadRecord(reader, item.Neighborhood, item.Interval); err != nil {
-			return result, err
-		} else if stored != nil {
+		if stored, err := ledger.ReadRecord(reader, item.Neighborhood, item.Interval); stored != nil ||
+			errors.Is(err, ledger.ErrSegmentUnavailable) || errors.Is(err, ledger.ErrDeleted) {
 			continue
+		} else if err != nil {
+			return result, err
 		}
 		verified, err := s.verifyCopy(reader, group, item)
 		if err != nil {

@@ -100,7 +100,9 @@ func (s *Service) ListIncluded(reader keyvalue.Reader, neighborhood, interval ui
 	if group == nil || record == nil || record.Status != outcome.Published {
 		return nil, fmt.Errorf("neighborhood %d has no published total for interval %d", neighborhood, interval)
 	}
-	if len(record.IncludedIDs) > 0 {
+	if record.LacksMeterLists {
+		return nil, ledger.ErrDeleted
+	} else if len(record.IncludedIDs) > 0 {
 		return record.IncludedIDs, nil
 	}
 	return s.listMeterIDs(reader, group, record, record.Slots)
@@ -158,6 +160,9 @@ func (s *Service) Explain(
 	if len(record.UnconfirmedReports) > 0 {
 		response.Detail += " " + describeUnconfirmedReports(state, r, record.UnconfirmedReports)
 		response.Remedy += " " + unconfirmedReportsRemedy
+	}
+	if record.LacksMeterLists {
+		response.Detail = strings.TrimSpace(response.Detail + " The retention has deleted its meter lists.")
 	}
 	if record.IsProvisional {
 		response.Detail += " " + s.describeProvisional(interval)

@@ -95,8 +95,9 @@ func (s *Service) searchTotals(
 	ctx context.Context, reader keyvalue.Reader, memberships []ledger.Membership, openInterval uint32, now time.Time,
 	response *rpc.FindMeterResponse,
 ) error {
+	retainedFrom := s.ledger.GetState().GetSegmentState().MeterListsDeletedBefore
 	for _, m := range slices.Backward(memberships) {
-		for end := min(m.Until, openInterval); end > m.From; end-- {
+		for end := min(m.Until, openInterval); end > max(m.From, retainedFrom); end-- {
 			if len(response.RecentTotals) == recentTotalCount && response.LastReportedInterval != 0 {
 				return nil
 			}

@@ -15,7 +15,9 @@ func GetRemedy(reason outcome.Reason) string { return remedies[reason] }
 // outcome or a provisional total, or nil if they are unknown.
 func (s *Service) ListMissing(reader keyvalue.Reader, neighborhood, interval uint32, now time.Time) ([]string, error) {
 	record, err := s.ReadTotal(reader, neighborhood, interval, now)
-	if err != nil || record == nil || !hasReportedSlots(record) {
+	if record != nil && record.LacksMeterLists {
+		return nil, ledger.ErrDeleted
+	} else if err != nil || record == nil || !hasReportedSlots(record) {
 		return nil, err
 	}
 	r, err := s.ledger.GetState().GetGroup(neighborhood).ReadRoster(reader, record)

@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"fogsum.example/fogsum/internal/center/admission"
@@ -95,13 +96,18 @@ func (s *Service) listNodeTasks(
 	}
 	if request.CopyCursor != nil {
 		if response.CopyPage = newCopyPage(state, request.CopyCursor); response.CopyPage.HasMore {
-			tasks = append(tasks, func() error { return s.fillCopyPage(reader, state, node, response.CopyPage) })
+			tasks = append(tasks, func() (err error) {
+				if err = s.fillCopyPage(reader, state, node, response.CopyPage); err != nil {
+					response.CopyPage = nil
+				}
+				return ignoreUnavailable(err)
+			})
 		}
 	}
 	if request.CopyInventory != nil {
 		tasks = append(tasks, func() (err error) {
 			response.MissingCopies, err = s.readMissingCopies(reader, state, node, request.CopyInventory)
-			return err
+			return ignoreUnavailable(err)
 		})
 	}
 	return tasks
@@ -173,6 +179,13 @@ func (s *Service) addPayload(
 	case *rpc.Operation_LocateMeter:
 		return s.addRoute(reader, state, group, kind.LocateMeter.GetMeterKey(), result)
 	}
+	if s.isHistoryLost(err) {
+		result.Code, result.Detail, result.Frozen = rpc.Code_CODE_NOT_FOUND, err.Error(), nil
+		return nil
+	} else if errors.Is(err, ledger.ErrSegmentUnavailable) {
+		result.Code, result.Detail, result.Frozen = rpc.Code_CODE_TOO_EARLY, err.Error(), nil
+		return nil
+	}
 	return err
 }
 
@@ -231,7 +244,7 @@ func addSettled(reader keyvalue.Reader, group *ledger.Group, interval uint32, re
 		return nil
 	}
 	record, err := ledger.ReadRecord(reader, group.Number, interval)
-	if record == nil || len(record.IncludedIDs) > 0 {
+	if record == nil || len(record.IncludedIDs) > 0 || record.LacksMeterLists {
 		result.Code, result.Detail = rpc.Code_CODE_NOT_FOUND, "the ledger does not have the slots of the interval"
 		return err
 	}

@@ -62,12 +62,14 @@ func (s *Service) SalvageOutcomes(
 		}
 		for interval := first; group.HasIntervals() && interval <= state.Metadata.LatestInterval; interval++ {
 			item, err := readImportedOutcome(laterReader, state, group, interval)
+			var verified VerifiedOutcome
 			if errors.Is(err, errNoOutcome) {
 				continue
-			} else if err != nil {
+			} else if err == nil {
+				verified, err = later.verifyCopy(laterReader, group, item)
+			} else if !errors.Is(err, ledger.ErrSegmentUnavailable) && !errors.Is(err, ledger.ErrDeleted) {
 				return result, err
 			}
-			verified, err := later.verifyCopy(laterReader, group, item)
 			if err != nil {
 				result.Failures = append(result.Failures,
 					fmt.Errorf("neighborhood %q, interval %d: %w", group.Id, interval, err))

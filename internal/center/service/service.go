@@ -45,6 +45,7 @@ type Service struct {
 	keys         keyCache
 	feed         feedIndex
 	measurements measurementStore
+	storage      storageReports
 	// ownClockNotices are from fog nodes, and peerClockNotices from the other center nodes.
 	ownClockNotices, peerClockNotices clockNoticeLog
 	moves                             moveIndex

@@ -34,6 +34,8 @@ var findingRemedies = map[string]string{
 	"below_floor":        belowFloorRemedy,
 	"withheld":           "Run fogsum explain for the interval.",
 	"clock_skew":         "Repair the node's time synchronization.",
+	"low_disk":           lowDiskRemedy,
+	"missing_segments":   missingSegmentsRemedy,
 	"meter_clock":        meterClockRemedy,
 	"overdue":            "Run fogsum explain for the oldest interval.",
 	"restore_hold":       remedies[outcome.ReasonRestoreHold],
@@ -116,6 +118,7 @@ func (s *Service) GetStatus(
 		return nil, err
 	}
 	b.checkFogContact()
+	b.checkStorage()
 	return b.response, nil
 }
 

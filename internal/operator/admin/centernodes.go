@@ -296,7 +296,16 @@ func (c *Client) DrainCenterNode(
 		if failure != "" {
 			return failure, nil
 		}
-		return checkCenterRemoval(members, c.describeCenterStates(ctx, members), node)
+		unmetCondition, err := checkCenterRemoval(members, c.describeCenterStates(ctx, members), node)
+		if unmetCondition != "" || err != nil {
+			return unmetCondition, err
+		}
+		// A node that no longer answers supplies no segment, so its removal need not wait.
+		status, err := c.FetchStatus(ctx, 0)
+		if err != nil || findStorage(status, node) == nil {
+			return "", err
+		}
+		return describeCopying(status, findStorage(status, node)), nil
 	}
 	err := c.waitUntil(ctx, checkRemoval)
 	if err == nil {

@@ -27,8 +27,10 @@ func (c *Client) WaitUntilHealthy(ctx context.Context) error {
 			return unmetCondition, nil
 		}
 		status, err := c.FetchStatus(ctx, 0)
-		if err != nil || status.CompleteGroupCount == status.NeighborhoodCount {
+		if err != nil {
 			return "", err
+		} else if status.CompleteGroupCount == status.NeighborhoodCount {
+			return describeCopying(status, nil), nil
 		}
 		return fmt.Sprintf("%d of %d neighborhoods have all their replicas",
 			status.CompleteGroupCount, status.NeighborhoodCount), nil

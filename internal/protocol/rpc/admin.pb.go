@@ -50,8 +50,10 @@ type ApplyRequest struct {
 	// If set, the request fails with UNAVAILABLE unless this is still the change_count.
 	ExpectedChangeCount *uint64 `protobuf:"varint,60,opt,name=expected_change_count,json=expectedChangeCount,proto3,oneof" json:"expected_change_count,omitempty"`
 	// These need cluster version 5, and replace the fields of Recovery.
-	HasArchive    *bool        `protobuf:"varint,70,opt,name=has_archive,json=hasArchive,proto3,oneof" json:"has_archive,omitempty"`
-	Standby       *AddressList `protobuf:"bytes,71,opt,name=standby,proto3" json:"standby,omitempty"`
+	HasArchive *bool        `protobuf:"varint,70,opt,name=has_archive,json=hasArchive,proto3,oneof" json:"has_archive,omitempty"`
+	Standby    *AddressList `protobuf:"bytes,71,opt,name=standby,proto3" json:"standby,omitempty"`
+	// Needs cluster version 5, and replaces the whole policy.
+	HistoryPolicy *HistoryPolicy `protobuf:"bytes,100,opt,name=history_policy,json=historyPolicy,proto3" json:"history_policy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -173,6 +175,13 @@ func (x *ApplyRequest) GetHasArchive() bool {
 func (x *ApplyRequest) GetStandby() *AddressList {
 	if x != nil {
 		return x.Standby
+	}
+	return nil
+}
+
+func (x *ApplyRequest) GetHistoryPolicy() *HistoryPolicy {
+	if x != nil {
+		return x.HistoryPolicy
 	}
 	return nil
 }
@@ -2210,9 +2219,10 @@ type GetStatusResponse struct {
 	// The history of a later restore, if an archive has reported one. The node then serves nothing.
 	SupersedingHistory uint64 `protobuf:"varint,73,opt,name=superseding_history,json=supersedingHistory,proto3" json:"superseding_history,omitempty"`
 	// restored, importing or serving.
-	RestorePhase      string `protobuf:"bytes,74,opt,name=restore_phase,json=restorePhase,proto3" json:"restore_phase,omitempty"`
-	FogNodeCount      uint32 `protobuf:"varint,8,opt,name=fog_node_count,json=fogNodeCount,proto3" json:"fog_node_count,omitempty"`
-	NeighborhoodCount uint32 `protobuf:"varint,9,opt,name=neighborhood_count,json=neighborhoodCount,proto3" json:"neighborhood_count,omitempty"`
+	RestorePhase      string         `protobuf:"bytes,74,opt,name=restore_phase,json=restorePhase,proto3" json:"restore_phase,omitempty"`
+	History           *HistoryStatus `protobuf:"bytes,100,opt,name=history,proto3" json:"history,omitempty"`
+	FogNodeCount      uint32         `protobuf:"varint,8,opt,name=fog_node_count,json=fogNodeCount,proto3" json:"fog_node_count,omitempty"`
+	NeighborhoodCount uint32         `protobuf:"varint,9,opt,name=neighborhood_count,json=neighborhoodCount,proto3" json:"neighborhood_count,omitempty"`
 	// Neighborhoods whose mesh has a leader that has not restarted.
 	ActiveGroupCount uint32 `protobuf:"varint,10,opt,name=active_group_count,json=activeGroupCount,proto3" json:"active_group_count,omitempty"`
 	// Those of them whose replicas all have the leader's records.
@@ -2387,6 +2397,13 @@ func (x *GetStatusResponse) GetRestorePhase() string {
 		return x.RestorePhase
 	}
 	return ""
+}
+
+func (x *GetStatusResponse) GetHistory() *HistoryStatus {
+	if x != nil {
+		return x.History
+	}
+	return nil
 }
 
 func (x *GetStatusResponse) GetFogNodeCount() uint32 {
@@ -3190,7 +3207,7 @@ var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
 	"\n" +
-	"\vadmin.proto\x12\tfogsum.v1\x1a\fcenter.proto\"\xb1\x05\n" +
+	"\vadmin.proto\x12\tfogsum.v1\x1a\fcenter.proto\x1a\x0esegments.proto\"\xf2\x05\n" +
 	"\fApplyRequest\x12/\n" +
 	"\tfog_nodes\x18\x01 \x03(\v2\x12.fogsum.v1.FogNodeR\bfogNodes\x12=\n" +
 	"\rneighborhoods\x18\x02 \x03(\v2\x17.fogsum.v1.NeighborhoodR\rneighborhoods\x12\x18\n" +
@@ -3205,7 +3222,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x15expected_change_count\x18< \x01(\x04H\x00R\x13expectedChangeCount\x88\x01\x01\x12$\n" +
 	"\vhas_archive\x18F \x01(\bH\x01R\n" +
 	"hasArchive\x88\x01\x01\x120\n" +
-	"\astandby\x18G \x01(\v2\x16.fogsum.v1.AddressListR\astandbyB\x18\n" +
+	"\astandby\x18G \x01(\v2\x16.fogsum.v1.AddressListR\astandby\x12?\n" +
+	"\x0ehistory_policy\x18d \x01(\v2\x18.fogsum.v1.HistoryPolicyR\rhistoryPolicyB\x18\n" +
 	"\x16_expected_change_countB\x0e\n" +
 	"\f_has_archiveJ\x04\b\x04\x10\x05\"+\n" +
 	"\vAddressList\x12\x1c\n" +
@@ -3342,7 +3360,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x15ConfirmBackupResponse\"Z\n" +
 	"\x10GetStatusRequest\x12#\n" +
 	"\rfinding_limit\x18\x01 \x01(\rR\ffindingLimit\x12!\n" +
-	"\ffinding_kind\x18P \x01(\tR\vfindingKind\"\xa6\v\n" +
+	"\ffinding_kind\x18P \x01(\tR\vfindingKind\"\xda\v\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1b\n" +
 	"\x06leader\x18\x02 \x01(\rH\x00R\x06leader\x88\x01\x01\x12\x14\n" +
@@ -3360,7 +3378,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x0earchived_index\x18G \x01(\x04R\rarchivedIndex\x12$\n" +
 	"\x0earchive_lag_ms\x18H \x01(\x03R\farchiveLagMs\x12/\n" +
 	"\x13superseding_history\x18I \x01(\x04R\x12supersedingHistory\x12#\n" +
-	"\rrestore_phase\x18J \x01(\tR\frestorePhase\x12$\n" +
+	"\rrestore_phase\x18J \x01(\tR\frestorePhase\x122\n" +
+	"\ahistory\x18d \x01(\v2\x18.fogsum.v1.HistoryStatusR\ahistory\x12$\n" +
 	"\x0efog_node_count\x18\b \x01(\rR\ffogNodeCount\x12-\n" +
 	"\x12neighborhood_count\x18\t \x01(\rR\x11neighborhoodCount\x12,\n" +
 	"\x12active_group_count\x18\n" +
@@ -3509,9 +3528,11 @@ var file_admin_proto_goTypes = []any{
 	(*EnrollmentPeriod)(nil),          // 44: fogsum.v1.EnrollmentPeriod
 	nil,                               // 45: fogsum.v1.GetStatusResponse.FindingCountsEntry
 	(*Mesh)(nil),                      // 46: fogsum.v1.Mesh
-	(*Radio)(nil),                     // 47: fogsum.v1.Radio
-	(*StoreEpochKey)(nil),             // 48: fogsum.v1.StoreEpochKey
-	(*GroupState)(nil),                // 49: fogsum.v1.GroupState
+	(*HistoryPolicy)(nil),             // 47: fogsum.v1.HistoryPolicy
+	(*Radio)(nil),                     // 48: fogsum.v1.Radio
+	(*StoreEpochKey)(nil),             // 49: fogsum.v1.StoreEpochKey
+	(*HistoryStatus)(nil),             // 50: fogsum.v1.HistoryStatus
+	(*GroupState)(nil),                // 51: fogsum.v1.GroupState
 }
 var file_admin_proto_depIdxs = []int32{
 	8,  // 0: fogsum.v1.ApplyRequest.fog_nodes:type_name -> fogsum.v1.FogNode
@@ -3521,32 +3542,34 @@ var file_admin_proto_depIdxs = []int32{
 	5,  // 4: fogsum.v1.ApplyRequest.site_changes:type_name -> fogsum.v1.SiteChange
 	6,  // 5: fogsum.v1.ApplyRequest.site_withdrawals:type_name -> fogsum.v1.SiteWithdrawal
 	1,  // 6: fogsum.v1.ApplyRequest.standby:type_name -> fogsum.v1.AddressList
-	47, // 7: fogsum.v1.FogNode.radio:type_name -> fogsum.v1.Radio
-	13, // 8: fogsum.v1.ListFogNodesResponse.nodes:type_name -> fogsum.v1.FogNodeStatus
-	8,  // 9: fogsum.v1.FogNodeStatus.node:type_name -> fogsum.v1.FogNode
-	16, // 10: fogsum.v1.ListMeshesResponse.meshes:type_name -> fogsum.v1.MeshStatus
-	46, // 11: fogsum.v1.MeshStatus.mesh:type_name -> fogsum.v1.Mesh
-	17, // 12: fogsum.v1.MeshStatus.collectors:type_name -> fogsum.v1.CollectorStatus
-	20, // 13: fogsum.v1.ListNeighborhoodsResponse.neighborhoods:type_name -> fogsum.v1.NeighborhoodStatus
-	9,  // 14: fogsum.v1.NeighborhoodStatus.neighborhood:type_name -> fogsum.v1.Neighborhood
-	5,  // 15: fogsum.v1.NeighborhoodStatus.site_changes:type_name -> fogsum.v1.SiteChange
-	48, // 16: fogsum.v1.ListEpochKeysResponse.keys:type_name -> fogsum.v1.StoreEpochKey
-	10, // 17: fogsum.v1.ListTokensResponse.tokens:type_name -> fogsum.v1.Token
-	37, // 18: fogsum.v1.GetStatusResponse.center_nodes:type_name -> fogsum.v1.CenterNode
-	2,  // 19: fogsum.v1.GetStatusResponse.recovery:type_name -> fogsum.v1.Recovery
-	45, // 20: fogsum.v1.GetStatusResponse.finding_counts:type_name -> fogsum.v1.GetStatusResponse.FindingCountsEntry
-	38, // 21: fogsum.v1.GetStatusResponse.findings:type_name -> fogsum.v1.Finding
-	17, // 22: fogsum.v1.GetStatusResponse.collectors:type_name -> fogsum.v1.CollectorStatus
-	49, // 23: fogsum.v1.ExplainResponse.state:type_name -> fogsum.v1.GroupState
-	16, // 24: fogsum.v1.ExplainResponse.mesh:type_name -> fogsum.v1.MeshStatus
-	38, // 25: fogsum.v1.ExplainResponse.quarantine:type_name -> fogsum.v1.Finding
-	44, // 26: fogsum.v1.FindMeterResponse.enrollments:type_name -> fogsum.v1.EnrollmentPeriod
-	43, // 27: fogsum.v1.FindMeterResponse.recent_totals:type_name -> fogsum.v1.MeterTotal
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	47, // 7: fogsum.v1.ApplyRequest.history_policy:type_name -> fogsum.v1.HistoryPolicy
+	48, // 8: fogsum.v1.FogNode.radio:type_name -> fogsum.v1.Radio
+	13, // 9: fogsum.v1.ListFogNodesResponse.nodes:type_name -> fogsum.v1.FogNodeStatus
+	8,  // 10: fogsum.v1.FogNodeStatus.node:type_name -> fogsum.v1.FogNode
+	16, // 11: fogsum.v1.ListMeshesResponse.meshes:type_name -> fogsum.v1.MeshStatus
+	46, // 12: fogsum.v1.MeshStatus.mesh:type_name -> fogsum.v1.Mesh
+	17, // 13: fogsum.v1.MeshStatus.collectors:type_name -> fogsum.v1.CollectorStatus
+	20, // 14: fogsum.v1.ListNeighborhoodsResponse.neighborhoods:type_name -> fogsum.v1.NeighborhoodStatus
+	9,  // 15: fogsum.v1.NeighborhoodStatus.neighborhood:type_name -> fogsum.v1.Neighborhood
+	5,  // 16: fogsum.v1.NeighborhoodStatus.site_changes:type_name -> fogsum.v1.SiteChange
+	49, // 17: fogsum.v1.ListEpochKeysResponse.keys:type_name -> fogsum.v1.StoreEpochKey
+	10, // 18: fogsum.v1.ListTokensResponse.tokens:type_name -> fogsum.v1.Token
+	37, // 19: fogsum.v1.GetStatusResponse.center_nodes:type_name -> fogsum.v1.CenterNode
+	2,  // 20: fogsum.v1.GetStatusResponse.recovery:type_name -> fogsum.v1.Recovery
+	50, // 21: fogsum.v1.GetStatusResponse.history:type_name -> fogsum.v1.HistoryStatus
+	45, // 22: fogsum.v1.GetStatusResponse.finding_counts:type_name -> fogsum.v1.GetStatusResponse.FindingCountsEntry
+	38, // 23: fogsum.v1.GetStatusResponse.findings:type_name -> fogsum.v1.Finding
+	17, // 24: fogsum.v1.GetStatusResponse.collectors:type_name -> fogsum.v1.CollectorStatus
+	51, // 25: fogsum.v1.ExplainResponse.state:type_name -> fogsum.v1.GroupState
+	16, // 26: fogsum.v1.ExplainResponse.mesh:type_name -> fogsum.v1.MeshStatus
+	38, // 27: fogsum.v1.ExplainResponse.quarantine:type_name -> fogsum.v1.Finding
+	44, // 28: fogsum.v1.FindMeterResponse.enrollments:type_name -> fogsum.v1.EnrollmentPeriod
+	43, // 29: fogsum.v1.FindMeterResponse.recent_totals:type_name -> fogsum.v1.MeterTotal
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -3555,6 +3578,7 @@ func file_admin_proto_init() {
 		return
 	}
 	file_center_proto_init()
+	file_segments_proto_init()
 	file_admin_proto_msgTypes[0].OneofWrappers = []any{}
 	file_admin_proto_msgTypes[36].OneofWrappers = []any{}
 	type x struct{}

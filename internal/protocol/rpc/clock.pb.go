@@ -89,7 +89,8 @@ type ReadClocksResponse struct {
 	ClockNotices        []*ClockNotice `protobuf:"bytes,60,rep,name=clock_notices,json=clockNotices,proto3" json:"clock_notices,omitempty"`
 	ClockNoticeRevision uint64         `protobuf:"varint,61,opt,name=clock_notice_revision,json=clockNoticeRevision,proto3" json:"clock_notice_revision,omitempty"`
 	// The highest cluster version that the answering node supports. See package clusterversion.
-	LatestClusterVersion uint32 `protobuf:"varint,10,opt,name=latest_cluster_version,json=latestClusterVersion,proto3" json:"latest_cluster_version,omitempty"`
+	LatestClusterVersion uint32         `protobuf:"varint,10,opt,name=latest_cluster_version,json=latestClusterVersion,proto3" json:"latest_cluster_version,omitempty"`
+	Storage              *StorageStatus `protobuf:"bytes,100,opt,name=storage,proto3" json:"storage,omitempty"`
 	// True once the answering node has prepared the keys of the epochs in force.
 	HasKeys       bool `protobuf:"varint,110,opt,name=has_keys,json=hasKeys,proto3" json:"has_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -173,6 +174,13 @@ func (x *ReadClocksResponse) GetLatestClusterVersion() uint32 {
 		return x.LatestClusterVersion
 	}
 	return 0
+}
+
+func (x *ReadClocksResponse) GetStorage() *StorageStatus {
+	if x != nil {
+		return x.Storage
+	}
+	return nil
 }
 
 func (x *ReadClocksResponse) GetHasKeys() bool {
@@ -364,10 +372,10 @@ var File_clock_proto protoreflect.FileDescriptor
 const file_clock_proto_rawDesc = "" +
 	"\n" +
 	"\vclock.proto\x12\tfogsum.v1\x1a\x11clocknotice.proto\x1a\n" +
-	"link.proto\"z\n" +
+	"link.proto\x1a\x0esegments.proto\"z\n" +
 	"\x11ReadClocksRequest\x121\n" +
 	"\x14measurement_revision\x18\x01 \x01(\x04R\x13measurementRevision\x122\n" +
-	"\x15clock_notice_revision\x18< \x01(\x04R\x13clockNoticeRevision\"\x9b\x03\n" +
+	"\x15clock_notice_revision\x18< \x01(\x04R\x13clockNoticeRevision\"\xcf\x03\n" +
 	"\x12ReadClocksResponse\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x127\n" +
 	"\tfog_nodes\x18\x02 \x03(\v2\x1a.fogsum.v1.FogClockReadingR\bfogNodes\x12>\n" +
@@ -376,7 +384,8 @@ const file_clock_proto_rawDesc = "" +
 	"\rclock_notices\x18< \x03(\v2\x16.fogsum.v1.ClockNoticeR\fclockNotices\x122\n" +
 	"\x15clock_notice_revision\x18= \x01(\x04R\x13clockNoticeRevision\x124\n" +
 	"\x16latest_cluster_version\x18\n" +
-	" \x01(\rR\x14latestClusterVersion\x12\x19\n" +
+	" \x01(\rR\x14latestClusterVersion\x122\n" +
+	"\astorage\x18d \x01(\v2\x18.fogsum.v1.StorageStatusR\astorage\x12\x19\n" +
 	"\bhas_keys\x18n \x01(\bR\ahasKeys\"A\n" +
 	"\x12ReadSecretsRequest\x12+\n" +
 	"\x05files\x18\x01 \x03(\v2\x15.fogsum.v1.SecretFileR\x05files\"Z\n" +
@@ -412,17 +421,19 @@ var file_clock_proto_goTypes = []any{
 	(*FogClockReading)(nil),    // 4: fogsum.v1.FogClockReading
 	(*LinkMeasurement)(nil),    // 5: fogsum.v1.LinkMeasurement
 	(*ClockNotice)(nil),        // 6: fogsum.v1.ClockNotice
+	(*StorageStatus)(nil),      // 7: fogsum.v1.StorageStatus
 }
 var file_clock_proto_depIdxs = []int32{
 	4, // 0: fogsum.v1.ReadClocksResponse.fog_nodes:type_name -> fogsum.v1.FogClockReading
 	5, // 1: fogsum.v1.ReadClocksResponse.measurements:type_name -> fogsum.v1.LinkMeasurement
 	6, // 2: fogsum.v1.ReadClocksResponse.clock_notices:type_name -> fogsum.v1.ClockNotice
-	3, // 3: fogsum.v1.ReadSecretsRequest.files:type_name -> fogsum.v1.SecretFile
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	7, // 3: fogsum.v1.ReadClocksResponse.storage:type_name -> fogsum.v1.StorageStatus
+	3, // 4: fogsum.v1.ReadSecretsRequest.files:type_name -> fogsum.v1.SecretFile
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_clock_proto_init() }
@@ -432,6 +443,7 @@ func file_clock_proto_init() {
 	}
 	file_clocknotice_proto_init()
 	file_link_proto_init()
+	file_segments_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -289,9 +289,11 @@ func (x *ArchiveProgress) GetSnapshotUnixMs() int64 {
 }
 
 type ReportProgressResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The digests of some segments that the node lacks, and that no peer has supplied.
+	RequestedSegments [][]byte `protobuf:"bytes,1,rep,name=requested_segments,json=requestedSegments,proto3" json:"requested_segments,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReportProgressResponse) Reset() {
@@ -324,6 +326,13 @@ func (*ReportProgressResponse) Descriptor() ([]byte, []int) {
 	return file_logarchive_proto_rawDescGZIP(), []int{4}
 }
 
+func (x *ReportProgressResponse) GetRequestedSegments() [][]byte {
+	if x != nil {
+		return x.RequestedSegments
+	}
+	return nil
+}
+
 var File_logarchive_proto protoreflect.FileDescriptor
 
 const file_logarchive_proto_rawDesc = "" +
@@ -349,8 +358,9 @@ const file_logarchive_proto_rawDesc = "" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\x04R\ahistory\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12(\n" +
-	"\x10snapshot_unix_ms\x18\x04 \x01(\x03R\x0esnapshotUnixMs\"\x18\n" +
-	"\x16ReportProgressResponseB-Z+fogsum.example/fogsum/internal/protocol/rpcb\x06proto3"
+	"\x10snapshot_unix_ms\x18\x04 \x01(\x03R\x0esnapshotUnixMs\"G\n" +
+	"\x16ReportProgressResponse\x12-\n" +
+	"\x12requested_segments\x18\x01 \x03(\fR\x11requestedSegmentsB-Z+fogsum.example/fogsum/internal/protocol/rpcb\x06proto3"
 
 var (
 	file_logarchive_proto_rawDescOnce sync.Once

@@ -32,6 +32,7 @@ type centerNode struct {
 	service   *service.Service
 	raft      *memnode.Node
 	isSyncing bool
+	segments  centerSegments
 }
 
 // observedLedger shows every applied log entry to the checker.
@@ -68,6 +69,7 @@ func (c *centerNode) startProgram() bool {
 	c.pollClocks()
 	c.runPeriodically(clockPollPeriod, c.pollClocks)
 	c.runPeriodically(expiryPeriod, c.expireIntervals)
+	c.startKeeper()
 	c.flushOutput()
 	return true
 }
@@ -130,7 +132,7 @@ func (c *centerNode) serveExchange(
 			respond(nil, err)
 			return
 		}
-		response, err := c.service.Respond(context.Background(), c.raft.Reader(), fog, request, applied)
+		response, err := c.service.Respond(context.Background(), c.getReader(), fog, request, applied)
 		if ledger.AsRejection(err) == nil {
 			requireNoError(err)
 			response.NowUnixMs, response.History = c.clock.Now().UnixMilli(),
@@ -141,7 +143,7 @@ func (c *centerNode) serveExchange(
 	propose := func(err error) {
 		var entry []byte
 		if err == nil {
-			entry, err = c.service.Prepare(c.raft.Reader(), fog, request, c.clock.Now)
+			entry, err = c.service.Prepare(c.getReader(), fog, request, c.clock.Now)
 			if err != nil && c.sim.HasUpgrade && strings.Contains(err.Error(), "upgrade this node") {
 				c.sim.counts["outdated_fog_refusals"]++
 			} else {

@@ -134,6 +134,7 @@ func (s *simulation) observeLogEntry(
 			s.checkNewLeader(mesh, h.state.GetMesh(number))
 		}
 	}
+	s.observeSegments(reader, result.State)
 	h.state = result.State
 	s.fireTrigger(triggerCommit, &node.process)
 }

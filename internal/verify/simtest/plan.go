@@ -76,6 +76,8 @@ type Plan struct {
 	HasUpgrade bool
 	// RestoreCount is the number of times that every center disk is destroyed. It needs HasScriptedOutage.
 	RestoreCount int
+	// SealsHistory makes the center move outcomes into segments of 4 intervals, at once, and damages their files.
+	SealsHistory bool
 	Changes      []Change
 }
 

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
 	"fogsum.example/fogsum/internal/center/archive"
@@ -18,6 +19,7 @@ import (
 	"fogsum.example/fogsum/internal/center/keyvalue/keyvaluetest"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/center/restore"
+	"fogsum.example/fogsum/internal/center/segment"
 	"fogsum.example/fogsum/internal/center/service"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
@@ -49,6 +51,7 @@ type recovery struct {
 	snapshotIndex uint64
 	entries       []archivedEntry
 	history       uint64
+	segments      *segment.Store
 	// requiresEveryTotal disables the exception of isOutcomeUnrecoverable.
 	requiresEveryTotal bool
 }
@@ -102,7 +105,7 @@ func (s *simulation) takeSnapshots() {
 	isDue := r.phase == recoveryUnarchived || r.phase == recoveryArchived &&
 		(r.snapshot == nil || drawChance(s.random, 10))
 	for _, c := range s.centers {
-		if isDue && c.isRunning && c.raft.GetStatus().Applied >= s.history.lastIndex {
+		if isDue && c.isRunning && c.raft.GetStatus().Applied >= s.history.lastIndex && s.archiveSegments(c) {
 			r.snapshot, r.snapshotIndex = c.raft.CopyState()
 			r.phase, r.entries = recoveryArchived, nil
 			return
@@ -145,8 +148,10 @@ func (s *simulation) destroyCenter(lag, outage time.Duration) {
 func (s *simulation) restoreCenter() {
 	r, h, target := &s.recovery, &s.history, s.centers[len(s.centers)-1]
 	records := r.snapshot.Clone()
+	files := vfs.NewCrashableMem()
+	segments := restore.Segments{Store: segment.NewStore(files, ""), Import: r.importSegment}
 	replica := requireValue(restore.LoadReplica(
-		service.Config{Deployment: s.deployment, Secrets: s.centerSecrets}, records, r.snapshotIndex))
+		service.Config{Deployment: s.deployment, Secrets: s.centerSecrets}, records, r.snapshotIndex, segments))
 	requireNoError(replica.Replay(func(yield func(archive.Entry, error) bool) {
 		for _, entry := range r.entries {
 			if !yield(entry.Entry, nil) {
@@ -161,9 +166,13 @@ func (s *simulation) restoreCenter() {
 	result := requireValue(replica.Finish(restore.Options{}, nil, issueHistory, target.getWallTime()))
 	s.tracef("operator: restored %d outcomes, with %d held intervals", result.State.CountOutcomes(), result.Count)
 	s.counts["restore/count"]++
-	s.observeRestore(records, result.State)
+	if len(result.Warnings) > 0 {
+		s.failf(Finality, "the restore warns: %q", result.Warnings)
+	}
+	s.observeRestore(ledger.AttachSegments(records, segments.Store), result.State)
 	h.lastIndex += 1 << 10 // An entry that no node had applied may still be in a message.
 	target.disk = memnode.Restore(records, s.random.Uint64()|1, h.lastIndex, s.listCenterNumbers())
+	target.segments = centerSegments{disk: target.disk, files: files}
 	r.phase = recoveryCopying
 }
 
@@ -313,7 +322,7 @@ func (c *centerNode) importCopies(copies []*rpc.OutcomeCopy, done func(any, erro
 		})
 		return &ledger.Result{}, nil
 	}
-	result := requireValue(c.service.ImportCopies(context.Background(), propose, c.raft.Reader(), copies))
+	result := requireValue(c.service.ImportCopies(context.Background(), propose, c.getReader(), copies))
 	if len(result.Failures) > 0 {
 		c.sim.failf(NoFailure, "%s refuses a copy: %v", c.name, result.Failures[0])
 	} else if !isProposed {

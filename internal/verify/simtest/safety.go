@@ -2,6 +2,7 @@ package simtest
 
 import (
 	"bytes"
+	"errors"
 	"reflect"
 	"slices"
 
@@ -98,7 +99,7 @@ func (s *simulation) scheduleReads() {
 }
 
 // readOutcomes checks the outcomes that c serves, and then calls done. It does
-// neither if the read barrier fails.
+// neither if the read barrier fails, or c lacks a segment.
 func (s *simulation) readOutcomes(c *centerNode, done func()) {
 	var expected []*ledger.Record
 	for _, id := range s.listTotalIDs(s.getOpenInterval()) {
@@ -111,8 +112,11 @@ func (s *simulation) readOutcomes(c *centerNode, done func()) {
 			return
 		}
 		for _, record := range expected {
-			actual := requireValue(ledger.ReadRecord(c.raft.Reader(), record.Neighborhood, record.Interval))
-			if !reflect.DeepEqual(actual, record) {
+			actual, err := ledger.ReadRecord(c.getReader(), record.Neighborhood, record.Interval)
+			if s.SealsHistory && errors.Is(err, ledger.ErrSegmentUnavailable) {
+				s.counts["segments/refused_reads"]++
+				return
+			} else if !reflect.DeepEqual(requireValue(actual, err), record) {
 				s.failf(Finality, "%s serves the outcome %+v, expected %+v", c.name, actual, record)
 			}
 		}

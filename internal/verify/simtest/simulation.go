@@ -118,6 +118,7 @@ func (s *simulation) runToEnd() Result {
 		s.runUntil(s.getHealTime())
 		s.tracef("all faults have healed")
 		s.checkLiveness()
+		s.checkSegments()
 		s.checkCenterCopies()
 	})
 }

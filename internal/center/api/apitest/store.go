@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/center/api"
+	"fogsum.example/fogsum/internal/center/segment/summary"
 	"fogsum.example/fogsum/internal/center/service"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/outcome"
@@ -51,6 +52,10 @@ type State struct {
 	CatchUp func(*State)
 	// UnloadedOutcomes follow Outcomes in ReadFeed and ScanOutcomes only, as while a snapshot is loaded.
 	UnloadedOutcomes []outcome.Outcome
+	// Summaries ascend. HistoryError makes CheckHistory fail.
+	Summaries    []summary.Part
+	HistoryError error
+	Retention    api.Retention
 	// ScanError makes ScanOutcomes fail.
 	ScanError error
 	// OnYield, if not nil, is called by YieldToPublication.
@@ -119,6 +124,16 @@ func (s *Store) ScanOutcomes(neighborhoods []uint32, from, to uint32, visit func
 		}
 	}
 	return state.ScanError
+}
+
+// CheckHistory implements api.Store.
+func (s *Store) CheckHistory(_, _ uint32) error { return s.GetState().HistoryError }
+
+// ListSummaries implements api.Store.
+func (s *Store) ListSummaries(from, to uint32) ([]summary.Part, error) {
+	return slices.DeleteFunc(slices.Clone(s.GetState().Summaries), func(part summary.Part) bool {
+		return max(from, part.Cells.From) >= min(to, part.Cells.To)
+	}), nil
 }
 
 // DescribePending implements api.Store.
@@ -198,7 +213,7 @@ func (s *Store) FindHeldRange() (from, to uint32) {
 // GetFeedHead implements api.Store.
 func (s *Store) GetFeedHead() api.FeedHead {
 	state := s.GetState()
-	head := api.FeedHead{History: state.History, Sequence: uint64(len(state.Outcomes))}
+	head := api.FeedHead{History: state.History, Sequence: uint64(len(state.Outcomes)), Retention: state.Retention}
 	for index := range state.Outcomes {
 		head.LatestInterval = max(head.LatestInterval, state.Outcomes[index].Interval)
 	}
@@ -209,7 +224,13 @@ func (s *Store) GetFeedHead() api.FeedHead {
 func (s *Store) ReadFeed(after uint64, limit int) ([]outcome.Outcome, error) {
 	state := s.GetState()
 	remaining := append(slices.Clip(state.Outcomes), state.UnloadedOutcomes...)[after:]
-	return remaining[:min(limit, len(remaining))], nil
+	remaining = slices.Clone(remaining[:min(limit, len(remaining))])
+	for index := range remaining {
+		if remaining[index].Interval < state.Retention.OutcomesFrom {
+			remaining[index] = outcome.Outcome{}
+		}
+	}
+	return remaining, nil
 }
 
 // WaitForFeed implements api.Store.

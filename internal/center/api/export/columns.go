@@ -102,6 +102,8 @@ var rollupColumns = []column[client.Rollup]{
 		return appendInteger(b, &r.ProvisionalCount)
 	}},
 	{"final", cellToken, func(b []byte, r *client.Rollup) []byte { return strconv.AppendBool(b, r.Final) }},
+	{"label", cellText, func(b []byte, r *client.Rollup) []byte { return append(b, r.Label...) }},
+	{"unsplit_count", cellNumber, func(b []byte, r *client.Rollup) []byte { return appendInteger(b, &r.UnsplitCount) }},
 }
 
 // maxGapsInTable keeps a row of the table short. The other formats list every gap.
@@ -113,7 +115,7 @@ var (
 		"total_wh", "included_count", "enrolled_count", "coverage_percent", "final"),
 		column[client.Total]{"subtotals", cellText, appendSubtotalSummary})
 	rollupTableColumns = append(selectColumns(rollupColumns, "name", "feeder", "substation", "period_start",
-		"published_wh", "coverage_percent", "expected_count", "withheld_count", "pending_count", "final"),
+		"label", "published_wh", "coverage_percent", "expected_count", "withheld_count", "pending_count", "final"),
 		column[client.Rollup]{"missing", cellText, func(b []byte, r *client.Rollup) []byte {
 			return appendGaps(b, r.Missing, maxGapsInTable)
 		}})

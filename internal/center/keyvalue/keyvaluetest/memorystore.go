@@ -3,6 +3,7 @@ package keyvaluetest
 
 import (
 	"bytes"
+	"errors"
 
 	"github.com/RaduBerinde/btreemap"
 
@@ -57,4 +58,15 @@ func (s *MemoryStore) Delete(key []byte) error {
 	}
 	s.tree.Delete(key)
 	return nil
+}
+
+// DeleteRange implements keyvalue.Transaction.
+func (s *MemoryStore) DeleteRange(lower, upper []byte) error {
+	if err := errors.Join(keyvalue.ValidateKey(lower), keyvalue.ValidateKey(upper)); err != nil {
+		return err
+	}
+	return s.Scan(lower, upper, func(key, _ []byte) bool {
+		s.tree.Delete(key)
+		return true
+	})
 }

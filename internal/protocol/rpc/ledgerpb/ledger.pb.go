@@ -38,6 +38,7 @@ type Command struct {
 	//	*Command_ImportOutcomes
 	//	*Command_Expire
 	//	*Command_Finalize
+	//	*Command_Segment
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
 	// From the proposer's deployment file. The first command that is applied stores them for good.
 	DeploymentId  []byte  `protobuf:"bytes,8,opt,name=deployment_id,json=deploymentId,proto3" json:"deployment_id,omitempty"`
@@ -144,6 +145,15 @@ func (x *Command) GetFinalize() *Finalize {
 	return nil
 }
 
+func (x *Command) GetSegment() *SegmentCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Segment); ok {
+			return x.Segment
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetDeploymentId() []byte {
 	if x != nil {
 		return x.DeploymentId
@@ -187,6 +197,10 @@ type Command_Finalize struct {
 	Finalize *Finalize `protobuf:"bytes,10,opt,name=finalize,proto3,oneof"`
 }
 
+type Command_Segment struct {
+	Segment *SegmentCommand `protobuf:"bytes,100,opt,name=segment,proto3,oneof"`
+}
+
 func (*Command_Exchange) isCommand_Kind() {}
 
 func (*Command_Stage) isCommand_Kind() {}
@@ -198,6 +212,8 @@ func (*Command_ImportOutcomes) isCommand_Kind() {}
 func (*Command_Expire) isCommand_Kind() {}
 
 func (*Command_Finalize) isCommand_Kind() {}
+
+func (*Command_Segment) isCommand_Kind() {}
 
 // Timing is that of a deployment file.
 type Timing struct {
@@ -944,7 +960,8 @@ type Metadata struct {
 	// Absent before cluster version 5.
 	Recovery *rpc.Recovery `protobuf:"bytes,70,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	// The latest interval in which a fog node may have had a response. 0 before cluster version 5.
-	OpenInterval uint32 `protobuf:"varint,12,opt,name=open_interval,json=openInterval,proto3" json:"open_interval,omitempty"`
+	OpenInterval uint32        `protobuf:"varint,12,opt,name=open_interval,json=openInterval,proto3" json:"open_interval,omitempty"`
+	Segments     *SegmentState `protobuf:"bytes,100,opt,name=segments,proto3" json:"segments,omitempty"`
 	// Absent until a command of format 4 is applied.
 	Timing *Timing `protobuf:"bytes,20,opt,name=timing,proto3" json:"timing,omitempty"`
 	// By serial, from the first roster with that serial since format 4. Empty for another serial.
@@ -1093,6 +1110,13 @@ func (x *Metadata) GetOpenInterval() uint32 {
 		return x.OpenInterval
 	}
 	return 0
+}
+
+func (x *Metadata) GetSegments() *SegmentState {
+	if x != nil {
+		return x.Segments
+	}
+	return nil
 }
 
 func (x *Metadata) GetTiming() *Timing {
@@ -1829,6 +1853,8 @@ type OutcomeDetail struct {
 	FaultyHolders []uint32 `protobuf:"varint,7,rep,packed,name=faulty_holders,json=faultyHolders,proto3" json:"faulty_holders,omitempty"`
 	// Replaces the slots of an imported outcome whose roster is not stored.
 	IncludedIds []string `protobuf:"bytes,8,rep,name=included_ids,json=includedIds,proto3" json:"included_ids,omitempty"`
+	// The retention has deleted every field that names a meter. Only in a segment.
+	LacksMeterLists bool `protobuf:"varint,100,opt,name=lacks_meter_lists,json=lacksMeterLists,proto3" json:"lacks_meter_lists,omitempty"`
 	// Only in an undecodable outcome, from cluster version 5 on.
 	UnconfirmedReports []*rpc.SuppliedReports `protobuf:"bytes,9,rep,name=unconfirmed_reports,json=unconfirmedReports,proto3" json:"unconfirmed_reports,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -1921,6 +1947,13 @@ func (x *OutcomeDetail) GetIncludedIds() []string {
 	return nil
 }
 
+func (x *OutcomeDetail) GetLacksMeterLists() bool {
+	if x != nil {
+		return x.LacksMeterLists
+	}
+	return false
+}
+
 func (x *OutcomeDetail) GetUnconfirmedReports() []*rpc.SuppliedReports {
 	if x != nil {
 		return x.UnconfirmedReports
@@ -1932,7 +1965,7 @@ var File_ledgerpb_ledger_proto protoreflect.FileDescriptor
 
 const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x15ledgerpb/ledger.proto\x12\x10fogsum.ledger.v1\x1a\vadmin.proto\x1a\fcenter.proto\x1a\x0fdiagnosis.proto\x1a\x16ledgerpb/upgrade.proto\x1a\x0eversions.proto\"\xe9\x03\n" +
+	"\x15ledgerpb/ledger.proto\x12\x10fogsum.ledger.v1\x1a\vadmin.proto\x1a\fcenter.proto\x1a\x0fdiagnosis.proto\x1a\x17ledgerpb/segments.proto\x1a\x16ledgerpb/upgrade.proto\x1a\x0eversions.proto\"\xa7\x04\n" +
 	"\aCommand\x12\x1e\n" +
 	"\vnow_unix_ms\x18\x01 \x01(\x03R\tnowUnixMs\x128\n" +
 	"\bexchange\x18\x02 \x01(\v2\x1a.fogsum.ledger.v1.ExchangeH\x00R\bexchange\x120\n" +
@@ -1941,7 +1974,8 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x0fimport_outcomes\x18\x06 \x01(\v2 .fogsum.ledger.v1.ImportOutcomesH\x00R\x0eimportOutcomes\x122\n" +
 	"\x06expire\x18\a \x01(\v2\x18.fogsum.ledger.v1.ExpireH\x00R\x06expire\x128\n" +
 	"\bfinalize\x18\n" +
-	" \x01(\v2\x1a.fogsum.ledger.v1.FinalizeH\x00R\bfinalize\x12#\n" +
+	" \x01(\v2\x1a.fogsum.ledger.v1.FinalizeH\x00R\bfinalize\x12<\n" +
+	"\asegment\x18d \x01(\v2 .fogsum.ledger.v1.SegmentCommandH\x00R\asegment\x12#\n" +
 	"\rdeployment_id\x18\b \x01(\fR\fdeploymentId\x120\n" +
 	"\x06timing\x18\t \x01(\v2\x18.fogsum.ledger.v1.TimingR\x06timingB\x06\n" +
 	"\x04kindJ\x04\b\x05\x10\x06\"g\n" +
@@ -1996,7 +2030,7 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x06feeder\x18\x05 \x01(\tR\x06feeder\x12\x1e\n" +
 	"\n" +
 	"substation\x18\x06 \x01(\tR\n" +
-	"substation\"\x94\x06\n" +
+	"substation\"\xd0\x06\n" +
 	"\bMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\x04R\ahistory\x12'\n" +
@@ -2014,7 +2048,8 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x0estopped_before\x18\x1f \x01(\rR\rstoppedBefore\x125\n" +
 	"\x17import_deadline_unix_ms\x18  \x01(\x03R\x14importDeadlineUnixMs\x12/\n" +
 	"\brecovery\x18F \x01(\v2\x13.fogsum.v1.RecoveryR\brecovery\x12#\n" +
-	"\ropen_interval\x18\f \x01(\rR\fopenInterval\x120\n" +
+	"\ropen_interval\x18\f \x01(\rR\fopenInterval\x12:\n" +
+	"\bsegments\x18d \x01(\v2\x1e.fogsum.ledger.v1.SegmentStateR\bsegments\x120\n" +
 	"\x06timing\x18\x14 \x01(\v2\x18.fogsum.ledger.v1.TimingR\x06timing\x12.\n" +
 	"\x13center_signing_keys\x18\x15 \x03(\fR\x11centerSigningKeys\"\xe5\x02\n" +
 	"\aFogNode\x122\n" +
@@ -2083,7 +2118,7 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\rRosterVersion\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12%\n" +
-	"\x0efirst_interval\x18\x03 \x01(\rR\rfirstInterval\"\xc6\x02\n" +
+	"\x0efirst_interval\x18\x03 \x01(\rR\rfirstInterval\"\xf2\x02\n" +
 	"\rOutcomeDetail\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12%\n" +
 	"\x0eroster_version\x18\x02 \x01(\rR\rrosterVersion\x12\x16\n" +
@@ -2093,7 +2128,8 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"slot_count\x18\x05 \x01(\rR\tslotCount\x12\x12\n" +
 	"\x04gaps\x18\x06 \x03(\rR\x04gaps\x12%\n" +
 	"\x0efaulty_holders\x18\a \x03(\rR\rfaultyHolders\x12!\n" +
-	"\fincluded_ids\x18\b \x03(\tR\vincludedIds\x12K\n" +
+	"\fincluded_ids\x18\b \x03(\tR\vincludedIds\x12*\n" +
+	"\x11lacks_meter_lists\x18d \x01(\bR\x0flacksMeterLists\x12K\n" +
 	"\x13unconfirmed_reports\x18\t \x03(\v2\x1a.fogsum.v1.SuppliedReportsR\x12unconfirmedReportsB6Z4fogsum.example/fogsum/internal/protocol/rpc/ledgerpbb\x06proto3"
 
 var (
@@ -2129,23 +2165,25 @@ var file_ledgerpb_ledger_proto_goTypes = []any{
 	(*Withheld)(nil),              // 16: fogsum.ledger.v1.Withheld
 	(*RosterVersion)(nil),         // 17: fogsum.ledger.v1.RosterVersion
 	(*OutcomeDetail)(nil),         // 18: fogsum.ledger.v1.OutcomeDetail
-	(*rpc.Freeze)(nil),            // 19: fogsum.v1.Freeze
-	(*Format2_Withhold)(nil),      // 20: fogsum.ledger.v1.Format2.Withhold
-	(*rpc.Lead)(nil),              // 21: fogsum.v1.Lead
-	(*rpc.Count)(nil),             // 22: fogsum.v1.Count
-	(*rpc.SetDiagnosis)(nil),      // 23: fogsum.v1.SetDiagnosis
-	(*rpc.StoreEpochKey)(nil),     // 24: fogsum.v1.StoreEpochKey
-	(*rpc.AddressBackup)(nil),     // 25: fogsum.v1.AddressBackup
-	(*rpc.StoreCapabilities)(nil), // 26: fogsum.v1.StoreCapabilities
-	(*Format1_Clock)(nil),         // 27: fogsum.ledger.v1.Format1.Clock
-	(*rpc.Recovery)(nil),          // 28: fogsum.v1.Recovery
-	(*rpc.FogNode)(nil),           // 29: fogsum.v1.FogNode
-	(*rpc.Mesh)(nil),              // 30: fogsum.v1.Mesh
-	(*rpc.Member)(nil),            // 31: fogsum.v1.Member
-	(*rpc.GroupState)(nil),        // 32: fogsum.v1.GroupState
-	(*Format1_GroupState)(nil),    // 33: fogsum.ledger.v1.Format1.GroupState
-	(*rpc.SiteChange)(nil),        // 34: fogsum.v1.SiteChange
-	(*rpc.SuppliedReports)(nil),   // 35: fogsum.v1.SuppliedReports
+	(*SegmentCommand)(nil),        // 19: fogsum.ledger.v1.SegmentCommand
+	(*rpc.Freeze)(nil),            // 20: fogsum.v1.Freeze
+	(*Format2_Withhold)(nil),      // 21: fogsum.ledger.v1.Format2.Withhold
+	(*rpc.Lead)(nil),              // 22: fogsum.v1.Lead
+	(*rpc.Count)(nil),             // 23: fogsum.v1.Count
+	(*rpc.SetDiagnosis)(nil),      // 24: fogsum.v1.SetDiagnosis
+	(*rpc.StoreEpochKey)(nil),     // 25: fogsum.v1.StoreEpochKey
+	(*rpc.AddressBackup)(nil),     // 26: fogsum.v1.AddressBackup
+	(*rpc.StoreCapabilities)(nil), // 27: fogsum.v1.StoreCapabilities
+	(*Format1_Clock)(nil),         // 28: fogsum.ledger.v1.Format1.Clock
+	(*rpc.Recovery)(nil),          // 29: fogsum.v1.Recovery
+	(*SegmentState)(nil),          // 30: fogsum.ledger.v1.SegmentState
+	(*rpc.FogNode)(nil),           // 31: fogsum.v1.FogNode
+	(*rpc.Mesh)(nil),              // 32: fogsum.v1.Mesh
+	(*rpc.Member)(nil),            // 33: fogsum.v1.Member
+	(*rpc.GroupState)(nil),        // 34: fogsum.v1.GroupState
+	(*Format1_GroupState)(nil),    // 35: fogsum.ledger.v1.Format1.GroupState
+	(*rpc.SiteChange)(nil),        // 36: fogsum.v1.SiteChange
+	(*rpc.SuppliedReports)(nil),   // 37: fogsum.v1.SuppliedReports
 }
 var file_ledgerpb_ledger_proto_depIdxs = []int32{
 	2,  // 0: fogsum.ledger.v1.Command.exchange:type_name -> fogsum.ledger.v1.Exchange
@@ -2154,36 +2192,38 @@ var file_ledgerpb_ledger_proto_depIdxs = []int32{
 	8,  // 3: fogsum.ledger.v1.Command.import_outcomes:type_name -> fogsum.ledger.v1.ImportOutcomes
 	6,  // 4: fogsum.ledger.v1.Command.expire:type_name -> fogsum.ledger.v1.Expire
 	7,  // 5: fogsum.ledger.v1.Command.finalize:type_name -> fogsum.ledger.v1.Finalize
-	1,  // 6: fogsum.ledger.v1.Command.timing:type_name -> fogsum.ledger.v1.Timing
-	3,  // 7: fogsum.ledger.v1.Exchange.writes:type_name -> fogsum.ledger.v1.Write
-	19, // 8: fogsum.ledger.v1.Write.freeze:type_name -> fogsum.v1.Freeze
-	20, // 9: fogsum.ledger.v1.Write.format2_withhold:type_name -> fogsum.ledger.v1.Format2.Withhold
-	4,  // 10: fogsum.ledger.v1.Write.settle:type_name -> fogsum.ledger.v1.Settle
-	21, // 11: fogsum.ledger.v1.Write.lead:type_name -> fogsum.v1.Lead
-	22, // 12: fogsum.ledger.v1.Write.count:type_name -> fogsum.v1.Count
-	23, // 13: fogsum.ledger.v1.Write.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
-	24, // 14: fogsum.ledger.v1.Write.store_epoch_key:type_name -> fogsum.v1.StoreEpochKey
-	25, // 15: fogsum.ledger.v1.Write.store_addresses:type_name -> fogsum.v1.AddressBackup
-	26, // 16: fogsum.ledger.v1.Write.store_capabilities:type_name -> fogsum.v1.StoreCapabilities
-	9,  // 17: fogsum.ledger.v1.ImportOutcomes.outcomes:type_name -> fogsum.ledger.v1.ImportedOutcome
-	27, // 18: fogsum.ledger.v1.Metadata.format1_clocks:type_name -> fogsum.ledger.v1.Format1.Clock
-	28, // 19: fogsum.ledger.v1.Metadata.recovery:type_name -> fogsum.v1.Recovery
-	1,  // 20: fogsum.ledger.v1.Metadata.timing:type_name -> fogsum.ledger.v1.Timing
-	29, // 21: fogsum.ledger.v1.FogNode.definition:type_name -> fogsum.v1.FogNode
-	30, // 22: fogsum.ledger.v1.Mesh.definition:type_name -> fogsum.v1.Mesh
-	31, // 23: fogsum.ledger.v1.Mesh.members:type_name -> fogsum.v1.Member
-	32, // 24: fogsum.ledger.v1.Group.state:type_name -> fogsum.v1.GroupState
-	17, // 25: fogsum.ledger.v1.Group.roster_versions:type_name -> fogsum.ledger.v1.RosterVersion
-	33, // 26: fogsum.ledger.v1.Group.format1:type_name -> fogsum.ledger.v1.Format1.GroupState
-	34, // 27: fogsum.ledger.v1.Group.site_changes:type_name -> fogsum.v1.SiteChange
-	16, // 28: fogsum.ledger.v1.Group.last_withheld:type_name -> fogsum.ledger.v1.Withheld
-	14, // 29: fogsum.ledger.v1.Group.closures:type_name -> fogsum.ledger.v1.Closure
-	35, // 30: fogsum.ledger.v1.OutcomeDetail.unconfirmed_reports:type_name -> fogsum.v1.SuppliedReports
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	19, // 6: fogsum.ledger.v1.Command.segment:type_name -> fogsum.ledger.v1.SegmentCommand
+	1,  // 7: fogsum.ledger.v1.Command.timing:type_name -> fogsum.ledger.v1.Timing
+	3,  // 8: fogsum.ledger.v1.Exchange.writes:type_name -> fogsum.ledger.v1.Write
+	20, // 9: fogsum.ledger.v1.Write.freeze:type_name -> fogsum.v1.Freeze
+	21, // 10: fogsum.ledger.v1.Write.format2_withhold:type_name -> fogsum.ledger.v1.Format2.Withhold
+	4,  // 11: fogsum.ledger.v1.Write.settle:type_name -> fogsum.ledger.v1.Settle
+	22, // 12: fogsum.ledger.v1.Write.lead:type_name -> fogsum.v1.Lead
+	23, // 13: fogsum.ledger.v1.Write.count:type_name -> fogsum.v1.Count
+	24, // 14: fogsum.ledger.v1.Write.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
+	25, // 15: fogsum.ledger.v1.Write.store_epoch_key:type_name -> fogsum.v1.StoreEpochKey
+	26, // 16: fogsum.ledger.v1.Write.store_addresses:type_name -> fogsum.v1.AddressBackup
+	27, // 17: fogsum.ledger.v1.Write.store_capabilities:type_name -> fogsum.v1.StoreCapabilities
+	9,  // 18: fogsum.ledger.v1.ImportOutcomes.outcomes:type_name -> fogsum.ledger.v1.ImportedOutcome
+	28, // 19: fogsum.ledger.v1.Metadata.format1_clocks:type_name -> fogsum.ledger.v1.Format1.Clock
+	29, // 20: fogsum.ledger.v1.Metadata.recovery:type_name -> fogsum.v1.Recovery
+	30, // 21: fogsum.ledger.v1.Metadata.segments:type_name -> fogsum.ledger.v1.SegmentState
+	1,  // 22: fogsum.ledger.v1.Metadata.timing:type_name -> fogsum.ledger.v1.Timing
+	31, // 23: fogsum.ledger.v1.FogNode.definition:type_name -> fogsum.v1.FogNode
+	32, // 24: fogsum.ledger.v1.Mesh.definition:type_name -> fogsum.v1.Mesh
+	33, // 25: fogsum.ledger.v1.Mesh.members:type_name -> fogsum.v1.Member
+	34, // 26: fogsum.ledger.v1.Group.state:type_name -> fogsum.v1.GroupState
+	17, // 27: fogsum.ledger.v1.Group.roster_versions:type_name -> fogsum.ledger.v1.RosterVersion
+	35, // 28: fogsum.ledger.v1.Group.format1:type_name -> fogsum.ledger.v1.Format1.GroupState
+	36, // 29: fogsum.ledger.v1.Group.site_changes:type_name -> fogsum.v1.SiteChange
+	16, // 30: fogsum.ledger.v1.Group.last_withheld:type_name -> fogsum.ledger.v1.Withheld
+	14, // 31: fogsum.ledger.v1.Group.closures:type_name -> fogsum.ledger.v1.Closure
+	37, // 32: fogsum.ledger.v1.OutcomeDetail.unconfirmed_reports:type_name -> fogsum.v1.SuppliedReports
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_ledgerpb_ledger_proto_init() }
@@ -2191,6 +2231,7 @@ func file_ledgerpb_ledger_proto_init() {
 	if File_ledgerpb_ledger_proto != nil {
 		return
 	}
+	file_ledgerpb_segments_proto_init()
 	file_ledgerpb_upgrade_proto_init()
 	file_ledgerpb_ledger_proto_msgTypes[0].OneofWrappers = []any{
 		(*Command_Exchange)(nil),
@@ -2199,6 +2240,7 @@ func file_ledgerpb_ledger_proto_init() {
 		(*Command_ImportOutcomes)(nil),
 		(*Command_Expire)(nil),
 		(*Command_Finalize)(nil),
+		(*Command_Segment)(nil),
 	}
 	file_ledgerpb_ledger_proto_msgTypes[3].OneofWrappers = []any{
 		(*Write_Freeze)(nil),

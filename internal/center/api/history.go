@@ -1,0 +1,45 @@
+package api
+
+// A row that the node cannot read, or that the retention has deleted, is never shown as pending. The request fails,
+// if possible before its status is sent.
+
+import (
+	"errors"
+	"net/http"
+	"time"
+)
+
+// ErrHistoryUnavailable is wrapped by the error of a Store that has yet to fetch a part of the history.
+var ErrHistoryUnavailable = errors.New("try another center node")
+
+// Retention says what has been deleted. Each field is zero until something is.
+type Retention struct {
+	// The intervals below these have no outcomes, and no meter lists.
+	OutcomesFrom, MeterListsFrom uint32
+	// FeedAfter is the sequence of the last deleted feed entry.
+	FeedAfter uint64
+}
+
+// checkHistory fails unless the node can answer c for the intervals from <= t < to.
+func (s *server) checkHistory(c *call, from, to uint32) error {
+	if from >= to {
+		return nil
+	} else if err := s.checkRetained(c, s.Store.GetFeedHead().Retention, from); err != nil {
+		return err
+	}
+	return s.Store.CheckHistory(from, to)
+}
+
+func (s *server) checkRetained(c *call, retention Retention, interval uint32) error {
+	formatStart := func(interval uint32) string { return s.timing.StartTime(interval).Format(time.RFC3339) }
+	if interval < retention.OutcomesFrom {
+		return newError(http.StatusGone, "history_deleted",
+			"the retention has deleted the totals before %s, and the request needs those from %s on",
+			formatStart(retention.OutcomesFrom), formatStart(interval))
+	} else if c.withIncluded && interval < retention.MeterListsFrom {
+		return newError(http.StatusGone, "history_deleted",
+			"the retention has deleted the meter lists before %s, and the request needs them from %s: omit included",
+			formatStart(retention.MeterListsFrom), formatStart(interval))
+	}
+	return nil
+}

@@ -1,0 +1,221 @@
+package api
+
+// A roll-up of a feeder, a substation or the fleet takes final outcomes from summaries, and scans only the other rows.
+//
+// Invariant: the result equals that of a scan, down to the order of the gaps. Where the counts of a summary
+// contradict the directory, its intervals are scanned.
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"fogsum.example/fogsum/internal/center/segment/summary"
+	"fogsum.example/fogsum/internal/protocol/outcome"
+	"fogsum.example/fogsum/internal/protocol/partition"
+)
+
+// holeWindowLength is the number of intervals whose holes are scanned together. A scan reads every interval of
+// each neighborhood that has a hole in it.
+const holeWindowLength = 16
+
+var groupKinds = map[string]summary.GroupKind{
+	"fleet": summary.Fleet, "feeder": summary.Feeder, "substation": summary.Substation,
+}
+
+// summarizedRange is what the summaries of the same intervals have for the groups of a query.
+type summarizedRange struct {
+	series []groupSeries
+	// withheld ascends. It is empty if the query lists no gaps.
+	withheld []summary.Gap
+	// holes are the parts of the spans that no summary has: pending totals, and those that have arrived since.
+	holes []span
+}
+
+type groupSeries struct {
+	summary.Series
+	group *group
+}
+
+// addRange adds the rows of the intervals from <= t < to.
+func (r *rollupScan) addRange(from, to uint32) error {
+	var parts []summary.Part
+	if _, isSummarized := groupKinds[r.sums.groupBy]; isSummarized {
+		var err error
+		// An outcome that is newer than the spans is shown as pending.
+		if parts, err = r.Store.ListSummaries(from, min(to, r.selected.earliestChange)); err != nil {
+			return err
+		}
+	}
+	for len(parts) > 0 {
+		cells, count := parts[0].Cells, 1
+		for count < len(parts) && parts[count].Cells.From == cells.From {
+			count++
+		}
+		first, end := max(from, cells.From), min(to, r.selected.earliestChange, cells.To)
+		if err := r.scanRows(r.selected.spans, from, first, r.addRow); err != nil {
+			return err
+		} else if err := r.call.lease.acquireWorker(r.call.ctx); err != nil {
+			return err
+		}
+		summarized, err := r.readSummaries(parts[:count])
+		if from, parts = first, parts[count:]; summarized != nil {
+			from, err = end, r.addSummarized(summarized, cells.From, first, end)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return r.scanRows(r.selected.spans, from, to, r.addRow)
+}
+
+// readSummaries returns nil if the counts of parts, which have the same intervals, contradict the spans.
+func (r *rollupScan) readSummaries(parts []summary.Part) (*summarizedRange, error) {
+	summarized, cells := &summarizedRange{}, parts[0].Cells
+	for index, part := range parts {
+		if err := r.readPart(part, summarized); err != nil {
+			return nil, err
+		} else if index > 0 {
+			cells = cells.Union(part.Cells)
+		}
+	}
+	slices.SortFunc(summarized.withheld, summary.Gap.Compare)
+	// uncoveredCount has the rows of each group that are neither in a summary nor in a hole.
+	for _, g := range r.sums.groups {
+		g.uncoveredCount = 0
+	}
+	for index := range r.sums.memberships {
+		m := &r.sums.memberships[index]
+		m.group.uncoveredCount += max(int64(min(m.to, cells.To))-int64(max(m.from, cells.From)), 0)
+	}
+	for _, series := range summarized.series {
+		if series.Kind == partition.None {
+			sums, err := series.ReadNext(cells.To - cells.From) // The loop has a copy of the iterator.
+			if err != nil {
+				return nil, err
+			}
+			series.group.uncoveredCount -= sums[summary.PublishedCount] + sums[summary.WithheldCount]
+		}
+	}
+	isUncovered := func(g *group) bool { return g.uncoveredCount != 0 }
+	if !slices.ContainsFunc(r.sums.groups, isUncovered) {
+		return summarized, nil
+	}
+	for _, m := range r.sums.memberships {
+		if from, to := max(m.from, cells.From), min(m.to, cells.To); from < to {
+			for from, to := range cells.Gaps(m.neighborhood.Number, from, to) {
+				hole := *m.span
+				hole.from, hole.to = from, to
+				summarized.holes = append(summarized.holes, hole)
+				m.group.uncoveredCount -= int64(to - from)
+			}
+		}
+	}
+	if slices.ContainsFunc(r.sums.groups, isUncovered) {
+		return nil, nil
+	}
+	return summarized, nil
+}
+
+func (r *rollupScan) readPart(part summary.Part, summarized *summarizedRange) (err error) {
+	records, err := part.OpenRecords()
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, records.Close()) }()
+	for _, g := range r.groupsByKey { // In the order of the records, which share blocks.
+		stored := summary.Group{Kind: groupKinds[r.sums.groupBy], Name: g.key}
+		for _, kind := range slices.Compact([]partition.Kind{partition.None, r.sums.splitBy}) {
+			list, err := summary.ReadSeries(records, stored, kind)
+			if err != nil {
+				return err
+			}
+			for _, series := range list {
+				summarized.series = append(summarized.series, groupSeries{series, g})
+			}
+		}
+		if !r.sums.omitMissing {
+			gaps, err := summary.ReadWithheld(records, stored)
+			if err != nil {
+				return err
+			}
+			summarized.withheld = append(summarized.withheld, gaps...)
+		}
+	}
+	return nil
+}
+
+// addSummarized adds the intervals from <= t < to of s, whose series begin with the interval start.
+func (r *rollupScan) addSummarized(s *summarizedRange, start, from, to uint32) error {
+	s.withheld = slices.DeleteFunc(s.withheld, func(gap summary.Gap) bool { return gap.Interval < from })
+	for index := range s.series {
+		if _, err := s.series[index].ReadNext(from - start); err != nil {
+			return err
+		}
+	}
+	for end := from; from < to; from = end {
+		if end = r.sums.to; from >= end {
+			_, end = r.sums.periods.findPeriod(from)
+		}
+		// A scan begins a period only with a row.
+		if end = min(end, to); slices.ContainsFunc(r.selected.spans,
+			func(selected span) bool { return selected.from < end && from < selected.to }) {
+			if err := r.enterPeriod(from); err != nil {
+				return err
+			}
+		}
+		for index := range s.series {
+			series := &s.series[index]
+			sums, err := series.ReadNext(end - from)
+			if err != nil {
+				return err
+			}
+			r.sums.addSums(series.group, series.Label, &sums)
+		}
+		if err := r.addExceptions(s, from, end); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addExceptions adds the holes and lists the withheld totals of the intervals from <= t < to, in the order of a scan.
+func (r *rollupScan) addExceptions(s *summarizedRange, from, to uint32) error {
+	addHole := func(hole *span, row *outcome.Outcome) error {
+		err := r.listWithheld(s, summary.Gap{Interval: row.Interval, Neighborhood: row.Neighborhood})
+		r.sums.addRow(hole, row)
+		return err
+	}
+	for ; from < to && len(s.holes) > 0; from += holeWindowLength {
+		end := min(from+holeWindowLength, to)
+		var holes []span
+		for _, hole := range s.holes {
+			if hole.from < end && from < hole.to {
+				holes = append(holes, hole)
+			}
+		}
+		if err := r.scanRows(holes, from, end, addHole); err != nil {
+			return err
+		}
+	}
+	return r.listWithheld(s, summary.Gap{Interval: to})
+}
+
+// listWithheld adds the gaps of the withheld totals that precede end.
+func (r *rollupScan) listWithheld(s *summarizedRange, end summary.Gap) error {
+	for ; len(s.withheld) > 0 && s.withheld[0].Compare(end) < 0; s.withheld = s.withheld[1:] {
+		gap := s.withheld[0]
+		index, found := slices.BinarySearchFunc(r.selected.spans, gap, func(selected span, gap summary.Gap) int {
+			return cmp.Or(cmp.Compare(selected.neighborhood.Number, gap.Neighborhood),
+				cmp.Compare(min(max(gap.Interval, selected.from), selected.to-1), gap.Interval))
+		})
+		if !found {
+			return fmt.Errorf("a summary has interval %d of neighborhood %d, which is not in its group",
+				gap.Interval, gap.Neighborhood)
+		}
+		r.sums.addGap(&r.sums.memberships[index], gap.Interval, gap.Interval+1,
+			&outcome.Outcome{Status: outcome.Withheld, Reason: gap.Reason})
+	}
+	return nil
+}

@@ -1,0 +1,259 @@
+package ledger
+
+// Settled outcomes leave the database for segments, which are files outside the replicated state. That state keeps
+// the manifest. A segment is proposed, confirmed by each node that has built and synced its file, and committed.
+//
+// Invariants:
+//   - Each outcome and each feed entry is in the database or in exactly one segment of the manifest, until
+//     the retention deletes it. One transaction moves it.
+//   - The records of a segment are a function of the log, so any node, and the replay of a restore, can build it.
+//   - Apply opens no segment, so a node that lacks one applies the log all the same.
+//
+// See journal/history-segments.md.
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"fogsum.example/fogsum/internal/center/keyvalue"
+	"fogsum.example/fogsum/internal/center/segment/cellset"
+	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
+)
+
+var proposedSegmentKey = []byte{prefixProposedSegment}
+
+func makeSegmentKey(to uint32, sequence uint64) []byte {
+	return binary.BigEndian.AppendUint64(makeKey(prefixSegment, to), sequence)
+}
+
+func makeSealedFeedKey(lastSequence uint64) []byte {
+	return binary.BigEndian.AppendUint64(makeKey(prefixSealedFeed), lastSequence)
+}
+
+// makeOutcomeBound returns the lowest key of the outcomes from interval on, which begins a block.
+func makeOutcomeBound(interval uint32) []byte {
+	return makeKey(prefixOutcome, interval/outcomeBlockLength)
+}
+
+// GetSegmentState never returns nil.
+func (s *State) GetSegmentState() *ledgerpb.SegmentState {
+	return cmp.Or(s.Metadata.Segments, &ledgerpb.SegmentState{})
+}
+
+// CountUnsealed returns about the number of outcomes in the database: it counts the feed entries there.
+func (s *State) CountUnsealed() uint64 {
+	return s.CountOutcomes() - s.Metadata.Segments.GetFeedSealedUntil()
+}
+
+// DecodeCells returns the neighborhood and interval of each outcome of segment.
+func DecodeCells(segment *ledgerpb.Segment) cellset.Set {
+	return cellset.Decode(segment.From, segment.To, segment.Cells)
+}
+
+// isDeleted reports whether segment is the manifest's entry for the intervals that the retention has deleted.
+func isDeleted(segment *ledgerpb.Segment) bool { return len(segment.Digest) == 0 }
+
+// readManifest returns the entries that have an interval from <= t < to, ascending.
+func readManifest(reader keyvalue.Reader, from, to uint32) (segments []*ledgerpb.Segment, err error) {
+	if from >= to {
+		return nil, nil
+	}
+	scanErr := reader.Scan(makeKey(prefixSegment, from+1), makeKey(prefixSegment+1), func(_, value []byte) bool {
+		segment := &ledgerpb.Segment{}
+		if err = proto.Unmarshal(value, segment); err != nil || segment.From >= to {
+			return false
+		}
+		segments = append(segments, segment)
+		return true
+	})
+	return segments, cmp.Or(scanErr, err)
+}
+
+// ListSegments returns the segments of the manifest that have an interval from <= t < to, ascending.
+func ListSegments(reader keyvalue.Reader, from, to uint32) ([]*ledgerpb.Segment, error) {
+	segments, err := readManifest(reader, from, to)
+	return slices.DeleteFunc(segments, isDeleted), err
+}
+
+// ParseManifestRecord returns the element of ListSegments that a record of the ledger stores, or nil.
+func ParseManifestRecord(key, value []byte) (*ledgerpb.Segment, error) {
+	if key[0] != prefixSegment {
+		return nil, nil
+	}
+	segment := &ledgerpb.Segment{}
+	if err := proto.Unmarshal(value, segment); err != nil || isDeleted(segment) {
+		return nil, err
+	}
+	return segment, nil
+}
+
+// ReadProposedSegment returns nil if no segment is proposed.
+func ReadProposedSegment(reader keyvalue.Reader) (*ledgerpb.Segment, error) {
+	segment := &ledgerpb.Segment{}
+	if found, err := readMessage(reader, proposedSegmentKey, segment); !found {
+		return nil, err
+	}
+	return segment, nil
+}
+
+// readReplacedSegment returns the entry that proposed is to replace, or nil.
+func readReplacedSegment(reader keyvalue.Reader, proposed *ledgerpb.Segment) (*ledgerpb.Segment, error) {
+	segment := &ledgerpb.Segment{}
+	if found, err := readMessage(reader, makeSegmentKey(proposed.To, proposed.Sequence), segment); !found {
+		return nil, err
+	}
+	return segment, nil
+}
+
+// readLaterEntries returns the outcomes in the intervals of segment that follow its sequence.
+func readLaterEntries(reader keyvalue.Reader, segment *ledgerpb.Segment) (later []FeedEntry, err error) {
+	err = scanFeed(reader, segment.Sequence, func(_ uint64, entry FeedEntry) bool {
+		if segment.From <= entry.Interval && entry.Interval < segment.To {
+			later = append(later, entry)
+		}
+		return true
+	})
+	return later, err
+}
+
+func (u *update) applySegmentCommand(command *ledgerpb.SegmentCommand) error {
+	u.Metadata.Segments = u.GetSegmentState()
+	state := u.Metadata.Segments
+	if command.Revision != state.Revision {
+		return &Rejection{Message: "the segments have changed since this command was proposed", IsTransient: true}
+	}
+	switch kind := command.Kind.(type) {
+	case *ledgerpb.SegmentCommand_Propose:
+		return u.proposeSegment(kind.Propose)
+	case *ledgerpb.SegmentCommand_DeleteBefore:
+		return u.deleteOutcomes(kind.DeleteBefore)
+	}
+	if state.Proposal == nil {
+		return Rejectf("no segment is proposed")
+	} else if commit := command.GetCommit(); commit != nil {
+		return u.commitSegment(commit.Voters)
+	} else if command.Kind == nil {
+		return errUnknownCommand
+	}
+	state.Proposal.ConfirmedNodes = mergeSorted(state.Proposal.ConfirmedNodes, []uint32{command.GetConfirm()})
+	return nil
+}
+
+// withdrawProposal also makes every command that is in flight stale.
+func (u *update) withdrawProposal() {
+	if state := u.Metadata.Segments; state != nil {
+		state.Revision, state.Proposal = state.Revision+1, nil
+		u.deleteKey(proposedSegmentKey)
+	}
+}
+
+func (u *update) proposeSegment(segment *ledgerpb.Segment) error {
+	if err := u.validateSegment(segment); err != nil {
+		return err
+	}
+	u.withdrawProposal()
+	u.setMessage(proposedSegmentKey, segment)
+	u.Metadata.Segments.Proposal = &ledgerpb.SegmentProposal{UnixMs: u.now.UnixMilli()}
+	return nil
+}
+
+// validateSegment checks what the manifest's invariants need. The nodes that confirm segment check its content.
+func (u *update) validateSegment(segment *ledgerpb.Segment) error {
+	state := u.Metadata.Segments
+	if segment.From >= segment.To || segment.To > u.Metadata.LatestInterval || len(segment.Digest) != sha256.Size ||
+		(segment.From|segment.To)%outcomeBlockLength != 0 {
+		return Rejectf("the segment of the intervals from %d to %d is malformed", segment.From, segment.To)
+	}
+	if segment.LacksMeterLists {
+		return u.validateReplacement(segment)
+	}
+	if segment.FeedAfter != state.FeedSealedUntil || segment.FeedUntil < segment.FeedAfter ||
+		segment.Sequence < segment.FeedUntil || segment.Sequence > u.CountOutcomes() {
+		return Rejectf("the segment has the feed sequences from %d to %d, expected those after %d",
+			segment.FeedAfter, segment.FeedUntil, state.FeedSealedUntil)
+	}
+	others, err := readManifest(u.tx, segment.From, segment.To)
+	for _, other := range others {
+		if isDeleted(other) || other.From != segment.From || other.To != segment.To ||
+			other.Sequence >= segment.Sequence {
+			return Rejectf("the segment overlaps that of the intervals from %d to %d", other.From, other.To)
+		}
+	}
+	return err
+}
+
+func (u *update) commitSegment(voters []uint32) error {
+	state := u.Metadata.Segments
+	if voters = mergeSorted(voters, nil); 2*CountConfirmed(state.Proposal, voters) <= len(voters) {
+		return Rejectf("the nodes %v have confirmed the segment, expected a majority of %v",
+			state.Proposal.ConfirmedNodes, voters)
+	}
+	segment, err := ReadProposedSegment(u.tx)
+	if err != nil {
+		return err
+	}
+	if segment.LacksMeterLists {
+		state.MeterListsDeletedBefore = max(state.MeterListsDeletedBefore, segment.To)
+	} else if err := u.deleteSealedRecords(segment); err != nil {
+		return err
+	}
+	u.setMessage(makeSegmentKey(segment.To, segment.Sequence), segment)
+	if segment.FeedUntil > segment.FeedAfter {
+		u.setValue(makeSealedFeedKey(segment.FeedUntil), segment.Digest)
+	}
+	u.withdrawProposal()
+	return nil
+}
+
+// CountConfirmed returns the number of voters that have confirmed proposal.
+func CountConfirmed(proposal *ledgerpb.SegmentProposal, voters []uint32) (count int) {
+	for _, node := range voters {
+		if containsSorted(proposal.ConfirmedNodes, node) {
+			count++
+		}
+	}
+	return count
+}
+
+// GetProposalAge returns the time since the proposal, which exists. It is positive also if a clock was corrected.
+func (s *State) GetProposalAge(now time.Time) time.Duration {
+	return now.Sub(time.UnixMilli(s.Metadata.Segments.Proposal.UnixMs)).Abs()
+}
+
+// deleteSealedRecords takes constant time, but for the feed entries since segment was built.
+func (u *update) deleteSealedRecords(segment *ledgerpb.Segment) error {
+	later, err := readLaterEntries(u.tx, segment)
+	if err != nil {
+		return err
+	}
+	u.deleteRange(makeOutcomeBound(segment.From), makeOutcomeBound(segment.To))
+	for _, entry := range later {
+		key := makeOutcomeKey(entry.Neighborhood, entry.Interval)
+		value, _, err := u.tx.Get(key)
+		if err != nil {
+			return err
+		}
+		u.setValue(key, value)
+	}
+	if segment.FeedUntil > segment.FeedAfter {
+		u.deleteRange(makeFeedKey(segment.FeedAfter+1), makeFeedKey(segment.FeedUntil+1))
+	}
+	state := u.Metadata.Segments
+	state.FeedSealedUntil, state.SealedBefore = segment.FeedUntil, max(state.SealedBefore, segment.To)
+	state.SealedOutcomeCount += DecodeCells(segment).Count()
+	return nil
+}
+
+// isSealed reports whether a segment has the outcome of a neighborhood's interval, or the retention covers it.
+func (u *update) isSealed(neighborhood, interval uint32) (bool, error) {
+	if interval >= u.Metadata.Segments.GetSealedBefore() {
+		return false, nil
+	}
+	segment, err := findSegment(u.tx, neighborhood, interval)
+	return segment != nil, err
+}

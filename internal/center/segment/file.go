@@ -1,0 +1,139 @@
+package segment
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"hash"
+
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// The measurements behind these are in journal/history-segments.md.
+const (
+	blockBytes      = 4 << 10
+	indexBlockBytes = 8 << 10
+	// syncBytes limits dirty pages, which would delay the fsyncs of the Raft log.
+	syncBytes = 1 << 20
+)
+
+// Digest is the SHA-256 of a segment's records: of each key and value in ascending order, each after its length
+// as a uvarint. It does not depend on the file's compression or table format, so every release computes the same.
+type Digest [sha256.Size]byte
+
+// String returns the name of the segment's file.
+func (d Digest) String() string { return hex.EncodeToString(d[:]) }
+
+// ParseDigest converts a digest in a message.
+func ParseDigest(encoded []byte) (Digest, error) {
+	if len(encoded) != sha256.Size {
+		return Digest{}, fmt.Errorf("digest has %d bytes, expected %d", len(encoded), sha256.Size)
+	}
+	return Digest(encoded), nil
+}
+
+// AddFunc takes the records of a segment in ascending order of key. It does not retain its arguments.
+type AddFunc = func(key, value []byte) error
+
+type recordHash struct {
+	hash   hash.Hash
+	buffer []byte
+}
+
+func newRecordHash() *recordHash { return &recordHash{hash: sha256.New()} }
+
+func (h *recordHash) addRecord(key, value []byte) {
+	h.buffer = append(binary.AppendUvarint(h.buffer[:0], uint64(len(key))), key...)
+	h.buffer = append(binary.AppendUvarint(h.buffer, uint64(len(value))), value...)
+	h.hash.Write(h.buffer)
+}
+
+func (h *recordHash) getDigest() Digest { return Digest(h.hash.Sum(nil)) }
+
+// writeTable writes the records of build to file, which it syncs and closes.
+func writeTable(file vfs.File, build func(AddFunc) error) (Digest, error) {
+	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), sstable.WriterOptions{
+		TableFormat: sstable.TableFormatPebblev4, DisableValueBlocks: true, Compression: sstable.SnappyCompression,
+		BlockSize: blockBytes, IndexBlockSize: indexBlockBytes,
+	})
+	records := newRecordHash()
+	err := build(func(key, value []byte) error {
+		records.addRecord(key, value)
+		return writer.Set(key, value)
+	})
+	return records.getDigest(), errors.Join(err, writer.Close())
+}
+
+// table is an open file. It implements keyvalue.Table.
+type table struct {
+	reader   *sstable.Reader
+	iterator sstable.Iterator
+	// wrapError converts a failure of a read.
+	wrapError func(error) error
+}
+
+// openTable closes file if it fails.
+func openTable(file vfs.File, wrapError func(error) error) (*table, error) {
+	t := &table{wrapError: wrapError}
+	readable, err := sstable.NewSimpleReadable(file)
+	if err == nil {
+		t.reader, err = sstable.NewReader(context.Background(), readable, sstable.ReaderOptions{})
+	}
+	if err != nil {
+		return nil, wrapError(errors.Join(err, file.Close()))
+	}
+	if t.iterator, err = t.reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles); err != nil {
+		return nil, wrapError(errors.Join(err, t.reader.Close()))
+	}
+	return t, nil
+}
+
+func (t *table) Get(key []byte) (value []byte, found bool, err error) {
+	err = t.Scan(key, nil, func(storedKey, stored []byte) bool {
+		if found = bytes.Equal(storedKey, key); found {
+			value = bytes.Clone(stored)
+		}
+		return false
+	})
+	return value, found, err
+}
+
+func (t *table) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {
+	for record := t.iterator.SeekGE(lower, 0); record != nil; record = t.iterator.Next() {
+		value, _, err := record.Value(nil)
+		if err != nil {
+			return t.wrapError(err)
+		} else if upper != nil && bytes.Compare(record.K.UserKey, upper) >= 0 || !visit(record.K.UserKey, value) {
+			return nil
+		}
+	}
+	if err := t.iterator.Error(); err != nil {
+		return t.wrapError(err)
+	}
+	return nil
+}
+
+func (t *table) Close() error {
+	_ = t.iterator.Close() // It only repeats the error of a read.
+	return t.reader.Close()
+}
+
+// verifyRecords reads every record of t. It calls pace with the size of each, and returns its error.
+func (t *table) verifyRecords(expected Digest, pace PaceFunc) (err error) {
+	records := newRecordHash()
+	scanErr := t.Scan(nil, nil, func(key, value []byte) bool {
+		records.addRecord(key, value)
+		err = pace(len(key) + len(value))
+		return err == nil
+	})
+	if err = errors.Join(err, scanErr); err == nil && records.getDigest() != expected {
+		return t.wrapError(fmt.Errorf("its records have the digest %s", records.getDigest()))
+	}
+	return err
+}

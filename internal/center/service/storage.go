@@ -1,0 +1,112 @@
+package service
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"fogsum.example/fogsum/internal/center/ledger"
+	"fogsum.example/fogsum/internal/platform/pki"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+const (
+	// maxStorageAge is the time for which the status of a peer that no longer answers is still shown.
+	maxStorageAge = 15 * time.Second
+	// A disk is low with less than a fifth free, once that is also below minFreeBytes or the outcomes of
+	// noticeIntervalCount intervals: 90 days by default.
+	minFreeBytes        = 2 << 30
+	noticeIntervalCount = 8640
+	// outcomeBytes is about the size of an outcome with subtotals.
+	outcomeBytes = 250
+
+	lowDiskRemedy = "Enlarge the disk, or shorten a retention (fogsum history set). All center nodes store the " +
+		"same data, so equal disks fill together."
+	missingSegmentsRemedy = "Wait while the node copies them, and erase or remove no other center node meanwhile. " +
+		"For those that no peer has, start the archive, or copy the files from a backup into the node's segments/."
+)
+
+type storageReport struct {
+	status     *rpc.StorageStatus
+	receivedAt time.Time
+}
+
+// storageReports has the latest storageReport of each center node, by its number.
+type storageReports struct{ sync.Map }
+
+// RecordStorage takes the status of this node or of a peer, which is nil from an earlier release.
+func (s *Service) RecordStorage(status *rpc.StorageStatus, now time.Time) {
+	if status != nil {
+		s.storage.Store(status.Node, storageReport{status, now})
+	}
+}
+
+// GetStorage returns the latest status of a center node, or nil.
+func (s *Service) GetStorage(node uint32) *rpc.StorageStatus {
+	value, _ := s.storage.Load(node)
+	report, _ := value.(storageReport)
+	return report.status
+}
+
+// ListStorage returns the recent status of each center node, ascending.
+func (s *Service) ListStorage(now time.Time) (nodes []*rpc.StorageStatus) {
+	for _, value := range s.storage.Range {
+		if report := value.(storageReport); now.Sub(report.receivedAt).Abs() <= maxStorageAge {
+			nodes = append(nodes, report.status)
+		}
+	}
+	slices.SortFunc(nodes, func(a, b *rpc.StorageStatus) int { return cmp.Compare(a.Node, b.Node) })
+	return nodes
+}
+
+// IsDiskLow reports whether a node's disk needs attention.
+func (s *Service) IsDiskLow(status *rpc.StorageStatus) bool {
+	growthBytes := uint64(s.ledger.GetState().CountGroups()) * noticeIntervalCount * outcomeBytes
+	return status.GetFreeBytes() < min(status.GetTotalBytes()/5, max(growthBytes, minFreeBytes))
+}
+
+// isHistoryLost reports whether err is from a read of records that are deleted, or that no peer may have. A fog node
+// then does without them. It repeats a request that has failed with any other ledger.ErrSegmentUnavailable.
+func (s *Service) isHistoryLost(err error) bool {
+	storage := s.GetStorage(s.config.Node)
+	return errors.Is(err, ledger.ErrDeleted) || errors.Is(err, ledger.ErrSegmentUnavailable) &&
+		storage.GetMissingSegmentCount() > 0 && storage.UnavailableSegmentCount == storage.MissingSegmentCount
+}
+
+// ignoreUnavailable keeps a missing segment from failing an exchange, which may also publish totals.
+func ignoreUnavailable(err error) error {
+	if errors.Is(err, ledger.ErrSegmentUnavailable) {
+		return nil
+	}
+	return err
+}
+
+func describeHistory(state *ledger.State, nodes []*rpc.StorageStatus) *rpc.HistoryStatus {
+	segments := state.GetSegmentState()
+	return &rpc.HistoryStatus{
+		Policy: segments.Policy, SealedBefore: segments.SealedBefore, SealedOutcomeCount: segments.SealedOutcomeCount,
+		OutcomesDeletedBefore:   segments.OutcomesDeletedBefore,
+		MeterListsDeletedBefore: segments.MeterListsDeletedBefore,
+		Nodes:                   nodes,
+	}
+}
+
+func (b *statusBuilder) checkStorage() {
+	b.response.History = describeHistory(b.state, b.ListStorage(b.now))
+	for _, node := range b.response.History.Nodes {
+		name := pki.Identity{Role: pki.RoleCenter, Node: node.Node}.String()
+		if b.IsDiskLow(node) {
+			b.appendFinding(&rpc.Finding{Kind: "low_disk", Subject: name, Detail: fmt.Sprintf(
+				"The disk of its data directory has %.1f GB free of %.1f GB (%d%%).",
+				float64(node.FreeBytes)/1e9, float64(node.TotalBytes)/1e9, 100*node.FreeBytes/node.TotalBytes)})
+		}
+		if node.MissingSegmentCount > 0 {
+			b.appendFinding(&rpc.Finding{Kind: "missing_segments", Subject: name, Detail: fmt.Sprintf(
+				"It lacks an intact copy of %d of the history's %d segments. No peer has supplied %d of them.",
+				node.MissingSegmentCount, node.SegmentCount, node.UnavailableSegmentCount)})
+		}
+	}
+}

@@ -1,0 +1,148 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"fogsum.example/fogsum/internal/protocol/clusterversion"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+const (
+	day = 24 * time.Hour
+	// retentionYear is a leap year, so that a retention in years is never short of the calendar's.
+	retentionYear = 366 * day
+)
+
+// ParseIntervalCount converts a length such as 10y, 90d or 6h into intervals, rounded up. The text zeroName gives 0.
+func (c *Client) ParseIntervalCount(text, zeroName string) (uint32, error) {
+	if text = strings.ToLower(strings.TrimSpace(text)); text == zeroName {
+		return 0, nil
+	}
+	length, err := time.ParseDuration(text)
+	for suffix, unit := range map[string]time.Duration{"d": day, "w": 7 * day, "y": retentionYear} {
+		if number, hasUnit := strings.CutSuffix(text, suffix); hasUnit {
+			var count uint64
+			if count, err = strconv.ParseUint(number, 10, 32); count <= uint64(math.MaxInt64/2/unit) {
+				length = time.Duration(count) * unit
+			}
+		}
+	}
+	interval := c.Deployment.Timing.Interval
+	if err != nil || length <= 0 || length/interval >= math.MaxUint32 {
+		return 0, fmt.Errorf("the length is %q, expected %s or one such as 10y, 90d or 6h", text, zeroName)
+	}
+	return uint32((length-1)/interval + 1), nil
+}
+
+func (c *Client) formatIntervalCount(count uint32, zeroName string) string {
+	switch length := time.Duration(count) * c.Deployment.Timing.Interval; {
+	case count == 0:
+		return zeroName
+	case length%retentionYear == 0:
+		return fmt.Sprintf("%dy", length/retentionYear)
+	case length%day == 0:
+		return fmt.Sprintf("%dd", length/day)
+	default:
+		return length.String()
+	}
+}
+
+// DescribeHistory returns the retention, what is sealed and deleted, and the storage of each center node.
+func (c *Client) DescribeHistory(ctx context.Context) (*Description, error) {
+	status, err := c.FetchStatus(ctx, 0)
+	if err != nil {
+		return nil, err
+	} else if status.History == nil {
+		return nil, errors.New("the center node that has answered runs a release without segments")
+	}
+	history, policy := status.History, status.History.Policy
+	nodes := &Table{columns: []string{"node", "segments", "missing", "segment_bytes", "free_bytes", "disk_bytes"}}
+	for _, node := range history.Nodes {
+		nodes.addRow(newCenterIdentity(node.Node).String(), node.SegmentCount, node.MissingSegmentCount,
+			node.SegmentBytes, node.FreeBytes, node.TotalBytes)
+	}
+	return &Description{[]field{
+		{"keep_totals", c.formatIntervalCount(policy.GetOutcomeRetention(), "forever")},
+		{"keep_lists", c.formatIntervalCount(policy.GetMeterListRetention(), "forever")},
+		{"segment_size", c.formatIntervalCount(policy.GetSegmentLength(), "default")},
+		{"sealed_until", c.makeIntervalCell(history.SealedBefore)},
+		{"sealed_count", history.SealedOutcomeCount},
+		{"totals_from", c.makeIntervalCell(history.OutcomesDeletedBefore)},
+		{"lists_from", c.makeIntervalCell(history.MeterListsDeletedBefore)},
+		{"nodes", nodes},
+	}}, nil
+}
+
+// PlanHistoryPolicy returns the change that gives the policy the result of modify, and a sentence
+// for each retention that this shortens.
+func (c *Client) PlanHistoryPolicy(
+	ctx context.Context, modify func(*rpc.HistoryPolicy) error,
+) (change *rpc.ApplyRequest, warnings []string, err error) {
+	version, err := c.GetClusterVersion(ctx)
+	if err == nil {
+		err = version.Require(clusterversion.V5, "a retention")
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	status, err := c.FetchStatus(ctx, 0)
+	if err != nil {
+		return nil, nil, err
+	} else if !status.Ready {
+		return nil, nil, errors.New(DescribeMissingQuorum(status))
+	}
+	current := status.History.GetPolicy()
+	policy := &rpc.HistoryPolicy{
+		MeterListRetention: current.GetMeterListRetention(), OutcomeRetention: current.GetOutcomeRetention(),
+		SegmentLength: current.GetSegmentLength(),
+	}
+	if err := modify(policy); err != nil {
+		return nil, nil, err
+	}
+	warnIfShorter := func(subject string, next, previous uint32) {
+		if next != 0 && (previous == 0 || next < previous) {
+			now := c.Deployment.Timing.IntervalAt(time.UnixMilli(status.NowUnixMs))
+			warnings = append(warnings, fmt.Sprintf("%s older than %s will be deleted for good, now those before %s.",
+				subject, c.formatIntervalCount(next, ""), c.formatInterval(now-min(now, next))))
+		}
+	}
+	warnIfShorter("Totals", policy.OutcomeRetention, current.GetOutcomeRetention())
+	warnIfShorter("Meter lists", policy.MeterListRetention, current.GetMeterListRetention())
+	return &rpc.ApplyRequest{HistoryPolicy: policy}, warnings, nil
+}
+
+func findStorage(status *rpc.GetStatusResponse, node uint32) *rpc.StorageStatus {
+	nodes := status.History.GetNodes()
+	if index := slices.IndexFunc(nodes, func(s *rpc.StorageStatus) bool { return s.Node == node }); index >= 0 {
+		return nodes[index]
+	}
+	return nil
+}
+
+// describeCopying names a connected member that has yet to copy segments which another node has, or returns "".
+// A node votes before it has them, so only this shows that another's disk may be erased. leaving may be nil.
+func describeCopying(status *rpc.GetStatusResponse, leaving *rpc.StorageStatus) string {
+	if status.History.GetSealedOutcomeCount() == 0 {
+		return ""
+	}
+	for _, member := range status.CenterNodes {
+		storage, name := findStorage(status, member.Node), newCenterIdentity(member.Node)
+		switch missingCount := storage.GetMissingSegmentCount(); {
+		case !member.Connected || leaving != nil && leaving.Node == member.Node:
+		case !storage.GetIsCurrent():
+			return fmt.Sprintf("%s has yet to check its segments", name)
+		case missingCount > storage.UnavailableSegmentCount || leaving != nil &&
+			missingCount > leaving.MissingSegmentCount:
+			return fmt.Sprintf("%s has yet to copy %d of the history's %d segments", name, missingCount,
+				storage.SegmentCount)
+		}
+	}
+	return ""
+}
