@@ -64,7 +64,7 @@ func (t *TotalLink) AreMissingSilent() bool {
 			return false
 		}
 	}
-	return true
+	return !t.awaitsKeySetup()
 }
 
 // hasNoReading reports whether meter has said, after the burst, that it has no report.
@@ -101,6 +101,20 @@ func (t *TotalLink) isAbsent(meter *Meter, since time.Duration) bool {
 	}
 	awaitsRetries := t.IsLate() && m.policy.MayMissRequests(t.GetCloseTime()+m.Timing.Cutoff)
 	return !awaitsRetries || m.now >= t.GetRetryEnd()
+}
+
+// awaitsKeySetup reports whether over 2% of the total's meters are alive, and about to get the keys for their reports.
+// Their answers without one count as misses meanwhile. Fewer, such as meters that rejoin, delay no total.
+// See journal/bugs/collection/seal-omits-meter-in-key-setup.md.
+func (t *TotalLink) awaitsKeySetup() bool {
+	m, count := t.epoch.mesh, 0
+	for meter := range t.iterateMissing {
+		isActive := meter.liveness.GetKeySetupStepTime() > max(t.GetCloseTime(), m.now-m.Timing.MaxBackoff())
+		if isActive && !t.hasNoReading(meter) {
+			count++
+		}
+	}
+	return 50*count > t.CountEnrolled()
 }
 
 // hasRecentContact reports whether a late total waits for meter despite its misses. A congested mesh loses four

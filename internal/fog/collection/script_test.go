@@ -23,6 +23,7 @@ package collection_test
 //	report SLOTS [PERIOD]           they send their report unasked, at once or one per PERIOD, and are not dark
 //	move SLOTS                      their addresses have just changed
 //	replay SLOTS [PERIOD]           each sends a datagram with nothing new, once or in every PERIOD
+//	sync SLOTS [PERIOD]             each sends a sync request, once or in every PERIOD
 //	retry SLOT TIME                 it says that its next attempt is due within TIME
 //	notice SLOT COUNT [PERIOD]      it says that it holds COUNT reports, and one more in every PERIOD
 //	link up | down | TIME           TIME is what each request occupies it for
@@ -184,6 +185,13 @@ func (s *script) applyTraffic(command string, arguments []string) (isKnown bool)
 	case "replay":
 		for _, slot := range parseSlots(arguments[0]) {
 			repeat(slot, getPeriod(1), func() { s.sendAnswer(slot, new(wire.Answer), nil) })
+		}
+	case "sync":
+		for _, slot := range parseSlots(arguments[0]) {
+			repeat(slot, getPeriod(1), func() {
+				s.epoch.GetMeter(slot).SetSyncReplyQueued(true)
+				s.epoch.GetMeter(slot).SetSyncReplyQueued(false)
+			})
 		}
 	case "retry":
 		s.sendAnswer(parseInteger(arguments[0]), &wire.Answer{RetryDelay: uint16(getPeriod(1) / timing.Tick())}, nil)

@@ -5,7 +5,11 @@ package collection
 // See journal/bugs/collection/requests-starve-sync-replies.md.
 
 // SetSyncReplyQueued records whether a sync reply to the meter waits for the window.
-func (meter *Meter) SetSyncReplyQueued(isQueued bool) { meter.isSyncReplyQueued = isQueued }
+func (meter *Meter) SetSyncReplyQueued(isQueued bool) {
+	if meter.isSyncReplyQueued = isQueued; isQueued {
+		meter.liveness.RecordSyncRequest(meter.Epoch.mesh.now)
+	}
+}
 
 // awaitsSyncReply reports whether a request would only repeat the meter's last answer. It is still asked after each
 // close, because a request can confirm its epoch, and often enough that a late total keeps waiting for it.

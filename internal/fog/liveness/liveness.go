@@ -57,11 +57,16 @@ type Detector struct {
 	unresponsiveAt time.Duration
 	// keySetupSeenAt is the last time at which the meter had a reading, but no roster or no stored share offsets.
 	keySetupSeenAt time.Duration
+	// keySetupStepAt is the time of the last sync request, or of the last request for the share offsets.
+	keySetupStepAt time.Duration
 }
 
 // NewDetector returns the detector of a meter that has had no request, and has sent nothing.
 func NewDetector() Detector {
-	return Detector{lastReceivedAt: wakeup.MinTime, lastResultAt: wakeup.MinTime, keySetupSeenAt: wakeup.MinTime}
+	return Detector{
+		lastReceivedAt: wakeup.MinTime, lastResultAt: wakeup.MinTime, keySetupSeenAt: wakeup.MinTime,
+		keySetupStepAt: wakeup.MinTime,
+	}
 }
 
 // GetState returns the state. isLinkLossy keeps a meter Suspected for two more misses.
@@ -111,6 +116,12 @@ func (d *Detector) GetLastResultTime() time.Duration { return d.lastResultAt }
 // GetKeySetupTime returns the last time at which the meter's report waited for its key setup, or wakeup.MinTime.
 func (d *Detector) GetKeySetupTime() time.Duration { return d.keySetupSeenAt }
 
+// GetKeySetupStepTime returns the last time at which the meter's key setup advanced, or wakeup.MinTime.
+func (d *Detector) GetKeySetupStepTime() time.Duration { return d.keySetupStepAt }
+
+// RecordSyncRequest follows a sync request, which may be a replay.
+func (d *Detector) RecordSyncRequest(now time.Duration) { d.keySetupStepAt = now }
+
 // RecordDatagram follows any authentic datagram, and reports whether it is the first since a timeout.
 func (d *Detector) RecordDatagram(now time.Duration) (isFirstSinceTimeout bool) {
 	isFirstSinceTimeout = !d.hasReceivedSinceTimeout
@@ -149,6 +160,7 @@ func (d *Detector) RecordMissingRoster(now time.Duration) {
 func (d *Detector) RecordMissingOffsets(now time.Duration) {
 	const minMissCount = 2
 	d.hasReceivedSinceTimeout, d.missCount, d.keySetupSeenAt = true, max(d.missCount, minMissCount), now
+	d.keySetupStepAt = now
 }
 
 // ResetMisses makes the meter Responsive. It follows a new report, or other evidence that the meter has one.
@@ -191,7 +203,7 @@ func (d *Detector) CheckInvariants(now time.Duration) error {
 		violated = "missCount is at most offlineThreshold"
 	case d.missCount > 0 && d.lastResultAt == wakeup.MinTime:
 		violated = "a meter with a miss has lastResultAt"
-	case max(d.lastReceivedAt, d.lastResultAt, d.unresponsiveAt, d.keySetupSeenAt) > now:
+	case max(d.lastReceivedAt, d.lastResultAt, d.unresponsiveAt, d.keySetupSeenAt, d.keySetupStepAt) > now:
 		violated = "no recorded time is in the future"
 	default:
 		return nil

@@ -45,6 +45,7 @@
 | [rotation-stalls-congested-link](rotation-stalls-congested-link.md) | A rotation stalled a congested link |
 | [seal-at-the-end-of-an-outage](seal-at-the-end-of-an-outage.md) | A total was sealed just after an outage, before its meters could answer |
 | [seal-during-link-outage](seal-during-link-outage.md) | A total was sealed during an outage of the meter link, without live meters |
+| [seal-omits-meter-in-key-setup](seal-omits-meter-in-key-setup.md) | A total was sealed without a meter that was seconds from finishing its key setup |
 | [seal-omits-unasked-meters](seal-omits-unasked-meters.md) | A total was sealed without live meters that a full link had yet to ask |
 | [seal-on-overloaded-link](seal-on-overloaded-link.md) | A total was sealed while an overloaded link was still delivering its reports |
 | [setup-backoff-on-idle-link](setup-backoff-on-idle-link.md) | A first key setup took 14 minutes on an idle link |
