@@ -31,6 +31,7 @@ var (
 	leaderFaultIndex = flag.Int("leader-fault", -1, "fault of the leader in TestRadio: -1 any, 0 kill, 1 pause, "+
 		"2 to 5 partition from all, fog nodes, center or meters, 6 none")
 	isLimitedAtStart = flag.Bool("limited-start", false, "limit the link of TestRadio from the start of the meters")
+	hasSubtotals     = flag.Bool("subtotals", false, "give each neighborhood of TestRadio three phases")
 	hasTimeline      = flag.Bool("timeline", false, "run only the first seed of TestRadio, and print its progress")
 	hasTrafficTables = flag.Bool("traffic", false, "print the traffic of TestRadio by datagram type")
 )
@@ -55,6 +56,9 @@ func TestRadio(t *testing.T) {
 func (c radioCase) applyFlags(meterCount int) radioCase {
 	if meterCount > 0 {
 		useMeters(meterCount)(&c.plan)
+	}
+	if *hasSubtotals {
+		useSubtotals(&c.plan)
 	}
 	if link := &c.plan.Mesh; link.isMultihop() {
 		link.Multihop.PHYKbps = cmp.Or(*radioRate, link.Multihop.PHYKbps)
