@@ -111,6 +111,12 @@ class VectorTest(unittest.TestCase):
                 self.assertEqual(meter.link.relay_key.hex(), vector["relay_key"])
                 self.assertEqual(meter.state.epochs[1].unacked_intervals, set())
 
+    def test_holder_with_labels(self) -> None:
+        vectors = read_vectors("subtotals.json")
+        (vector,) = vectors["meters"]
+        udp_socket = replay_transcript(vectors, vector)[1]
+        self.assertEqual([call.args for call in udp_socket.sendto.call_args_list], list_datagrams(vector, "to"))
+
     def test_relay_holds_at_most_16_kb(self) -> None:
         relay = Relay()
         reports = [number.to_bytes(RELAYED_REPORT_SIZE, "big") for number in range(1000)]

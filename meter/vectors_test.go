@@ -255,30 +255,42 @@ func recordTranscripts(t *testing.T) object {
 	var meters []object
 	for _, slot := range slots {
 		d := recorders[n.devices[slot]]
-		authorizationKey := centerlink.DeriveAuthorizationKey(secrets.Meters[slot], context)
-		meters = append(meters, object{
-			"private_key": deployment.Hex(d.secret.Bytes()), "public_key": d.key,
-			"epoch_private_key": deployment.Hex(d.firstEpochKey.Bytes()), "enrollment_record": d.record,
-			"next_epoch_key": d.nextKey, "signature_randomness": d.signatureRandomness,
-			"slot": slot, "committee_index": slices.Index(r.Committee, slot), "is_relay": d == relay,
-			"link_key":          deployment.Hex(g.getLinkKey(d.device, 0)[:]),
-			"relay_key":         deployment.Hex(g.deriveRelayKey(d.device)[:]),
-			"center_secret":     deployment.Hex(secrets.Meters[slot][:]),
-			"authorization_key": deployment.Hex(authorizationKey[:]), "transcript": d.transcript,
-		})
+		meters = append(meters, d.makeVector(slot, d == relay))
 	}
 	return object{
 		"deployment": makeDeploymentVector(n),
-		"epoch": object{
-			"route": deployment.Hex(g.route), "neighborhood": r.Neighborhood, "epoch": r.Epoch,
-			"roster_version": r.Version,
-			"scheme":         r.Scheme.String(), "context": deployment.Hex(context[:]),
-			"scale_seed": deployment.Hex(secrets.Scale[:]),
-		},
+		"epoch":      g.makeEpochVector(),
 		"interval": object{
 			"number": firstInterval, "absent_slots": absentSlots, "set_hash": deployment.Hex(setHash[:]),
 		},
 		"meters": meters, "certificate_with_succession": makeSuccessionVector(n),
+	}
+}
+
+// makeVector returns the keys and the transcript of the meter in slot.
+func (r *recorder) makeVector(slot int, isRelay bool) object {
+	g, latest := r.group, r.group.getLatestRoster()
+	secrets, context := g.deriveCenterSecrets(latest), latest.ComputeContext(g.network.deployment.ID)
+	authorizationKey := centerlink.DeriveAuthorizationKey(secrets.Meters[slot], context)
+	return object{
+		"private_key": deployment.Hex(r.secret.Bytes()), "public_key": r.key,
+		"epoch_private_key": deployment.Hex(r.firstEpochKey.Bytes()), "enrollment_record": r.record,
+		"next_epoch_key": r.nextKey, "signature_randomness": r.signatureRandomness,
+		"slot": slot, "committee_index": slices.Index(latest.Committee, slot), "is_relay": isRelay,
+		"link_key":          deployment.Hex(g.getLinkKey(r.device, 0)[:]),
+		"relay_key":         deployment.Hex(g.deriveRelayKey(r.device)[:]),
+		"center_secret":     deployment.Hex(secrets.Meters[slot][:]),
+		"authorization_key": deployment.Hex(authorizationKey[:]), "transcript": r.transcript,
+	}
+}
+
+func (g *group) makeEpochVector() object {
+	r := g.getLatestRoster()
+	context, secrets := r.ComputeContext(g.network.deployment.ID), g.deriveCenterSecrets(r)
+	return object{
+		"route": deployment.Hex(g.route), "neighborhood": r.Neighborhood, "epoch": r.Epoch, "roster_version": r.Version,
+		"scheme": r.Scheme.String(), "context": deployment.Hex(context[:]),
+		"scale_seed": deployment.Hex(secrets.Scale[:]),
 	}
 }
 

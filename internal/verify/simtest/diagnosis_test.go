@@ -220,7 +220,9 @@ func (s *simulation) getDiagnosis() *rpc.Diagnosis {
 }
 
 func (r *diagnosisRun) startWithFaults(template *simulation) {
-	r.restoreCluster(template)
+	if r.restoreCluster(template); len(r.LabelCounts) > 0 && r.operator.neighborhoods[0].roster.LabelCount == 0 {
+		r.t.Fatal("the template's roster has no labels, expected those of the plan")
+	}
 	r.drawFaults()
 	r.toggleStoredFaults()
 	rewriteBodies(r.simulation, r.interceptBody)

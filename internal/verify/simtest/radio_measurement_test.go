@@ -74,6 +74,7 @@ func newIdealPlan(plan Plan) Plan {
 	ideal := NewFaultFreePlan(0)
 	ideal.Timing, ideal.MeterCounts, ideal.MeshCount = plan.Timing, plan.MeterCounts, plan.MeshCount
 	ideal.FogCount, ideal.CenterCount, ideal.Scheme = plan.FogCount, plan.CenterCount, plan.Scheme
+	ideal.LabelCounts = plan.LabelCounts
 	if ideal.LinkLimitTime = permanent; plan.Mesh.isMultihop() {
 		ideal.Mesh.Multihop = radio.Multihop{PHYKbps: 1, Collectors: plan.Mesh.Multihop.Collectors}
 	}
