@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/center/ledger"
+	"fogsum.example/fogsum/internal/crypto/curve"
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/protocol/deployment"
@@ -185,7 +186,11 @@ func (r *diagnosisRun) interceptBody(header wire.Header, body []byte) {
 	case header.Type == wire.TypeReport && r.ciphertexts.Contains(slot):
 		corruptValue(r.Scheme, requireValue(wire.ParseReport(body)).Payload, true)
 	case header.Type == wire.TypeShareResponse && r.responses.Contains(slot):
-		corruptValue(r.Scheme, requireValue(wire.ParseShareResponse(body)).Value, true)
+		value := requireValue(wire.ParseShareResponse(body)).Value
+		if len(r.LabelCounts) > 0 { // Only the last label's value is wrong.
+			value = value[len(value)-curve.PointSize:]
+		}
+		corruptValue(r.Scheme, value, true)
 	case header.Type == wire.TypeDiagnosisResponse:
 		if r.diagnosisCount++; r.diagnosisCount == r.responseCountAtCrash {
 			r.scheduleAfter(0, func() { killProcess(r.findFogLeader()) })

@@ -12,6 +12,7 @@ import (
 
 	"fogsum.example/fogsum/internal/center/api/apitest"
 	"fogsum.example/fogsum/internal/protocol/outcome"
+	"fogsum.example/fogsum/internal/protocol/partition"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
@@ -38,7 +39,7 @@ func TestBrowser(t *testing.T) {
 
 // generateFleet returns a synthetic, unsigned day. In its last 12 intervals a storm
 // brings 3% of the neighborhoods near the dropout limit or over it. The last four
-// neighborhoods end it overdue, and n7 has a gap of six intervals.
+// neighborhoods end it overdue, and n7 has a gap of six intervals. n8 to n10 have phases.
 func generateFleet(neighborhoodCount, neighborhoodsPerFeeder int) apitest.State {
 	firstInterval := apitest.Timing.IntervalAt(time.Date(2027, 1, 6, 19, 30, 0, 0, time.UTC))
 	state := apitest.NewState(neighborhoodCount, neighborhoodsPerFeeder, firstInterval)
@@ -106,6 +107,9 @@ func generateFleet(neighborhoodCount, neighborhoodsPerFeeder int) apitest.State 
 			if missingCount <= 50 {
 				o.Status, o.Reason = outcome.Published, outcome.ReasonNone
 				o.TotalWh = int64(meterWh * float64(o.ReportedCount) * (1 + random.NormFloat64()/25))
+				if number >= 8 && number < 11 {
+					splitByPhase(&o, hour)
+				}
 			}
 			if o.Status == outcome.Withheld {
 				o.IsProvisional, o.SettledUnixMs = true, 0
@@ -116,6 +120,20 @@ func generateFleet(neighborhoodCount, neighborhoodsPerFeeder int) apitest.State 
 		}
 	}
 	return state
+}
+
+// splitByPhase gives phase A a share of o that peaks in the evening.
+func splitByPhase(o *outcome.Outcome, hour float64) {
+	firstWh := int64(float64(o.TotalWh) * (0.36 + 0.04*math.Cos((hour-19)*math.Pi/12)))
+	secondWh := (o.TotalWh - firstWh) * 11 / 20
+	o.Subtotals = outcome.Subtotals{
+		Partition: partition.Partition{Kind: partition.Phase, Labels: [3]string{"A", "B", "C"}},
+		Values: [3]outcome.Subtotal{
+			{IncludedCount: o.ReportedCount - 333, EnrolledCount: 167, TotalWh: firstWh},
+			{IncludedCount: 167, EnrolledCount: 167, TotalWh: secondWh},
+			{IncludedCount: 166, EnrolledCount: 166, TotalWh: o.TotalWh - firstWh - secondWh},
+		},
+	}
 }
 
 // generateCollectors returns four collectors for each mesh. The second is late, and the next two are close.

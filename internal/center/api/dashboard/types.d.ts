@@ -89,6 +89,14 @@ interface Total extends Site {
   enrolled_count: number;
   final: boolean;
   settled_at?: string;
+  subtotals?: { label: string; total_wh: number | null }[];
+  subtotals_by?: string;
+  subtotals_reason?: string;
+}
+
+interface PhaseRollup extends Rollup {
+  label: string;
+  unsplit_count: number;
 }
 
 type TotalState = Total["status"] | "near-limit" | "provisional" | "overdue";

@@ -4,6 +4,7 @@ import { createAxis, getColor, renderChart } from "./chart.js";
 import { describeLifetime, findNeighborhood } from "./directory.js";
 import { createElement, getElement, linkGroup, linkTime, updateChildren } from "./dom.js";
 import { formatInterval, formatLoad, formatPercent } from "./format.js";
+import { renderPhases } from "./phases.js";
 import { listSteps } from "./steps.js";
 import { parseInterval } from "./totals.js";
 
@@ -77,8 +78,16 @@ export function renderHistory(snapshot, selectTime) {
     yAxis: { ...createAxis(formatPercent), space: 18 },
     thresholds: markers,
   });
+  const selectedStep = tappedStep ?? steps.at(-1);
+  const intervals = steps.map((step) => step.interval);
+  renderPhases(
+    snapshot,
+    intervals,
+    { ...interactions, data: [times], xAxis, thresholds: markers },
+    selectedStep?.interval,
+  );
   renderTitle(snapshot, steps);
-  renderReadout(snapshot, tappedStep ?? steps.at(-1));
+  renderReadout(snapshot, selectedStep);
   getElement("missing-title").textContent = describeLimit(view.group, steps);
   getElement("history-note").textContent = snapshot.history
     ? describeSteps(steps)

@@ -3,6 +3,7 @@
 import { encodeRange, fetchRows, sendRequest } from "./api.js";
 import { fetchDirectory } from "./directory.js";
 import { fetchMeter } from "./meter.js";
+import { fetchPhases } from "./phases.js";
 import { fetchHistory } from "./steps.js";
 import { parseInterval } from "./totals.js";
 
@@ -23,6 +24,7 @@ const DIRECTORY_PERIOD_MS = 30_000;
  * @property {Directory} directory has the neighborhood of each total
  * @property {Total[]} totals
  * @property {Total[] | Rollup[] | null} history null if the group does not exist
+ * @property {PhaseRollup[] | null} phases of a feeder or a substation
  * @property {Overdue[]} overdue
  * @property {Meter | null} meter
  * @property {FogNode[] | null} fogNodes
@@ -58,11 +60,12 @@ export async function fetchSnapshot(view, previous) {
     previous.totals.every(isRowCurrent);
   const hasCurrentHistory = previous?.historyKey === historyKey && previous.history?.every(isRowCurrent);
   const fetchHealth = (/** @type {string} */ path) => (info.scopes.includes("health") ? fetchRows(path) : null);
-  const [totals, history, overdue, meter, fogNodes, findings, collectors] = await Promise.all([
+  const [totals, history, phases, overdue, meter, fogNodes, findings, collectors] = await Promise.all([
     hasCurrentTotals
       ? previous.totals
       : fetchRows("totals", { ...encodeRange(info, interval, 1), provisional: "true" }),
     hasCurrentHistory ? previous.history : fetchHistory(view.group, range),
+    hasCurrentHistory ? previous.phases : fetchPhases(view.group, range),
     fetchRows("overdue"),
     fetchMeter(info, view.meterID),
     fetchHealth("fog-nodes"),
@@ -75,5 +78,5 @@ export async function fetchSnapshot(view, previous) {
   const directory = hasCurrentDirectory ? previous.directory : await fetchDirectory(info, firstInterval);
   const keys = { historyKey, slowKey, directoryKey };
   const health = { fogNodes, findings, collectors };
-  return { info, view, interval, range, directory, totals, history, overdue, meter, ...keys, ...health };
+  return { info, view, interval, range, directory, totals, history, phases, overdue, meter, ...keys, ...health };
 }

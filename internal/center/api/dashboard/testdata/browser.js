@@ -39,6 +39,19 @@ describe("dashboard", () => {
     assert.equal(await page.locator(".notice.provisional button").count(), 22);
   });
 
+  testPage("shows the phases of a neighborhood and of its feeder", SMALL_FLEET_URL, async (page) => {
+    await page.click('.cell[data-name="n9"]');
+    // In the last interval phase A has 40% of the load, which is 20% above a third.
+    await waitForText(page, "#phase-readout", /Phase A: .* Wh\)\sPhase B: .*\sPhase C: .*\sImbalance: 19\.9\d?%$/);
+    await page.getByRole("button", { name: "feeder f2" }).click();
+    await waitForText(page, "#phase-readout", /Imbalance: 19\.9\d?%\sNot included: 1 total without phases/);
+    await page.hover("#phase-chart .u-over");
+    await waitForText(page, "#tooltip", /Phase C: .*\sImbalance: /);
+    await saveScreenshot(page, "phases");
+    await page.click('.cell[data-name="n3"]');
+    await page.locator("#phases").waitFor({ state: "hidden" });
+  });
+
   testPage("navigates between groups and intervals, and exports", SMALL_FLEET_URL, async (page) => {
     await page.hover('.cell[data-name="n19"]');
     await waitForText(page, "#tooltip", /n19 on feeder f4\sWithheld, provisional\. More of the enrolled meters/);
