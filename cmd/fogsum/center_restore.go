@@ -28,7 +28,6 @@ import (
 	"fogsum.example/fogsum/internal/platform/host"
 	"fogsum.example/fogsum/internal/platform/table"
 	"fogsum.example/fogsum/internal/protocol/rpc"
-	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
 
 func newCenterRestoreCommand() *cobra.Command {
@@ -100,26 +99,31 @@ Every API token is revoked, unless you pass --keep-tokens.`,
 	return command
 }
 
-func readSignedFiles(paths []string) (files []restore.SignedFile, err error) {
+// readSignedFiles returns each part of each file. They stay open until the program ends.
+func readSignedFiles(paths []string) (parts []restore.SignedFile, _ error) {
 	for _, path := range paths {
-		signed := &enrollmentpb.SignedRosters{}
-		if _, err := enrollmentpb.ReadFile(path, signed); err != nil {
+		file, err := enrollment.OpenSignedFile(path)
+		if err != nil {
 			return nil, err
 		}
-		buildChange := func(center *service.Service) (*rpc.ApplyRequest, error) {
-			neighborhoods, err := center.ListNeighborhoods(time.Now())
-			if err != nil {
-				return nil, err
+		for index := range file.CountParts() {
+			buildChange := func(center *service.Service) (*rpc.ApplyRequest, error) {
+				signed, err := file.ReadPart(index)
+				if err != nil {
+					return nil, err
+				}
+				topology := admin.Topology{
+					FogNodes: center.ListFogNodes(), Neighborhoods: center.ListNeighborhoods(time.Now()),
+				}
+				for _, mesh := range center.Ledger().GetState().Meshes() {
+					topology.Meshes = append(topology.Meshes, &rpc.MeshStatus{Mesh: mesh.Definition})
+				}
+				return enrollment.BuildRestoreRequest(topology, signed)
 			}
-			topology := admin.Topology{FogNodes: center.ListFogNodes(), Neighborhoods: neighborhoods}
-			for _, mesh := range center.Ledger().GetState().Meshes() {
-				topology.Meshes = append(topology.Meshes, &rpc.MeshStatus{Mesh: mesh.Definition})
-			}
-			return enrollment.BuildRestoreRequest(topology, signed)
+			parts = append(parts, restore.SignedFile{Path: path, BuildChange: buildChange})
 		}
-		files = append(files, restore.SignedFile{Path: path, BuildChange: buildChange})
 	}
-	return files, nil
+	return parts, nil
 }
 
 func restoreInPlace(command *cobra.Command, configPath string, restoreNode func(*config.Center) error) error {

@@ -98,7 +98,7 @@ func (f *initFlags) createDeployment(path string) error {
 	admin.WriteWarnings(f.command.ErrOrStderr(), plan.Warnings)
 	fmt.Fprintf(f.command.OutOrStdout(), "Created %s: %d meters, %d neighborhoods, %d fog nodes, %d center nodes.\n"+
 		"Have the authority sign %s, and apply the result before %s.\n",
-		path, len(meters.Changes), len(plan.Proposal.Rosters), len(spec.Fogs), len(spec.Centers),
+		path, meters.Count(), plan.RosterCount, len(spec.Fogs), len(spec.Centers),
 		filepath.Join(path, enrollment.InitialProposalName),
 		f.timing.StartTime(options.EffectiveInterval).Format(time.RFC3339))
 	return nil

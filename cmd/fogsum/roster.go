@@ -2,6 +2,7 @@ package main
 
 import (
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -37,6 +38,7 @@ func addPlanner(command *cobra.Command, buildPlan planFunc) *proposalFlags {
 		if err != nil {
 			return err
 		}
+		options.ScratchDirectory = filepath.Dir(*flags.outputPath)
 		if err := enrollment.CheckLead(timing, options.EffectiveInterval, time.Now()); err != nil {
 			return err
 		}
@@ -73,12 +75,12 @@ func addPlanner(command *cobra.Command, buildPlan planFunc) *proposalFlags {
 
 func writeProposal(call operatorCall, plan *enrollment.Plan, path string) error {
 	admin.WriteWarnings(call.ErrOrStderr(), plan.Warnings)
-	if len(plan.Proposal.Rosters) == 0 {
+	if plan.RosterCount == 0 {
 		return call.confirmf(nil, "No roster needs a change that is possible now, so no proposal was written.")
 	}
 	digest, err := plan.WriteFile(path)
 	return call.confirmf(err, "Proposal %x\nWrote %s (neighborhoods: %d), which replaces every unsigned proposal.\n"+
-		"Have the authority sign it, and apply the result.", digest, path, len(plan.Proposal.Rosters))
+		"Have the authority sign it, and apply the result.", digest, path, plan.RosterCount)
 }
 
 func newRosterChangeCommand() *cobra.Command {
@@ -148,14 +150,10 @@ func newRosterRenewCommand() *cobra.Command {
 
 func newRosterApplyCommand() *cobra.Command {
 	return addOperatorFlags(&cobra.Command{
-		Use: "apply SIGNED", Short: "Apply the rosters that the authority has signed, all or none",
+		Use: "apply SIGNED", Short: "Apply the rosters that the authority has signed",
 		Args: cobra.ExactArgs(1),
 	}, func(call operatorCall) error {
-		signed := &enrollmentpb.SignedRosters{}
-		if _, err := enrollmentpb.ReadFile(call.arguments[0], signed); err != nil {
-			return err
-		}
-		newCount, err := enrollment.Apply(call.Context(), call.client, signed)
-		return call.confirmf(err, "Rosters applied: %d, already present: %d.", newCount, len(signed.Rosters)-newCount)
+		result, err := enrollment.Apply(call.Context(), call.client, call.arguments[0])
+		return call.confirmf(err, "Rosters applied: %d, already present: %d.", result.NewCount, result.PresentCount)
 	})
 }

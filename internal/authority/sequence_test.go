@@ -89,7 +89,7 @@ func (s *sequence) applyFile(signed *enrollmentpb.SignedRosters) error {
 		return err
 	}
 	s.fleet.Rosters = s.center.ReadRosters()
-	s.fleet.Topology.Neighborhoods = schemetest.Must(s.center.ListNeighborhoods(s.now))
+	s.fleet.Topology.Neighborhoods = s.center.ListNeighborhoods(s.now)
 	s.fleet.Topology.Meshes = s.center.ListMeshes(s.center.Store, s.now)
 	s.requireEachMeterOnce()
 	return nil

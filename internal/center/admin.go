@@ -128,21 +128,28 @@ func (s *adminServer) applyChange(ctx context.Context, change *rpc.ApplyRequest)
 	return s.awaitArchive(ctx)
 }
 
-func (s *adminServer) ListFogNodes(ctx context.Context, _ *rpc.ListFogNodesRequest) (*rpc.ListFogNodesResponse, error) {
+func (s *adminServer) ListFogNodes(
+	ctx context.Context, request *rpc.ListFogNodesRequest,
+) (*rpc.ListFogNodesResponse, error) {
 	response := &rpc.ListFogNodesResponse{}
 	return response, s.serveOperator(ctx, func() error {
-		response.Nodes = s.service.ListFogNodes()
+		response.Nodes, response.NextPage = cutPage(s.service.ListFogNodes(), request.Page,
+			func(_ int, status *rpc.FogNodeStatus) uint32 { return status.Node.Node })
 		return nil
 	})
 }
 
 func (s *adminServer) ListNeighborhoods(
-	ctx context.Context, _ *rpc.ListNeighborhoodsRequest,
+	ctx context.Context, request *rpc.ListNeighborhoodsRequest,
 ) (*rpc.ListNeighborhoodsResponse, error) {
 	response := &rpc.ListNeighborhoodsResponse{}
-	return response, s.serveOperator(ctx, func() (err error) {
-		response.Neighborhoods, err = s.service.ListNeighborhoods(s.now())
-		return err
+	return response, s.serveOperator(ctx, func() error {
+		response.Neighborhoods, response.NextPage = cutPage(s.service.ListNeighborhoods(s.now()), request.Page,
+			func(_ int, status *rpc.NeighborhoodStatus) uint32 { return status.Neighborhood.Number })
+		if request.OmitsRoutes {
+			return nil
+		}
+		return s.service.AddRoutes(response.Neighborhoods)
 	})
 }
 
@@ -154,11 +161,11 @@ func (s *adminServer) ListRosters(
 		for err == nil && len(rosters) > 0 {
 			response := &rpc.ListRostersResponse{}
 			for size := 0; size < streamChunkSize && len(rosters) > 0; rosters = rosters[1:] {
-				r, err := rosters[0].Read(s.raft.Reader())
-				if err != nil {
-					return err
+				if request.Selection != rpc.RosterSelection_ROSTER_SELECTION_ALL && len(rosters) > 1 &&
+					rosters[1].Neighborhood == rosters[0].Neighborhood {
+					continue
 				}
-				encoded, err := r.MarshalBinary()
+				encoded, err := s.encodeRoster(rosters[0], request.Selection)
 				if err != nil {
 					return err
 				}
@@ -168,6 +175,17 @@ func (s *adminServer) ListRosters(
 		}
 		return err
 	})
+}
+
+func (s *adminServer) encodeRoster(summary *ledger.RosterSummary, selection rpc.RosterSelection) ([]byte, error) {
+	if selection == rpc.RosterSelection_ROSTER_SELECTION_LATEST_HEADER {
+		return summary.MarshalBinary()
+	}
+	r, err := summary.Read(s.raft.Reader())
+	if err != nil {
+		return nil, err
+	}
+	return r.MarshalBinary()
 }
 
 func (s *adminServer) ListEpochKeys(
@@ -226,6 +244,8 @@ func (s *adminServer) GetStatus(ctx context.Context, request *rpc.GetStatusReque
 	response.Findings = slices.DeleteFunc(response.Findings, func(finding *rpc.Finding) bool {
 		return request.FindingKind != "" && finding.Kind != request.FindingKind
 	})
+	response.Findings, response.NextFindingPage = cutPage(response.Findings, request.FindingPage,
+		func(index int, _ *rpc.Finding) uint32 { return uint32(index) })
 	response.Node, response.Ready = s.config.Node, s.isReady(raftStatus)
 	response.Term, response.AppliedIndex = raftStatus.Term, raftStatus.Applied
 	if raftStatus.Applied > 0 {

@@ -8,10 +8,11 @@ import (
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
-func (s *adminServer) ListMeshes(ctx context.Context, _ *rpc.ListMeshesRequest) (*rpc.ListMeshesResponse, error) {
+func (s *adminServer) ListMeshes(ctx context.Context, request *rpc.ListMeshesRequest) (*rpc.ListMeshesResponse, error) {
 	response := &rpc.ListMeshesResponse{}
 	return response, s.serveOperator(ctx, func() error {
-		response.Meshes = s.service.ListMeshes(s.getReader(), s.now())
+		response.Meshes, response.NextPage = cutPage(s.service.ListMeshes(s.getReader(), s.now()), request.Page,
+			func(_ int, status *rpc.MeshStatus) uint32 { return status.Mesh.Number })
 		return nil
 	})
 }

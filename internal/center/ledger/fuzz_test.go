@@ -59,7 +59,7 @@ func checkTransition(t *testing.T, before, after *centertest.Center) {
 		}
 	}
 	schemetest.Must(after.GetStatus(after.Store, 1, after.Now))
-	schemetest.Must(after.ListNeighborhoods(after.Now))
+	after.ListNeighborhoods(after.Now)
 }
 
 // drawRequest returns a request for neighborhood 0 that is often, but not always, valid.

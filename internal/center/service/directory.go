@@ -74,8 +74,8 @@ func (s *Service) describeMesh(state *ledger.State, number uint32) *rpc.MeshStat
 	}
 }
 
-// ListNeighborhoods returns the neighborhoods in ascending order.
-func (s *Service) ListNeighborhoods(now time.Time) ([]*rpc.NeighborhoodStatus, error) {
+// ListNeighborhoods returns the neighborhoods in ascending order, without routes.
+func (s *Service) ListNeighborhoods(now time.Time) []*rpc.NeighborhoodStatus {
 	state, timing := s.ledger.GetState(), s.config.Deployment.Timing
 	var list []*rpc.NeighborhoodStatus
 	for number, group := range state.Groups() {
@@ -97,7 +97,13 @@ func (s *Service) ListNeighborhoods(now time.Time) ([]*rpc.NeighborhoodStatus, e
 		}
 		list = append(list, status)
 	}
-	return list, s.runEach(len(list), func(index int) (err error) {
+	return list
+}
+
+// AddRoutes gives each of list, which is from ListNeighborhoods, its signed route.
+func (s *Service) AddRoutes(list []*rpc.NeighborhoodStatus) error {
+	state := s.ledger.GetState() // No neighborhood is ever deleted.
+	return s.runEach(len(list), func(index int) (err error) {
 		group := state.GetGroup(list[index].Neighborhood.Number)
 		list[index].Route, _, err = s.signRoute(state, group, group)
 		return err

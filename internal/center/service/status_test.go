@@ -148,7 +148,7 @@ func TestReplicaKeepsTheIntervalOfItsAddition(t *testing.T) {
 	} {
 		c.SetClock(uint32(100+index), 0)
 		schemetest.Must(c.CommitChange(c.BuildReplicaChange(0, step.replicas...)))
-		if actual := schemetest.Must(c.ListNeighborhoods(c.Now))[0].ReplicaSince; !slices.Equal(actual, step.expected) {
+		if actual := c.ListNeighborhoods(c.Now)[0].ReplicaSince; !slices.Equal(actual, step.expected) {
 			t.Errorf("replica_since of %v is %v, expected %v", step.replicas, actual, step.expected)
 		}
 	}

@@ -3,35 +3,31 @@ package admin
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 // CheckPreviousKeysUnused fails while the center still signs any neighborhood's
 // outcomes with another key than that of currentSerial. Otherwise it returns the center's time.
 func (c *Client) CheckPreviousKeysUnused(ctx context.Context, currentSerial uint16) (time.Time, error) {
-	rosters, err := c.FetchRosters(ctx, nil)
-	if err != nil {
-		return time.Time{}, err
-	}
-	rosters = slices.DeleteFunc(rosters, func(r *roster.Roster) bool {
-		return r.Center.Serial == currentSerial
-	})
 	status, err := c.FetchStatus(ctx, 0)
 	if err != nil {
 		return time.Time{}, err
 	}
+	var ids []string
 	now := time.UnixMilli(status.NowUnixMs)
-	rosters = slices.DeleteFunc(rosters, func(r *roster.Roster) bool {
-		return hasEnded(r, c.Deployment.Timing.IntervalAt(now))
+	err = c.ScanRosters(ctx, nil, rpc.RosterSelection_ROSTER_SELECTION_LATEST, func(schedule roster.Schedule) {
+		if r := schedule.GetLatest(); r.Center.Serial != currentSerial &&
+			!hasEnded(r, c.Deployment.Timing.IntervalAt(now)) {
+			ids = append(ids, r.NeighborhoodID)
+		}
 	})
-	if len(rosters) > 0 {
-		return now, fmt.Errorf("%d neighborhoods, such as %q, still use previous keys; rotate them first",
-			len(rosters), rosters[0].NeighborhoodID)
+	if err == nil && len(ids) > 0 {
+		err = fmt.Errorf("%d neighborhoods, such as %q, still use previous keys; rotate them first", len(ids), ids[0])
 	}
-	return now, nil
+	return now, err
 }
 
 // hasEnded reports whether the neighborhood whose latest roster is r has no outcome from interval on.
@@ -42,14 +38,10 @@ func hasEnded(r *roster.Roster, interval uint32) bool {
 
 // CheckCenterKeys fails if a center node that answers lacks the keys of one of rosters,
 // and so would stop, or if the center would sign outcomes with a revoked key.
-func (c *Client) CheckCenterKeys(ctx context.Context, rosters [][]byte) error {
+func (c *Client) CheckCenterKeys(ctx context.Context, rosters []*roster.Roster) error {
 	var serial uint32
 	latestSerials := map[string]uint16{}
-	for _, encoded := range rosters {
-		r, err := roster.Parse(encoded)
-		if err != nil {
-			return err
-		}
+	for _, r := range rosters {
 		serial, latestSerials[r.NeighborhoodID] = max(serial, uint32(r.Center.Serial)), r.Center.Serial
 	}
 	for id, latest := range latestSerials {

@@ -273,8 +273,8 @@ func (c *Client) waitForFogNodes(ctx context.Context, output io.Writer) error {
 		return err
 	}
 	return c.waitUntil(ctx, func() (string, error) {
-		response, err := callUnary(ctx, c, rpcgrpc.AdminClient.ListFogNodes, &rpc.ListFogNodesRequest{})
-		running, down := findUninformedFogNodes(response.GetNodes(), start.NowUnixMs)
+		nodes, err := c.fetchFogNodes(ctx)
+		running, down := findUninformedFogNodes(nodes, start.NowUnixMs)
 		if len(running) > 0 {
 			return fmt.Sprintf("%s has yet to learn the center's nodes", newFogIdentity(running[0])), nil
 		}

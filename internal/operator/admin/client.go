@@ -20,7 +20,6 @@ import (
 	"fogsum.example/fogsum/internal/platform/host"
 	"fogsum.example/fogsum/internal/platform/pki"
 	"fogsum.example/fogsum/internal/platform/transport"
-	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
 )
@@ -152,6 +151,18 @@ func callUnary[Request, Response any](
 	return response, err
 }
 
+// fetchPages returns the items of every page of a list.
+func fetchPages[Item any](fetchPage func(*rpc.Page) (items []Item, next *rpc.Page, err error)) (all []Item, _ error) {
+	for page := (&rpc.Page{}); page != nil; {
+		items, next, err := fetchPage(page)
+		if err != nil {
+			return nil, err
+		}
+		all, page = append(all, items...), next
+	}
+	return all, nil
+}
+
 // receiveAll calls visit for each message of stream.
 func receiveAll[Response any](stream grpc.ServerStreamingClient[Response], visit func(*Response) error) error {
 	for {
@@ -184,41 +195,6 @@ func (c *Client) Apply(ctx context.Context, request *rpc.ApplyRequest) error {
 		_, err := rpcgrpc.ApplyParts(ctx, node, parts...)
 		return err
 	})
-}
-
-// FetchRosters returns the latest roster of each of neighborhoodIDs, or of every
-// neighborhood if the list is empty.
-func (c *Client) FetchRosters(ctx context.Context, neighborhoodIDs []string) (latest []*roster.Roster, err error) {
-	rosters, err := c.FetchSchedules(ctx, neighborhoodIDs)
-	for index, r := range rosters {
-		if index+1 == len(rosters) || rosters[index+1].Neighborhood != r.Neighborhood {
-			latest = append(latest, r)
-		}
-	}
-	return latest, err
-}
-
-// FetchSchedules is FetchRosters for the roster.Schedule of each neighborhood, from its
-// oldest unsettled interval on.
-func (c *Client) FetchSchedules(ctx context.Context, neighborhoodIDs []string) (rosters []*roster.Roster, err error) {
-	err = c.callCenter(ctx, func(node rpcgrpc.AdminClient) error {
-		rosters = nil
-		stream, err := node.ListRosters(ctx, &rpc.ListRostersRequest{NeighborhoodIds: neighborhoodIDs})
-		if err != nil {
-			return err
-		}
-		return receiveAll(stream, func(response *rpc.ListRostersResponse) error {
-			for _, encoded := range response.Rosters {
-				r, err := roster.Parse(encoded)
-				if err != nil {
-					return err
-				}
-				rosters = append(rosters, r)
-			}
-			return nil
-		})
-	})
-	return rosters, err
 }
 
 func formatTime(instant time.Time) string { return instant.UTC().Format(time.RFC3339) }

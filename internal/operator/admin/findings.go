@@ -11,10 +11,10 @@ import (
 
 // FetchFindings returns every finding of one kind.
 func (c *Client) FetchFindings(ctx context.Context, kind string) (findings []*rpc.Finding, err error) {
-	err = c.callCenter(ctx, func(node rpcgrpc.AdminClient) error {
-		response, err := node.GetStatus(ctx, &rpc.GetStatusRequest{FindingLimit: math.MaxUint32, FindingKind: kind})
-		findings = response.GetFindings()
-		return err
+	findings, err = fetchPages(func(page *rpc.Page) ([]*rpc.Finding, *rpc.Page, error) {
+		response, err := callUnary(ctx, c, rpcgrpc.AdminClient.GetStatus,
+			&rpc.GetStatusRequest{FindingLimit: math.MaxUint32, FindingKind: kind, FindingPage: page})
+		return response.GetFindings(), response.GetNextFindingPage(), err
 	})
 	// A center of an earlier release ignores FindingKind.
 	return slices.DeleteFunc(findings, func(finding *rpc.Finding) bool { return finding.Kind != kind }), err

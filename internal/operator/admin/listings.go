@@ -15,7 +15,6 @@ import (
 	"fogsum.example/fogsum/internal/platform/atomicfile"
 	"fogsum.example/fogsum/internal/platform/pki"
 	"fogsum.example/fogsum/internal/protocol/clusterversion"
-	"fogsum.example/fogsum/internal/protocol/roster"
 )
 
 // ListNodes returns a table of the center and fog nodes.
@@ -57,14 +56,14 @@ func makeTimeCell(unixMs int64) any {
 // DescribeRosters returns the latest roster of a neighborhood, with the meters of its
 // current and scheduled epochs.
 func (c *Client) DescribeRosters(ctx context.Context, name string) (*Description, error) {
-	rosters, err := c.FetchSchedules(ctx, []string{name})
+	rosters, err := c.FetchSchedule(ctx, name)
 	if err != nil {
 		return nil, err
 	} else if len(rosters) == 0 {
 		return nil, fmt.Errorf("neighborhood %q has no roster", name)
 	}
 	table := &Table{columns: []string{"meter", "from", "until", "holder", "public_key", "epoch", "label"}}
-	for _, r := range roster.Schedule(rosters).SelectFrom(c.getOpenInterval()) {
+	for _, r := range rosters.SelectFrom(c.getOpenInterval()) {
 		for slot, member := range r.Members {
 			table.addRow(member.ID, c.makeIntervalCell(member.From), c.makeIntervalCell(member.Until),
 				slices.Contains(r.Committee, slot), member.Key.String(), r.Epoch, r.GetLabel(slot))
@@ -98,20 +97,20 @@ func (c *Client) TabulateTokens(ctx context.Context) (*Table, error) {
 // ExportRoutes writes each neighborhood's signed route to outputDirectory, in a
 // file named after its percent-encoded ID. It returns the number of files.
 func (c *Client) ExportRoutes(ctx context.Context, outputDirectory string) (int, error) {
-	topology, err := c.FetchTopology(ctx)
+	neighborhoods, err := c.fetchNeighborhoods(ctx, false)
 	if err != nil {
 		return 0, err
 	}
 	if err := os.MkdirAll(outputDirectory, 0o755); err != nil {
 		return 0, err
 	}
-	for _, status := range topology.Neighborhoods {
+	for _, status := range neighborhoods {
 		path := filepath.Join(outputDirectory, url.PathEscape(status.Neighborhood.Id)+".route")
 		if err := atomicfile.Write(path, status.Route, 0o644); err != nil {
 			return 0, err
 		}
 	}
-	return len(topology.Neighborhoods), nil
+	return len(neighborhoods), nil
 }
 
 // WriteScrapeTargets writes the metrics addresses of the nodes in directory, in

@@ -16,7 +16,11 @@ import (
 
 // FetchMeshes reads the meshes from the center.
 func (c *Client) FetchMeshes(ctx context.Context) (*rpc.ListMeshesResponse, error) {
-	return callUnary(ctx, c, rpcgrpc.AdminClient.ListMeshes, &rpc.ListMeshesRequest{})
+	meshes, err := fetchPages(func(page *rpc.Page) ([]*rpc.MeshStatus, *rpc.Page, error) {
+		response, err := callUnary(ctx, c, rpcgrpc.AdminClient.ListMeshes, &rpc.ListMeshesRequest{Page: page})
+		return response.GetMeshes(), response.GetNextPage(), err
+	})
+	return &rpc.ListMeshesResponse{Meshes: meshes}, err
 }
 
 // WriteMeshes writes a table of meshes, and one of their collectors.

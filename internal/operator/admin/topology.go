@@ -23,7 +23,7 @@ type Topology struct {
 
 // FetchTopology reads the topology from the center.
 func (c *Client) FetchTopology(ctx context.Context) (Topology, error) {
-	neighborhoods, err := callUnary(ctx, c, rpcgrpc.AdminClient.ListNeighborhoods, &rpc.ListNeighborhoodsRequest{})
+	neighborhoods, err := c.fetchNeighborhoods(ctx, true)
 	if err != nil {
 		return Topology{}, err
 	}
@@ -31,10 +31,23 @@ func (c *Client) FetchTopology(ctx context.Context) (Topology, error) {
 	if err != nil {
 		return Topology{}, err
 	}
-	nodes, err := callUnary(ctx, c, rpcgrpc.AdminClient.ListFogNodes, &rpc.ListFogNodesRequest{})
-	return Topology{
-		FogNodes: nodes.GetNodes(), Neighborhoods: neighborhoods.Neighborhoods, Meshes: meshes.Meshes,
-	}, err
+	nodes, err := c.fetchFogNodes(ctx)
+	return Topology{FogNodes: nodes, Neighborhoods: neighborhoods, Meshes: meshes.Meshes}, err
+}
+
+func (c *Client) fetchNeighborhoods(ctx context.Context, omitsRoutes bool) ([]*rpc.NeighborhoodStatus, error) {
+	return fetchPages(func(page *rpc.Page) ([]*rpc.NeighborhoodStatus, *rpc.Page, error) {
+		response, err := callUnary(ctx, c, rpcgrpc.AdminClient.ListNeighborhoods,
+			&rpc.ListNeighborhoodsRequest{Page: page, OmitsRoutes: omitsRoutes})
+		return response.GetNeighborhoods(), response.GetNextPage(), err
+	})
+}
+
+func (c *Client) fetchFogNodes(ctx context.Context) ([]*rpc.FogNodeStatus, error) {
+	return fetchPages(func(page *rpc.Page) ([]*rpc.FogNodeStatus, *rpc.Page, error) {
+		response, err := callUnary(ctx, c, rpcgrpc.AdminClient.ListFogNodes, &rpc.ListFogNodesRequest{Page: page})
+		return response.GetNodes(), response.GetNextPage(), err
+	})
 }
 
 // findFogNode returns nil if the center does not know node.

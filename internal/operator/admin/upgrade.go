@@ -69,7 +69,7 @@ func (c *Client) tabulateNodeVersions(ctx context.Context) (table *Table, outdat
 	if err != nil {
 		return nil, 0, err
 	}
-	fogNodes, err := callUnary(ctx, c, rpcgrpc.AdminClient.ListFogNodes, &rpc.ListFogNodesRequest{})
+	fogNodes, err := c.fetchFogNodes(ctx)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -85,7 +85,7 @@ func (c *Client) tabulateNodeVersions(ctx context.Context) (table *Table, outdat
 		}
 		namesByProgram[p] = append(namesByProgram[p], newCenterIdentity(members[index].Node).String())
 	}
-	for _, fog := range fogNodes.Nodes {
+	for _, fog := range fogNodes {
 		p := program{role: "fog", softwareVersion: "never started"}
 		if fog.Version != "" {
 			p.softwareVersion, p.latest = clusterversion.ParseProgram(fog.Version)

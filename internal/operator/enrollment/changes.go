@@ -10,6 +10,7 @@ import (
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/operator/inventory"
 	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 // meterEntry locates a meter. neighborhood is nil once an operation has retired it.
@@ -43,6 +44,8 @@ func (s caseFoldedIDs) addID(column, id string, altered inventory.AlteredIDs) er
 // changePlanner applies rows, in order, to the planner's working copy.
 type changePlanner struct {
 	*planner
+	file *inventory.ChangeFile
+	// meters and meterByKey have only the meters that the file or the queue may concern.
 	meters                                 map[string]meterEntry
 	meterByKey                             map[keys.Public]string
 	fogByName                              map[string]uint32
@@ -55,34 +58,20 @@ type changePlanner struct {
 	isCreated map[*neighborhood]bool
 }
 
-func newChangePlanner(fleet *Fleet, options Options) (*changePlanner, error) {
+func newChangePlanner(fleet *Fleet, file *inventory.ChangeFile, options Options) (*changePlanner, error) {
 	base, err := newPlanner(fleet, options)
 	if err != nil {
 		return nil, err
 	}
 	p := &changePlanner{
-		planner: base, fogByName: fleet.Topology.MapSubstations(),
+		planner: base, file: file, fogByName: fleet.Topology.MapSubstations(),
 		neighborhoodSpellings: caseFoldedIDs{}, feederSpellings: caseFoldedIDs{},
 		meters: map[string]meterEntry{}, meterByKey: map[keys.Public]string{},
 		knownFeeders: map[string]bool{}, isCreated: map[*neighborhood]bool{},
 	}
 	for _, n := range p.neighborhoods {
-		if len(n.isLeaving) == 0 {
-			continue
-		}
-		enrolled := roster.IndexByID(n.latest.ListRemainingMembers())
-		for id := range n.isLeaving {
-			p.meters[id] = meterEntry{key: cmp.Or(enrolled[id].Key, p.meters[id].key), isWaiting: true}
-		}
-	}
-	for _, n := range p.neighborhoods {
 		p.neighborhoodSpellings[strings.ToLower(n.id)] = n.id
 		p.feederSpellings[strings.ToLower(n.waiting.Feeder)] = n.waiting.Feeder
-		for _, member := range n.listMembers() {
-			_, isWaiting := n.joining[member.ID]
-			p.meters[member.ID] = meterEntry{neighborhood: n, key: member.Key, isWaiting: isWaiting}
-			p.meterByKey[member.Key] = member.ID
-		}
 	}
 	for _, status := range fleet.Topology.Neighborhoods {
 		for _, change := range status.SiteChanges {
@@ -92,9 +81,6 @@ func newChangePlanner(fleet *Fleet, options Options) (*changePlanner, error) {
 	}
 	p.alteredNeighborhoods = inventory.NewAlteredIDs(maps.Values(p.neighborhoodSpellings))
 	p.alteredFeeders = inventory.NewAlteredIDs(maps.Values(p.feederSpellings))
-	p.getAlteredMeters = sync.OnceValue(func() inventory.AlteredIDs {
-		return inventory.NewAlteredIDs(maps.Keys(p.meters))
-	})
 	p.alteredSubstations = inventory.NewAlteredIDs(maps.Keys(p.fogByName))
 	for _, feeder := range p.feederSpellings {
 		p.knownFeeders[feeder] = true
@@ -102,33 +88,105 @@ func newChangePlanner(fleet *Fleet, options Options) (*changePlanner, error) {
 	return p, nil
 }
 
+// scanMembers calls visit for each neighborhood, with its roster and its members after the waiting operations.
+func (p *changePlanner) scanMembers(visit func(*neighborhood, []roster.Member)) error {
+	all := p.listNeighborhoods(func(*neighborhood) bool { return true })
+	for _, n := range all {
+		if n.latest == nil {
+			visit(n, n.listMembers())
+		}
+	}
+	return p.loadMembers(all, rpc.RosterSelection_ROSTER_SELECTION_LATEST, func(n *neighborhood, _ roster.Schedule) {
+		visit(n, n.listMembers())
+		n.releaseMembers()
+	})
+}
+
+// indexMeter adds a member of n to the index.
+func (p *changePlanner) indexMeter(n *neighborhood, member roster.Member) {
+	_, isWaiting := n.joining[member.ID]
+	id := strings.Clone(member.ID) // It is a part of all the IDs of its roster.
+	p.meters[id], p.meterByKey[member.Key] = meterEntry{neighborhood: n, key: member.Key, isWaiting: isWaiting}, id
+}
+
+// indexRemovals adds the meters that wait to leave n, whose roster is loaded, unless they join elsewhere.
+func (p *changePlanner) indexRemovals(n *neighborhood) {
+	if len(n.isLeaving) == 0 {
+		return
+	}
+	enrolled := roster.IndexByID(n.latest.ListRemainingMembers())
+	for id := range n.isLeaving {
+		if p.meters[id].neighborhood == nil {
+			p.meters[id] = meterEntry{key: cmp.Or(enrolled[id].Key, p.meters[id].key), isWaiting: true}
+		}
+	}
+}
+
+// indexAlteredMeters returns the enrolled IDs that a spreadsheet may have turned into those of the file. It reads every
+// roster again, and only improves an error, so it ignores its own.
+func (p *changePlanner) indexAlteredMeters() inventory.AlteredIDs {
+	isForm, altered := map[string]bool{}, inventory.AlteredIDs{}
+	for _, change := range p.file.All() {
+		for _, form := range inventory.ListAlteredForms(cmp.Or(change.Replaces, change.Meter)) {
+			isForm[form] = true
+		}
+	}
+	_ = p.scanMembers(func(_ *neighborhood, members []roster.Member) {
+		for form, id := range inventory.NewAlteredIDs(maps.Keys(roster.IndexByID(members))) {
+			if isForm[form] {
+				altered[form] = strings.Clone(id)
+			}
+		}
+	})
+	return altered
+}
+
 // PlanChanges proposes the waiting operations, and those that result from every row of file. If any
 // row is invalid, the error names it and there is no plan.
 func PlanChanges(fleet *Fleet, file *inventory.ChangeFile, options Options) (*Plan, error) {
-	p, err := newChangePlanner(fleet, options)
+	p, err := newChangePlanner(fleet, file, options)
 	if err != nil {
 		return nil, err
 	}
+	isReplaced, hasKey := map[string]bool{}, map[keys.Public]bool{}
+	for _, change := range file.All() {
+		isReplaced[change.Replaces], hasKey[change.Key] = true, true
+	}
+	if err := p.scanMembers(func(n *neighborhood, members []roster.Member) {
+		for _, member := range members {
+			if index, _ := file.FindMeter(member.ID); index >= 0 || isReplaced[member.ID] || hasKey[member.Key] {
+				p.indexMeter(n, member)
+			}
+		}
+		p.indexRemovals(n)
+	}); err != nil {
+		return nil, err
+	}
+	return p.planRows(func(_ int, change *inventory.Change) error { return p.applyChange(change) })
+}
+
+// planRows calls apply for each row, and plans the result unless one fails.
+func (p *changePlanner) planRows(apply func(index int, change *inventory.Change) error) (*Plan, error) {
+	p.getAlteredMeters = sync.OnceValue(p.indexAlteredMeters)
 	var rowErrors inventory.ErrorList
-	for index := range file.Changes {
-		change := &file.Changes[index]
-		if err := p.applyChange(change); err != nil {
-			rowErrors.Add(fmt.Errorf("%s row %d: %w", file.Path, change.RowNumber, err))
+	for index, change := range p.file.All() {
+		if err := apply(index, &change); err != nil {
+			rowErrors.Add(fmt.Errorf("%s row %d: %w", p.file.Path, change.RowNumber, err))
 		}
 	}
 	if err := rowErrors.Join(); err != nil {
 		return nil, err
 	}
-	return p.finishPlan(file)
+	return p.finishPlan()
 }
 
-func (p *changePlanner) finishPlan(file *inventory.ChangeFile) (*Plan, error) {
+func (p *changePlanner) finishPlan() (*Plan, error) {
 	if err := p.confirmFeeders(); err != nil {
 		return nil, err
 	}
 	plan, err := p.buildPlan()
-	if err == nil && file.LabelWarning != "" {
-		plan.Warnings = append(plan.Warnings, file.LabelWarning)
+	if err == nil && p.file.LabelWarning != "" {
+		plan.Warnings = append(plan.Warnings, p.file.LabelWarning)
 	}
 	return plan, err
 }
@@ -154,7 +212,7 @@ func (p *changePlanner) isRepeated(change *inventory.Change, id string) bool {
 }
 
 func (p *changePlanner) applyChange(change *inventory.Change) (err error) {
-	site, member := change.Site.Value(), roster.Member{ID: change.Meter, Key: change.Key}
+	site, member := change.Site, roster.Member{ID: change.Meter, Key: change.Key}
 	if site.Neighborhood = p.resolveName(site.Neighborhood); change.Action == inventory.ActionLabel ||
 		change.Action != inventory.ActionRetire && p.isRepeated(change, site.Neighborhood) {
 		return p.labelMeter(change, site.Neighborhood)

@@ -1,6 +1,11 @@
 package enrollment
 
-import "fmt"
+import (
+	"fmt"
+
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
 
 // PlanClosure proposes to close the named neighborhoods. Their meters move to the
 // neighborhood destinationName, or are retired if that is "".
@@ -27,6 +32,10 @@ func PlanClosure(fleet *Fleet, names []string, destinationName string, options O
 			return nil, fmt.Errorf("neighborhood %q is already closed", name)
 		}
 		n.isRequested = true
+		if err := p.loadMembers([]*neighborhood{n}, rpc.RosterSelection_ROSTER_SELECTION_LATEST,
+			func(*neighborhood, roster.Schedule) {}); err != nil {
+			return nil, err
+		}
 		for _, member := range n.listMembers() {
 			if p.recordRemoval(n, member.ID); destination != nil {
 				p.recordJoin(destination, member)

@@ -20,7 +20,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
-// FetchFleet reads the topology and the current and scheduled rosters from the center.
+// FetchFleet reads the topology and the header of each latest roster from the center.
 func FetchFleet(ctx context.Context, client *admin.Client) (fleet *Fleet, err error) {
 	fleet = &Fleet{Deployment: client.Deployment}
 	fleet.FetchEpochKeys = func(neighborhoods []uint32) (map[keys.Public]identity.EpochKey, error) {
@@ -32,10 +32,23 @@ func FetchFleet(ctx context.Context, client *admin.Client) (fleet *Fleet, err er
 	if fleet.ClusterVersion, err = client.GetClusterVersion(ctx); err != nil {
 		return nil, err
 	}
-	if fleet.Rosters, err = client.FetchSchedules(ctx, nil); err != nil {
+	fleet.ScanRosters = func(ids []string, selection rpc.RosterSelection, visit func(roster.Schedule)) error {
+		return client.ScanRosters(ctx, ids, selection, visit)
+	}
+	// Each neighborhood of the headers is in the later topology.
+	var headers []*roster.Roster
+	if err := client.ScanRosters(ctx, nil, rpc.RosterSelection_ROSTER_SELECTION_LATEST_HEADER,
+		func(schedule roster.Schedule) { headers = append(headers, schedule.GetLatest()) }); err != nil {
 		return nil, err
 	}
 	fleet.Topology, err = client.FetchTopology(ctx)
+	idByNumber := map[uint32]string{}
+	for _, status := range fleet.Topology.Neighborhoods {
+		idByNumber[status.Neighborhood.Number] = status.Neighborhood.Id
+	}
+	for _, r := range headers {
+		r.NeighborhoodID, fleet.Rosters = idByNumber[r.Neighborhood], append(fleet.Rosters, r)
+	}
 	return fleet, err
 }
 
@@ -44,54 +57,26 @@ func RefreshQueue(ctx context.Context, client *admin.Client, queue Queue) (Queue
 	if len(queue) == 0 {
 		return nil, nil
 	}
-	rosters, err := client.FetchSchedules(ctx, nil)
-	return queue.RemoveApplied(rosters), err
-}
-
-// Apply commits all of signed or none of it, and returns the number of rosters
-// that the center did not hold yet.
-func Apply(ctx context.Context, client *admin.Client, signed *enrollmentpb.SignedRosters) (int, error) {
-	topology, err := client.FetchTopology(ctx)
+	fleet, err := FetchFleet(ctx, client)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	request, err := BuildRequest(topology, signed)
-	if err != nil {
-		return 0, err
-	} else if len(request.Rosters) == 0 {
-		return 0, client.ConfirmArchived(ctx)
-	}
-	if err := cmp.Or(checkReopenings(ctx, client, topology, request.Rosters),
-		client.CheckCenterKeys(ctx, request.Rosters)); err != nil {
-		return 0, err
-	}
-	if err := client.Apply(ctx, request); err != nil {
-		if leadErr := CheckLead(client.Deployment.Timing, signed.EffectiveInterval, time.Now()); leadErr != nil {
-			remedy := "run fogsum roster supersede"
-			if signed.Rosters[0].IsReset {
-				remedy = "plan the reset again"
-			}
-			return 0, fmt.Errorf("%w\n%w; %s", err, leadErr, remedy)
-		}
-		return 0, err
-	}
-	return len(request.Rosters), nil
+	fleet.Queue = queue
+	return fleet.refreshQueue()
 }
 
 // checkReopenings fails if one of rosters follows a closure at a center of cluster version 4, which would change final
 // roll-ups for it.
-func checkReopenings(ctx context.Context, client *admin.Client, topology admin.Topology, rosters [][]byte) error {
+func checkReopenings(
+	ctx context.Context, client *admin.Client, topology admin.Topology, rosters []*roster.Roster,
+) error {
 	closingByNumber := map[uint32]uint32{}
 	for _, status := range topology.Neighborhoods {
 		if status.HasIntervals {
 			closingByNumber[status.Neighborhood.Number] = status.ClosingInterval
 		}
 	}
-	for _, encoded := range rosters {
-		r, err := roster.Parse(encoded)
-		if err != nil {
-			return err
-		}
+	for _, r := range rosters {
 		if closing := closingByNumber[r.Neighborhood]; closing != 0 && closing < r.FirstInterval {
 			version, err := client.GetClusterVersion(ctx)
 			return cmp.Or(err, version.Require(clusterversion.V5, fmt.Sprintf("reopening %q", r.NeighborhoodID)))
@@ -234,14 +219,14 @@ func CheckLead(timing deployment.Timing, effectiveInterval uint32, now time.Time
 // center reports as thin, except where a new one would have the same holders.
 func ListThinCommittees(ctx context.Context, client *admin.Client, fleet *Fleet) (ids []string, err error) {
 	findings, err := client.FetchFindings(ctx, "thin_committee")
-	isThin := map[string]bool{}
+	var thinIDs []string
 	for _, finding := range findings {
-		isThin[finding.NeighborhoodId] = true
+		thinIDs = append(thinIDs, finding.NeighborhoodId)
 	}
-	for _, r := range fleet.Rosters {
-		if isThin[r.NeighborhoodID] && r.CountRemainingHolders() < r.MemberCount {
-			ids = append(ids, r.NeighborhoodID)
+	scanErr := fleet.scanRosters(thinIDs, rpc.RosterSelection_ROSTER_SELECTION_ALL, func(s roster.Schedule) {
+		if slices.ContainsFunc(s, func(r *roster.Roster) bool { return r.CountRemainingHolders() < r.MemberCount }) {
+			ids = append(ids, s.GetLatest().NeighborhoodID)
 		}
-	}
-	return ids, err
+	})
+	return ids, cmp.Or(err, scanErr)
 }

@@ -58,22 +58,42 @@ func (n *neighborhood) getLabels() roster.Labels {
 	return *n.labels
 }
 
-// planLabels sets the waiting labels of each neighborhood that has rows or will get a roster, and returns warnings.
-func (p *planner) planLabels() (warnings []string, err error) {
-	changes, details := map[*neighborhood]*enrollmentpb.LabelChange{}, map[string][]string{}
-	spellings := map[string]string{}
-	for _, r := range p.Rosters {
-		for _, label := range r.Partition.ListLabels() {
-			spellings[strings.ToLower(label)] = label
+// needsLabels reports whether n has rows with labels, or has labels and will get a roster.
+func (p *planner) needsLabels(n *neighborhood) bool {
+	isLabelled := n.waiting.Operations.Labels != nil || n.latest != nil && n.latest.LabelCount > 0
+	return len(n.labelInputs) > 0 || n.isListed && p.LabelKind != nil ||
+		isLabelled && (n.hasOperations() || n.renewalInterval != 0 || n.isListed)
+}
+
+// keepsLabels reports whether rows with labelsByID change no label of n, whose roster is loaded.
+func (p *planner) keepsLabels(n *neighborhood, labelsByID map[string]inventory.Labels) bool {
+	r, polyphaseCount := n.latest, 0
+	if p.LabelKind != nil && *p.LabelKind != r.Partition.Kind || n.hasOperations() {
+		return false
+	}
+	for slot := 0; slot < len(r.Members) && len(labelsByID) > 0; slot++ {
+		switch labels := labelsByID[r.Members[slot].ID]; {
+		case labels == inventory.Labels{}:
+		case r.LabelCount == 0:
+			return false
+		case r.Partition.Kind == partition.Phase && labels.Phase == inventory.Polyphase:
+			polyphaseCount++
+		case labels.Get(r.Partition.Kind) != "" && !strings.EqualFold(labels.Get(r.Partition.Kind), r.GetLabel(slot)):
+			return false
 		}
 	}
-	for _, n := range p.listNeighborhoods(func(n *neighborhood) bool {
-		isLabelled := n.waiting.Operations.Labels != nil || n.latest != nil && n.latest.LabelCount > 0
-		return len(n.labelInputs) > 0 || n.isListed && p.LabelKind != nil ||
-			isLabelled && (n.hasOperations() || n.renewalInterval != 0 || n.isListed)
-	}) {
+	return 2*polyphaseCount <= r.MemberCount
+}
+
+// planLabels sets the waiting labels of those of neighborhoods that need them.
+func (p *planner) planLabels(neighborhoods []*neighborhood) (notes []labelNote, err error) {
+	changes := map[*neighborhood]*enrollmentpb.LabelChange{}
+	for _, n := range neighborhoods {
+		if !p.needsLabels(n) {
+			continue
+		}
 		members := n.listMembers()
-		labels, note, err := p.chooseLabels(n, members, spellings)
+		labels, note, err := p.chooseLabels(n, members, p.spellings)
 		if err != nil {
 			return nil, err
 		}
@@ -81,18 +101,26 @@ func (p *planner) planLabels() (warnings []string, err error) {
 			changes[n] = enrollmentpb.DiffLabels(labels, n.latest, members)
 		}
 		if note.summary != "" {
-			details[note.summary] = append(details[note.summary], fmt.Sprintf("in %q, %s", n.id, note.detail))
+			notes = append(notes, labelNote{note.summary, fmt.Sprintf("in %q, %s", n.id, note.detail)})
 		}
-		n.labels = nil // It bounds the memory. A move that needs them computes them again.
 	}
 	for n, change := range changes {
 		n.waiting.Operations.Labels = change
+	}
+	return notes, nil
+}
+
+// summarizeLabelNotes returns a warning for each summary.
+func summarizeLabelNotes(notes []labelNote) (warnings []string) {
+	details := map[string][]string{}
+	for _, note := range notes {
+		details[note.summary] = append(details[note.summary], note.detail)
 	}
 	for _, summary := range slices.Sorted(maps.Keys(details)) {
 		warnings = append(warnings, fmt.Sprintf("%s: %d. For example, %s.", summary, len(details[summary]),
 			details[summary][0]))
 	}
-	return warnings, nil
+	return warnings
 }
 
 // listLabelKinds returns the kinds to try for n, best first: the option's, else the present one, else the file's.

@@ -5,11 +5,12 @@
 package enrollment
 
 import (
+	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -18,11 +19,11 @@ import (
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/operator/admin"
-	"fogsum.example/fogsum/internal/platform/yamlfile"
 	"fogsum.example/fogsum/internal/protocol/clusterversion"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/identity"
 	"fogsum.example/fogsum/internal/protocol/partition"
+	"fogsum.example/fogsum/internal/protocol/recordfile"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
@@ -33,8 +34,11 @@ import (
 type Fleet struct {
 	Deployment *deployment.Deployment
 	Topology   admin.Topology
-	// Rosters holds the roster.Schedule of one neighborhood after another.
+	// Rosters holds the roster.Schedule of one neighborhood after another. With ScanRosters, it needs only the
+	// latest roster of each, and no members.
 	Rosters []*roster.Roster
+	// ScanRosters, unless it is nil, is admin.Client.ScanRosters.
+	ScanRosters func(ids []string, selection rpc.RosterSelection, visit func(roster.Schedule)) error
 	// Queue may have operations that Rosters has too.
 	Queue Queue
 	// FetchEpochKeys returns the next epoch keys of the meters of some neighborhoods.
@@ -54,6 +58,8 @@ type Options struct {
 	// These are as in enrollmentpb.RosterProposal.
 	PlannedInterval, EffectiveInterval, ExpiryInterval uint32
 	IsRelative                                         bool
+	// ScratchDirectory, unless it is "", takes the proposed rosters in place of Plan.Proposal.
+	ScratchDirectory string
 	// SupersedesAll is for PlanSupersede.
 	SupersedesAll bool
 	// ReplicaCount is the size of a new neighborhood's replica group.
@@ -70,6 +76,9 @@ type Options struct {
 // Plan is a proposal, and what the operator should know before sending it.
 type Plan struct {
 	Proposal *enrollmentpb.RosterProposal
+	// RosterCount counts the rosters of Proposal and of records, which has one for each.
+	RosterCount int
+	records     *recordfile.Store
 	// Placement holds what else the center lacks for the rosters.
 	Placement *rpc.ApplyRequest
 	// Queue replaces that of the Fleet.
@@ -77,19 +86,39 @@ type Plan struct {
 	Warnings []string
 }
 
-// WriteFile writes the proposal, with Placement attached, to path.
+// WriteFile writes the proposal, with Placement attached, to path. It may be called once.
 func (p *Plan) WriteFile(path string) (digest enrollmentpb.Digest, err error) {
+	defer p.records.Close()
 	if p.Proposal.Placement, err = proto.Marshal(p.Placement); err != nil {
 		return digest, err
+	} else if err := enrollmentpb.PutMessage(p.records, enrollmentpb.HeadKey, p.Proposal); err != nil {
+		return digest, err
 	}
-	return enrollmentpb.WriteFile(path, p.Proposal)
+	return p.records.WriteFile(path, enrollmentpb.GetFirstLine[*enrollmentpb.RosterProposal]())
+}
+
+// scanRosters calls visit for each of the neighborhoods with ids that has a roster.
+func (f *Fleet) scanRosters(ids []string, selection rpc.RosterSelection, visit func(roster.Schedule)) error {
+	if len(ids) == 0 {
+		return nil
+	} else if f.ScanRosters != nil {
+		return f.ScanRosters(ids, selection, visit)
+	}
+	schedules := indexSchedules(f.Rosters)
+	for _, id := range ids {
+		if schedule := schedules[id]; schedule != nil {
+			visit(schedule)
+		}
+	}
+	return nil
 }
 
 // neighborhood is the working copy of one neighborhood.
 type neighborhood struct {
 	id     string
 	number uint32
-	// isNew means that the center does not know the neighborhood. latest is its latest roster there, or nil.
+	// isNew means that the center does not know the neighborhood. latest is its latest roster there, or nil. It has
+	// members only during loadMembers.
 	isNew  bool
 	latest *roster.Roster
 	// waiting has the site and the rotation. joining and isLeaving are its operations, by meter ID.
@@ -104,6 +133,10 @@ type neighborhood struct {
 	// isListed means that a row states where its meter belongs or which label it has. labelInputs is by meter ID.
 	isListed    bool
 	labelInputs map[string]labelInput
+	// deferredRows has indexes in the planner's file, of rows that are applied only in the neighborhood's batch.
+	deferredRows []uint32
+	// keepsLabels means that those rows alone need no batch.
+	keepsLabels bool
 	// labels is nil until getLabels.
 	labels *roster.Labels
 }
@@ -125,6 +158,9 @@ func (n *neighborhood) getOperation() roster.Operation {
 
 // listMembers returns the members after the waiting operations.
 func (n *neighborhood) listMembers() []roster.Member {
+	if len(n.joining)+len(n.isLeaving) == 0 {
+		return n.latest.ListRemainingMembers()
+	}
 	return n.getOperation().ApplyToMembers(n.latest.ListRemainingMembers())
 }
 
@@ -141,25 +177,37 @@ type planner struct {
 	idByName   map[string]string
 	nextNumber uint32
 	joinCount  int
-	epochKeys  map[keys.Public]identity.EpochKey
+	// wasWaiting has the IDs of the neighborhoods with operations from before the command.
+	wasWaiting map[string]bool
+	// spellings maps each known tariff class, in lower case, to its spelling.
+	spellings map[string]string
+	// applyDeferredRow is nil unless a neighborhood has deferredRows.
+	applyDeferredRow func(n *neighborhood, index int)
+	// isInitial means that the plan is the first of its deployment, and needs no queue.
+	isInitial bool
 }
 
 func newPlanner(fleet *Fleet, options Options) (*planner, error) {
 	p := &planner{
 		Fleet: fleet, Options: options, kind: enrollmentpb.RosterProposal_KIND_CHANGE,
 		neighborhoods: map[string]*neighborhood{}, idByName: map[string]string{},
+		wasWaiting: map[string]bool{}, spellings: map[string]string{},
 	}
 	schedules := indexSchedules(fleet.Rosters)
 	for _, status := range fleet.Topology.Neighborhoods {
 		n := p.addNeighborhood(status.Neighborhood.Id, status.Neighborhood.Number)
-		n.isNew, n.latest, n.waiting.Feeder = false, schedules[n.id].GetLatest(), status.Neighborhood.Feeder
+		n.isNew, n.latest, n.waiting.Feeder = false, copyHeader(schedules[n.id].GetLatest()), status.Neighborhood.Feeder
 		for _, s := range site.BuildHistory(status.SiteChanges) {
 			if p.idByName[s.Name] = n.id; s.FirstInterval <= p.PlannedInterval {
 				n.waiting.Substation = s.Substation
 			}
 		}
 	}
-	for _, waiting := range fleet.Queue.RemoveApplied(fleet.Rosters) {
+	queue, err := fleet.refreshQueue()
+	if err != nil {
+		return nil, err
+	}
+	for _, waiting := range queue {
 		operation, err := waiting.Operations.ParseOperation()
 		if err != nil {
 			return nil, fmt.Errorf("the queue: %w", err)
@@ -170,7 +218,7 @@ func newPlanner(fleet *Fleet, options Options) (*planner, error) {
 			n.waiting = waiting
 		}
 		n.waiting.Operations, n.waiting.BaseEpoch = waiting.Operations, waiting.BaseEpoch
-		n.waiting.UndoInterval = waiting.UndoInterval
+		n.waiting.UndoInterval, p.wasWaiting[n.id] = waiting.UndoInterval, true
 		for _, id := range operation.Leave {
 			n.isLeaving[id] = true
 		}
@@ -180,6 +228,46 @@ func newPlanner(fleet *Fleet, options Options) (*planner, error) {
 	}
 	return p, nil
 }
+
+// copyHeader returns r, which may be nil, without its members.
+func copyHeader(r *roster.Roster) *roster.Roster {
+	if r == nil {
+		return nil
+	}
+	return &roster.Roster{
+		Header: r.Header, NeighborhoodID: r.NeighborhoodID, Certificate: r.Certificate, Signature: r.Signature,
+	}
+}
+
+// loadMembers gives each of neighborhoods its whole latest roster, and then calls visit with its schedule. Those
+// without a roster get no call. The caller calls releaseMembers.
+func (p *planner) loadMembers(
+	neighborhoods []*neighborhood, selection rpc.RosterSelection, visit func(*neighborhood, roster.Schedule),
+) error {
+	var ids []string
+	for _, n := range neighborhoods {
+		if n.latest != nil {
+			ids = append(ids, n.id)
+		}
+	}
+	var changedErr error
+	err := p.scanRosters(ids, selection, func(schedule roster.Schedule) {
+		latest := schedule.GetLatest()
+		n := p.neighborhoods[latest.NeighborhoodID]
+		if !bytes.Equal(latest.Signature, n.latest.Signature) {
+			changedErr = fmt.Errorf("the roster of neighborhood %q has just changed; repeat the command", n.id)
+			return
+		}
+		for _, label := range latest.Partition.ListLabels() {
+			p.spellings[strings.ToLower(label)] = label
+		}
+		n.latest = latest
+		visit(n, schedule)
+	})
+	return cmp.Or(err, changedErr)
+}
+
+func (n *neighborhood) releaseMembers() { n.latest, n.labels = copyHeader(n.latest), nil }
 
 func (p *planner) addNeighborhood(id string, number uint32) *neighborhood {
 	n := &neighborhood{
@@ -235,154 +323,6 @@ func (p *planner) listNeighborhoods(isSelected func(*neighborhood) bool) []*neig
 	return slices.DeleteFunc(slices.SortedFunc(maps.Values(p.neighborhoods), func(a, b *neighborhood) int {
 		return cmp.Compare(a.number, b.number)
 	}), func(n *neighborhood) bool { return !isSelected(n) })
-}
-
-// buildPlan proposes the waiting operations and the due renewals. It leaves out what the authority would refuse,
-// unless the command has requested that, so that no waiting operation blocks another neighborhood or a renewal.
-func (p *planner) buildPlan() (*Plan, error) {
-	var queue Queue
-	var numbers []uint32
-	warnings, err := p.planLabels()
-	if err != nil {
-		return nil, err
-	}
-	selected := p.listNeighborhoods(func(n *neighborhood) bool {
-		return n.hasOperations() || n.isNamed || n.renewalInterval != 0
-	})
-	for _, n := range selected {
-		operations := n.waiting.Operations
-		operations.NeighborhoodId, operations.BaseDigest = n.id, n.latest.ComputeDigest()
-		if operations.SetOperation(n.getOperation()); n.hasOperations() {
-			queue = append(queue, n.waiting)
-		}
-		if n.latest != nil {
-			numbers = append(numbers, n.number)
-		}
-	}
-	if len(numbers) > 0 {
-		if p.epochKeys, err = p.FetchEpochKeys(numbers); err != nil {
-			return nil, err
-		}
-	}
-	for isOmitted := map[string]bool{}; ; {
-		plan, err := p.buildProposal(selected, isOmitted)
-		failures, isLocal := errors.AsType[enrollmentpb.NeighborhoodErrors](err)
-		if !isLocal {
-			plan.Queue, plan.Warnings = queue, append(warnings, plan.Warnings...)
-			return plan, err
-		}
-		failedIDs := slices.Sorted(maps.Keys(failures))
-		for _, id := range failedIDs {
-			n, kind := p.neighborhoods[id], "the waiting change"
-			if isOmitted[id] || !n.hasOperations() {
-				n.renewalInterval, n.isNamed, kind = 0, false, "rotation"
-			}
-			warnings = append(warnings, fmt.Sprintf("%s is postponed: neighborhood %q: %v", kind, id, failures[id]))
-		}
-		maps.Copy(isOmitted, queue.findLinked(failedIDs...))
-		// A requested change may wait for a file to be applied, but for nothing else.
-		maps.DeleteFunc(failures, func(_ string, err error) bool { return errors.Is(err, enrollmentpb.ErrNotApplied) })
-		isRefused := queue.findLinked(slices.Collect(maps.Keys(failures))...)
-		if slices.ContainsFunc(selected, func(n *neighborhood) bool { return n.isRequested && isRefused[n.id] }) {
-			return nil, p.describeRefusal(failures, isRefused)
-		}
-	}
-}
-
-// describeRefusal names the remedy if a change of the neighborhoods in isRefused was waiting before the command.
-func (p *planner) describeRefusal(failures error, isRefused map[string]bool) error {
-	for _, waiting := range p.Queue.RemoveApplied(p.Rosters) {
-		if id := waiting.Operations.NeighborhoodId; isRefused[id] {
-			return fmt.Errorf("the authority would refuse this proposal: %w\nIt has a waiting change of %q, which "+
-				"fogsum roster withdraw removes", failures, id)
-		}
-	}
-	return fmt.Errorf("the authority would refuse this proposal: %w", failures)
-}
-
-// buildProposal returns a plan also with an error. It has no operations of the neighborhoods in isOmitted.
-func (p *planner) buildProposal(selected []*neighborhood, isOmitted map[string]bool) (*Plan, error) {
-	plan := &Plan{Placement: &rpc.ApplyRequest{}, Proposal: &enrollmentpb.RosterProposal{
-		Kind: p.kind, Deployment: yamlfile.Encode(p.Deployment), PlannedInterval: p.PlannedInterval,
-		EffectiveInterval: p.EffectiveInterval, ExpiryInterval: p.ExpiryInterval, IsRelative: p.IsRelative,
-	}}
-	var unplaced []admin.Unplaced
-	fogByName, failures := p.Topology.MapSubstations(), enrollmentpb.NeighborhoodErrors{}
-	for _, n := range selected {
-		proposed, members := proto.CloneOf(n.waiting.Operations), n.listMembers()
-		if isOmitted[n.id] || p.kind == enrollmentpb.RosterProposal_KIND_RESET {
-			proposed, members = &enrollmentpb.ProposedRoster{}, n.latest.ListRemainingMembers()
-		}
-		if isOmitted[n.id] && n.renewalInterval == 0 && !n.isNamed {
-			continue
-		}
-		if err := p.completeRoster(proposed, n, members); err != nil {
-			failures[n.id] = err
-		}
-		plan.Proposal.Rosters = append(plan.Proposal.Rosters, proposed)
-		if warning := formatSizeWarning(proposed, n, len(members)); warning != "" {
-			plan.Warnings = append(plan.Warnings, warning)
-		}
-		if primary, hasFogNode := fogByName[n.waiting.Substation]; n.isNew && hasFogNode {
-			definition := &rpc.Neighborhood{
-				Number: n.number, Id: n.id, Feeder: n.waiting.Feeder, Replicas: []uint32{primary},
-			}
-			plan.Placement.Neighborhoods = append(plan.Placement.Neighborhoods, definition)
-			unplaced = append(unplaced, admin.Unplaced{
-				Neighborhood: definition, MeterCount: len(n.joining), ReplicaCount: int(n.waiting.ReplicaCount),
-			})
-		} else if n.isNew && len(proposed.Joining) > 0 {
-			failures[n.id] = fmt.Errorf("substation %q has no fog node", n.waiting.Substation)
-		}
-	}
-	if len(failures) > 0 {
-		return plan, failures
-	}
-	warnings, err := p.Topology.PlaceReplicas(unplaced)
-	p.Topology.AttachDefinitions(plan.Placement)
-	if plan.Warnings = append(plan.Warnings, warnings...); err == nil && p.ReviewProposal != nil {
-		warnings, err = p.ReviewProposal(plan.Proposal, p.Rosters)
-		plan.Warnings = append(plan.Warnings, warnings...)
-	}
-	return plan, err
-}
-
-// completeRoster adds to proposed, whose result is members, what the center has of n.
-func (p *planner) completeRoster(
-	proposed *enrollmentpb.ProposedRoster, n *neighborhood, members []roster.Member,
-) (err error) {
-	proposed.Neighborhood, proposed.NeighborhoodId, proposed.BaseDigest = n.number, n.id, n.latest.ComputeDigest()
-	proposed.RenewalInterval, proposed.BringsForward = n.renewalInterval, n.bringsForward
-	// A backfill needs the keys of the meters that leave too.
-	for _, member := range slices.Concat(members, roster.SubtractMembers(n.latest.ListRemainingMembers(), members)) {
-		if key, isUploaded := p.epochKeys[member.Key]; isUploaded {
-			proposed.UploadedKeys = append(proposed.UploadedKeys,
-				&enrollmentpb.UploadedKey{MeterKey: member.Key[:], SignedKey: key.Append(nil)})
-		}
-	}
-	if n.latest == nil {
-		return nil
-	}
-	if proposed.BaseVersion = uint32(n.latest.Version); p.kind != enrollmentpb.RosterProposal_KIND_CHANGE {
-		proposed.BaseRoster, err = n.latest.MarshalBinary()
-	}
-	return cmp.Or(err, p.checkEpochKeys(proposed, n))
-}
-
-// formatSizeWarning returns a warning if n closes, or is too small to publish a total with one meter missing.
-func formatSizeWarning(proposed *enrollmentpb.ProposedRoster, n *neighborhood, meterCount int) string {
-	_, limits := proposed.ApplySettings(n.latest)
-	switch required := limits.CountRequired(meterCount); {
-	case meterCount == 0 && len(proposed.LeavingIds) > 0:
-		return fmt.Sprintf("neighborhood %q closes", n.id)
-	case meterCount == 0 || required < meterCount:
-		return ""
-	case required > meterCount:
-		return fmt.Sprintf("neighborhood %q has %d meters and a total needs %d: every total will be withheld",
-			n.id, meterCount, required)
-	}
-	return fmt.Sprintf("neighborhood %q has %d meters and a total needs all of them: one dropout withholds it",
-		n.id, meterCount)
 }
 
 func (p *planner) formatInterval(interval uint32) string {

@@ -16,6 +16,7 @@ import (
 
 	"fogsum.example/fogsum/internal/platform/filelock"
 	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
 
@@ -68,6 +69,28 @@ func (q Queue) RemoveApplied(rosters []*roster.Roster) (remaining Queue) {
 	return remaining
 }
 
+// refreshQueue returns the queue without what the center has applied. It reads only the rosters that have changed.
+func (f *Fleet) refreshQueue() (remaining Queue, err error) {
+	var changedIDs []string
+	schedules, refreshed := indexSchedules(f.Rosters), map[string]Queue{}
+	for _, waiting := range f.Queue {
+		id := waiting.Operations.NeighborhoodId
+		refreshed[id] = Queue{waiting}.RemoveApplied(nil)
+		if latest := schedules[id].GetLatest(); latest != nil &&
+			!slices.Equal(latest.ComputeDigest(), waiting.Operations.BaseDigest) {
+			changedIDs = append(changedIDs, id)
+		}
+	}
+	err = f.scanRosters(changedIDs, rpc.RosterSelection_ROSTER_SELECTION_LATEST, func(schedule roster.Schedule) {
+		id := schedule.GetLatest().NeighborhoodID
+		refreshed[id] = refreshed[id].RemoveApplied(schedule)
+	})
+	for _, waiting := range f.Queue {
+		remaining = append(remaining, refreshed[waiting.Operations.NeighborhoodId]...)
+	}
+	return remaining, err
+}
+
 func removeApplied(waiting *enrollmentpb.WaitingChange, latest *roster.Roster) {
 	operations, members := waiting.Operations, roster.IndexByID(latest.ListRemainingMembers())
 	if latest.IssuedInterval >= waiting.UndoInterval {
@@ -96,26 +119,39 @@ func removeApplied(waiting *enrollmentpb.WaitingChange, latest *roster.Roster) {
 
 // findLinked returns ids, and the ID of each neighborhood that a chain of waiting moves connects with one of them.
 func (q Queue) findLinked(ids ...string) map[string]bool {
-	firstByMeter, linked := map[string]string{}, map[string][]string{}
-	for _, waiting := range q {
-		id, meterIDs := waiting.Operations.NeighborhoodId, slices.Clone(waiting.Operations.LeavingIds)
-		for _, meter := range waiting.Operations.Joining {
+	isFound := map[string]bool{}
+	for _, id := range ids {
+		isFound[id] = true
+	}
+	for _, group := range groupByMeter(len(q), func(index int) []string {
+		meterIDs := slices.Clone(q[index].Operations.LeavingIds)
+		for _, meter := range q[index].Operations.Joining {
 			meterIDs = append(meterIDs, meter.Id)
 		}
-		for _, meterID := range meterIDs {
-			if other, isShared := firstByMeter[meterID]; isShared {
-				linked[id], linked[other] = append(linked[id], other), append(linked[other], id)
+		return meterIDs
+	}) {
+		if slices.ContainsFunc(group, func(index int) bool { return isFound[q[index].Operations.NeighborhoodId] }) {
+			for _, index := range group {
+				isFound[q[index].Operations.NeighborhoodId] = true
 			}
-			firstByMeter[meterID] = id
-		}
-	}
-	isFound := map[string]bool{}
-	for pending := slices.Clone(ids); len(pending) > 0; pending = pending[1:] {
-		if id := pending[0]; !isFound[id] {
-			isFound[id], pending = true, append(pending, linked[id]...)
 		}
 	}
 	return isFound
+}
+
+// groupByMeter is enrollmentpb.GroupLinked for the neighborhoods that join or lose one meter.
+func groupByMeter(count int, listMeterIDs func(index int) []string) [][]int {
+	var links [][2]int
+	indexByMeter := map[string]int{}
+	for index := range count {
+		for _, id := range listMeterIDs(index) {
+			if other, isShared := indexByMeter[id]; isShared {
+				links = append(links, [2]int{index, other})
+			}
+			indexByMeter[id] = index
+		}
+	}
+	return enrollmentpb.GroupLinked(count, links)
 }
 
 func (q Queue) findChange(id string) *enrollmentpb.WaitingChange {

@@ -3,7 +3,6 @@ package enrollment
 import (
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"fogsum.example/fogsum/internal/protocol/deployment"
@@ -74,12 +73,16 @@ func PlanRenewal(fleet *Fleet, urgentIDs []string, dueInterval uint32, options O
 func (p *planner) scheduleRenewals(urgentIDs []string, dueInterval uint32) {
 	timing := p.Deployment.Timing
 	reserveEnd := p.PlannedInterval + uint32(renewalReserve/timing.Interval)
+	isUrgent := map[string]bool{}
+	for _, id := range urgentIDs {
+		isUrgent[id] = true
+	}
 	for id, n := range p.neighborhoods {
 		if n.latest == nil || n.latest.IsClosing() {
 			continue
 		}
 		first := p.EffectiveInterval
-		if !slices.Contains(urgentIDs, id) && n.latest.Format != roster.LegacyFormat {
+		if !isUrgent[id] && n.latest.Format != roster.LegacyFormat {
 			first = scheduleRotation(timing, &n.latest.Header,
 				max(first, n.latest.FirstInterval+1, min(reserveEnd, n.latest.ExpiryInterval)))
 		}
@@ -109,11 +112,11 @@ func scheduleRotation(timing deployment.Timing, current *roster.Header, earliest
 // checkEpochKeys requires fresh keys for a rotation, a change of labels or a renewal, unless it replaces a scheduled
 // epoch and so gets that one's. The authority would also let it share those of the epoch before it. A renewal that
 // only accompanies other operations is left out instead.
-func (p *planner) checkEpochKeys(proposed *enrollmentpb.ProposedRoster, n *neighborhood) error {
+func (b *batch) checkEpochKeys(proposed *enrollmentpb.ProposedRoster, n *neighborhood) error {
 	first, isRotation := proposed.RenewalInterval, proposed.Rotate || proposed.Labels != nil &&
 		proposed.ApplyLabels(n.latest).DescribeChange(n.latest.GetLabels(), n.listMembers()) != ""
 	if isRotation {
-		first = p.EffectiveInterval
+		first = b.EffectiveInterval
 	}
 	if first == 0 || n.latest.HasAttestedKeys() && n.latest.FirstInterval >= first {
 		return nil
@@ -123,7 +126,7 @@ func (p *planner) checkEpochKeys(proposed *enrollmentpb.ProposedRoster, n *neigh
 	for _, member := range members {
 		// A joining meter spends its key on an amendment, if one precedes the epoch.
 		_, isJoining := n.joining[member.ID]
-		if _, isUploaded := p.epochKeys[member.Key]; isJoining && isRotation || !isJoining && isUploaded {
+		if _, isUploaded := b.epochKeys[member.Key]; isJoining && isRotation || !isJoining && isUploaded {
 			keyCount++
 		}
 	}

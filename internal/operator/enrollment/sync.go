@@ -7,9 +7,11 @@ package enrollment
 // enrolled one with a mistyped ID, so its neighborhood retires no meter.
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/operator/inventory"
@@ -34,8 +36,10 @@ type SyncResult struct {
 type syncPlanner struct {
 	*changePlanner
 	SyncResult
-	// isListed has every meter ID of the export, also of the rows that are set aside.
-	isListed map[string]bool
+	// isUnchanged holds, by index, for the rows that agree with the rosters and the queue.
+	isUnchanged []bool
+	// sizes has the number of meters before the export.
+	sizes map[*neighborhood]int
 	// doubtfulRows maps a neighborhood's ID to a row that may stand for any of its meters.
 	doubtfulRows map[string]int
 	lostCounts   map[*neighborhood]int
@@ -48,47 +52,105 @@ type syncPlanner struct {
 func PlanSync(
 	fleet *Fleet, export *inventory.ChangeFile, urgentIDs []string, dueInterval uint32, options Options,
 ) (*Plan, SyncResult, error) {
-	base, err := newChangePlanner(fleet, options)
+	base, err := newChangePlanner(fleet, export, options)
 	if err != nil {
 		return nil, SyncResult{}, err
 	}
 	p := &syncPlanner{
-		changePlanner: base, isListed: map[string]bool{}, doubtfulRows: map[string]int{},
-		lostCounts: map[*neighborhood]int{}, rowCounts: map[string]int{},
+		changePlanner: base, isUnchanged: make([]bool, export.Count()), sizes: map[*neighborhood]int{},
+		doubtfulRows: map[string]int{}, lostCounts: map[*neighborhood]int{}, rowCounts: export.CountNeighborhoodRows(),
 	}
-	sizes := map[*neighborhood]int{}
-	for _, entry := range p.meters {
-		sizes[entry.neighborhood]++
+	p.applyDeferredRow = func(n *neighborhood, index int) {
+		row := export.Get(index)
+		n.isListed = true
+		n.recordLabels(row.Meter, labelInput{Labels: row.Labels})
 	}
-	delete(sizes, nil)
-	for _, row := range export.Changes {
-		p.rowCounts[row.Site.Value().Neighborhood]++
+	// A meter whose ID a spreadsheet has altered has no row, so it is indexed.
+	p.getAlteredMeters = sync.OnceValue(func() inventory.AlteredIDs {
+		return inventory.NewAlteredIDs(maps.Keys(p.meters))
+	})
+	if err := p.scanMembers(p.compareMembers); err != nil {
+		return nil, SyncResult{}, err
 	}
-	for index := range export.Changes {
-		row := &export.Changes[index]
-		p.isListed[row.Meter] = true
-		if err := p.applyRow(row); err != nil {
+	for _, index := range p.indexKeyOwners() {
+		row := export.Get(index)
+		if err := p.applyRow(&row); err != nil {
 			p.Problems = append(p.Problems, fmt.Sprintf("%s row %d: %v", export.Path, row.RowNumber, err))
 			if p.meters[row.Meter].neighborhood == nil {
-				p.doubtfulRows[p.resolveName(row.Site.Value().Neighborhood)] = row.RowNumber
+				p.doubtfulRows[p.resolveName(row.Site.Neighborhood)] = row.RowNumber
 			}
 		}
 	}
 	p.retireUnlisted()
-	if err := p.confirmLosses(sizes); err != nil {
+	if err := p.confirmLosses(); err != nil {
 		return nil, p.SyncResult, err
 	}
 	for _, n := range p.neighborhoods {
 		n.isRequested = false
 	}
 	p.scheduleRenewals(urgentIDs, dueInterval)
-	plan, err := p.finishPlan(export)
+	for _, n := range p.neighborhoods {
+		if n.keepsLabels && !n.isProposed() && !n.isListed {
+			n.deferredRows = nil
+		}
+	}
+	plan, err := p.finishPlan()
 	return plan, p.SyncResult, err
+}
+
+// compareMembers marks the rows that agree with members, and indexes the members that have no such row.
+func (p *syncPlanner) compareMembers(n *neighborhood, members []roster.Member) {
+	var matchingSite inventory.Site
+	isSite := func(site inventory.Site) bool {
+		if resolved := site; site != matchingSite && p.resolveName(site.Neighborhood) == n.id {
+			resolved.Neighborhood = n.id
+			if _, err := p.findOrCreateNeighborhood(resolved); err == nil {
+				matchingSite = site
+			}
+		}
+		return site == matchingSite
+	}
+	labels := map[string]inventory.Labels{}
+	p.sizes[n], n.deferredRows = len(members), make([]uint32, 0, len(members))
+	for _, member := range members {
+		var row inventory.Change
+		index, _ := p.file.FindMeter(member.ID)
+		if index >= 0 {
+			row = p.file.Get(index)
+		}
+		if index < 0 || row.Problem != nil || cmp.Or(row.Key, member.Key) != member.Key || !isSite(row.Site) {
+			p.indexMeter(n, member)
+			continue
+		}
+		p.file.SetKey(index, member.Key)
+		p.isUnchanged[index], n.deferredRows = true, append(n.deferredRows, uint32(index))
+		if row.Labels != (inventory.Labels{}) {
+			labels[member.ID] = row.Labels
+		}
+	}
+	p.indexRemovals(n)
+	n.keepsLabels = n.latest != nil && p.keepsLabels(n, labels)
+}
+
+// indexKeyOwners returns the indexes of the changed rows, and indexes each unchanged meter whose key one of them has.
+func (p *syncPlanner) indexKeyOwners() (changed []int) {
+	isClaimed := map[keys.Public]bool{}
+	for index, isUnchanged := range p.isUnchanged {
+		if !isUnchanged {
+			changed, isClaimed[p.file.Get(index).Key] = append(changed, index), true
+		}
+	}
+	for index, row := range p.file.All() {
+		if p.isUnchanged[index] && isClaimed[row.Key] {
+			p.meterByKey[row.Key] = row.Meter
+		}
+	}
+	return changed
 }
 
 // applyRow changes nothing if it fails.
 func (p *syncPlanner) applyRow(row *inventory.Change) error {
-	entry, site := p.meters[row.Meter], row.Site.Value()
+	entry, site := p.meters[row.Meter], row.Site
 	member := roster.Member{ID: row.Meter, Key: row.Key}
 	if member.Key == (keys.Public{}) {
 		member.Key = entry.key
@@ -140,7 +202,7 @@ func (p *syncPlanner) applyRow(row *inventory.Change) error {
 func (p *syncPlanner) retireUnlisted() {
 	var unlistedIDs []string
 	for id, entry := range p.meters {
-		if entry.neighborhood != nil && !p.isListed[id] {
+		if index, _ := p.file.FindMeter(id); entry.neighborhood != nil && index < 0 {
 			unlistedIDs = append(unlistedIDs, id)
 		}
 	}
@@ -158,10 +220,10 @@ func (p *syncPlanner) retireUnlisted() {
 	}
 }
 
-// confirmLosses asks before a truncated or filtered export removes meters. sizes has the counts from before it.
-func (p *syncPlanner) confirmLosses(sizes map[*neighborhood]int) error {
+// confirmLosses asks before a truncated or filtered export removes meters.
+func (p *syncPlanner) confirmLosses() error {
 	meterCount := 0
-	for size := range maps.Values(sizes) {
+	for size := range maps.Values(p.sizes) {
 		meterCount += size
 	}
 	isImplausible := func(count, size, percent int) bool {
@@ -169,12 +231,13 @@ func (p *syncPlanner) confirmLosses(sizes map[*neighborhood]int) error {
 			100*count > percent*size
 	}
 	shrinking := p.listNeighborhoods(func(n *neighborhood) bool {
-		return isImplausible(p.lostCounts[n], sizes[n], maxNeighborhoodPercent)
+		return isImplausible(p.lostCounts[n], p.sizes[n], maxNeighborhoodPercent)
 	})
 	question := fmt.Sprintf("The export retires %d of %d meters", p.RetiredCount, meterCount)
 	if len(shrinking) > 0 {
 		question += fmt.Sprintf(". Neighborhoods that lose over %d%% of theirs: %d, such as %q with %d of %d",
-			maxNeighborhoodPercent, len(shrinking), shrinking[0].id, p.lostCounts[shrinking[0]], sizes[shrinking[0]])
+			maxNeighborhoodPercent, len(shrinking), shrinking[0].id, p.lostCounts[shrinking[0]],
+			p.sizes[shrinking[0]])
 	} else if !isImplausible(p.RetiredCount, meterCount, maxFleetPercent) {
 		return nil
 	}

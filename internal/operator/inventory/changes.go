@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"strings"
 	"unicode"
-	"unique"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -43,65 +42,90 @@ type Change struct {
 	Key keys.Public
 	// Replaces is the meter that ActionSwap retires.
 	Replaces string
-	Site     unique.Handle[Site]
+	Site     Site
 	Labels   Labels
 	// Problem is why ReadExport sets the row aside, or nil.
 	Problem error
 }
 
-// ChangeFile is the content of a meters file.
-type ChangeFile struct {
-	Path    string
-	Changes []Change
-	// LabelWarning describes the labels that are invalid, and is "" if there are none.
-	LabelWarning string
-}
-
 // ReadChanges reads a meters file. A row without a public key takes it from the
 // file at keysPath, which has the columns meter and public_key, and may be "".
 func ReadChanges(path, keysPath string) (*ChangeFile, error) {
-	keyByMeter, err := readKeys(keysPath)
-	if err != nil {
+	file, remark := &ChangeFile{Path: path}, ""
+	err := readParsedRows(path, changeFormat, parseChange, func(row table.Row, change Change) error {
+		if file.Append(change); change.Problem != nil && !row.Has("action") && !row.Has("neighborhood") {
+			remark = "; without an action column, every row adds a meter"
+		}
+		return nil
+	})
+	if err := cmp.Or(file.checkPrecision(), err, file.joinKeys(keysPath)); err != nil {
 		return nil, err
 	}
-	file := &ChangeFile{Path: path}
-	err = readRows(path, changeFormat, func(row table.Row) error {
-		change, err := parseChange(row, keyByMeter)
-		file.Changes = append(file.Changes, change)
-		if err != nil && !row.Has("action") && !row.Has("neighborhood") {
-			return fmt.Errorf("%w; without an action column, every row adds a meter", err)
+	var rowErrors ErrorList
+	for _, change := range file.All() {
+		if change.Problem == nil && change.Action.needsKey() && change.Key == (keys.Public{}) {
+			change.Problem = fmt.Errorf("meter %q has no public_key", change.Meter)
 		}
-		return err
-	})
-	if err = cmp.Or(file.checkPrecision(), err, file.normalizeLabels()); err != nil {
+		if change.Problem != nil {
+			rowErrors.Add(fmt.Errorf("%s row %d: %w%s", path, change.RowNumber, change.Problem, remark))
+		}
+	}
+	if err := cmp.Or(rowErrors.Join(), file.normalizeLabels()); err != nil {
 		return nil, err
 	}
 	return file, nil
 }
 
-func readKeys(path string) (map[string]keys.Public, error) {
-	keyByMeter := map[string]keys.Public{}
+func (a Action) needsKey() bool { return a == ActionAdd || a == ActionSwap }
+
+// joinKeys gives the rows their keys from the file at path. A row that has another gets a Problem. The file may list
+// a whole fleet, so nothing is kept of the other meters.
+func (f *ChangeFile) joinKeys(path string) error {
 	if path == "" {
-		return keyByMeter, nil
+		return nil
 	}
-	return keyByMeter, readRows(path, keyFormat, func(row table.Row) error {
-		key, err := parseKey(row, keyByMeter)
-		if err == nil {
-			keyByMeter[strings.Clone(getID(row, "meter"))] = key
+	isJoined := make([]bool, f.count)
+	return readParsedRows(path, keyFormat, func(row table.Row) (listed Change) {
+		listed.Meter = getID(row, "meter")
+		if listed.Key, listed.Problem = parseKey(row); listed.Problem == nil && listed.Key == (keys.Public{}) {
+			listed.Problem = fmt.Errorf("meter %q has no public_key", listed.Meter)
 		}
-		return cmp.Or(checkID("meter", getID(row, "meter")), err)
+		listed.Problem = cmp.Or(checkID("meter", listed.Meter), listed.Problem)
+		return listed
+	}, func(_ table.Row, listed Change) error {
+		first, _ := f.FindMeter(listed.Meter)
+		if first < 0 || listed.Problem != nil {
+			return listed.Problem
+		}
+		for _, index := range append([]int{first}, f.laterRows[first]...) {
+			switch row := f.getRow(index); {
+			case !f.shared[row.sharedIndex].action.needsKey() || f.problems[index] != nil:
+			case row.key == keys.Public{} || row.key == listed.Key:
+				row.key, isJoined[index] = listed.Key, true
+			case isJoined[index]:
+				return describeKeyConflict(listed.Meter, listed.Key, row.key)
+			default:
+				f.problems[index] = describeKeyConflict(listed.Meter, row.key, listed.Key)
+			}
+		}
+		return nil
 	})
 }
 
-func parseChange(row table.Row, keyByMeter map[string]keys.Public) (change Change, err error) {
-	// A field that is not cloned or interned would keep its whole line in memory.
+func describeKeyConflict(id string, key, listedKey keys.Public) error {
+	return fmt.Errorf("meter %q has public_key %s here and %s in the keys file", id, key, listedKey)
+}
+
+// parseChange sets Problem if the row is invalid. Key is zero if it has none.
+func parseChange(row table.Row) (change Change) {
 	site := Site{getID(row, "neighborhood"), getID(row, "feeder"), getID(row, "substation")}
 	change = Change{
-		RowNumber: row.Number, Action: ActionAdd, Site: unique.Make(site), Labels: readLabels(row),
-		Meter: strings.Clone(getID(row, "meter")), Replaces: strings.Clone(getID(row, "replaces")),
+		RowNumber: row.Number, Action: ActionAdd, Site: site, Meter: getID(row, "meter"),
+		Replaces: getID(row, "replaces"), Labels: Labels{getID(row, "phase"), getID(row, "tariff_class")},
 	}
+	var err error
 	if row.Has("action") {
-		change.Action = Action(strings.Clone(strings.ToLower(row.Text("action"))))
+		change.Action = Action(strings.ToLower(row.Text("action")))
 	}
 	switch change.Action {
 	case ActionAdd, ActionMove:
@@ -116,27 +140,21 @@ func parseChange(row table.Row, keyByMeter map[string]keys.Public) (change Chang
 	default:
 		err = fmt.Errorf("action is %q, expected add, retire, swap, move or label", row.Text("action"))
 	}
-	if err = cmp.Or(checkID("meter", change.Meter), checkUnaltered("feeder", site.Feeder), err); err != nil {
-		return change, err
+	switch change.Problem = cmp.Or(checkID("meter", change.Meter), checkUnaltered("feeder", site.Feeder), err); {
+	case change.Problem != nil:
+	case change.Replaces != "" && change.Action != ActionSwap:
+		change.Problem = fmt.Errorf("replaces is %q, but action is %s instead of swap", change.Replaces, change.Action)
+	case change.Action.needsKey():
+		change.Key, change.Problem = parseKey(row)
 	}
-	if change.Replaces != "" && change.Action != ActionSwap {
-		return change, fmt.Errorf("replaces is %q, but action is %s instead of swap", change.Replaces, change.Action)
-	}
-	if change.Action == ActionAdd || change.Action == ActionSwap {
-		change.Key, err = parseKey(row, keyByMeter)
-	}
-	return change, err
+	return change
 }
 
-// parseKey returns the row's key or else its meter's entry in keyByMeter, and
-// fails if the two differ.
-func parseKey(row table.Row, keyByMeter map[string]keys.Public) (key keys.Public, err error) {
-	listedKey, isListed := keyByMeter[getID(row, "meter")]
+// parseKey returns zero for an empty cell.
+func parseKey(row table.Row) (key keys.Public, err error) {
 	text := row.Text("public_key")
-	if text == "" && isListed {
-		return listedKey, nil
-	} else if text == "" {
-		return key, missingKeyError(getID(row, "meter"))
+	if text == "" {
+		return key, nil
 	}
 	// The authority has verified the manufacturer's copy of an enrollment record.
 	var record identity.Record
@@ -148,10 +166,6 @@ func parseKey(row table.Row, keyByMeter map[string]keys.Public) (key keys.Public
 	}
 	if err != nil {
 		return key, err
-	}
-	if isListed && key != listedKey {
-		return key, fmt.Errorf("meter %q has public_key %s here and %s in the keys file",
-			getID(row, "meter"), key, listedKey)
 	}
 	return key, roster.ValidateKey(key)
 }

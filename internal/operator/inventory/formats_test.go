@@ -5,7 +5,7 @@ import "testing"
 func TestColumnThatCouldChangeARowIsNamed(t *testing.T) {
 	readSubstations := func(path string) error { _, err := ReadSubstations(path); return err }
 	readChanges := func(path string) error { _, err := ReadChanges(path, ""); return err }
-	readKeyFile := func(path string) error { _, err := readKeys(path); return err }
+	readKeyFile := func(path string) error { return new(ChangeFile).joinKeys(path) }
 	for _, test := range []struct {
 		read              func(path string) error
 		content, expected string
@@ -32,7 +32,7 @@ func TestOneFileServesEveryFormatWithDescriptiveColumns(t *testing.T) {
 		t.Errorf("nodes are %+v with error %v, expected one behind a NAT", nodes, err)
 	}
 	file, err := ReadChanges(path, path)
-	if err != nil || file.Changes[0].Meter != "m" || file.Changes[0].Site.Value() != (Site{"n", "f", "s"}) {
+	if err != nil || file.Get(0).Meter != "m" || file.Get(0).Site != (Site{"n", "f", "s"}) {
 		t.Errorf("changes are %+v with error %v", file, err)
 	}
 }

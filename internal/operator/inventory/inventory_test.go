@@ -34,12 +34,12 @@ func TestReadChangesJoinsKeys(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	swap, add := file.Changes[0], file.Changes[1]
+	swap, add := file.Get(0), file.Get(1)
 	if swap.Action != ActionSwap || swap.Meter != "007" || swap.Replaces != "006" || swap.Key[0] != 0x1a ||
 		swap.RowNumber != 4 {
 		t.Errorf("the first change is %+v", swap)
 	}
-	if add.Action != ActionAdd || add.Key[0] != 0x2b || add.Site.Value().Neighborhood != "Alte Mühle" {
+	if add.Action != ActionAdd || add.Key[0] != 0x2b || add.Site.Neighborhood != "Alte Mühle" {
 		t.Errorf("the second change is %+v", add)
 	}
 }

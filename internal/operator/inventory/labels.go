@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
-	"unique"
 
 	"fogsum.example/fogsum/internal/platform/table"
 	"fogsum.example/fogsum/internal/protocol/partition"
@@ -55,11 +54,6 @@ func (l Labels) Get(kind partition.Kind) string {
 		return l.Phase
 	}
 	return l.TariffClass
-}
-
-// readLabels returns the cells as they are written. ChangeFile.normalizeLabels follows.
-func readLabels(row table.Row) Labels {
-	return Labels{unique.Make(getID(row, "phase")).Value(), unique.Make(getID(row, "tariff_class")).Value()}
 }
 
 // mergeRepeated takes the labels of another row of the same meter. Some systems list a meter once for each phase.
@@ -115,25 +109,32 @@ func selectPhases(rowCounts map[string]int) map[string]string {
 // normalizeLabels replaces each cell by its label. An invalid one is an error only in a row of ActionLabel.
 func (f *ChangeFile) normalizeLabels() error {
 	rowCounts := map[string]int{}
-	for index := range f.Changes {
-		rowCounts[f.Changes[index].Labels.Phase]++
+	for index, count := range f.countSharedRows() {
+		if count > 0 {
+			rowCounts[f.shared[index].labels.Phase] += count
+		}
 	}
-	var rowErrors ErrorList
-	phases, invalidCount := selectPhases(rowCounts), 0
-	for index := range f.Changes {
-		change := &f.Changes[index]
-		written, err := change.Labels, error(nil)
-		if change.Labels.Phase = phases[written.Phase]; change.Labels.Phase == "" && written.Phase != "" {
-			err = fmt.Errorf("phase is %.40q, expected a conductor such as A, L2 or T, or ABC", written.Phase)
+	phases, errs := selectPhases(rowCounts), make([]error, len(f.shared))
+	for index := range f.shared {
+		labels := &f.shared[index].labels
+		written := *labels
+		if labels.Phase = phases[written.Phase]; labels.Phase == "" && written.Phase != "" {
+			errs[index] = fmt.Errorf("phase is %.40q, expected a conductor such as A, L2 or T, or ABC", written.Phase)
 		}
 		if written.TariffClass != "" {
 			if problem := partition.ValidateLabel(written.TariffClass); problem != nil {
-				change.Labels.TariffClass, err = "", fmt.Errorf("tariff_class: %w", problem)
+				labels.TariffClass, errs[index] = "", fmt.Errorf("tariff_class: %w", problem)
 			}
 		}
+	}
+	var rowErrors ErrorList
+	invalidCount := 0
+	for index := range f.count {
+		err := errs[f.getRow(index).sharedIndex]
 		if err == nil {
 			continue
 		}
+		change := f.Get(index)
 		if err = fmt.Errorf("%s row %d: %w", f.Path, change.RowNumber, err); change.Action == ActionLabel {
 			rowErrors.Add(err)
 		} else if invalidCount++; invalidCount == 1 {

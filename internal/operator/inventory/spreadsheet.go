@@ -44,22 +44,25 @@ func checkUnaltered(column, id string) error {
 // checkPrecision fails if the long meter numbers all end in zeros from their 16th digit on.
 func (f *ChangeFile) checkPrecision() error {
 	const minZeroCount = 6 // Intact numbers have this many with a probability of 1e-6.
-	var truncated []*Change
-	zeroCount := 0
-	for index, change := range f.Changes {
-		if len(change.Meter) <= spreadsheetDigitCount || strings.Trim(change.Meter, "0123456789") != "" {
+	var first Change
+	truncatedCount, zeroCount := 0, 0
+	for index := range f.count {
+		id := f.getMeter(index)
+		if len(id) <= spreadsheetDigitCount || strings.Trim(id, "0123456789") != "" {
 			continue
 		}
-		if change.Meter[0] == '0' || strings.Trim(change.Meter[spreadsheetDigitCount:], "0") != "" {
+		if id[0] == '0' || strings.Trim(id[spreadsheetDigitCount:], "0") != "" {
 			return nil
 		}
-		truncated, zeroCount = append(truncated, &f.Changes[index]), zeroCount+len(change.Meter)-spreadsheetDigitCount
+		if truncatedCount, zeroCount = truncatedCount+1, zeroCount+len(id)-spreadsheetDigitCount; truncatedCount == 1 {
+			first = f.Get(index)
+		}
 	}
-	if len(truncated) < 2 || zeroCount < minZeroCount {
+	if truncatedCount < 2 || zeroCount < minZeroCount {
 		return nil
 	}
 	return fmt.Errorf("%s row %d: meter is %q, and a spreadsheet has rounded all %d long numbers to %d digits; %s",
-		f.Path, truncated[0].RowNumber, truncated[0].Meter, len(truncated), spreadsheetDigitCount, spreadsheetRemedy)
+		f.Path, first.RowNumber, first.Meter, truncatedCount, spreadsheetDigitCount, spreadsheetRemedy)
 }
 
 // AlteredIDs maps what a spreadsheet makes of each existing ID to that ID.
@@ -81,12 +84,23 @@ func NewAlteredIDs(existingIDs iter.Seq[string]) AlteredIDs {
 	return altered
 }
 
+// ListAlteredForms returns the keys under which an AlteredIDs may have the original of unknownID.
+func ListAlteredForms(unknownID string) []string {
+	forms := []string{
+		strings.Replace(unknownID, ",", ".", 1), strings.TrimSuffix(unknownID, ".0"),
+		formatDayAndMonth(unknownID, savedDateLayouts),
+	}
+	if groupedPattern.MatchString(unknownID) {
+		forms = append(forms, strings.NewReplacer(",", "", ".", "", "'", "", " ", "").Replace(unknownID))
+	}
+	return forms
+}
+
 // CheckID fails if unknownID, which is no existing ID, can be an altered one.
 func (a AlteredIDs) CheckID(column, unknownID string) error {
-	original := cmp.Or(a[strings.Replace(unknownID, ",", ".", 1)], a[strings.TrimSuffix(unknownID, ".0")],
-		a[formatDayAndMonth(unknownID, savedDateLayouts)])
-	if original == "" && groupedPattern.MatchString(unknownID) {
-		original = a[strings.NewReplacer(",", "", ".", "", "'", "", " ", "").Replace(unknownID)]
+	original := ""
+	for _, form := range ListAlteredForms(unknownID) {
+		original = cmp.Or(original, a[form])
 	}
 	if original == "" {
 		return nil

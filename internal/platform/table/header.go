@@ -116,3 +116,20 @@ func NormalizeName(name string) string {
 		return -1
 	}, name)
 }
+
+// maxKnownHeaderLength exceeds every name of a column with its punctuation, and is below the length of a key.
+const maxKnownHeaderLength = 60
+
+// listKnownHeaders returns each header that matches one of columns, as NormalizeName does, or nil if one has a Pattern.
+func listKnownHeaders(columns []Column) map[string]bool {
+	known := map[string]bool{}
+	for _, column := range columns {
+		if column.Pattern != nil {
+			return nil
+		}
+		for _, name := range slices.Concat([]string{column.Name}, column.Aliases, column.Synonyms) {
+			known[NormalizeName(name)] = true
+		}
+	}
+	return known
+}

@@ -98,6 +98,12 @@ func (r Row) isHeader() bool {
 	}) {
 		return false
 	}
+	// matchHeader takes over ten times as long as reading the row.
+	if known := r.source.knownHeaders; known != nil && !slices.ContainsFunc(r.fields, func(field string) bool {
+		return len(field) <= maxKnownHeaderLength && known[NormalizeName(field)]
+	}) {
+		return false
+	}
 	candidate, minMatchCount := matchHeader(r.fields, r.source.columns), 1
 	if r.Number < r.source.header.rowNumber {
 		minMatchCount = 2 // A title such as "Meter, A17" names one column.

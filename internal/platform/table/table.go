@@ -61,10 +61,12 @@ func (r Row) Clone() Row {
 
 // source holds what the rows of one file share.
 type source struct {
-	name    string
-	header  header
-	columns []Column
-	sample  []byte
+	// knownHeaders is the result of listKnownHeaders.
+	knownHeaders map[string]bool
+	name         string
+	header       header
+	columns      []Column
+	sample       []byte
 	// hasStrictQuotes is Format.HasStrictQuotes.
 	hasStrictQuotes bool
 	// decimalMarks and dateOrders cache the conventions inferred for each column.
@@ -91,6 +93,7 @@ func (f Format) Read(name string, input io.Reader, visit func(Row) error) error 
 	if file.header, err = file.findHeader(); err != nil {
 		return fmt.Errorf("%s: %w", name, err)
 	}
+	file.knownHeaders = listKnownHeaders(f.Columns)
 	unknownIndexes := f.listUnknownIndexes(file.header)
 	return file.readRows(text, f.HandleLongRow, func(row Row) error {
 		if err := f.checkUnknownFields(row, unknownIndexes); err != nil {

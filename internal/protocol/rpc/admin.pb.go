@@ -26,6 +26,57 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// A center of an earlier release always sends ROSTER_SELECTION_ALL.
+type RosterSelection int32
+
+const (
+	RosterSelection_ROSTER_SELECTION_ALL    RosterSelection = 0
+	RosterSelection_ROSTER_SELECTION_LATEST RosterSelection = 1
+	// The signed header of the latest roster, with which an encoded roster starts.
+	RosterSelection_ROSTER_SELECTION_LATEST_HEADER RosterSelection = 2
+)
+
+// Enum value maps for RosterSelection.
+var (
+	RosterSelection_name = map[int32]string{
+		0: "ROSTER_SELECTION_ALL",
+		1: "ROSTER_SELECTION_LATEST",
+		2: "ROSTER_SELECTION_LATEST_HEADER",
+	}
+	RosterSelection_value = map[string]int32{
+		"ROSTER_SELECTION_ALL":           0,
+		"ROSTER_SELECTION_LATEST":        1,
+		"ROSTER_SELECTION_LATEST_HEADER": 2,
+	}
+)
+
+func (x RosterSelection) Enum() *RosterSelection {
+	p := new(RosterSelection)
+	*p = x
+	return p
+}
+
+func (x RosterSelection) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RosterSelection) Descriptor() protoreflect.EnumDescriptor {
+	return file_admin_proto_enumTypes[0].Descriptor()
+}
+
+func (RosterSelection) Type() protoreflect.EnumType {
+	return &file_admin_proto_enumTypes[0]
+}
+
+func (x RosterSelection) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RosterSelection.Descriptor instead.
+func (RosterSelection) EnumDescriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{0}
+}
+
 // ApplyRequest is applied in field order. A put replaces the record with the
 // same number or name, and leaves other records alone.
 type ApplyRequest struct {
@@ -830,15 +881,63 @@ func (x *Token) GetExpiryUnixMs() int64 {
 	return 0
 }
 
+// Page selects a part of a list that fits in a message. A request without one gets the whole list, and so does any
+// request to a center of an earlier release.
+type Page struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The lowest number of a node, mesh or neighborhood, or the lowest index of a finding.
+	First         uint32 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Page) Reset() {
+	*x = Page{}
+	mi := &file_admin_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Page) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Page) ProtoMessage() {}
+
+func (x *Page) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Page.ProtoReflect.Descriptor instead.
+func (*Page) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Page) GetFirst() uint32 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
 type ListFogNodesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Page          *Page                  `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListFogNodesRequest) Reset() {
 	*x = ListFogNodesRequest{}
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +949,7 @@ func (x *ListFogNodesRequest) String() string {
 func (*ListFogNodesRequest) ProtoMessage() {}
 
 func (x *ListFogNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,19 +962,27 @@ func (x *ListFogNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFogNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListFogNodesRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{11}
+	return file_admin_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ListFogNodesRequest) GetPage() *Page {
+	if x != nil {
+		return x.Page
+	}
+	return nil
 }
 
 type ListFogNodesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Nodes         []*FogNodeStatus       `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	NextPage      *Page                  `protobuf:"bytes,2,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListFogNodesResponse) Reset() {
 	*x = ListFogNodesResponse{}
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +994,7 @@ func (x *ListFogNodesResponse) String() string {
 func (*ListFogNodesResponse) ProtoMessage() {}
 
 func (x *ListFogNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,12 +1007,19 @@ func (x *ListFogNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFogNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListFogNodesResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{12}
+	return file_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListFogNodesResponse) GetNodes() []*FogNodeStatus {
 	if x != nil {
 		return x.Nodes
+	}
+	return nil
+}
+
+func (x *ListFogNodesResponse) GetNextPage() *Page {
+	if x != nil {
+		return x.NextPage
 	}
 	return nil
 }
@@ -932,7 +1046,7 @@ type FogNodeStatus struct {
 
 func (x *FogNodeStatus) Reset() {
 	*x = FogNodeStatus{}
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +1058,7 @@ func (x *FogNodeStatus) String() string {
 func (*FogNodeStatus) ProtoMessage() {}
 
 func (x *FogNodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1071,7 @@ func (x *FogNodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FogNodeStatus.ProtoReflect.Descriptor instead.
 func (*FogNodeStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{13}
+	return file_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FogNodeStatus) GetNode() *FogNode {
@@ -1018,13 +1132,14 @@ func (x *FogNodeStatus) GetSilent() bool {
 
 type ListMeshesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Page          *Page                  `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListMeshesRequest) Reset() {
 	*x = ListMeshesRequest{}
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1151,7 @@ func (x *ListMeshesRequest) String() string {
 func (*ListMeshesRequest) ProtoMessage() {}
 
 func (x *ListMeshesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,19 +1164,27 @@ func (x *ListMeshesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMeshesRequest.ProtoReflect.Descriptor instead.
 func (*ListMeshesRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{14}
+	return file_admin_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ListMeshesRequest) GetPage() *Page {
+	if x != nil {
+		return x.Page
+	}
+	return nil
 }
 
 type ListMeshesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Meshes        []*MeshStatus          `protobuf:"bytes,1,rep,name=meshes,proto3" json:"meshes,omitempty"`
+	NextPage      *Page                  `protobuf:"bytes,2,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListMeshesResponse) Reset() {
 	*x = ListMeshesResponse{}
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1196,7 @@ func (x *ListMeshesResponse) String() string {
 func (*ListMeshesResponse) ProtoMessage() {}
 
 func (x *ListMeshesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,12 +1209,19 @@ func (x *ListMeshesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMeshesResponse.ProtoReflect.Descriptor instead.
 func (*ListMeshesResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{15}
+	return file_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListMeshesResponse) GetMeshes() []*MeshStatus {
 	if x != nil {
 		return x.Meshes
+	}
+	return nil
+}
+
+func (x *ListMeshesResponse) GetNextPage() *Page {
+	if x != nil {
+		return x.NextPage
 	}
 	return nil
 }
@@ -1113,7 +1243,7 @@ type MeshStatus struct {
 
 func (x *MeshStatus) Reset() {
 	*x = MeshStatus{}
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1255,7 @@ func (x *MeshStatus) String() string {
 func (*MeshStatus) ProtoMessage() {}
 
 func (x *MeshStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1268,7 @@ func (x *MeshStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeshStatus.ProtoReflect.Descriptor instead.
 func (*MeshStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{16}
+	return file_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MeshStatus) GetMesh() *Mesh {
@@ -1210,7 +1340,7 @@ type CollectorStatus struct {
 
 func (x *CollectorStatus) Reset() {
 	*x = CollectorStatus{}
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1352,7 @@ func (x *CollectorStatus) String() string {
 func (*CollectorStatus) ProtoMessage() {}
 
 func (x *CollectorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1365,7 @@ func (x *CollectorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectorStatus.ProtoReflect.Descriptor instead.
 func (*CollectorStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{17}
+	return file_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CollectorStatus) GetMesh() string {
@@ -1316,14 +1446,17 @@ func (x *CollectorStatus) GetState() string {
 }
 
 type ListNeighborhoodsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Page  *Page                  `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
+	// Each route costs a signature.
+	OmitsRoutes   bool `protobuf:"varint,2,opt,name=omits_routes,json=omitsRoutes,proto3" json:"omits_routes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListNeighborhoodsRequest) Reset() {
 	*x = ListNeighborhoodsRequest{}
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1468,7 @@ func (x *ListNeighborhoodsRequest) String() string {
 func (*ListNeighborhoodsRequest) ProtoMessage() {}
 
 func (x *ListNeighborhoodsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,19 +1481,34 @@ func (x *ListNeighborhoodsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNeighborhoodsRequest.ProtoReflect.Descriptor instead.
 func (*ListNeighborhoodsRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{18}
+	return file_admin_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ListNeighborhoodsRequest) GetPage() *Page {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+func (x *ListNeighborhoodsRequest) GetOmitsRoutes() bool {
+	if x != nil {
+		return x.OmitsRoutes
+	}
+	return false
 }
 
 type ListNeighborhoodsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Neighborhoods []*NeighborhoodStatus  `protobuf:"bytes,1,rep,name=neighborhoods,proto3" json:"neighborhoods,omitempty"`
+	NextPage      *Page                  `protobuf:"bytes,2,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListNeighborhoodsResponse) Reset() {
 	*x = ListNeighborhoodsResponse{}
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1372,7 +1520,7 @@ func (x *ListNeighborhoodsResponse) String() string {
 func (*ListNeighborhoodsResponse) ProtoMessage() {}
 
 func (x *ListNeighborhoodsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1385,12 +1533,19 @@ func (x *ListNeighborhoodsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNeighborhoodsResponse.ProtoReflect.Descriptor instead.
 func (*ListNeighborhoodsResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{19}
+	return file_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListNeighborhoodsResponse) GetNeighborhoods() []*NeighborhoodStatus {
 	if x != nil {
 		return x.Neighborhoods
+	}
+	return nil
+}
+
+func (x *ListNeighborhoodsResponse) GetNextPage() *Page {
+	if x != nil {
+		return x.NextPage
 	}
 	return nil
 }
@@ -1426,7 +1581,7 @@ type NeighborhoodStatus struct {
 
 func (x *NeighborhoodStatus) Reset() {
 	*x = NeighborhoodStatus{}
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1593,7 @@ func (x *NeighborhoodStatus) String() string {
 func (*NeighborhoodStatus) ProtoMessage() {}
 
 func (x *NeighborhoodStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1606,7 @@ func (x *NeighborhoodStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NeighborhoodStatus.ProtoReflect.Descriptor instead.
 func (*NeighborhoodStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{20}
+	return file_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NeighborhoodStatus) GetNeighborhood() *Neighborhood {
@@ -1541,14 +1696,15 @@ func (x *NeighborhoodStatus) GetHasIntervals() bool {
 type ListRostersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty: every neighborhood.
-	NeighborhoodIds []string `protobuf:"bytes,1,rep,name=neighborhood_ids,json=neighborhoodIds,proto3" json:"neighborhood_ids,omitempty"`
+	NeighborhoodIds []string        `protobuf:"bytes,1,rep,name=neighborhood_ids,json=neighborhoodIds,proto3" json:"neighborhood_ids,omitempty"`
+	Selection       RosterSelection `protobuf:"varint,2,opt,name=selection,proto3,enum=fogsum.v1.RosterSelection" json:"selection,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListRostersRequest) Reset() {
 	*x = ListRostersRequest{}
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1716,7 @@ func (x *ListRostersRequest) String() string {
 func (*ListRostersRequest) ProtoMessage() {}
 
 func (x *ListRostersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1729,7 @@ func (x *ListRostersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRostersRequest.ProtoReflect.Descriptor instead.
 func (*ListRostersRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{21}
+	return file_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListRostersRequest) GetNeighborhoodIds() []string {
@@ -1581,6 +1737,13 @@ func (x *ListRostersRequest) GetNeighborhoodIds() []string {
 		return x.NeighborhoodIds
 	}
 	return nil
+}
+
+func (x *ListRostersRequest) GetSelection() RosterSelection {
+	if x != nil {
+		return x.Selection
+	}
+	return RosterSelection_ROSTER_SELECTION_ALL
 }
 
 type ListRostersResponse struct {
@@ -1592,7 +1755,7 @@ type ListRostersResponse struct {
 
 func (x *ListRostersResponse) Reset() {
 	*x = ListRostersResponse{}
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +1767,7 @@ func (x *ListRostersResponse) String() string {
 func (*ListRostersResponse) ProtoMessage() {}
 
 func (x *ListRostersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1780,7 @@ func (x *ListRostersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRostersResponse.ProtoReflect.Descriptor instead.
 func (*ListRostersResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{22}
+	return file_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListRostersResponse) GetRosters() [][]byte {
@@ -1636,7 +1799,7 @@ type ListEpochKeysRequest struct {
 
 func (x *ListEpochKeysRequest) Reset() {
 	*x = ListEpochKeysRequest{}
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1648,7 +1811,7 @@ func (x *ListEpochKeysRequest) String() string {
 func (*ListEpochKeysRequest) ProtoMessage() {}
 
 func (x *ListEpochKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1661,7 +1824,7 @@ func (x *ListEpochKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEpochKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListEpochKeysRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{23}
+	return file_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListEpochKeysRequest) GetNeighborhoods() []uint32 {
@@ -1681,7 +1844,7 @@ type ListEpochKeysResponse struct {
 
 func (x *ListEpochKeysResponse) Reset() {
 	*x = ListEpochKeysResponse{}
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1693,7 +1856,7 @@ func (x *ListEpochKeysResponse) String() string {
 func (*ListEpochKeysResponse) ProtoMessage() {}
 
 func (x *ListEpochKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1706,7 +1869,7 @@ func (x *ListEpochKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEpochKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListEpochKeysResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{24}
+	return file_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListEpochKeysResponse) GetKeys() []*StoreEpochKey {
@@ -1724,7 +1887,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1736,7 +1899,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1749,7 +1912,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{25}
+	return file_admin_proto_rawDescGZIP(), []int{26}
 }
 
 type ListTokensResponse struct {
@@ -1761,7 +1924,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1773,7 +1936,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1786,7 +1949,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{26}
+	return file_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -1808,7 +1971,7 @@ type AddCenterNodeRequest struct {
 
 func (x *AddCenterNodeRequest) Reset() {
 	*x = AddCenterNodeRequest{}
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1820,7 +1983,7 @@ func (x *AddCenterNodeRequest) String() string {
 func (*AddCenterNodeRequest) ProtoMessage() {}
 
 func (x *AddCenterNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1833,7 +1996,7 @@ func (x *AddCenterNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddCenterNodeRequest.ProtoReflect.Descriptor instead.
 func (*AddCenterNodeRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{27}
+	return file_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AddCenterNodeRequest) GetNode() uint32 {
@@ -1865,7 +2028,7 @@ type AddCenterNodeResponse struct {
 
 func (x *AddCenterNodeResponse) Reset() {
 	*x = AddCenterNodeResponse{}
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1877,7 +2040,7 @@ func (x *AddCenterNodeResponse) String() string {
 func (*AddCenterNodeResponse) ProtoMessage() {}
 
 func (x *AddCenterNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1890,7 +2053,7 @@ func (x *AddCenterNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddCenterNodeResponse.ProtoReflect.Descriptor instead.
 func (*AddCenterNodeResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{28}
+	return file_admin_proto_rawDescGZIP(), []int{29}
 }
 
 type RemoveCenterNodeRequest struct {
@@ -1904,7 +2067,7 @@ type RemoveCenterNodeRequest struct {
 
 func (x *RemoveCenterNodeRequest) Reset() {
 	*x = RemoveCenterNodeRequest{}
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1916,7 +2079,7 @@ func (x *RemoveCenterNodeRequest) String() string {
 func (*RemoveCenterNodeRequest) ProtoMessage() {}
 
 func (x *RemoveCenterNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1929,7 +2092,7 @@ func (x *RemoveCenterNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveCenterNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveCenterNodeRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{29}
+	return file_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RemoveCenterNodeRequest) GetNode() uint32 {
@@ -1954,7 +2117,7 @@ type RemoveCenterNodeResponse struct {
 
 func (x *RemoveCenterNodeResponse) Reset() {
 	*x = RemoveCenterNodeResponse{}
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1966,7 +2129,7 @@ func (x *RemoveCenterNodeResponse) String() string {
 func (*RemoveCenterNodeResponse) ProtoMessage() {}
 
 func (x *RemoveCenterNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1979,7 +2142,7 @@ func (x *RemoveCenterNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveCenterNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveCenterNodeResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{30}
+	return file_admin_proto_rawDescGZIP(), []int{31}
 }
 
 type BackupRequest struct {
@@ -1990,7 +2153,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_admin_proto_msgTypes[31]
+	mi := &file_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2002,7 +2165,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[31]
+	mi := &file_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2015,7 +2178,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{31}
+	return file_admin_proto_rawDescGZIP(), []int{32}
 }
 
 type BackupResponse struct {
@@ -2027,7 +2190,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2039,7 +2202,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2052,7 +2215,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{32}
+	return file_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *BackupResponse) GetChunk() []byte {
@@ -2070,7 +2233,7 @@ type ConfirmBackupRequest struct {
 
 func (x *ConfirmBackupRequest) Reset() {
 	*x = ConfirmBackupRequest{}
-	mi := &file_admin_proto_msgTypes[33]
+	mi := &file_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2082,7 +2245,7 @@ func (x *ConfirmBackupRequest) String() string {
 func (*ConfirmBackupRequest) ProtoMessage() {}
 
 func (x *ConfirmBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[33]
+	mi := &file_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2095,7 +2258,7 @@ func (x *ConfirmBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmBackupRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmBackupRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{33}
+	return file_admin_proto_rawDescGZIP(), []int{34}
 }
 
 type ConfirmBackupResponse struct {
@@ -2106,7 +2269,7 @@ type ConfirmBackupResponse struct {
 
 func (x *ConfirmBackupResponse) Reset() {
 	*x = ConfirmBackupResponse{}
-	mi := &file_admin_proto_msgTypes[34]
+	mi := &file_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2118,7 +2281,7 @@ func (x *ConfirmBackupResponse) String() string {
 func (*ConfirmBackupResponse) ProtoMessage() {}
 
 func (x *ConfirmBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[34]
+	mi := &file_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2131,7 +2294,7 @@ func (x *ConfirmBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmBackupResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmBackupResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{34}
+	return file_admin_proto_rawDescGZIP(), []int{35}
 }
 
 type GetStatusRequest struct {
@@ -2140,13 +2303,14 @@ type GetStatusRequest struct {
 	FindingLimit uint32 `protobuf:"varint,1,opt,name=finding_limit,json=findingLimit,proto3" json:"finding_limit,omitempty"`
 	// Unless it is empty, the response has findings of this kind only. Some kinds list every silent meter.
 	FindingKind   string `protobuf:"bytes,80,opt,name=finding_kind,json=findingKind,proto3" json:"finding_kind,omitempty"`
+	FindingPage   *Page  `protobuf:"bytes,81,opt,name=finding_page,json=findingPage,proto3" json:"finding_page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_admin_proto_msgTypes[35]
+	mi := &file_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2158,7 +2322,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[35]
+	mi := &file_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2171,7 +2335,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{35}
+	return file_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetStatusRequest) GetFindingLimit() uint32 {
@@ -2186,6 +2350,13 @@ func (x *GetStatusRequest) GetFindingKind() string {
 		return x.FindingKind
 	}
 	return ""
+}
+
+func (x *GetStatusRequest) GetFindingPage() *Page {
+	if x != nil {
+		return x.FindingPage
+	}
+	return nil
 }
 
 type GetStatusResponse struct {
@@ -2240,8 +2411,9 @@ type GetStatusResponse struct {
 	// The serial of the newest center keys that this node has.
 	CenterKeySerial uint32 `protobuf:"varint,35,opt,name=center_key_serial,json=centerKeySerial,proto3" json:"center_key_serial,omitempty"`
 	// By Finding.kind.
-	FindingCounts map[string]uint32 `protobuf:"bytes,16,rep,name=finding_counts,json=findingCounts,proto3" json:"finding_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	Findings      []*Finding        `protobuf:"bytes,17,rep,name=findings,proto3" json:"findings,omitempty"`
+	FindingCounts   map[string]uint32 `protobuf:"bytes,16,rep,name=finding_counts,json=findingCounts,proto3" json:"finding_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Findings        []*Finding        `protobuf:"bytes,17,rep,name=findings,proto3" json:"findings,omitempty"`
+	NextFindingPage *Page             `protobuf:"bytes,81,opt,name=next_finding_page,json=nextFindingPage,proto3" json:"next_finding_page,omitempty"`
 	// The number of collectors with a recent measurement, and the finding_limit of them
 	// that came closest to their deadline, the closest first.
 	CollectorCount uint32             `protobuf:"varint,62,opt,name=collector_count,json=collectorCount,proto3" json:"collector_count,omitempty"`
@@ -2252,7 +2424,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_admin_proto_msgTypes[36]
+	mi := &file_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2264,7 +2436,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[36]
+	mi := &file_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2277,7 +2449,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{36}
+	return file_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetStatusResponse) GetNode() uint32 {
@@ -2497,6 +2669,13 @@ func (x *GetStatusResponse) GetFindings() []*Finding {
 	return nil
 }
 
+func (x *GetStatusResponse) GetNextFindingPage() *Page {
+	if x != nil {
+		return x.NextFindingPage
+	}
+	return nil
+}
+
 func (x *GetStatusResponse) GetCollectorCount() uint32 {
 	if x != nil {
 		return x.CollectorCount
@@ -2529,7 +2708,7 @@ type CenterNode struct {
 
 func (x *CenterNode) Reset() {
 	*x = CenterNode{}
-	mi := &file_admin_proto_msgTypes[37]
+	mi := &file_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2541,7 +2720,7 @@ func (x *CenterNode) String() string {
 func (*CenterNode) ProtoMessage() {}
 
 func (x *CenterNode) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[37]
+	mi := &file_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2554,7 +2733,7 @@ func (x *CenterNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CenterNode.ProtoReflect.Descriptor instead.
 func (*CenterNode) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{37}
+	return file_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CenterNode) GetNode() uint32 {
@@ -2620,7 +2799,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_admin_proto_msgTypes[38]
+	mi := &file_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2632,7 +2811,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[38]
+	mi := &file_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2645,7 +2824,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{38}
+	return file_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Finding) GetKind() string {
@@ -2707,7 +2886,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_admin_proto_msgTypes[39]
+	mi := &file_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2719,7 +2898,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[39]
+	mi := &file_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2732,7 +2911,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{39}
+	return file_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ExplainRequest) GetNeighborhoodId() string {
@@ -2778,7 +2957,7 @@ type ExplainResponse struct {
 
 func (x *ExplainResponse) Reset() {
 	*x = ExplainResponse{}
-	mi := &file_admin_proto_msgTypes[40]
+	mi := &file_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2790,7 +2969,7 @@ func (x *ExplainResponse) String() string {
 func (*ExplainResponse) ProtoMessage() {}
 
 func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[40]
+	mi := &file_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2803,7 +2982,7 @@ func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainResponse.ProtoReflect.Descriptor instead.
 func (*ExplainResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{40}
+	return file_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ExplainResponse) GetStatus() string {
@@ -2913,7 +3092,7 @@ type FindMeterRequest struct {
 
 func (x *FindMeterRequest) Reset() {
 	*x = FindMeterRequest{}
-	mi := &file_admin_proto_msgTypes[41]
+	mi := &file_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2925,7 +3104,7 @@ func (x *FindMeterRequest) String() string {
 func (*FindMeterRequest) ProtoMessage() {}
 
 func (x *FindMeterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[41]
+	mi := &file_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2938,7 +3117,7 @@ func (x *FindMeterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindMeterRequest.ProtoReflect.Descriptor instead.
 func (*FindMeterRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{41}
+	return file_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *FindMeterRequest) GetMeterId() string {
@@ -2970,7 +3149,7 @@ type FindMeterResponse struct {
 
 func (x *FindMeterResponse) Reset() {
 	*x = FindMeterResponse{}
-	mi := &file_admin_proto_msgTypes[42]
+	mi := &file_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2982,7 +3161,7 @@ func (x *FindMeterResponse) String() string {
 func (*FindMeterResponse) ProtoMessage() {}
 
 func (x *FindMeterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[42]
+	mi := &file_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2995,7 +3174,7 @@ func (x *FindMeterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindMeterResponse.ProtoReflect.Descriptor instead.
 func (*FindMeterResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{42}
+	return file_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *FindMeterResponse) GetEnrollments() []*EnrollmentPeriod {
@@ -3064,7 +3243,7 @@ type MeterTotal struct {
 
 func (x *MeterTotal) Reset() {
 	*x = MeterTotal{}
-	mi := &file_admin_proto_msgTypes[43]
+	mi := &file_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3076,7 +3255,7 @@ func (x *MeterTotal) String() string {
 func (*MeterTotal) ProtoMessage() {}
 
 func (x *MeterTotal) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[43]
+	mi := &file_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3089,7 +3268,7 @@ func (x *MeterTotal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterTotal.ProtoReflect.Descriptor instead.
 func (*MeterTotal) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{43}
+	return file_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *MeterTotal) GetNeighborhoodId() string {
@@ -3147,7 +3326,7 @@ type EnrollmentPeriod struct {
 
 func (x *EnrollmentPeriod) Reset() {
 	*x = EnrollmentPeriod{}
-	mi := &file_admin_proto_msgTypes[44]
+	mi := &file_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3159,7 +3338,7 @@ func (x *EnrollmentPeriod) String() string {
 func (*EnrollmentPeriod) ProtoMessage() {}
 
 func (x *EnrollmentPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[44]
+	mi := &file_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3172,7 +3351,7 @@ func (x *EnrollmentPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrollmentPeriod.ProtoReflect.Descriptor instead.
 func (*EnrollmentPeriod) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{44}
+	return file_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *EnrollmentPeriod) GetNeighborhoodId() string {
@@ -3273,10 +3452,14 @@ const file_admin_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x16\n" +
 	"\x06scopes\x18\x03 \x03(\tR\x06scopes\x12$\n" +
-	"\x0eexpiry_unix_ms\x18\x04 \x01(\x03R\fexpiryUnixMs\"\x15\n" +
-	"\x13ListFogNodesRequest\"F\n" +
+	"\x0eexpiry_unix_ms\x18\x04 \x01(\x03R\fexpiryUnixMs\"\x1c\n" +
+	"\x04Page\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\rR\x05first\":\n" +
+	"\x13ListFogNodesRequest\x12#\n" +
+	"\x04page\x18\x01 \x01(\v2\x0f.fogsum.v1.PageR\x04page\"t\n" +
 	"\x14ListFogNodesResponse\x12.\n" +
-	"\x05nodes\x18\x01 \x03(\v2\x18.fogsum.v1.FogNodeStatusR\x05nodes\"\xb9\x02\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x18.fogsum.v1.FogNodeStatusR\x05nodes\x12,\n" +
+	"\tnext_page\x18\x02 \x01(\v2\x0f.fogsum.v1.PageR\bnextPage\"\xb9\x02\n" +
 	"\rFogNodeStatus\x12&\n" +
 	"\x04node\x18\x01 \x01(\v2\x12.fogsum.v1.FogNodeR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12#\n" +
@@ -3285,10 +3468,12 @@ const file_admin_proto_rawDesc = "" +
 	"\fleader_count\x18\b \x01(\rR\vleaderCount\x12\x18\n" +
 	"\aversion\x18\t \x01(\tR\aversion\x12/\n" +
 	"\x14last_contact_unix_ms\x18\x1e \x01(\x03R\x11lastContactUnixMs\x12\x16\n" +
-	"\x06silent\x18\x1f \x01(\bR\x06silentJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05J\x04\b\x06\x10\a\"\x13\n" +
-	"\x11ListMeshesRequest\"C\n" +
+	"\x06silent\x18\x1f \x01(\bR\x06silentJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05J\x04\b\x06\x10\a\"8\n" +
+	"\x11ListMeshesRequest\x12#\n" +
+	"\x04page\x18\x01 \x01(\v2\x0f.fogsum.v1.PageR\x04page\"q\n" +
 	"\x12ListMeshesResponse\x12-\n" +
-	"\x06meshes\x18\x01 \x03(\v2\x15.fogsum.v1.MeshStatusR\x06meshes\"\xed\x01\n" +
+	"\x06meshes\x18\x01 \x03(\v2\x15.fogsum.v1.MeshStatusR\x06meshes\x12,\n" +
+	"\tnext_page\x18\x02 \x01(\v2\x0f.fogsum.v1.PageR\bnextPage\"\xed\x01\n" +
 	"\n" +
 	"MeshStatus\x12#\n" +
 	"\x04mesh\x18\x01 \x01(\v2\x0f.fogsum.v1.MeshR\x04mesh\x12\x18\n" +
@@ -3315,10 +3500,13 @@ const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"late_count\x18\n" +
 	" \x01(\rR\tlateCount\x12\x14\n" +
-	"\x05state\x18\v \x01(\tR\x05state\"\x1a\n" +
-	"\x18ListNeighborhoodsRequest\"`\n" +
+	"\x05state\x18\v \x01(\tR\x05state\"b\n" +
+	"\x18ListNeighborhoodsRequest\x12#\n" +
+	"\x04page\x18\x01 \x01(\v2\x0f.fogsum.v1.PageR\x04page\x12!\n" +
+	"\fomits_routes\x18\x02 \x01(\bR\vomitsRoutes\"\x8e\x01\n" +
 	"\x19ListNeighborhoodsResponse\x12C\n" +
-	"\rneighborhoods\x18\x01 \x03(\v2\x1d.fogsum.v1.NeighborhoodStatusR\rneighborhoods\"\xf7\x03\n" +
+	"\rneighborhoods\x18\x01 \x03(\v2\x1d.fogsum.v1.NeighborhoodStatusR\rneighborhoods\x12,\n" +
+	"\tnext_page\x18\x02 \x01(\v2\x0f.fogsum.v1.PageR\bnextPage\"\xf7\x03\n" +
 	"\x12NeighborhoodStatus\x12;\n" +
 	"\fneighborhood\x18\x01 \x01(\v2\x17.fogsum.v1.NeighborhoodR\fneighborhood\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12%\n" +
@@ -3331,9 +3519,10 @@ const file_admin_proto_rawDesc = "" +
 	"\x10closing_interval\x18\x1f \x01(\rR\x0fclosingInterval\x12#\n" +
 	"\rpassed_before\x18( \x01(\rR\fpassedBefore\x12'\n" +
 	"\x0fexpiry_interval\x18) \x01(\rR\x0eexpiryInterval\x12#\n" +
-	"\rhas_intervals\x18* \x01(\bR\fhasIntervalsJ\x04\b\x02\x10\x03\"?\n" +
+	"\rhas_intervals\x18* \x01(\bR\fhasIntervalsJ\x04\b\x02\x10\x03\"y\n" +
 	"\x12ListRostersRequest\x12)\n" +
-	"\x10neighborhood_ids\x18\x01 \x03(\tR\x0fneighborhoodIds\"/\n" +
+	"\x10neighborhood_ids\x18\x01 \x03(\tR\x0fneighborhoodIds\x128\n" +
+	"\tselection\x18\x02 \x01(\x0e2\x1a.fogsum.v1.RosterSelectionR\tselection\"/\n" +
 	"\x13ListRostersResponse\x12\x18\n" +
 	"\arosters\x18\x01 \x03(\fR\arosters\"<\n" +
 	"\x14ListEpochKeysRequest\x12$\n" +
@@ -3357,10 +3546,11 @@ const file_admin_proto_rawDesc = "" +
 	"\x0eBackupResponse\x12\x14\n" +
 	"\x05chunk\x18\x01 \x01(\fR\x05chunk\"\x16\n" +
 	"\x14ConfirmBackupRequest\"\x17\n" +
-	"\x15ConfirmBackupResponse\"Z\n" +
+	"\x15ConfirmBackupResponse\"\x8e\x01\n" +
 	"\x10GetStatusRequest\x12#\n" +
 	"\rfinding_limit\x18\x01 \x01(\rR\ffindingLimit\x12!\n" +
-	"\ffinding_kind\x18P \x01(\tR\vfindingKind\"\xda\v\n" +
+	"\ffinding_kind\x18P \x01(\tR\vfindingKind\x122\n" +
+	"\ffinding_page\x18Q \x01(\v2\x0f.fogsum.v1.PageR\vfindingPage\"\x97\f\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1b\n" +
 	"\x06leader\x18\x02 \x01(\rH\x00R\x06leader\x88\x01\x01\x12\x14\n" +
@@ -3393,7 +3583,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x12silent_meter_count\x18\x12 \x01(\rR\x10silentMeterCount\x12*\n" +
 	"\x11center_key_serial\x18# \x01(\rR\x0fcenterKeySerial\x12V\n" +
 	"\x0efinding_counts\x18\x10 \x03(\v2/.fogsum.v1.GetStatusResponse.FindingCountsEntryR\rfindingCounts\x12.\n" +
-	"\bfindings\x18\x11 \x03(\v2\x12.fogsum.v1.FindingR\bfindings\x12'\n" +
+	"\bfindings\x18\x11 \x03(\v2\x12.fogsum.v1.FindingR\bfindings\x12;\n" +
+	"\x11next_finding_page\x18Q \x01(\v2\x0f.fogsum.v1.PageR\x0fnextFindingPage\x12'\n" +
 	"\x0fcollector_count\x18> \x01(\rR\x0ecollectorCount\x12:\n" +
 	"\n" +
 	"collectors\x18? \x03(\v2\x1a.fogsum.v1.CollectorStatusR\n" +
@@ -3465,7 +3656,11 @@ const file_admin_proto_rawDesc = "" +
 	"\x0fneighborhood_id\x18\x01 \x01(\tR\x0eneighborhoodId\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x12\x14\n" +
 	"\x05until\x18\x03 \x01(\rR\x05until\x12\x10\n" +
-	"\x03key\x18\x04 \x01(\fR\x03keyB-Z+fogsum.example/fogsum/internal/protocol/rpcb\x06proto3"
+	"\x03key\x18\x04 \x01(\fR\x03key*l\n" +
+	"\x0fRosterSelection\x12\x18\n" +
+	"\x14ROSTER_SELECTION_ALL\x10\x00\x12\x1b\n" +
+	"\x17ROSTER_SELECTION_LATEST\x10\x01\x12\"\n" +
+	"\x1eROSTER_SELECTION_LATEST_HEADER\x10\x02B-Z+fogsum.example/fogsum/internal/protocol/rpcb\x06proto3"
 
 var (
 	file_admin_proto_rawDescOnce sync.Once
@@ -3479,97 +3674,109 @@ func file_admin_proto_rawDescGZIP() []byte {
 	return file_admin_proto_rawDescData
 }
 
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_admin_proto_goTypes = []any{
-	(*ApplyRequest)(nil),              // 0: fogsum.v1.ApplyRequest
-	(*AddressList)(nil),               // 1: fogsum.v1.AddressList
-	(*Recovery)(nil),                  // 2: fogsum.v1.Recovery
-	(*GetRevisionRequest)(nil),        // 3: fogsum.v1.GetRevisionRequest
-	(*GetRevisionResponse)(nil),       // 4: fogsum.v1.GetRevisionResponse
-	(*SiteChange)(nil),                // 5: fogsum.v1.SiteChange
-	(*SiteWithdrawal)(nil),            // 6: fogsum.v1.SiteWithdrawal
-	(*ApplyResponse)(nil),             // 7: fogsum.v1.ApplyResponse
-	(*FogNode)(nil),                   // 8: fogsum.v1.FogNode
-	(*Neighborhood)(nil),              // 9: fogsum.v1.Neighborhood
-	(*Token)(nil),                     // 10: fogsum.v1.Token
-	(*ListFogNodesRequest)(nil),       // 11: fogsum.v1.ListFogNodesRequest
-	(*ListFogNodesResponse)(nil),      // 12: fogsum.v1.ListFogNodesResponse
-	(*FogNodeStatus)(nil),             // 13: fogsum.v1.FogNodeStatus
-	(*ListMeshesRequest)(nil),         // 14: fogsum.v1.ListMeshesRequest
-	(*ListMeshesResponse)(nil),        // 15: fogsum.v1.ListMeshesResponse
-	(*MeshStatus)(nil),                // 16: fogsum.v1.MeshStatus
-	(*CollectorStatus)(nil),           // 17: fogsum.v1.CollectorStatus
-	(*ListNeighborhoodsRequest)(nil),  // 18: fogsum.v1.ListNeighborhoodsRequest
-	(*ListNeighborhoodsResponse)(nil), // 19: fogsum.v1.ListNeighborhoodsResponse
-	(*NeighborhoodStatus)(nil),        // 20: fogsum.v1.NeighborhoodStatus
-	(*ListRostersRequest)(nil),        // 21: fogsum.v1.ListRostersRequest
-	(*ListRostersResponse)(nil),       // 22: fogsum.v1.ListRostersResponse
-	(*ListEpochKeysRequest)(nil),      // 23: fogsum.v1.ListEpochKeysRequest
-	(*ListEpochKeysResponse)(nil),     // 24: fogsum.v1.ListEpochKeysResponse
-	(*ListTokensRequest)(nil),         // 25: fogsum.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),        // 26: fogsum.v1.ListTokensResponse
-	(*AddCenterNodeRequest)(nil),      // 27: fogsum.v1.AddCenterNodeRequest
-	(*AddCenterNodeResponse)(nil),     // 28: fogsum.v1.AddCenterNodeResponse
-	(*RemoveCenterNodeRequest)(nil),   // 29: fogsum.v1.RemoveCenterNodeRequest
-	(*RemoveCenterNodeResponse)(nil),  // 30: fogsum.v1.RemoveCenterNodeResponse
-	(*BackupRequest)(nil),             // 31: fogsum.v1.BackupRequest
-	(*BackupResponse)(nil),            // 32: fogsum.v1.BackupResponse
-	(*ConfirmBackupRequest)(nil),      // 33: fogsum.v1.ConfirmBackupRequest
-	(*ConfirmBackupResponse)(nil),     // 34: fogsum.v1.ConfirmBackupResponse
-	(*GetStatusRequest)(nil),          // 35: fogsum.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),         // 36: fogsum.v1.GetStatusResponse
-	(*CenterNode)(nil),                // 37: fogsum.v1.CenterNode
-	(*Finding)(nil),                   // 38: fogsum.v1.Finding
-	(*ExplainRequest)(nil),            // 39: fogsum.v1.ExplainRequest
-	(*ExplainResponse)(nil),           // 40: fogsum.v1.ExplainResponse
-	(*FindMeterRequest)(nil),          // 41: fogsum.v1.FindMeterRequest
-	(*FindMeterResponse)(nil),         // 42: fogsum.v1.FindMeterResponse
-	(*MeterTotal)(nil),                // 43: fogsum.v1.MeterTotal
-	(*EnrollmentPeriod)(nil),          // 44: fogsum.v1.EnrollmentPeriod
-	nil,                               // 45: fogsum.v1.GetStatusResponse.FindingCountsEntry
-	(*Mesh)(nil),                      // 46: fogsum.v1.Mesh
-	(*HistoryPolicy)(nil),             // 47: fogsum.v1.HistoryPolicy
-	(*Radio)(nil),                     // 48: fogsum.v1.Radio
-	(*StoreEpochKey)(nil),             // 49: fogsum.v1.StoreEpochKey
-	(*HistoryStatus)(nil),             // 50: fogsum.v1.HistoryStatus
-	(*GroupState)(nil),                // 51: fogsum.v1.GroupState
+	(RosterSelection)(0),              // 0: fogsum.v1.RosterSelection
+	(*ApplyRequest)(nil),              // 1: fogsum.v1.ApplyRequest
+	(*AddressList)(nil),               // 2: fogsum.v1.AddressList
+	(*Recovery)(nil),                  // 3: fogsum.v1.Recovery
+	(*GetRevisionRequest)(nil),        // 4: fogsum.v1.GetRevisionRequest
+	(*GetRevisionResponse)(nil),       // 5: fogsum.v1.GetRevisionResponse
+	(*SiteChange)(nil),                // 6: fogsum.v1.SiteChange
+	(*SiteWithdrawal)(nil),            // 7: fogsum.v1.SiteWithdrawal
+	(*ApplyResponse)(nil),             // 8: fogsum.v1.ApplyResponse
+	(*FogNode)(nil),                   // 9: fogsum.v1.FogNode
+	(*Neighborhood)(nil),              // 10: fogsum.v1.Neighborhood
+	(*Token)(nil),                     // 11: fogsum.v1.Token
+	(*Page)(nil),                      // 12: fogsum.v1.Page
+	(*ListFogNodesRequest)(nil),       // 13: fogsum.v1.ListFogNodesRequest
+	(*ListFogNodesResponse)(nil),      // 14: fogsum.v1.ListFogNodesResponse
+	(*FogNodeStatus)(nil),             // 15: fogsum.v1.FogNodeStatus
+	(*ListMeshesRequest)(nil),         // 16: fogsum.v1.ListMeshesRequest
+	(*ListMeshesResponse)(nil),        // 17: fogsum.v1.ListMeshesResponse
+	(*MeshStatus)(nil),                // 18: fogsum.v1.MeshStatus
+	(*CollectorStatus)(nil),           // 19: fogsum.v1.CollectorStatus
+	(*ListNeighborhoodsRequest)(nil),  // 20: fogsum.v1.ListNeighborhoodsRequest
+	(*ListNeighborhoodsResponse)(nil), // 21: fogsum.v1.ListNeighborhoodsResponse
+	(*NeighborhoodStatus)(nil),        // 22: fogsum.v1.NeighborhoodStatus
+	(*ListRostersRequest)(nil),        // 23: fogsum.v1.ListRostersRequest
+	(*ListRostersResponse)(nil),       // 24: fogsum.v1.ListRostersResponse
+	(*ListEpochKeysRequest)(nil),      // 25: fogsum.v1.ListEpochKeysRequest
+	(*ListEpochKeysResponse)(nil),     // 26: fogsum.v1.ListEpochKeysResponse
+	(*ListTokensRequest)(nil),         // 27: fogsum.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),        // 28: fogsum.v1.ListTokensResponse
+	(*AddCenterNodeRequest)(nil),      // 29: fogsum.v1.AddCenterNodeRequest
+	(*AddCenterNodeResponse)(nil),     // 30: fogsum.v1.AddCenterNodeResponse
+	(*RemoveCenterNodeRequest)(nil),   // 31: fogsum.v1.RemoveCenterNodeRequest
+	(*RemoveCenterNodeResponse)(nil),  // 32: fogsum.v1.RemoveCenterNodeResponse
+	(*BackupRequest)(nil),             // 33: fogsum.v1.BackupRequest
+	(*BackupResponse)(nil),            // 34: fogsum.v1.BackupResponse
+	(*ConfirmBackupRequest)(nil),      // 35: fogsum.v1.ConfirmBackupRequest
+	(*ConfirmBackupResponse)(nil),     // 36: fogsum.v1.ConfirmBackupResponse
+	(*GetStatusRequest)(nil),          // 37: fogsum.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),         // 38: fogsum.v1.GetStatusResponse
+	(*CenterNode)(nil),                // 39: fogsum.v1.CenterNode
+	(*Finding)(nil),                   // 40: fogsum.v1.Finding
+	(*ExplainRequest)(nil),            // 41: fogsum.v1.ExplainRequest
+	(*ExplainResponse)(nil),           // 42: fogsum.v1.ExplainResponse
+	(*FindMeterRequest)(nil),          // 43: fogsum.v1.FindMeterRequest
+	(*FindMeterResponse)(nil),         // 44: fogsum.v1.FindMeterResponse
+	(*MeterTotal)(nil),                // 45: fogsum.v1.MeterTotal
+	(*EnrollmentPeriod)(nil),          // 46: fogsum.v1.EnrollmentPeriod
+	nil,                               // 47: fogsum.v1.GetStatusResponse.FindingCountsEntry
+	(*Mesh)(nil),                      // 48: fogsum.v1.Mesh
+	(*HistoryPolicy)(nil),             // 49: fogsum.v1.HistoryPolicy
+	(*Radio)(nil),                     // 50: fogsum.v1.Radio
+	(*StoreEpochKey)(nil),             // 51: fogsum.v1.StoreEpochKey
+	(*HistoryStatus)(nil),             // 52: fogsum.v1.HistoryStatus
+	(*GroupState)(nil),                // 53: fogsum.v1.GroupState
 }
 var file_admin_proto_depIdxs = []int32{
-	8,  // 0: fogsum.v1.ApplyRequest.fog_nodes:type_name -> fogsum.v1.FogNode
-	9,  // 1: fogsum.v1.ApplyRequest.neighborhoods:type_name -> fogsum.v1.Neighborhood
-	10, // 2: fogsum.v1.ApplyRequest.tokens:type_name -> fogsum.v1.Token
-	46, // 3: fogsum.v1.ApplyRequest.meshes:type_name -> fogsum.v1.Mesh
-	5,  // 4: fogsum.v1.ApplyRequest.site_changes:type_name -> fogsum.v1.SiteChange
-	6,  // 5: fogsum.v1.ApplyRequest.site_withdrawals:type_name -> fogsum.v1.SiteWithdrawal
-	1,  // 6: fogsum.v1.ApplyRequest.standby:type_name -> fogsum.v1.AddressList
-	47, // 7: fogsum.v1.ApplyRequest.history_policy:type_name -> fogsum.v1.HistoryPolicy
-	48, // 8: fogsum.v1.FogNode.radio:type_name -> fogsum.v1.Radio
-	13, // 9: fogsum.v1.ListFogNodesResponse.nodes:type_name -> fogsum.v1.FogNodeStatus
-	8,  // 10: fogsum.v1.FogNodeStatus.node:type_name -> fogsum.v1.FogNode
-	16, // 11: fogsum.v1.ListMeshesResponse.meshes:type_name -> fogsum.v1.MeshStatus
-	46, // 12: fogsum.v1.MeshStatus.mesh:type_name -> fogsum.v1.Mesh
-	17, // 13: fogsum.v1.MeshStatus.collectors:type_name -> fogsum.v1.CollectorStatus
-	20, // 14: fogsum.v1.ListNeighborhoodsResponse.neighborhoods:type_name -> fogsum.v1.NeighborhoodStatus
-	9,  // 15: fogsum.v1.NeighborhoodStatus.neighborhood:type_name -> fogsum.v1.Neighborhood
-	5,  // 16: fogsum.v1.NeighborhoodStatus.site_changes:type_name -> fogsum.v1.SiteChange
-	49, // 17: fogsum.v1.ListEpochKeysResponse.keys:type_name -> fogsum.v1.StoreEpochKey
-	10, // 18: fogsum.v1.ListTokensResponse.tokens:type_name -> fogsum.v1.Token
-	37, // 19: fogsum.v1.GetStatusResponse.center_nodes:type_name -> fogsum.v1.CenterNode
-	2,  // 20: fogsum.v1.GetStatusResponse.recovery:type_name -> fogsum.v1.Recovery
-	50, // 21: fogsum.v1.GetStatusResponse.history:type_name -> fogsum.v1.HistoryStatus
-	45, // 22: fogsum.v1.GetStatusResponse.finding_counts:type_name -> fogsum.v1.GetStatusResponse.FindingCountsEntry
-	38, // 23: fogsum.v1.GetStatusResponse.findings:type_name -> fogsum.v1.Finding
-	17, // 24: fogsum.v1.GetStatusResponse.collectors:type_name -> fogsum.v1.CollectorStatus
-	51, // 25: fogsum.v1.ExplainResponse.state:type_name -> fogsum.v1.GroupState
-	16, // 26: fogsum.v1.ExplainResponse.mesh:type_name -> fogsum.v1.MeshStatus
-	38, // 27: fogsum.v1.ExplainResponse.quarantine:type_name -> fogsum.v1.Finding
-	44, // 28: fogsum.v1.FindMeterResponse.enrollments:type_name -> fogsum.v1.EnrollmentPeriod
-	43, // 29: fogsum.v1.FindMeterResponse.recent_totals:type_name -> fogsum.v1.MeterTotal
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	9,  // 0: fogsum.v1.ApplyRequest.fog_nodes:type_name -> fogsum.v1.FogNode
+	10, // 1: fogsum.v1.ApplyRequest.neighborhoods:type_name -> fogsum.v1.Neighborhood
+	11, // 2: fogsum.v1.ApplyRequest.tokens:type_name -> fogsum.v1.Token
+	48, // 3: fogsum.v1.ApplyRequest.meshes:type_name -> fogsum.v1.Mesh
+	6,  // 4: fogsum.v1.ApplyRequest.site_changes:type_name -> fogsum.v1.SiteChange
+	7,  // 5: fogsum.v1.ApplyRequest.site_withdrawals:type_name -> fogsum.v1.SiteWithdrawal
+	2,  // 6: fogsum.v1.ApplyRequest.standby:type_name -> fogsum.v1.AddressList
+	49, // 7: fogsum.v1.ApplyRequest.history_policy:type_name -> fogsum.v1.HistoryPolicy
+	50, // 8: fogsum.v1.FogNode.radio:type_name -> fogsum.v1.Radio
+	12, // 9: fogsum.v1.ListFogNodesRequest.page:type_name -> fogsum.v1.Page
+	15, // 10: fogsum.v1.ListFogNodesResponse.nodes:type_name -> fogsum.v1.FogNodeStatus
+	12, // 11: fogsum.v1.ListFogNodesResponse.next_page:type_name -> fogsum.v1.Page
+	9,  // 12: fogsum.v1.FogNodeStatus.node:type_name -> fogsum.v1.FogNode
+	12, // 13: fogsum.v1.ListMeshesRequest.page:type_name -> fogsum.v1.Page
+	18, // 14: fogsum.v1.ListMeshesResponse.meshes:type_name -> fogsum.v1.MeshStatus
+	12, // 15: fogsum.v1.ListMeshesResponse.next_page:type_name -> fogsum.v1.Page
+	48, // 16: fogsum.v1.MeshStatus.mesh:type_name -> fogsum.v1.Mesh
+	19, // 17: fogsum.v1.MeshStatus.collectors:type_name -> fogsum.v1.CollectorStatus
+	12, // 18: fogsum.v1.ListNeighborhoodsRequest.page:type_name -> fogsum.v1.Page
+	22, // 19: fogsum.v1.ListNeighborhoodsResponse.neighborhoods:type_name -> fogsum.v1.NeighborhoodStatus
+	12, // 20: fogsum.v1.ListNeighborhoodsResponse.next_page:type_name -> fogsum.v1.Page
+	10, // 21: fogsum.v1.NeighborhoodStatus.neighborhood:type_name -> fogsum.v1.Neighborhood
+	6,  // 22: fogsum.v1.NeighborhoodStatus.site_changes:type_name -> fogsum.v1.SiteChange
+	0,  // 23: fogsum.v1.ListRostersRequest.selection:type_name -> fogsum.v1.RosterSelection
+	51, // 24: fogsum.v1.ListEpochKeysResponse.keys:type_name -> fogsum.v1.StoreEpochKey
+	11, // 25: fogsum.v1.ListTokensResponse.tokens:type_name -> fogsum.v1.Token
+	12, // 26: fogsum.v1.GetStatusRequest.finding_page:type_name -> fogsum.v1.Page
+	39, // 27: fogsum.v1.GetStatusResponse.center_nodes:type_name -> fogsum.v1.CenterNode
+	3,  // 28: fogsum.v1.GetStatusResponse.recovery:type_name -> fogsum.v1.Recovery
+	52, // 29: fogsum.v1.GetStatusResponse.history:type_name -> fogsum.v1.HistoryStatus
+	47, // 30: fogsum.v1.GetStatusResponse.finding_counts:type_name -> fogsum.v1.GetStatusResponse.FindingCountsEntry
+	40, // 31: fogsum.v1.GetStatusResponse.findings:type_name -> fogsum.v1.Finding
+	12, // 32: fogsum.v1.GetStatusResponse.next_finding_page:type_name -> fogsum.v1.Page
+	19, // 33: fogsum.v1.GetStatusResponse.collectors:type_name -> fogsum.v1.CollectorStatus
+	53, // 34: fogsum.v1.ExplainResponse.state:type_name -> fogsum.v1.GroupState
+	18, // 35: fogsum.v1.ExplainResponse.mesh:type_name -> fogsum.v1.MeshStatus
+	40, // 36: fogsum.v1.ExplainResponse.quarantine:type_name -> fogsum.v1.Finding
+	46, // 37: fogsum.v1.FindMeterResponse.enrollments:type_name -> fogsum.v1.EnrollmentPeriod
+	45, // 38: fogsum.v1.FindMeterResponse.recent_totals:type_name -> fogsum.v1.MeterTotal
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -3580,19 +3787,20 @@ func file_admin_proto_init() {
 	file_center_proto_init()
 	file_segments_proto_init()
 	file_admin_proto_msgTypes[0].OneofWrappers = []any{}
-	file_admin_proto_msgTypes[36].OneofWrappers = []any{}
+	file_admin_proto_msgTypes[37].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   46,
+			NumEnums:      1,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_admin_proto_goTypes,
 		DependencyIndexes: file_admin_proto_depIdxs,
+		EnumInfos:         file_admin_proto_enumTypes,
 		MessageInfos:      file_admin_proto_msgTypes,
 	}.Build()
 	File_admin_proto = out.File

@@ -69,7 +69,7 @@ func (f *centerFixture) startCenter(t *testing.T) {
 func (f *centerFixture) checkContent(t *testing.T) {
 	topology := schemetest.Must(f.admin.FetchTopology(t.Context()))
 	checkEqual(t, "substations", topology.MapSubstations(), map[string]uint32{"north": 0, "south": 1, "east": 2})
-	latest := schemetest.Must(f.admin.FetchRosters(t.Context(), []string{"elm"}))[0]
+	latest := schemetest.Must(f.admin.FetchSchedule(t.Context(), "elm")).GetLatest()
 	checkEqual(t, "latest roster", schemetest.Must(latest.MarshalBinary()),
 		schemetest.Must(f.rosters[1].MarshalBinary()))
 

@@ -73,7 +73,7 @@ func (f *fixture) checkCenter(t *testing.T, isRestored bool) {
 		schemetest.Must(restore.Run(c.config, c.host, "center.backup", restore.Options{Stopped: c.host.Now()}))
 	}
 	c.startCenter(t)
-	latest := schemetest.Must(c.admin.FetchRosters(t.Context(), []string{"elm"}))[0]
+	latest := schemetest.Must(c.admin.FetchSchedule(t.Context(), "elm")).GetLatest()
 	checkEqual(t, "latest roster", latest.Signature, f.rosters[1].Signature)
 	checkEqual(t, "published totals", schemetest.Must(c.admin.FetchStatus(t.Context(), 0)).PublishedCount, 1)
 	checkEqual(t, "cluster version", schemetest.Must(c.admin.GetClusterVersion(t.Context())), clusterversion.V4)

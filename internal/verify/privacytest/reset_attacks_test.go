@@ -108,7 +108,7 @@ func (c *cluster) replaceCertificate() {
 
 func (c *cluster) fetchFleet() *enrollment.Fleet {
 	fleet := &enrollment.Fleet{Deployment: c.deployment, Rosters: c.center.ReadRosters()}
-	fleet.Topology.Neighborhoods = schemetest.Must(c.center.ListNeighborhoods(c.center.Now))
+	fleet.Topology.Neighborhoods = c.center.ListNeighborhoods(c.center.Now)
 	fleet.FetchEpochKeys = func([]uint32) (map[keys.Public]identity.EpochKey, error) {
 		uploaded := map[keys.Public]identity.EpochKey{}
 		for _, key := range schemetest.Must(c.center.ListEpochKeys(c.center.Store, homeNeighborhood)) {

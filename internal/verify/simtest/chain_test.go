@@ -13,7 +13,6 @@ import (
 	"testing"
 	"testing/cryptotest"
 	"time"
-	"unique"
 
 	"fogsum.example/fogsum/internal/authority"
 	"fogsum.example/fogsum/internal/crypto/keys"
@@ -82,7 +81,7 @@ func (o *chainOperator) fetchFleet() *enrollment.Fleet {
 	rosters := requireValue(requireValue(c.service.ListRosters(nil)).Read(c.raft.Reader()))
 	fleet := &enrollment.Fleet{Deployment: o.deployment, Rosters: rosters,
 		Queue: o.queue}
-	fleet.Topology.Neighborhoods = requireValue(c.service.ListNeighborhoods(o.getTime()))
+	fleet.Topology.Neighborhoods = c.service.ListNeighborhoods(o.getTime())
 	fleet.ReviewProposal = (&authority.Check{Now: o.getTime()}).ReviewProposal
 	fleet.FetchEpochKeys = func(numbers []uint32) (map[keys.Public]identity.EpochKey, error) {
 		uploaded := map[keys.Public]identity.EpochKey{}
@@ -132,8 +131,10 @@ func (o *chainOperator) planRow(fleet *enrollment.Fleet, options enrollment.Opti
 			row.Replaces = id
 		}
 	}
-	row.Site = unique.Make(inventory.Site{Neighborhood: destination})
-	plan, err := enrollment.PlanChanges(fleet, &inventory.ChangeFile{Changes: []inventory.Change{row}}, options)
+	row.Site = inventory.Site{Neighborhood: destination}
+	file := &inventory.ChangeFile{}
+	file.Append(row)
+	plan, err := enrollment.PlanChanges(fleet, file, options)
 	if o.tracef("operator: %s %s %s in %s: %v", row.Action, row.Meter, row.Replaces, destination, err); err == nil {
 		o.expectedIDs[row.Meter] = destination
 		if delete(o.expectedIDs, row.Replaces); row.Action == inventory.ActionRetire {
