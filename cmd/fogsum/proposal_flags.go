@@ -65,6 +65,7 @@ func (f *proposalFlags) addEpochFlags() {
 }
 
 func (f *proposalFlags) buildOptions(timing deployment.Timing) (options enrollment.Options, err error) {
+	cli.LimitMemory()
 	validity, err := f.getValidity()
 	if err != nil {
 		return options, err

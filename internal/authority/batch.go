@@ -17,6 +17,8 @@ import (
 type batch struct {
 	*Review
 	*view
+	// isPreview means that it is the planner's, which signs nothing.
+	isPreview bool
 	// changes omits those of changeByNumber that need no roster.
 	changes        []*change
 	changeByNumber map[uint32]*change

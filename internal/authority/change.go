@@ -231,7 +231,7 @@ func (c *change) buildRosters() (err error) {
 		if spec == nil {
 			continue
 		}
-		spec.Epoch, spec.Version = c.next.Epoch+1, c.next.Version+1
+		spec.Epoch, spec.Version, spec.IsPreview = c.next.Epoch+1, c.next.Version+1, c.review.isPreview
 		if c.next, err = roster.New(*spec, bytes.NewReader(c.seed[:])); err != nil {
 			return err
 		}

@@ -51,7 +51,7 @@ func (k *Check) ReviewProposal(
 	if r.deployment, err = deployment.Parse("the proposal's deployment", proposal.Deployment); err != nil {
 		return nil, err
 	}
-	b := &batch{Review: r}
+	b := &batch{Review: r, isPreview: true}
 	if b.view, err = k.loadView(proposal, rosters, r.deployment.Timing); err != nil {
 		return nil, err
 	}

@@ -27,6 +27,7 @@ func addAuthority(
 ) *cobra.Command {
 	command.Args = cobra.ExactArgs(argumentCount)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		cli.LimitMemory()
 		a, err := authority.Open(arguments[0], time.Now())
 		if err != nil {
 			return err

@@ -27,6 +27,8 @@ type Spec struct {
 	Members []Member
 	// Newcomers has the slots that the operator may have chosen recently. They get few seats in the committee.
 	Newcomers slotset.Set
+	// IsPreview skips the subgroup check of the long-term keys, which is most of the cost. Never sign such a roster.
+	IsPreview bool
 	Labels    Labels
 }
 
@@ -65,7 +67,9 @@ func New(spec Spec, random io.Reader) (_ *Roster, err error) {
 	if err := r.finalize(); err != nil {
 		return nil, err
 	}
-	if err := checkSubgroups(spec.Members); err != nil {
+	if spec.IsPreview {
+		return r, nil
+	} else if err := checkSubgroups(spec.Members); err != nil {
 		return nil, r.wrapError(err)
 	}
 	return r, nil

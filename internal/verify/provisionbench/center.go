@@ -46,7 +46,6 @@ type center struct {
 func startCenter(ctx context.Context) *center {
 	for node := range *centerCount {
 		path := fmt.Sprintf("deployment/center-%d/config.yaml", node)
-		runCommand("", nil, "center bootstrap --config "+path)
 		command := exec.CommandContext(ctx, *program, "center", "--config", path)
 		command.Stderr = schemetest.Must(os.Create(fmt.Sprintf("center-%d.log", node)))
 		command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -39,8 +40,8 @@ type fleet struct {
 	epochKeys  []keys.Public
 }
 
-func newFleet(neighborhoodCount int, root trust.RootID) *fleet {
-	f := &fleet{root: root, random: rand.New(rand.NewPCG(1, 1)), firstSerials: []int{0}, successors: map[int]int{}}
+func newFleet(neighborhoodCount int) *fleet {
+	f := &fleet{random: rand.New(rand.NewPCG(1, 1)), firstSerials: []int{0}, successors: map[int]int{}}
 	for number, size := 0, 0; number < neighborhoodCount; number++ {
 		if size = 1000 - size; number%2 == 0 {
 			size = 100 + f.random.IntN(801)
@@ -51,6 +52,14 @@ func newFleet(neighborhoodCount int, root trust.RootID) *fleet {
 		f.epochKeys = append(f.epochKeys, deriveKey(-1-index).Public())
 	}
 	return f
+}
+
+// loadSwaps reads the root, and the swaps of earlier runs.
+func (f *fleet) loadSwaps() {
+	f.root = schemetest.Must(trust.LoadRoot("authority/root.yaml")).ComputeID()
+	if stored, err := os.ReadFile("swaps.json"); err == nil {
+		requireNoError(json.Unmarshal(stored, &f.successors))
+	}
 }
 
 func deriveKey(serial int) *keys.Private {
@@ -140,6 +149,7 @@ func (f *fleet) swapMeters(count int) (neighborhoodIDs []string) {
 		}
 	}
 	requireNoError(os.WriteFile("records.csv", records, 0o644))
+	requireNoError(os.WriteFile("swaps.json", schemetest.Must(json.Marshal(f.successors)), 0o644))
 	previous := schemetest.Must(os.Open("meters.csv"))
 	defer previous.Close()
 	requireNoError(atomicfile.Stream("meters.csv", 0o644, func(output io.Writer) error {

@@ -17,12 +17,11 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
-	"fogsum.example/fogsum/internal/protocol/trust"
 )
 
 var (
 	program           = flag.String("program", "fogsum", "the fogsum program, as an absolute path or in PATH")
-	directory         = flag.String("directory", "", "an empty directory, with 900 bytes for each meter")
+	directory         = flag.String("directory", "", "needs 900 bytes a meter; that of an earlier run gets more days")
 	neighborhoodCount = flag.Int("neighborhoods", 240, "neighborhoods, of 100 to 900 meters and 500 on average")
 	centerCount       = flag.Int("centers", 1, "center nodes")
 	dailyProcessors   = flag.Int("processors", 8, "GOMAXPROCS of the commands of the day")
@@ -36,26 +35,17 @@ func main() {
 	flag.Parse()
 	requireNoError(os.Chdir(*directory))
 	requireNoError(os.Setenv("FOGSUM_CONFIG", "deployment/operator-0/config.yaml"))
-	runCommand("", nil, "authority init authority --trial")
-	f := newFleet(*neighborhoodCount, schemetest.Must(trust.LoadRoot("authority/root.yaml")).ComputeID())
-	fmt.Printf("%d meters in %d neighborhoods\n", f.countMeters(), *neighborhoodCount)
-	reader, writer := io.Pipe()
-	go func() { writer.CloseWithError(f.writeFirstFiles(writer)) }()
-	runCommand("register, from a pipe", reader, "authority register authority /dev/stdin --manufacturer benchmark")
-	runCommand("init", nil, fmt.Sprint("init deployment --meters meters.csv --substations substations.csv --from 40h "+
-		"--root authority/root.yaml --center-count ", *centerCount))
-	signProposal("the first rosters", "deployment/initial.proposal")
-
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
-	c := startCenter(ctx)
-	runCommand("apply the first rosters", nil, "roster apply signed --timeout 10m")
-	c.findPrimaries()
-	if *isRenewed {
-		c.uploadEpochKeys(f, f.listNeighborhoods())
-		runCommand("renew all", nil, "roster renew --from 48h --within-days 50 --output proposal")
-		signProposal("all renewals", "proposal")
-		c.applySigned("all renewals")
+	f := newFleet(*neighborhoodCount)
+	fmt.Printf("%d meters in %d neighborhoods\n", f.countMeters(), *neighborhoodCount)
+	var c *center
+	if _, err := os.Stat("deployment"); err != nil {
+		c = provisionFleet(ctx, f)
+	} else {
+		f.loadSwaps()
+		c = startCenter(ctx)
+		c.findPrimaries()
 	}
 	requireNoError(os.Setenv("GOMAXPROCS", strconv.Itoa(*dailyProcessors)))
 	horizon := 30
@@ -63,6 +53,30 @@ func main() {
 		horizon = runDay(f, c, horizon)
 	}
 	c.checkMembers(f)
+}
+
+func provisionFleet(ctx context.Context, f *fleet) *center {
+	runCommand("", nil, "authority init authority --trial")
+	f.loadSwaps()
+	reader, writer := io.Pipe()
+	go func() { writer.CloseWithError(f.writeFirstFiles(writer)) }()
+	runCommand("register, from a pipe", reader, "authority register authority /dev/stdin --manufacturer benchmark")
+	runCommand("init", nil, fmt.Sprint("init deployment --meters meters.csv --substations substations.csv --from 40h "+
+		"--root authority/root.yaml --center-count ", *centerCount))
+	signProposal("the first rosters", "deployment/initial.proposal")
+	for node := range *centerCount {
+		runCommand("", nil, fmt.Sprintf("center bootstrap --config deployment/center-%d/config.yaml", node))
+	}
+	c := startCenter(ctx)
+	runCommand("apply the first rosters", nil, "roster apply signed --timeout 10m")
+	requireNoError(os.Remove("signed"))
+	if c.findPrimaries(); *isRenewed {
+		c.uploadEpochKeys(f, f.listNeighborhoods())
+		runCommand("renew all", nil, "roster renew --from 48h --within-days 50 --output proposal")
+		signProposal("all renewals", "proposal")
+		c.applySigned("all renewals")
+	}
+	return c
 }
 
 // runDay swaps 500 of every 2.4 million meters, and renews the neighborhoods of the next days that have any due, up to
