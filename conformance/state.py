@@ -13,7 +13,7 @@ class State:
         self.deployment, self.identity, self.unused_key = deployment, identity, unused_key
         # By epoch: its late key until it is installed, and then the former unused key.
         self.spare_keys: dict[int, KeyPair] = {}
-        self.retention = min(672, int(7 * 86400 / deployment.interval_s))
+        self.retention = 672 if deployment.interval_s < 300 else int(7 * 86400 / deployment.interval_s)
         self.roster_version = self.latest_epoch = self.rank = 0
         self.successor_id = b""
         self.center_keys = deployment.center_keys

@@ -92,7 +92,7 @@ func TestHolderStateIsWithinBudgetAfterAWeek(t *testing.T) {
 	r, everyone := g.getLatestRoster(), makeSet(500)
 	holder := n.devices[r.Committee[0]]
 	holder.startMeter()
-	const intervalCount = deployment.RetainedIntervals + 31
+	const intervalCount = deployment.DefaultRetainedIntervals + 31
 	for offset := range uint32(intervalCount) {
 		n.runInterval(firstInterval + offset)
 		g.requestShare(r, r.Committee[0], firstInterval+offset, everyone)

@@ -30,7 +30,7 @@ func TestEpochIsErasedOneRetentionPeriodAfterItsEnd(t *testing.T) {
 			t.Run(name+"/skew="+skew.String(), func(t *testing.T) {
 				t.Parallel()
 				n := newNetwork(t)
-				erasure := endEpoch(n.startGroup(scheme.ElGamal, 20)) + deployment.RetainedIntervals
+				erasure := endEpoch(n.startGroup(scheme.ElGamal, 20)) + deployment.DefaultRetainedIntervals
 				n.runInterval(firstInterval)
 				n.runUntil(end, 0)
 				d := n.devices[0]
@@ -70,7 +70,7 @@ func TestRunningMeterKeepsItsReadingsLongAfterTheExpiry(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)
 	g := n.startGroup(scheme.ElGamal, 5)
-	interval := g.getLatestRoster().ExpiryInterval + 2*deployment.RetainedIntervals
+	interval := g.getLatestRoster().ExpiryInterval + 2*deployment.DefaultRetainedIntervals
 	n.runInterval(firstInterval)
 	n.runInterval(interval)
 	g.rotateEpoch(scheme.ElGamal, interval, n.devices)

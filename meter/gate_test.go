@@ -313,11 +313,11 @@ func TestFloodOfUnverifiedReadingsDisplacesNoVerifiedOne(t *testing.T) {
 	n, g, d := startSingleMeter(t)
 	d.isDark = true
 	d.recordIntervals(3)
-	for offset := range uint32(2 * deployment.RetainedIntervals) {
+	for offset := range uint32(2 * deployment.DefaultRetainedIntervals) {
 		d.checkError(d.recordReading(d.makeStampedReading(firstInterval + 100 + offset)))
 	}
-	if count := d.PendingCount(); count != deployment.RetainedIntervals+64 {
-		t.Errorf("%d readings are kept, expected %d", count, deployment.RetainedIntervals+64)
+	if count := d.PendingCount(); count != deployment.DefaultRetainedIntervals+64 {
+		t.Errorf("%d readings are kept, expected %d", count, deployment.DefaultRetainedIntervals+64)
 	}
 	d.isDark = false
 	if n.runFor(n.timing.Interval); len(g.reports) != 3 {

@@ -110,7 +110,7 @@ func TestEvictionBoundsStateAndNeverReopensAnInterval(t *testing.T) {
 	g.rotateEpoch(scheme.ElGamal, firstInterval+3, n.devices)
 	d, everyone := n.devices[0], makeSet(5)
 	storedBytes := map[uint32]int{}
-	const last = firstInterval + deployment.RetainedIntervals + 128
+	const last = firstInterval + deployment.DefaultRetainedIntervals + 128
 	for interval := uint32(firstInterval); interval <= last; interval++ {
 		n.runInterval(interval)
 		g.collectResponses(g.findRoster(interval), interval, everyone, 1)
@@ -119,7 +119,7 @@ func TestEvictionBoundsStateAndNeverReopensAnInterval(t *testing.T) {
 	if storedBytes[last] != storedBytes[last-64] {
 		t.Errorf("state grew from %d to %d bytes in 64 intervals", storedBytes[last-64], storedBytes[last])
 	}
-	const oldestRetained = last - deployment.RetainedIntervals + 1
+	const oldestRetained = last - deployment.DefaultRetainedIntervals + 1
 	if err := d.recordReading(d.makeReading(oldestRetained)); err != nil ||
 		g.requestShare(g.getLatestRoster(), 0, oldestRetained, everyone) == nil {
 		t.Errorf("the oldest retained interval is refused (Record error: %v)", err)
@@ -156,14 +156,14 @@ func TestUndeliveredReadingsAreDroppedWhenEvicted(t *testing.T) {
 	n.startGroup(scheme.ElGamal, 1)
 	d := n.devices[0]
 	d.isDark = true
-	for offset := range uint32(deployment.RetainedIntervals + 65) { // The anchor does not cover the last 64.
+	for offset := range uint32(deployment.DefaultRetainedIntervals + 65) { // The anchor does not cover the last 64.
 		n.runInterval(firstInterval + offset)
 	}
 	d.startMeter()
 	if droppedCount := len(d.listEvents(meter.EventDropped)); droppedCount != 64 ||
-		d.PendingCount() != deployment.RetainedIntervals+1 {
+		d.PendingCount() != deployment.DefaultRetainedIntervals+1 {
 		t.Errorf("%d readings are dropped and %d pending, expected 64 and %d",
-			droppedCount, d.PendingCount(), deployment.RetainedIntervals+1)
+			droppedCount, d.PendingCount(), deployment.DefaultRetainedIntervals+1)
 	}
 }
 
@@ -174,7 +174,7 @@ func TestOldRowsEvictNoNewerReading(t *testing.T) {
 	d := n.devices[0]
 	d.isDark = true
 	n.runInterval(firstInterval)
-	for age := uint32(2 * deployment.RetainedIntervals); age > 64; age-- {
+	for age := uint32(2 * deployment.DefaultRetainedIntervals); age > 64; age-- {
 		if err := d.recordReading(d.makeReading(firstInterval - age)); !errors.Is(err, meter.ErrEvicted) {
 			d.checkError(err)
 		}
@@ -190,7 +190,7 @@ func TestClockErrorEvictsNoCurrentPageOfAFullHistory(t *testing.T) {
 	n := newNetwork(t)
 	g := n.startGroup(scheme.ElGamal, 5)
 	d := n.devices[0]
-	for age := uint32(deployment.RetainedIntervals); age > 0; age-- {
+	for age := uint32(deployment.DefaultRetainedIntervals); age > 0; age-- {
 		d.checkError(d.recordReading(d.makeReading(firstInterval - age)))
 	}
 	n.runInterval(firstInterval)

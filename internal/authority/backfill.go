@@ -11,16 +11,13 @@ import (
 	"slices"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
-	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
 // getRetention returns the number of intervals for which meters keep a reading.
-func (r *Review) getRetention() uint32 {
-	return min(deployment.RetainedIntervals, uint32(erasureDelay/r.deployment.Timing.Interval))
-}
+func (r *Review) getRetention() uint32 { return r.deployment.Timing.CountErasureIntervals() }
 
 // planBackfill sets c.backfill, unless there is no gap, or too few members have a key or may have a seat. It follows
 // selectEpochKeys and checkRules.

@@ -29,10 +29,10 @@ func TestRenewalAfterAShortValidityLeavesNoIntervalWithoutARoster(t *testing.T) 
 func (f *fixture) requireBackfill(expired *roster.Roster) {
 	f.Helper()
 	schedule := f.findSchedule(expired.NeighborhoodID)
-	first := max(expired.ExpiryInterval, f.options.PlannedInterval-deployment.RetainedIntervals)
+	first := max(expired.ExpiryInterval, f.options.PlannedInterval-deployment.DefaultRetainedIntervals)
 	backfill, latest := schedule.FindRoster(first), schedule.GetLatest()
 	switch {
-	case backfill.ExpiryInterval < latest.FirstInterval+deployment.RetainedIntervals:
+	case backfill.ExpiryInterval < latest.FirstInterval+deployment.DefaultRetainedIntervals:
 		f.Errorf("a dark meter would find no valid roster for the intervals from %d to %d", first, latest.FirstInterval)
 	case backfill.MemberCount != expired.MemberCount ||
 		roster.SubtractMembers(expired.Members, backfill.Members) != nil:

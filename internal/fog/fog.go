@@ -82,7 +82,8 @@ func Run(ctx context.Context, c *config.Fog, h host.Host, logger *slog.Logger) (
 		return err
 	}
 	defer s.centers.Close()
-	if s.copies, err = outcomecopy.NewClient(h.FS, c.DataDirectory, s.centers.Exchange, logger); err != nil {
+	s.copies, err = outcomecopy.NewClient(h.FS, c.DataDirectory, c.Deployment.Timing, s.centers.Exchange, logger)
+	if err != nil {
 		return err
 	}
 	s.socket.host = h

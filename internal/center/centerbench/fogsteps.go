@@ -13,6 +13,7 @@ import (
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/crypto/centerlink"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/slotset"
@@ -73,7 +74,7 @@ func (f *fogNode) fetchConfigs() {
 		}
 		for _, assigned := range f.assignment.Neighborhoods {
 			number := assigned.Neighborhood
-			request.CopyInventory.Stored[number] = slotset.NewFull(rpc.CopyInventoryIntervals)
+			request.CopyInventory.Stored[number] = slotset.NewFull(int(rpc.CountInventoryIntervals(deployment.DefaultRetainedIntervals)))
 			f.submit(number, &rpc.GetConfig{}, func(result *rpc.Result) {
 				if f.checkConfig(number, result.Config); f.listReplicas(number)[0] == f.number {
 					r := schemetest.Must(roster.Parse(result.Config.Epochs[0].Roster))

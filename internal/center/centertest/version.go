@@ -12,7 +12,12 @@ import (
 
 // NewUnfinalizedCenter is NewProvisionedCenter at clusterversion.Oldest.
 func NewUnfinalizedCenter(specs ...roster.Spec) *Center {
-	c := NewCenter(keyvaluetest.NewMemoryStore())
+	return NewUnfinalizedFleetCenter(NewFleet(), specs...)
+}
+
+// NewUnfinalizedFleetCenter is NewUnfinalizedCenter for another deployment.
+func NewUnfinalizedFleetCenter(fleet *Fleet, specs ...roster.Spec) *Center {
+	c := NewFleetCenter(keyvaluetest.NewMemoryStore(), fleet)
 	c.CommitEntry([]byte{byte(clusterversion.Oldest)}) // The first entry sets the version, even without a command.
 	return c.provision(specs)
 }

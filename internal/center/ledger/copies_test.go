@@ -68,7 +68,7 @@ func TestRestoreKeepsATotalThatNobodyExported(t *testing.T) {
 
 func TestCopiesRestoreExpiredOutcomesOfSeveralPages(t *testing.T) {
 	original, backup := newBackedUpCenter()
-	publishAtClose(original, 600+deployment.RetainedIntervals)
+	publishAtClose(original, 600+deployment.DefaultRetainedIntervals)
 	if count := original.ExpireIntervals(); count < 450 {
 		t.Fatalf("%d intervals expired, expected at least 450", count)
 	}
@@ -133,7 +133,7 @@ func TestFogNodeGetsOnlyTheCopiesThatItLacks(t *testing.T) {
 
 func TestRestoreAsksForTheCopiesOfADismissedHold(t *testing.T) {
 	// The later restore abandons interval 100, whose copy lasts for 672 intervals after its late publication.
-	for _, stoppedInterval := range []uint32{120, 105 + deployment.RetainedIntervals} {
+	for _, stoppedInterval := range []uint32{120, 105 + deployment.DefaultRetainedIntervals} {
 		original, backup := newBackedUpCenter()
 		original.SetClock(101, time.Minute)
 		original = restoreCenter(backup, original.Now)
@@ -153,7 +153,7 @@ func TestRestoreAsksForTheCopiesOfADismissedHold(t *testing.T) {
 }
 
 func TestEmptyFogDiskGetsTheCopyOfARecentlyExpiredOutcome(t *testing.T) {
-	const latestInterval = 103 + deployment.RetainedIntervals
+	const latestInterval = 103 + deployment.DefaultRetainedIntervals
 	c, _ := newBackedUpCenter()
 	for _, interval := range []uint32{100, 101, latestInterval} {
 		publishAtClose(c, interval)

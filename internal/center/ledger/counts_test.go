@@ -32,13 +32,13 @@ func TestStateOfANeighborhoodThatStaysBelowTheFloorIsBounded(t *testing.T) {
 			recordCount++
 			return true
 		}))
-		const expiredCount = intervalCount - deployment.RetainedIntervals
+		const expiredCount = intervalCount - deployment.DefaultRetainedIntervals
 		actual := [...]int{
 			len(c.GetGroup(0).Provisional), recordCount, int(c.Ledger().GetState().CountOutcomes()),
 			len(c.Log) - initialEntryCount,
 		}
 		if expected := [...]int{
-			deployment.RetainedIntervals, deployment.RetainedIntervals, expiredCount, intervalCount + expiredCount,
+			deployment.DefaultRetainedIntervals, deployment.DefaultRetainedIntervals, expiredCount, intervalCount + expiredCount,
 		}; actual != expected {
 			t.Errorf("with %d meters: provisional totals, count records, outcomes and log entries are %v, expected %v",
 				reportedCount, actual, expected)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"fogsum.example/fogsum/internal/protocol/clusterversion"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/rpc"
@@ -44,7 +45,7 @@ func (g *Group) getExpiryProgress() uint32 { return max(g.PassedBefore, g.Minori
 // NeedsExpiry reports whether an Expire command at now would withhold an interval.
 func (s *State) NeedsExpiry(timing deployment.Timing, now time.Time) bool {
 	for group, overdueBefore := range s.findOverdueBounds(timing, now) {
-		if _, found := group.findExpired(overdueBefore); found {
+		if _, found := group.findExpired(overdueBefore, s.CountRetainedIntervals(timing)); found {
 			return true
 		}
 	}
@@ -80,9 +81,27 @@ func (s *State) findMedianProgress(timing deployment.Timing, now time.Time) uint
 	return passed[len(passed)/2]
 }
 
+// CountRetainedIntervals returns the number of intervals after which a pending total expires, and for which every fog
+// node keeps its copy of an outcome.
+func (s *State) CountRetainedIntervals(timing deployment.Timing) uint32 {
+	return s.countIntervals(timing, deployment.Retention)
+}
+
+// countIntervals is timing.CountIntervals from V5 on. Nodes of V4 count every period in intervals of the default
+// length, and all nodes must apply a command alike.
+func (s *State) countIntervals(timing deployment.Timing, period time.Duration) uint32 {
+	if !s.HasVersion(clusterversion.V5) {
+		timing = deployment.DefaultTiming()
+	}
+	return timing.CountIntervals(period)
+}
+
 func (u *update) expireOverdue() error {
+	findExpired := func(group *Group, overdueBefore uint32) (uint32, bool) {
+		return group.findExpired(overdueBefore, u.CountRetainedIntervals(u.timing))
+	}
 	for group, overdueBefore := range u.clone().findOverdueBounds(u.timing, u.now) {
-		if err := u.expireIntervals(group, overdueBefore, (*Group).findExpired); err != nil {
+		if err := u.expireIntervals(group, overdueBefore, findExpired); err != nil {
 			return err
 		}
 	}
@@ -90,10 +109,9 @@ func (u *update) expireOverdue() error {
 }
 
 // findExpired returns an unsettled interval that meters have evicted.
-func (g *Group) findExpired(overdueBefore uint32) (interval uint32, found bool) {
+func (g *Group) findExpired(overdueBefore, retainedCount uint32) (interval uint32, found bool) {
 	first := g.State.SettledBefore
-	return first, len(g.Rosters) > 0 && first < g.LimitToOpen(overdueBefore) &&
-		overdueBefore-first > deployment.RetainedIntervals
+	return first, len(g.Rosters) > 0 && first < g.LimitToOpen(overdueBefore) && overdueBefore-first > retainedCount
 }
 
 func (u *update) expireIntervals(

@@ -40,7 +40,7 @@ func TestMinorityAdvancesTheExpiryByOneForEachNewInterval(t *testing.T) {
 	c := centertest.NewProvisionedCenter(centertest.NewSpec(0, 10))
 	c.LeadMesh(0, 0, 1, 2)
 	c.SetClock(9000, 2*time.Minute)
-	for step := range uint32(deployment.RetainedIntervals + 1) {
+	for step := range uint32(deployment.DefaultRetainedIntervals + 1) {
 		if count := c.ExpireIntervals(); count > 0 {
 			t.Fatalf("%d intervals expired after %d intervals", count, step)
 		}
@@ -69,5 +69,27 @@ func TestMinorityWithAWrongClockDoesNotOutrunTheMajority(t *testing.T) {
 	if earliest := findEarliestChange(c, c.Now); count > 0 || earliest != 700+roster.MinLead {
 		t.Errorf("%d intervals expired and the earliest change is %d, expected 0 and %d",
 			count, earliest, 700+roster.MinLead)
+	}
+}
+
+// A center node of cluster version 4 expires a total after 672 intervals of any length.
+func TestFiveMinuteTotalsExpireAfterSevenDaysFromTheFinalizationOn(t *testing.T) {
+	fleet, spec := centertest.NewFleet(), centertest.NewSpec(0, 10)
+	fleet.Deployment.Timing.Interval, spec.ExpiryInterval = 5*time.Minute, 5000
+	c := centertest.NewUnfinalizedFleetCenter(fleet, spec)
+	c.LeadMesh(0, 0, 1, 2)
+	expireAfter := func(interval uint32) (settledBefore uint32) {
+		c.SetClock(interval, 2*time.Minute)
+		countReports(t, c, interval, 6)
+		c.ExpireIntervals()
+		return c.GetGroup(0).State.SettledBefore
+	}
+	if actual := expireAfter(100 + 672); actual != 101 {
+		t.Errorf("before the finalization, the intervals below %d have expired, expected 101", actual)
+	}
+	c.Now = c.Now.Add(time.Second)
+	c.FinalizeUpgrade()
+	if early, due := expireAfter(101+2015), expireAfter(101+2016); early != 101 || due != 102 {
+		t.Errorf("after it, those below %d and then %d have expired, expected 101 and 102", early, due)
 	}
 }

@@ -16,9 +16,9 @@ import (
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
-// importDelayIntervals is the time that fog nodes have to begin the return of their copies. A total that is
+// importDelay is the time that fog nodes have to begin the return of their copies. A total that is
 // published again would lack the settlement time of its copy.
-const importDelayIntervals = 4
+const importDelay = time.Hour
 
 // awaitsImport reports whether an import may yet supply the outcome of interval.
 func (u *update) awaitsImport(interval uint32) bool {

@@ -116,7 +116,7 @@ func (u *update) dropUnresolvableDoubts(group *Group) {
 		return true
 	})
 	first := group.State.SettledBefore
-	end := min(group.Format1LostBefore, u.timing.IntervalAt(u.now), first+deployment.RetainedIntervals)
+	end := min(group.Format1LostBefore, u.timing.IntervalAt(u.now), first+deployment.DefaultRetainedIntervals)
 	for interval := first; interval < end && len(group.Rosters) > 0; interval++ {
 		if !group.State.IsDecided(interval) {
 			u.storeWithheld(group, interval, outcome.ReasonDataLost, nil, false)

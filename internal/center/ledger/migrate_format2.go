@@ -12,6 +12,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
@@ -127,7 +128,7 @@ func (u *update) replayExpiry() error {
 
 // findExpiredOrLapsed is findExpired. An interval without a roster expired at its deadline.
 func (g *Group) findExpiredOrLapsed(overdueBefore uint32) (interval uint32, found bool) {
-	if interval, found = g.findExpired(overdueBefore); found {
+	if interval, found = g.findExpired(overdueBefore, deployment.DefaultRetainedIntervals); found {
 		return interval, true
 	}
 	for _, r := range g.Rosters {

@@ -160,7 +160,7 @@ func (g *Group) findDoubtEnd() uint32 {
 func (s *State) listKnownReplicas(group *Group) (nodes []uint32) {
 	intervals := group.ListReplicaSince()
 	for index, since := range intervals {
-		if since == slices.Min(intervals) || since+deployment.RetainedIntervals <= s.Metadata.LatestInterval {
+		if since == slices.Min(intervals) || since+deployment.DefaultRetainedIntervals <= s.Metadata.LatestInterval {
 			nodes = append(nodes, group.Replicas[index])
 		}
 	}

@@ -17,7 +17,6 @@ import (
 	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/center/site"
 	"fogsum.example/fogsum/internal/protocol/clusterversion"
-	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
@@ -201,7 +200,7 @@ func (u *update) holdStoppedIntervals() {
 	for _, group := range u.clone().Groups() {
 		u.result.Count += int(group.CountUnsettled(heldBefore))
 		group = group.clone()
-		u.abandonBefore(group, heldBefore-min(heldBefore, deployment.RetainedIntervals))
+		u.abandonBefore(group, heldBefore-min(heldBefore, u.CountRetainedIntervals(u.timing)))
 		u.storeGroup(group)
 	}
 }
@@ -215,7 +214,7 @@ func (u *update) findHeldBefore(stopped time.Time) uint32 {
 // activateRestore enters PhaseImporting, before the first command after a restore. The time of that command,
 // unlike the arguments of the restore, is from a majority of the clocks.
 func (u *update) activateRestore() {
-	deadlineUnixMs := u.now.Add(importDelayIntervals * u.timing.Interval).UnixMilli()
+	deadlineUnixMs := u.now.Add(time.Duration(u.countIntervals(u.timing, importDelay)) * u.timing.Interval).UnixMilli()
 	if u.GetRestorePhase(u.now) != PhaseRestored {
 		// If those clocks were far ahead, the phase would otherwise last until their time.
 		if u.HasVersion(clusterversion.V5) &&

@@ -21,7 +21,6 @@ import (
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/center/site"
 	"fogsum.example/fogsum/internal/crypto/keys"
-	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
@@ -94,12 +93,13 @@ func (s *Service) readMissingCopies(
 	reader keyvalue.Reader, state *ledger.State, node uint32, inventory *rpc.CopyInventory,
 ) (*rpc.OutcomeCopies, error) {
 	missing := &rpc.OutcomeCopies{}
-	retainedFrom := inventory.LatestInterval - min(inventory.LatestInterval, deployment.RetainedIntervals)
+	retainedCount := state.CountRetainedIntervals(s.config.Deployment.Timing)
+	retainedFrom := inventory.LatestInterval - min(inventory.LatestInterval, retainedCount)
 	retainedUnixMs := s.config.Deployment.Timing.StartTime(retainedFrom).UnixMilli()
 	for _, group := range state.ListAssignedGroups(node) {
-		stored, intervalCount := slotset.Set(inventory.Stored[group.Number]), uint32(deployment.RetainedIntervals)
+		stored, intervalCount := slotset.Set(inventory.Stored[group.Number]), retainedCount
 		if group.LastWithheld.GetSettledUnixMs() > retainedUnixMs {
-			intervalCount = rpc.CopyInventoryIntervals // An older interval may have expired within the retention.
+			intervalCount = rpc.CountInventoryIntervals(retainedCount)
 		}
 		for age := range min(intervalCount, inventory.LatestInterval) {
 			interval := inventory.LatestInterval - age
@@ -112,7 +112,7 @@ func (s *Service) readMissingCopies(
 			if err != nil && !s.isHistoryLost(err) {
 				return nil, err
 			} else if record == nil || record.LacksMeterLists ||
-				age >= deployment.RetainedIntervals && record.SettledUnixMs <= retainedUnixMs {
+				age >= retainedCount && record.SettledUnixMs <= retainedUnixMs {
 				continue
 			}
 			sealed, err := s.sealCopy(reader, state, group, interval)

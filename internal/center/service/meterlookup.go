@@ -14,8 +14,8 @@ import (
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
-// recentTotalCount is the length of FindMeterResponse.RecentTotals: one day by default.
-const recentTotalCount = 96
+// recentTotalsPeriod is the time that FindMeterResponse.RecentTotals covers.
+const recentTotalsPeriod = 24 * time.Hour
 
 // The values of rpc.MeterTotal.Participation.
 const (
@@ -96,6 +96,7 @@ func (s *Service) searchTotals(
 	response *rpc.FindMeterResponse,
 ) error {
 	retainedFrom := s.ledger.GetState().GetSegmentState().MeterListsDeletedBefore
+	recentTotalCount := int(s.config.Deployment.Timing.CountIntervals(recentTotalsPeriod))
 	for _, m := range slices.Backward(memberships) {
 		for end := min(m.Until, openInterval); end > max(m.From, retainedFrom); end-- {
 			if len(response.RecentTotals) == recentTotalCount && response.LastReportedInterval != 0 {

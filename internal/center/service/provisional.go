@@ -8,7 +8,6 @@ import (
 
 	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/center/ledger"
-	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
@@ -59,8 +58,9 @@ func (s *Service) ReadTotal(
 
 // describeProvisional returns what Explain adds to the detail of a provisional total.
 func (s *Service) describeProvisional(interval uint32) string {
+	timing := s.config.Deployment.Timing
 	return fmt.Sprintf("This is not final: the total can be published until %s.",
-		formatTime(s.config.Deployment.Timing.CloseTime(interval+deployment.RetainedIntervals)))
+		formatTime(timing.CloseTime(interval+s.ledger.GetState().CountRetainedIntervals(timing))))
 }
 
 // checkProvisional counts the provisional totals of group, and names the missing meters of the

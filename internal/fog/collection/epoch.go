@@ -8,7 +8,6 @@ import (
 	"fogsum.example/fogsum/internal/fog/linkmode"
 	"fogsum.example/fogsum/internal/fog/liveness"
 	"fogsum.example/fogsum/internal/fog/scheduler"
-	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
@@ -97,13 +96,13 @@ func (e *Epoch) FindTotal(interval uint32) *TotalLink {
 // iterateByUrgency yields Totals with their indexes: the current ones, those that meters will soon
 // evict, and the rest. A week's backlog can take hours on a slow link.
 func (e *Epoch) iterateByUrgency(yield func(int, *TotalLink) bool) {
-	const expiringCount = 16
+	const expiringPeriod = 4 * time.Hour
+	expiringAge := e.mesh.Timing.CountRetainedIntervals() - e.mesh.Timing.CountIntervals(expiringPeriod)
 	backlogStart, expiringStart := 0, len(e.Totals)
 	for backlogStart < len(e.Totals) && !e.mesh.IsBacklog(e.Totals[backlogStart].Interval) {
 		backlogStart++
 	}
-	for expiringStart > backlogStart &&
-		e.Totals[expiringStart-1].Interval+deployment.RetainedIntervals <= e.mesh.closedInterval+expiringCount {
+	for expiringStart > backlogStart && e.Totals[expiringStart-1].Interval+expiringAge <= e.mesh.closedInterval {
 		expiringStart--
 	}
 	for _, bounds := range [][2]int{{0, backlogStart}, {expiringStart, len(e.Totals)}, {backlogStart, expiringStart}} {

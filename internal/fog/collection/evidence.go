@@ -14,8 +14,8 @@ import (
 // returned is asked within it.
 const maxIdleTicks, lateIdleTicks = liveness.MaxBackoffTicks + 4, liveness.ResumedBackoffTicks + 4
 
-// maxOverloadIntervals bounds the time for which a late total waits for requests that the link has no room for.
-const maxOverloadIntervals = 16
+// maxOverloadTime bounds the time for which a late total waits for requests that the link has no room for.
+const maxOverloadTime = 4 * time.Hour
 
 // AwaitsLink reports whether the link, and not a meter, is why reports are missing after lastAt. While it is down no
 // seal meets the deadline, and while it is overloaded the requests for a late total wait behind other traffic.
@@ -23,7 +23,7 @@ func (t *TotalLink) AwaitsLink(lastAt time.Duration) bool {
 	m := t.epoch.mesh
 	if m.IsLinkDown() {
 		return true
-	} else if !t.IsLate() || m.now >= lastAt+maxOverloadIntervals*m.Timing.Interval {
+	} else if !t.IsLate() || m.now >= lastAt+m.Timing.ScalePeriod(maxOverloadTime) {
 		return false
 	}
 	for meter := range t.iterateMissing {

@@ -12,7 +12,6 @@ import (
 	"fogsum.example/fogsum/internal/fog/replica"
 	"fogsum.example/fogsum/internal/fog/rostercache"
 	"fogsum.example/fogsum/internal/protocol/clusterversion"
-	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/rostersync"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/wire"
@@ -69,7 +68,7 @@ func needsLookup(n *replica.Neighborhood, key keys.Public, body []byte) bool {
 // or may keep readings from the time of an epoch that the center has dropped.
 func mayBeEnrolledElsewhere(n *replica.Neighborhood, key keys.Public) bool {
 	first, openInterval := n.Config.Epochs[0].Roster, n.Mesh.Timing.IntervalAt(n.Host.Center.GetTime())
-	if first.Epoch > 1 && openInterval < first.FirstInterval+deployment.RetainedIntervals {
+	if first.Epoch > 1 && openInterval < first.FirstInterval+n.Mesh.Timing.CountRetainedIntervals() {
 		return true
 	}
 	return slices.ContainsFunc(n.Config.Epochs, func(e *rostercache.Epoch) bool {

@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
@@ -34,6 +35,8 @@ type ExchangeFunc func(ctx context.Context, request *rpc.ExchangeRequest) *rpc.E
 type Client struct {
 	exchange ExchangeFunc
 	store    *store
+	// retainedCount is the number of intervals for which a copy is kept.
+	retainedCount uint32
 	// Each channel has an element while its goroutine has work.
 	writeSignal, syncSignal chan struct{}
 
@@ -42,15 +45,20 @@ type Client struct {
 	latestPage *rpc.CopyPage
 	// neighborhoods are those of the latest assignment. A change of them sets needsBackfill.
 	neighborhoods []uint32
-	needsBackfill atomic.Bool
+	// clusterVersion is the highest in any response.
+	clusterVersion uint32
+	needsBackfill  atomic.Bool
 }
 
 // NewClient returns a client that stores copies in dataDirectory, which the caller has locked.
-func NewClient(fileSystem vfs.FS, dataDirectory string, exchange ExchangeFunc, logger *slog.Logger) (*Client, error) {
+func NewClient(
+	fileSystem vfs.FS, dataDirectory string, timing deployment.Timing, exchange ExchangeFunc, logger *slog.Logger,
+) (*Client, error) {
 	s, err := openStore(fileSystem, dataDirectory, logger)
 	return &Client{
 		exchange: exchange, store: s, writeSignal: make(chan struct{}, 1), syncSignal: make(chan struct{}, 1),
-		latestPage: &rpc.CopyPage{NextCursor: &rpc.CopyCursor{History: unknownHistory}},
+		retainedCount: timing.CountRetainedIntervals(),
+		latestPage:    &rpc.CopyPage{NextCursor: &rpc.CopyCursor{History: unknownHistory}},
 	}, err
 }
 
@@ -61,7 +69,7 @@ func (c *Client) Exchange(ctx context.Context, request *rpc.ExchangeRequest) *rp
 	}
 	// Only Run fetches a backlog, because concurrent exchanges would each carry the same page.
 	response := c.exchange(ctx, request)
-	c.recordAssignment(response.GetAssignment())
+	c.observeResponse(response)
 	return response
 }
 
@@ -78,7 +86,7 @@ func (c *Client) exchangeWithCursor(ctx context.Context, request *rpc.ExchangeRe
 	response := c.exchange(ctx, request)
 	if page := response.GetCopyPage(); page.GetNextCursor() != nil && len(page.Sequences) == len(page.Copies) {
 		c.addPage(page)
-		c.recordAssignment(response.Assignment)
+		c.observeResponse(response)
 	}
 	return response
 }
@@ -157,7 +165,7 @@ func (c *Client) runTransfers(ctx context.Context) error {
 			}
 		default:
 			// This follows the return, so that no copy expires during an outage of the center.
-			if err := c.store.deleteExpired(page.LatestInterval); err != nil {
+			if err := c.store.deleteExpired(page.LatestInterval, c.retainedCount); err != nil {
 				return err
 			}
 			waitForSignal(ctx, c.syncSignal)

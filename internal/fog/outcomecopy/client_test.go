@@ -82,7 +82,7 @@ func runNode(t *testing.T, disk *vfs.MemFS, center *fakeCenter, heads ...uint64)
 		time.Sleep(time.Millisecond)
 		return center.serveExchange(ctx, request)
 	}
-	client, err := NewClient(disk, "/", exchange, slog.New(slog.DiscardHandler))
+	client, err := NewClient(disk, "/", deployment.DefaultTiming(), exchange, slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -130,7 +130,7 @@ func TestHeldCopiesAreReturnedOnceAfterAPowerFailure(t *testing.T) {
 
 func TestCopiesExpireAfterTheRetainedIntervals(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const head = 3 + deployment.RetainedIntervals
+		const head = 3 + deployment.DefaultRetainedIntervals
 		disk := runNode(t, vfs.NewCrashableMem(), &fakeCenter{}, 0, 1, 2, 3, head)
 		restored := &fakeCenter{history: 1, held: &rpc.HeldRange{To: head + 1}}
 		runNode(t, disk, restored, 0)
@@ -185,7 +185,7 @@ func TestBacklogOfCopiesCrossesASlowBackhaulOnce(t *testing.T) {
 		const pageCount, pageTime, senderCount = 30, 4 * time.Second, 6
 		center, backhaul := &fakeCenter{}, make(chan struct{}, 1)
 		sentCount := 0
-		client, err := NewClient(vfs.NewMem(), "/",
+		client, err := NewClient(vfs.NewMem(), "/", deployment.DefaultTiming(),
 			func(ctx context.Context, request *rpc.ExchangeRequest) *rpc.ExchangeResponse {
 				response := center.serveExchange(ctx, request)
 				backhaul <- struct{}{}

@@ -18,7 +18,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/encoding/protodelim"
 
-	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
@@ -117,10 +116,10 @@ func (s *store) syncDirectory(path string) error {
 }
 
 // deleteExpired counts the center's intervals, so that no clock can expire a copy.
-func (s *store) deleteExpired(latestInterval uint32) error {
+func (s *store) deleteExpired(latestInterval, retainedCount uint32) error {
 	s.fileMutex.Lock()
 	defer s.fileMutex.Unlock()
-	firstName := fmt.Sprintf(fileNameFormat, latestInterval-min(latestInterval, deployment.RetainedIntervals), 0)
+	firstName := fmt.Sprintf(fileNameFormat, latestInterval-min(latestInterval, retainedCount), 0)
 	expiredCount, _ := slices.BinarySearch(s.names, firstName)
 	if expiredCount == 0 {
 		return nil

@@ -8,7 +8,6 @@ import (
 	"fogsum.example/fogsum/internal/fog/replica"
 	"fogsum.example/fogsum/internal/fog/served"
 	"fogsum.example/fogsum/internal/fog/total"
-	"fogsum.example/fogsum/internal/protocol/deployment"
 )
 
 // UpdateAll opens and closes the totals of every epoch, and calls onUpdate for each epoch when its totals are set.
@@ -77,7 +76,7 @@ func (s *Settler) iterateUnsettled(e *served.Epoch) iter.Seq[uint32] {
 		n, r := e.Neighborhood, e.Latest.Roster
 		// As a follower, this node has learned of outcomes only from its leader.
 		oldest := max(n.GetSettledBefore(), r.FirstInterval,
-			s.mesh.OpenInterval-min(s.mesh.OpenInterval, deployment.RetainedIntervals))
+			s.mesh.OpenInterval-min(s.mesh.OpenInterval, s.mesh.Timing.CountRetainedIntervals()))
 		for end := s.mesh.GetCollectionEnd(n); end > oldest && !r.IsClosing(); end-- {
 			if n.Config.FindEpochInForce(end-1) == e.Latest && !n.State.IsSettled(end-1) && !yield(end-1) {
 				return

@@ -6,9 +6,19 @@ import (
 	"time"
 )
 
-// RetainedIntervals is the number of intervals for which meters keep their
-// reports and responses: 7 days of 15 minutes. An older pending total expires.
-const RetainedIntervals = 672
+// Retention is the time for which meters keep their reports and responses. An older pending total expires.
+const Retention = 7 * 24 * time.Hour
+
+// DefaultRetainedIntervals is Retention in intervals of the default length. Under cluster version 4, and in the meters
+// of its release, it applies at every interval length.
+const DefaultRetainedIntervals = 672
+
+const (
+	defaultInterval = 15 * time.Minute
+	// minProductionInterval bounds the number of intervals in Retention, and with it a meter's storage and flash wear.
+	// Shorter intervals are for trials, which compress time.
+	minProductionInterval = 5 * time.Minute
+)
 
 // RouteDelayIntervals is the number of intervals in which meters learn a route: one to be
 // told of it, one to fetch it, and one to spare.
@@ -30,7 +40,7 @@ type Timing struct {
 
 // DefaultTiming returns the timing of a production deployment.
 func DefaultTiming() Timing {
-	return Timing{Interval: 15 * time.Minute, Cutoff: 45 * time.Second, Deadline: 120 * time.Second}
+	return Timing{Interval: defaultInterval, Cutoff: 45 * time.Second, Deadline: 120 * time.Second}
 }
 
 // Validate returns an error that names the first invalid field.
@@ -59,6 +69,31 @@ func (t Timing) StartTime(interval uint32) time.Time {
 
 // CloseTime returns the first instant after interval, in UTC.
 func (t Timing) CloseTime(interval uint32) time.Time { return t.StartTime(interval).Add(t.Interval) }
+
+// CountIntervals returns the number of intervals that stand for period, rounded up. Intervals of 5 to 15 minutes last
+// period. Any others count as default ones: longer ones so that no period has fewer intervals than by default, and
+// shorter ones so that the periods of a trial shrink with its intervals.
+func (t Timing) CountIntervals(period time.Duration) uint32 {
+	length := t.Interval
+	if length < minProductionInterval || length > defaultInterval {
+		length = defaultInterval
+	}
+	return uint32((period + length - 1) / length)
+}
+
+// ScalePeriod returns the length of CountIntervals(period) intervals.
+func (t Timing) ScalePeriod(period time.Duration) time.Duration {
+	return time.Duration(t.CountIntervals(period)) * t.Interval
+}
+
+// CountRetainedIntervals returns the number of intervals after which a pending total expires.
+func (t Timing) CountRetainedIntervals() uint32 { return t.CountIntervals(Retention) }
+
+// CountErasureIntervals returns the number of intervals of uptime after which a meter erases a reading, and the secrets
+// of an ended epoch. They never last longer than Retention, on which the authority's privacy rules rely.
+func (t Timing) CountErasureIntervals() uint32 {
+	return min(t.CountRetainedIntervals(), uint32(Retention/t.Interval))
+}
 
 // Tick is the unit of the times in an ack, and of the link's constants: 1 s by default.
 func (t Timing) Tick() time.Duration { return t.Deadline / 120 }

@@ -3,20 +3,24 @@ package roster
 import (
 	"crypto/sha256"
 	"slices"
+	"time"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/protocol/deployment"
 )
 
 // MinLead is the number of intervals from the open one to the first that a new
 // roster may change. Meters encrypt that far ahead without checking their epoch.
 const MinLead = 3
 
-// maxIssueLead is the number of intervals by which the authority's clock may be ahead: 6 hours by default.
-const maxIssueLead = 24
+// maxIssueLead is the time by which the authority's clock may be ahead.
+const maxIssueLead = 6 * time.Hour
 
 // IsIssuedAhead reports whether h claims to be issued well after interval. Meters take that time as
 // proof that their keys are due for erasure.
-func (h *Header) IsIssuedAhead(interval uint32) bool { return h.IssuedInterval > interval+maxIssueLead }
+func (h *Header) IsIssuedAhead(interval uint32) bool {
+	return h.IssuedInterval > interval+deployment.Timing{Interval: h.IntervalLength}.CountIntervals(maxIssueLead)
+}
 
 // IsClosing reports whether the epoch has no members, and so closes its neighborhood.
 func (h *Header) IsClosing() bool { return h.MemberCount == 0 }

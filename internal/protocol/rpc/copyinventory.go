@@ -1,7 +1,5 @@
 package rpc
 
-import "fogsum.example/fogsum/internal/protocol/deployment"
-
-// CopyInventoryIntervals is the number of intervals that a CopyInventory covers. An outcome can
-// expire one retention after its interval, and its copy is kept for another.
-const CopyInventoryIntervals = 2 * deployment.RetainedIntervals
+// CountInventoryIntervals returns the number of intervals that a CopyInventory covers, with a retention of
+// retainedCount intervals. An outcome can expire one retention after its interval, and its copy is kept for another.
+func CountInventoryIntervals(retainedCount uint32) uint32 { return 2 * retainedCount }

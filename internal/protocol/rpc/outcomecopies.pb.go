@@ -93,7 +93,7 @@ func (x *OutcomeCopy) GetNeighborhood() uint32 {
 	return 0
 }
 
-// CopyInventory lists the copies that a fog node has of the 1,344 intervals up to latest_interval.
+// CopyInventory lists the copies that a fog node has of the two retention periods up to latest_interval.
 type CopyInventory struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	LatestInterval uint32                 `protobuf:"varint,1,opt,name=latest_interval,json=latestInterval,proto3" json:"latest_interval,omitempty"`

@@ -13,8 +13,14 @@ import (
 	"fogsum.example/fogsum/internal/sim/scenario"
 )
 
-// retainedIntervals is the number of intervals for which meters keep a report.
-const retainedIntervals = 672
+// getRetentionMs returns the time for which meters keep a report: 672 intervals, and at least 7 days if an interval has
+// 5 minutes or more.
+func getRetentionMs(intervalMs int64) int64 {
+	if intervalMs < 5*60_000 {
+		return 672 * intervalMs
+	}
+	return max(672*intervalMs, 7*86_400_000)
+}
 
 // checkOutcomeTime returns the violation of an outcome that was final too soon, or nil.
 func checkOutcomeTime(
@@ -38,9 +44,9 @@ func checkOutcomeTime(
 		kind = PrematureOutcome
 	case result.Status == record.StatusPublished && missingCount > 0 && isBefore(topology.CutoffMs):
 		kind = SealedEarly
-	case result.Reason == reasonExpired && isBefore(retainedIntervals*topology.IntervalMs):
+	case result.Reason == reasonExpired && isBefore(getRetentionMs(topology.IntervalMs)):
 		kind = WronglyExpired
-	case isBelowFloorReason(result.Reason) && isBefore(retainedIntervals*topology.IntervalMs):
+	case isBelowFloorReason(result.Reason) && isBefore(getRetentionMs(topology.IntervalMs)):
 		kind = WithheldEarly
 	default:
 		return nil

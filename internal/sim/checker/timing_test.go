@@ -8,7 +8,7 @@ import (
 )
 
 func TestOutcomesThatAreFinalTooSoon(t *testing.T) {
-	const retentionMs = retainedIntervals * intervalMs
+	const retentionMs = 672 * intervalMs
 	seal := func(elapsedMs int64) func(*fixture) {
 		return func(f *fixture) { f.silenceMeters(1); f.totals[0].ObservedMs = closeMs + elapsedMs }
 	}

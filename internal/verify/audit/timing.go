@@ -5,8 +5,14 @@ import (
 	"slices"
 )
 
-// retainedIntervals is the number of intervals for which meters keep a report.
-const retainedIntervals = 672
+// getRetentionMs returns the time for which meters keep a report: 672 intervals, and at least 7 days if an interval has
+// 5 minutes or more.
+func getRetentionMs(intervalMs int64) int64 {
+	if intervalMs < 5*60_000 {
+		return 672 * intervalMs
+	}
+	return max(672*intervalMs, 7*86_400_000)
+}
 
 // checkOutcomeTimes compares every final outcome that any client read with real time. That
 // includes the intervals outside the topology, in which no meter takes a reading.
@@ -66,9 +72,9 @@ func (c *checker) checkOutcomeTime(o outcomeRead) {
 	case o.Status == statusPublished && ageMs < topology.CutoffMs &&
 		o.includedCount+c.countCorruptMeters(o.outcome, 0) < first.neighborhood.MeterCount:
 		kind = "sealed_before_cutoff"
-	case o.Reason == "expired" && ageMs < retainedIntervals*topology.IntervalMs:
+	case o.Reason == "expired" && ageMs < getRetentionMs(topology.IntervalMs):
 		kind = "wrongly_expired"
-	case isBelowFloorReason(o.Reason) && ageMs < retainedIntervals*topology.IntervalMs:
+	case isBelowFloorReason(o.Reason) && ageMs < getRetentionMs(topology.IntervalMs):
 		kind = "withheld_early"
 	default:
 		return

@@ -17,7 +17,7 @@ import (
 
 const (
 	intervalsPerDay = 96
-	erasureInterval = rotationInterval + deployment.RetainedIntervals
+	erasureInterval = rotationInterval + deployment.DefaultRetainedIntervals
 )
 
 // signEpoch returns an undelivered epoch of all devices, with their latest keys.

@@ -16,7 +16,7 @@ import (
 )
 
 // floodIntervals is enough intervals to evict any record.
-const floodIntervals = deployment.RetainedIntervals + 64
+const floodIntervals = deployment.DefaultRetainedIntervals + 64
 
 func subtractSums(minuend, subtrahend *int64) *int64 {
 	if minuend == nil || subtrahend == nil {

@@ -161,7 +161,7 @@ func (s *seizure) decryptWithHolderStates(slot int, states map[int][]byte) *int6
 // keys and recorded traffic, it returns the first reading that it can recover.
 func seizeAllState(f *fixture) (*int64, int64) {
 	s := f.recordEpoch(6)
-	f.runTimersUntil(rotationInterval + deployment.RetainedIntervals)
+	f.runTimersUntil(rotationInterval + deployment.DefaultRetainedIntervals)
 	states := s.extractHolderStates(s.roster.Threshold)
 	for slot := range s.roster.Members {
 		if reading := cmp.Or(s.decryptWithHolderStates(slot, states), s.decryptWithOwnState(slot)); reading != nil {
@@ -184,9 +184,9 @@ func TestThresholdOfHoldersExposesAnEpochUntilItsErasure(t *testing.T) {
 		}
 		return count
 	}
-	f.runTimersUntil(rotationInterval + deployment.RetainedIntervals - 1)
+	f.runTimersUntil(rotationInterval + deployment.DefaultRetainedIntervals - 1)
 	counts := []int{countExposed(42), countExposed(43)}
-	f.runTimersUntil(rotationInterval + deployment.RetainedIntervals)
+	f.runTimersUntil(rotationInterval + deployment.DefaultRetainedIntervals)
 	if counts = append(counts, countExposed(43)); !slices.Equal(counts, []int{0, 70, 0}) {
 		t.Errorf("42 holders, 43, and 43 after the erasure expose %v readings, expected 0, 70 and 0", counts)
 	}

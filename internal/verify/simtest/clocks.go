@@ -5,8 +5,6 @@ package simtest
 import (
 	"cmp"
 	"time"
-
-	"fogsum.example/fogsum/internal/protocol/deployment"
 )
 
 const maxClockStep = 50 * 365 * 24 * time.Hour
@@ -55,7 +53,7 @@ func (s *simulation) getEarliestDecisionTime(t *total) time.Duration {
 	closeTime := s.getCloseTime(t.interval)
 	switch {
 	case t.isExpired() || !t.isFrozen:
-		return s.getCloseTime(t.interval + deployment.RetainedIntervals)
+		return s.getCloseTime(t.interval + s.history.state.CountRetainedIntervals(s.Timing))
 	case len(t.meters) < len(s.history.listEnrolledMeters(t.totalID)):
 		return closeTime + s.Timing.Cutoff
 	}

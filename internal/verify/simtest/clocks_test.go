@@ -64,7 +64,7 @@ func TestOnlyIntervalsThatMetersHaveEvictedExpire(t *testing.T) {
 	const excessCount = 8
 	plan := NewFaultFreePlan(1)
 	plan.Timing, plan.HasScriptedOutage = shortTiming, true
-	plan.IntervalCount = deployment.RetainedIntervals + excessCount
+	plan.IntervalCount = deployment.DefaultRetainedIntervals + excessCount
 	plan.MeterCounts, plan.ReplicaCount = []int{5, 5}, 1
 	s := newTestSimulation(plan)
 	s.scheduleFault(FogCrash, s.Timing.Interval/2, s.getHealTime(), 1)

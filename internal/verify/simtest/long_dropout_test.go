@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/crypto/scheme"
-	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 )
 
@@ -16,13 +15,11 @@ var dropoutMeterCount = flag.Int("dropout-meters", 0,
 	"run every case of TestEightDaysBelowTheFloor in real time with this many meters, which takes minutes")
 
 const (
+	// intervalsPerDay is for the default timing.
 	intervalsPerDay = 96
 	// calmIntervalCount intervals precede the dropout. The first includes the end of key setup.
 	calmIntervalCount = 6
 	firstDarkInterval = firstInterval + calmIntervalCount
-	returnInterval    = firstDarkInterval + 8*intervalsPerDay
-	// firstRetainedInterval is the oldest that meters keep at their return.
-	firstRetainedInterval = returnInterval - deployment.RetainedIntervals
 	// expirySlack is the number of intervals by which an expiry may follow the meters' eviction.
 	expirySlack = 3
 	// maxStoreSize is the fog's documented cap on the reports in its memory.
@@ -33,7 +30,10 @@ const (
 // Neighborhood 1, if there is one, is healthy.
 type longDropout struct {
 	*simulation
-	t *testing.T
+	t               *testing.T
+	intervalsPerDay uint32
+	// firstRetainedInterval is the oldest that the meters keep at their return in returnInterval.
+	firstRetainedInterval, returnInterval uint32
 	// frameBytes is the traffic of neighborhood 0 by interval, and storeSizes the largest store by day.
 	frameBytes, storeSizes []int
 }
@@ -48,7 +48,7 @@ func TestEightDaysBelowTheFloor(t *testing.T) {
 				}
 				t.Run(fmt.Sprintf("%s/%s/alone=%t", link.name, id, isAlone), func(t *testing.T) {
 					t.Parallel()
-					plan := link.newPlan(*firstSeed, returnInterval-firstInterval+1, max(*dropoutMeterCount, 20), 20)
+					plan := link.newPlan(*firstSeed, calmIntervalCount+8*intervalsPerDay+1, max(*dropoutMeterCount, 20), 20)
 					if plan.Scheme, plan.Radio.LossPercent = id, 0; isAlone {
 						plan.MeterCounts = plan.MeterCounts[:1]
 					}
@@ -60,16 +60,32 @@ func TestEightDaysBelowTheFloor(t *testing.T) {
 						plan.Timing.Interval /= 5
 						plan.LinkLimitTime /= 5
 					}
-					(&longDropout{simulation: newLinkSimulation(plan), t: t}).runAndCheck()
+					newLongDropout(t, plan, intervalsPerDay).runAndCheck()
 				})
 			}
 		}
 	}
 }
 
+func TestEightDaysOfFiveMinuteIntervalsBelowTheFloor(t *testing.T) {
+	t.Parallel()
+	plan := fastLink.newPlan(*firstSeed, calmIntervalCount+8*288+1, 20)
+	plan.Scheme, plan.Radio.LossPercent = scheme.ElGamal, 0
+	plan.Timing.Interval, plan.LinkLimitTime = 5*time.Minute, plan.LinkLimitTime/3
+	newLongDropout(t, plan, 288).runAndCheck()
+}
+
+func newLongDropout(t *testing.T, plan Plan, intervalsPerDay uint32) *longDropout {
+	return &longDropout{
+		simulation: newLinkSimulation(plan), t: t, intervalsPerDay: intervalsPerDay,
+		returnInterval:        firstDarkInterval + 8*intervalsPerDay,
+		firstRetainedInterval: firstDarkInterval + intervalsPerDay,
+	}
+}
+
 func (d *longDropout) runAndCheck() {
 	darkCount := d.MeterCounts[0] * 15 / 100
-	returnTime := d.getCloseTime(returnInterval) - d.Timing.Interval/2
+	returnTime := d.getCloseTime(d.returnInterval) - d.Timing.Interval/2
 	start := d.getCloseTime(firstDarkInterval) - d.Timing.Interval/4
 	d.scheduleFault(MeterDark, start, returnTime, listIndexes(darkCount)...)
 	// From the return on, only the fog can have this meter's reports.
@@ -83,7 +99,7 @@ func (d *longDropout) runAndCheck() {
 		d.checkHealthyNeighborhood()
 	}
 	var ids []totalID
-	for interval := uint32(firstRetainedInterval + expirySlack); interval < returnInterval; interval++ {
+	for interval := d.firstRetainedInterval + expirySlack; interval < d.returnInterval; interval++ {
 		ids = append(ids, totalID{0, interval})
 	}
 	d.checkReceipts(ids, d.meters[darkCount])
@@ -95,7 +111,7 @@ func (d *longDropout) runAndCheck() {
 func (d *longDropout) scheduleFogFailures() {
 	d.HasScriptedFailure = true
 	for day, fault := range []Fault{FogCrash, FogEmptyDisk, FogPause, FogCrash, FogSlowDisk, FogEmptyDisk, FogCrash} {
-		interval := firstDarkInterval + uint32(day*intervalsPerDay+intervalsPerDay/2)
+		interval := firstDarkInterval + uint32(day)*d.intervalsPerDay + d.intervalsPerDay/2
 		closeTime := d.getCloseTime(interval)
 		d.scheduleAt(closeTime+drawDuration(d.random, d.Timing.Interval/2), func() {
 			d.applyFault(fault, d.findFogLeader(), d.Timing.Interval/3)
@@ -106,13 +122,13 @@ func (d *longDropout) scheduleFogFailures() {
 func (d *longDropout) scheduleSamples() {
 	d.storeSizes = make([]int, 9)
 	previous := 0
-	for interval := uint32(firstInterval); interval < returnInterval; interval++ {
+	for interval := uint32(firstInterval); interval < d.returnInterval; interval++ {
 		// Each sample ends shortly before the next close.
 		d.scheduleAt(d.getCloseTime(interval+1)-d.Timing.Interval*3/5, func() {
 			current := d.sumFrameBytes(d.meters[:d.MeterCounts[0]], meshFrameOverheadBytes)
 			d.frameBytes, previous = append(d.frameBytes, current-previous), current
 			for _, f := range d.fogs {
-				if day := (max(interval, firstDarkInterval) - firstDarkInterval) / intervalsPerDay; f.isRunning {
+				if day := (max(interval, firstDarkInterval) - firstDarkInterval) / d.intervalsPerDay; f.isRunning {
 					d.storeSizes[day] = max(d.storeSizes[day], f.machine.GetStats().StoreSize)
 				}
 			}
@@ -121,10 +137,10 @@ func (d *longDropout) scheduleSamples() {
 }
 
 func (d *longDropout) checkExpiries() {
-	for interval := uint32(firstDarkInterval); interval < firstRetainedInterval-expirySlack; interval++ {
+	for interval := uint32(firstDarkInterval); interval < d.firstRetainedInterval-expirySlack; interval++ {
 		if id := (totalID{0, interval}); !d.history.isSettled(id) ||
 			d.history.totals[id].record.Reason != outcome.ReasonDropout {
-			d.t.Errorf("%s is not final as a dropout %d intervals later", id, returnInterval-interval)
+			d.t.Errorf("%s is not final as a dropout %d intervals later", id, d.returnInterval-interval)
 			return
 		}
 	}
@@ -132,7 +148,7 @@ func (d *longDropout) checkExpiries() {
 
 func (d *longDropout) checkAirtime() {
 	calm, worstDay := computeMean(d.frameBytes[2:calmIntervalCount]), 0.0
-	for day := range slices.Chunk(d.frameBytes[calmIntervalCount:], intervalsPerDay) {
+	for day := range slices.Chunk(d.frameBytes[calmIntervalCount:], int(d.intervalsPerDay)) {
 		worstDay = max(worstDay, computeMean(day))
 	}
 	d.t.Logf("airtime: %.2f times that of a calm interval on the worst day, and %.2f times in the worst interval",
@@ -153,7 +169,7 @@ func (d *longDropout) checkStoreSizes() {
 // checkHealthyNeighborhood allows the delay of one fog failure.
 func (d *longDropout) checkHealthyNeighborhood() {
 	var calm, worst time.Duration
-	for interval := uint32(firstInterval + 1); interval <= returnInterval; interval++ {
+	for interval := uint32(firstInterval + 1); interval <= d.returnInterval; interval++ {
 		id := totalID{1, interval}
 		if !d.history.isSettled(id) {
 			d.t.Fatalf("%s is not published", id)

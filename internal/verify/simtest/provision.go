@@ -179,7 +179,7 @@ func (s *simulation) createNeighborhood(meterCount int) *neighborhood {
 	spec := roster.Spec{
 		Neighborhood: definition.Number, NeighborhoodID: definition.Id, Epoch: 1, Version: 1, Scheme: s.Scheme,
 		FirstInterval:  s.getFirstRosterInterval(),
-		ExpiryInterval: firstInterval + cmp.Or(s.ValidIntervalCount, 2*deployment.RetainedIntervals),
+		ExpiryInterval: firstInterval + cmp.Or(s.ValidIntervalCount, 2*s.Timing.CountRetainedIntervals()),
 	}
 	for range meterCount {
 		spec.Members = append(spec.Members, s.createMeter().getMember())

@@ -24,8 +24,6 @@ var (
 // MinFutureTolerance covers clock skew in deployments with short intervals.
 const MinFutureTolerance = 10 * time.Second
 
-const maxRetention = 7 * 24 * time.Hour
-
 // Device is embedded in each component.
 type Device struct {
 	Deployment *deployment.Deployment
@@ -69,10 +67,5 @@ func (d *Device) IsFuture(now step.Time, interval uint32) bool {
 	return d.CheckNotFuture(now, interval) != nil
 }
 
-// GetRetention returns the number of intervals for which a pending total can still be completed.
-func (d *Device) GetRetention() int64 { return CountRetainedIntervals(&d.Deployment.Timing) }
-
-// CountRetainedIntervals is GetRetention for timing.
-func CountRetainedIntervals(timing *deployment.Timing) int64 {
-	return min(deployment.RetainedIntervals, int64(maxRetention/timing.Interval))
-}
+// GetRetention returns the number of intervals of uptime after which a reading or an ended epoch is erased.
+func (d *Device) GetRetention() int64 { return int64(d.Deployment.Timing.CountErasureIntervals()) }

@@ -209,9 +209,10 @@ func (g *Gate) GetTolerance() time.Duration {
 func (g *Gate) HasAnchor() bool { return g.anchor.timeline != 0 }
 
 // GetCoverage returns the time before and after an anchor in which it can check a label: 7 days by default, and at
-// least the retention period. A timer that drifts by 100 ppm uses up 13% of the tolerance in that time.
+// least the retention period. A timer that drifts by 100 ppm uses up 13% of the tolerance in that time,
+// and 40% with 5-minute intervals.
 func (g *Gate) GetCoverage() time.Duration {
-	return 2 * deployment.RetainedIntervals * g.GetTolerance()
+	return 2 * time.Duration(g.timing.CountRetainedIntervals()) * g.GetTolerance()
 }
 
 // MeasureError returns the time by which the clock that has labelled h was ahead of the anchor.
@@ -311,7 +312,7 @@ func (g *Gate) RemoveReadings(matches func(*HeldReading) bool) (removed []HeldRe
 // SelectExpired returns a predicate for the readings that are due for erasure at uptime, or nil if none is.
 // As in the history, they go one page at a time, because each purge rewrites the storage.
 func (g *Gate) SelectExpired(uptime int64) func(*HeldReading) bool {
-	limit := uptime - device.CountRetainedIntervals(g.timing)
+	limit := uptime - int64(g.timing.CountErasureIntervals())
 	isPageExpired := func(h HeldReading) bool { return int64(h.uptime)+history.ReadingsPerPage <= limit }
 	if !slices.ContainsFunc(g.held, isPageExpired) {
 		return nil

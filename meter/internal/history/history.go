@@ -17,7 +17,6 @@ import (
 	"slices"
 	"sort"
 
-	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/meter/internal/device"
 	"fogsum.example/fogsum/meter/internal/state"
 	"fogsum.example/fogsum/meter/internal/step"
@@ -139,8 +138,8 @@ func (h *History) AddReadings(readings []Reading) (changes []state.Entry) {
 }
 
 // FindExpiredPage returns the next page to erase: one whose last reading was recorded one retention period ago by
-// the uptime, or the earliest page while RetainedIntervals readings remain without it. Pages of the future are
-// counted apart, so that they displace no current reading. The wall clock can therefore only delay an eviction.
+// the uptime, or the earliest page while a retention period's readings remain without it. Pages of the future
+// are counted apart, so that they displace no current reading. The wall clock can therefore only delay an eviction.
 func (h *History) FindExpiredPage(now step.Time) (page Range, found bool) {
 	if h.readingCount == 0 {
 		return Range{}, false
@@ -156,7 +155,7 @@ func (h *History) FindExpiredPage(now step.Time) (page Range, found bool) {
 		return h.IsFuture(now, getPageRange(pageIDs[index]).First)
 	})
 	for _, part := range [][]uint64{pageIDs[:pastCount], pageIDs[pastCount:]} {
-		if len(part) > 0 && h.countReadings(part[1:]) >= deployment.RetainedIntervals {
+		if len(part) > 0 && h.countReadings(part[1:]) >= int(h.Deployment.Timing.CountRetainedIntervals()) {
 			return getPageRange(part[0]), true
 		}
 	}

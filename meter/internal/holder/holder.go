@@ -18,7 +18,6 @@ import (
 
 	"fogsum.example/fogsum/internal/crypto/centerlink"
 	"fogsum.example/fogsum/internal/crypto/scheme/parts"
-	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 	"fogsum.example/fogsum/internal/protocol/wire"
@@ -154,7 +153,7 @@ func (h *Holder) createAnswer(
 	if set := makeAnsweredSetRecord(e, request.Interval, request.Included); set.Value != nil {
 		changes = append(changes, set)
 	}
-	if h.answerCount < deployment.RetainedIntervals {
+	if h.answerCount < int(h.Deployment.Timing.CountRetainedIntervals()) {
 		h.answerCount++
 	} else {
 		oldest := min(h.Store.ListIDs(state.KindAnswer)[0], uint64(request.Interval))

@@ -139,7 +139,7 @@ func (i *Installer) Install(
 		if changes, err = i.makeMemberRecords(&next, c); err != nil {
 			return err
 		}
-		if revokesEverywhere(&next, isForwarded) {
+		if i.revokesEverywhere(&next, isForwarded) {
 			changes = append(changes, i.directory.RevokeEarlierCertificates(next.Header)...)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"time"
 
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rostersync"
@@ -20,18 +21,18 @@ import (
 	"fogsum.example/fogsum/meter/internal/verifier"
 )
 
-// MaxPacingIntervals bounds the period over which a neighborhood spreads the key setup of a future epoch.
-const MaxPacingIntervals = 96
+// MaxPacingTime bounds the period over which a neighborhood spreads the key setup of a future epoch.
+const MaxPacingTime = 24 * time.Hour
 
 // revokesEverywhere reports whether e, which is being installed, revokes earlier certificates in all neighborhoods.
 // It does not if isForwarded, because a forward route may lead to a roster under an earlier certificate. Only the
 // unsigned manifest shows that, so the claim holds only until the next rotation under the certificate of e.
-func revokesEverywhere(e *membership.Epoch, isForwarded bool) bool {
-	n := e.Neighborhood
+func (i *Installer) revokesEverywhere(e *membership.Epoch, isForwarded bool) bool {
+	n, pacingCount := e.Neighborhood, i.Deployment.Timing.CountIntervals(MaxPacingTime)
 	isNextRotation := !n.FindEpochByNumber(e.Header.Epoch).HasSlot() &&
 		slices.ContainsFunc(n.Epochs, func(earlier *membership.Epoch) bool {
 			return earlier.Header.CertificateRank == e.Header.CertificateRank &&
-				earlier.Header.IssuedInterval+MaxPacingIntervals < e.Header.IssuedInterval
+				earlier.Header.IssuedInterval+pacingCount < e.Header.IssuedInterval
 		})
 	return e.Until == 0 && (!isForwarded || isNextRotation)
 }

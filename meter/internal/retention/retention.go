@@ -6,7 +6,6 @@ package retention
 import (
 	"slices"
 
-	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/meter/internal/device"
 	"fogsum.example/fogsum/meter/internal/gate"
 	"fogsum.example/fogsum/meter/internal/history"
@@ -18,13 +17,8 @@ import (
 	"fogsum.example/fogsum/meter/internal/step"
 )
 
-const (
-	// idleIntervals is the period after which a meter without any input saves its uptime.
-	idleIntervals = 2
-	// maxUnsettledCount bounds the held and the pending readings together. It allows for their erasure by whole pages,
-	// so a source that gives one reading per interval never reaches it.
-	maxUnsettledCount = deployment.RetainedIntervals + 2*history.ReadingsPerPage
-)
+// idleIntervals is the period after which a meter without any input saves its uptime.
+const idleIntervals = 2
 
 // Eraser removes expired state from the other components.
 type Eraser struct {
@@ -140,6 +134,8 @@ func (r *Eraser) EvictReadings(now step.Time, out *step.Output) (err error) {
 	if isExpired := r.gate.SelectExpired(r.Uptime.CountIntervals()); isExpired != nil {
 		err = r.outbox.DropHeldReadings(isExpired, out)
 	}
+	// The bound allows for erasure by whole pages, so a source that gives one reading per interval never reaches it.
+	maxUnsettledCount := int(r.Deployment.Timing.CountRetainedIntervals()) + 2*history.ReadingsPerPage
 	for err == nil && r.gate.CountHeld() > 0 && r.outbox.CountUnsettled() > maxUnsettledCount {
 		interval := r.gate.FindFirstToEvict()
 		err = r.outbox.DropHeldReadings(func(h *gate.HeldReading) bool { return h.Interval == interval }, out)

@@ -16,17 +16,17 @@ import (
 // capabilities is what this firmware supports.
 const capabilities = wire.CapabilityBase | wire.CapabilitySubtotals | wire.CapabilitySubtotals
 
-// The extra syncs of a mesh are spread over minStatementIntervals, and then over longer periods.
+// The extra syncs of a mesh are spread over minStatementPeriod, and then over longer periods.
 const (
-	minStatementIntervals = 8
-	maxStatementIntervals = 96
+	minStatementPeriod = 2 * time.Hour
+	maxStatementPeriod = 24 * time.Hour
 )
 
 // capabilityStatement is the progress of the statement of capabilities.
 type capabilityStatement struct {
 	isStored bool
 	// periodIntervals is the length of the period in which dueAt lies, or 0 while no extra sync is scheduled.
-	periodIntervals uint8
+	periodIntervals uint32
 	// dueAt is the monotonic time of the next extra sync.
 	dueAt time.Duration
 }
@@ -56,11 +56,13 @@ func (s *capabilityStatement) advance(now step.Time, dev *device.Device) (isSync
 		return false
 	}
 	isSyncDue = s.periodIntervals > 0
-	s.periodIntervals = uint8(min(max(4*int(s.periodIntervals), minStatementIntervals), maxStatementIntervals))
-	intervalCount := 1 + binary.BigEndian.Uint32(dev.PublicKey[:])%uint32(s.periodIntervals)
-	if s.periodIntervals > minStatementIntervals {
-		intervalCount += uint32(s.periodIntervals) / 2 // A small key prefix must not keep the rate high.
+	timing := dev.Deployment.Timing
+	minCount := timing.CountIntervals(minStatementPeriod)
+	s.periodIntervals = min(max(4*s.periodIntervals, minCount), timing.CountIntervals(maxStatementPeriod))
+	intervalCount := 1 + binary.BigEndian.Uint32(dev.PublicKey[:])%s.periodIntervals
+	if s.periodIntervals > minCount {
+		intervalCount += s.periodIntervals / 2 // A small key prefix must not keep the rate high.
 	}
-	s.dueAt = now.Monotonic + time.Duration(intervalCount)*dev.Deployment.Timing.Interval
+	s.dueAt = now.Monotonic + time.Duration(intervalCount)*timing.Interval
 	return isSyncDue
 }

@@ -166,7 +166,7 @@ func (s *Syncer) fetchPeers(now step.Time, c *keyring.Candidate, out *step.Outpu
 	current, timing := s.session, s.Deployment.Timing
 	current.enter(phasePeers, rostersync.NewDownload(section, c.Header.Version, known))
 	// The neighborhood spreads its key setup over half of the time that is left.
-	spread := min(timing.StartTime(c.Header.FirstInterval).Sub(now.Wall)/2, install.MaxPacingIntervals*timing.Interval)
+	spread := min(timing.StartTime(c.Header.FirstInterval).Sub(now.Wall)/2, timing.ScalePeriod(install.MaxPacingTime))
 	if current.lacksRouteKey {
 		spread = min(spread, timing.Interval/2)
 	}

@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"time"
 
-	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/wire"
 	"fogsum.example/fogsum/meter/internal/link"
 	"fogsum.example/fogsum/meter/internal/membership"
@@ -60,7 +59,7 @@ func (t *Transmitter) SchedulePoll(
 func (t *Transmitter) SendPolls(now step.Time, n *membership.Neighborhood, out *step.Output) {
 	c, closed := t.getContact(n), t.link.GetLastDueInterval(now)
 	p := &c.poll
-	e, isFormer := findHolderEpoch(n, closed)
+	e, isFormer := t.findHolderEpoch(n, closed)
 	if e != nil && (isFormer || getMode(n.Mode).hasBinding()) {
 		t.scheduleHolderPoll(now, p, closed, isFormer)
 	}
@@ -105,13 +104,15 @@ func (t *Transmitter) sendPoll(e *membership.Epoch, replica int, interval uint32
 
 // findHolderEpoch returns the latest epoch of n whose totals, up to the one after interval, may need the meter's
 // share. isFormer means that the meter has left n, so that no report shows its address.
-func findHolderEpoch(n *membership.Neighborhood, interval uint32) (found *membership.Epoch, isFormer bool) {
+func (t *Transmitter) findHolderEpoch(
+	n *membership.Neighborhood, interval uint32,
+) (found *membership.Epoch, isFormer bool) {
 	isFormer = true
 	for _, e := range n.Epochs {
 		end := e.GetEnd()
 		isFormer = isFormer && interval >= end
 		if e.IsHolder() && e.Header.FirstInterval <= interval+1 &&
-			(interval < end || interval-end < deployment.RetainedIntervals) {
+			(interval < end || interval-end < t.Deployment.Timing.CountRetainedIntervals()) {
 			found = e
 		}
 	}
