@@ -11,7 +11,7 @@ import (
 const counterKey = math.MaxUint64
 
 // Counter is a hardware monotonic counter, as in a secure element, a TPM or the RPMB
-// partition of an eMMC. A meter increments it about 400 times a day.
+// partition of an eMMC. A meter increments it about 400 times a day with 15-minute intervals.
 type Counter interface {
 	// Read returns the current value.
 	Read() (uint64, error)

@@ -485,7 +485,7 @@ components:
         last_report_start: {type: string, format: date-time, description: The start of the last interval that counts its report. Absent if there is none.}
         missed_count: {type: integer, description: The number of later totals that lack its report.}
         enrollments: {type: array, items: {$ref: "#/components/schemas/Enrollment"}, description: "Past, current and scheduled."}
-        recent_totals: {type: array, items: {$ref: "#/components/schemas/MeterTotal"}, description: "The last 96 closed intervals of its enrollments, in order of time."}
+        recent_totals: {type: array, items: {$ref: "#/components/schemas/MeterTotal"}, description: "The last day of closed intervals of its enrollments (96 by default), in order of time."}
     Enrollment:
       type: object
       required: [neighborhood, start]

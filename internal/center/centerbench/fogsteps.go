@@ -74,7 +74,8 @@ func (f *fogNode) fetchConfigs() {
 		}
 		for _, assigned := range f.assignment.Neighborhoods {
 			number := assigned.Neighborhood
-			request.CopyInventory.Stored[number] = slotset.NewFull(int(rpc.CountInventoryIntervals(deployment.DefaultRetainedIntervals)))
+			intervalCount := rpc.CountInventoryIntervals(deployment.DefaultRetainedIntervals)
+			request.CopyInventory.Stored[number] = slotset.NewFull(int(intervalCount))
 			f.submit(number, &rpc.GetConfig{}, func(result *rpc.Result) {
 				if f.checkConfig(number, result.Config); f.listReplicas(number)[0] == f.number {
 					r := schemetest.Must(roster.Parse(result.Config.Epochs[0].Roster))

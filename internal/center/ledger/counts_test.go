@@ -38,7 +38,8 @@ func TestStateOfANeighborhoodThatStaysBelowTheFloorIsBounded(t *testing.T) {
 			len(c.Log) - initialEntryCount,
 		}
 		if expected := [...]int{
-			deployment.DefaultRetainedIntervals, deployment.DefaultRetainedIntervals, expiredCount, intervalCount + expiredCount,
+			deployment.DefaultRetainedIntervals, deployment.DefaultRetainedIntervals, expiredCount,
+			intervalCount + expiredCount,
 		}; actual != expected {
 			t.Errorf("with %d meters: provisional totals, count records, outcomes and log entries are %v, expected %v",
 				reportedCount, actual, expected)

@@ -20,8 +20,6 @@ import (
 )
 
 const (
-	// MinRetention is in intervals: 7 days by default, for which fog nodes keep copies anyway.
-	MinRetention = 672
 	// MaxSegmentLength is in intervals, and bounds the memory in which a summary is built.
 	MaxSegmentLength = 1440
 	// maxDefaultSegmentLength is a day of 5-minute intervals.
@@ -39,10 +37,11 @@ func (u *update) changeHistoryPolicy(policy *rpc.HistoryPolicy) error {
 	if policy == nil || !u.HasVersion(clusterversion.V5) {
 		return nil
 	}
+	minRetention := u.CountRetainedIntervals(u.timing) // Fog nodes keep their copies that long anyway.
 	for _, retention := range []uint32{policy.MeterListRetention, policy.OutcomeRetention} {
-		if retention != 0 && retention < MinRetention {
+		if retention != 0 && retention < minRetention {
 			return Rejectf("a retention is %d intervals, expected at least %d (%s)",
-				retention, MinRetention, MinRetention*u.timing.Interval)
+				retention, minRetention, time.Duration(minRetention)*u.timing.Interval)
 		}
 	}
 	if length := policy.SegmentLength; length%outcomeBlockLength != 0 || length > MaxSegmentLength {

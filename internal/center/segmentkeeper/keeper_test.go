@@ -19,6 +19,7 @@ import (
 	"fogsum.example/fogsum/internal/center/segment"
 	"fogsum.example/fogsum/internal/center/segmentkeeper"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
@@ -314,7 +315,7 @@ func (f *fixture) passTime(interval uint32) {
 }
 
 func TestRetention(t *testing.T) {
-	const end = first + ledger.MinRetention + 100
+	const end = first + deployment.DefaultRetainedIntervals + 100
 	f := newFixture(t, 1)
 	late, unsettled := ledger.FeedEntry{Interval: first + 2}, ledger.FeedEntry{Neighborhood: 1, Interval: first + 40}
 	f.setPolicy(&rpc.HistoryPolicy{SegmentLength: 20})
@@ -333,8 +334,8 @@ func TestRetention(t *testing.T) {
 	if _, err := f.CommitChange(&rpc.ApplyRequest{HistoryPolicy: &rpc.HistoryPolicy{OutcomeRetention: 9}}); err == nil {
 		t.Error("a retention of 9 intervals was accepted")
 	}
-	policy := &rpc.HistoryPolicy{MeterListRetention: ledger.MinRetention + 15,
-		OutcomeRetention: ledger.MinRetention + 35}
+	policy := &rpc.HistoryPolicy{MeterListRetention: deployment.DefaultRetainedIntervals + 15,
+		OutcomeRetention: deployment.DefaultRetainedIntervals + 35}
 	f.setPolicy(policy)
 	f.Now = f.Now.AddDate(0, 6, 0)
 	expectBounds("with a clock that no meter confirms", 0, 0)

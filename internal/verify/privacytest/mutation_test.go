@@ -37,7 +37,8 @@ var mutations = []struct{ rule, directory, pattern, replacement string }{
 	},
 	{"persist-before-answer", "meter/internal/holder", "return record, «h.Store.Commit(changes...)»", "nil"},
 	{
-		"evict-by-count", "meter/internal/holder", "«h.answerCount < int(h.Deployment.Timing.CountRetainedIntervals())»",
+		"evict-by-count", "meter/internal/holder",
+		"«h.answerCount < int(h.Deployment.Timing.CountRetainedIntervals())»",
 		"h.answerCount == 0 || uint64(request.Interval) < h.Store.ListIDs(state.KindAnswer)[0]+672",
 	},
 	{"eviction-mark", "meter/internal/holder", "if «interval < h.firstRetained»", "false"},

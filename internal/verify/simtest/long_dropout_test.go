@@ -48,7 +48,8 @@ func TestEightDaysBelowTheFloor(t *testing.T) {
 				}
 				t.Run(fmt.Sprintf("%s/%s/alone=%t", link.name, id, isAlone), func(t *testing.T) {
 					t.Parallel()
-					plan := link.newPlan(*firstSeed, calmIntervalCount+8*intervalsPerDay+1, max(*dropoutMeterCount, 20), 20)
+					const intervalCount = calmIntervalCount + 8*intervalsPerDay + 1
+					plan := link.newPlan(*firstSeed, intervalCount, max(*dropoutMeterCount, 20), 20)
 					if plan.Scheme, plan.Radio.LossPercent = id, 0; isAlone {
 						plan.MeterCounts = plan.MeterCounts[:1]
 					}

@@ -259,25 +259,30 @@ func (o *Outbox) DropReports(matches func(interval uint32, e *membership.Epoch) 
 	return err
 }
 
-// CheckInvariants compares the reports with their records, readings and epochs.
+// CheckInvariants compares the reports with the IDs of their records. To stay cheap with a week's backlog, it reads
+// the records and the readings of only the oldest and the newest reports, where nearly all changes happen.
 func (o *Outbox) CheckInvariants() error {
-	for index, report := range o.reports {
-		record := o.Store.Get(state.KindReport, uint64(report.Interval))
-		switch {
-		case index > 0 && o.reports[index-1].Interval >= report.Interval:
-			return fmt.Errorf("report %d is out of order", report.Interval)
-		case record == nil || !o.history.HasReading(report.Interval):
-			return fmt.Errorf("report %d lacks its record or its reading", report.Interval)
-		case o.FindRecordEpoch(record) != report.epoch || report.epoch.HasSlot() == (report.stage == AwaitingRoster):
-			return fmt.Errorf("report %d has stage %d, which its epoch or its record contradicts",
-				report.Interval, report.stage)
-		case o.gate.FindReading(report.Interval) != nil:
-			return fmt.Errorf("report %d is also in the gate", report.Interval)
+	const readCount = 8
+	index := 0
+	for _, id := range o.Store.ListIDs(state.KindReport) {
+		if index < len(o.reports) && uint64(o.reports[index].Interval) == id {
+			index++
+		} else if !o.Store.IsDeferred(state.KindReport, id) {
+			return fmt.Errorf("record of report %d is neither pending nor settled, or the reports are out of order", id)
 		}
 	}
-	for _, id := range o.Store.ListIDs(state.KindReport) {
-		if o.FindReport(uint32(id)) == nil && !o.Store.IsDeferred(state.KindReport, id) {
-			return fmt.Errorf("record of report %d is neither pending nor settled", id)
+	if index < len(o.reports) {
+		return fmt.Errorf("report %d has no record", o.reports[index].Interval)
+	}
+	for index, report := range o.reports {
+		switch {
+		case report.epoch.HasSlot() == (report.stage == AwaitingRoster):
+			return fmt.Errorf("report %d has stage %d, which its epoch contradicts", report.Interval, report.stage)
+		case index >= readCount && index < len(o.reports)-readCount:
+		case o.FindRecordEpoch(o.Store.Get(state.KindReport, uint64(report.Interval))) != report.epoch:
+			return fmt.Errorf("report %d has another epoch than its record", report.Interval)
+		case !o.history.HasReading(report.Interval) || o.gate.FindReading(report.Interval) != nil:
+			return fmt.Errorf("report %d has no reading in the history, or has one in the gate", report.Interval)
 		}
 	}
 	return nil

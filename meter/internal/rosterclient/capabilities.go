@@ -14,7 +14,7 @@ import (
 )
 
 // capabilities is what this firmware supports.
-const capabilities = wire.CapabilityBase | wire.CapabilitySubtotals | wire.CapabilitySubtotals
+const capabilities = wire.CapabilityBase | wire.CapabilitySubtotals
 
 // The extra syncs of a mesh are spread over minStatementPeriod, and then over longer periods.
 const (
