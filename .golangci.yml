@@ -92,6 +92,20 @@ linters:
             - fogsum.example/fogsum/internal/protocol
             - fogsum.example/fogsum/internal/platform/failover
             - fogsum.example/fogsum/internal/platform/yamlfile
+        # A meter's state machine opens no file or socket, and parses no YAML.
+        meter-state-machine:
+          list-mode: lax
+          files:
+            - "${base-path}/meter/internal/**"
+            - "!$test"
+          deny:
+            - pkg: fogsum.example/fogsum/internal/platform
+            - pkg: go.yaml.in
+            - pkg: golang.org/x/sys/unix
+            - pkg: net
+          allow:
+            - fogsum.example/fogsum/internal/platform/simhook
+            - net/netip
         # The authority contains no network, database or operator code.
         authority:
           list-mode: lax

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/deploymentfile"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 )
 
@@ -21,7 +22,7 @@ type Deployment = deployment.Deployment
 var ErrSignature = outcome.ErrSignature
 
 // LoadDeployment reads and validates a deployment file.
-func LoadDeployment(path string) (*Deployment, error) { return deployment.Load(path) }
+func LoadDeployment(path string) (*Deployment, error) { return deploymentfile.Load(path) }
 
 // VerifyTotal returns nil if the center of d signed total and its subtotals, and its times,
 // counts and included list, if present, agree with the signed fields. A pending or provisional

@@ -38,6 +38,7 @@ import (
 
 	"fogsum.example/fogsum/internal/platform/simhook"
 	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/deploymentfile"
 	"fogsum.example/fogsum/internal/protocol/wire"
 	"fogsum.example/fogsum/meter/internal/anchor"
 	"fogsum.example/fogsum/meter/internal/device"
@@ -70,7 +71,7 @@ type Deployment = deployment.Deployment
 type Timing = deployment.Timing
 
 // LoadDeployment reads and validates the deployment file at path.
-func LoadDeployment(path string) (*Deployment, error) { return deployment.Load(path) }
+func LoadDeployment(path string) (*Deployment, error) { return deploymentfile.Load(path) }
 
 // Cache lets the meters of one neighborhood that run in one process verify and
 // store each public object once. It holds no secret, a hit requires identical

@@ -15,8 +15,8 @@ import (
 	"fogsum.example/fogsum/internal/operator/inventory"
 	"fogsum.example/fogsum/internal/operator/provision"
 	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/deploymentfile"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
-	"fogsum.example/fogsum/internal/protocol/trust"
 )
 
 func init() { rootCommand.AddCommand(newInitCommand()) }
@@ -72,7 +72,7 @@ func (f *initFlags) createDeployment(path string) error {
 		return err
 	}
 	spec := provision.Spec{Timing: f.timing}
-	if spec.Root, err = trust.LoadRoot(f.rootPath); err != nil {
+	if spec.Root, err = deploymentfile.LoadRoot(f.rootPath); err != nil {
 		return err
 	}
 	centerCount := cmp.Or(f.centerCount, len(f.centerAddresses), provision.DefaultCenterCount)

@@ -10,6 +10,7 @@ import (
 
 	"fogsum.example/fogsum/internal/center/api/export"
 	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/deploymentfile"
 )
 
 // maxListedAbsences bounds the lines of one file's report.
@@ -29,7 +30,7 @@ and no signature covers name, feeder, substation, settled_at, closing or missing
 		Example: "  fogsum verify --deployment deployment.yaml january.parquet",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
-			d, err := deployment.Load(deploymentPath)
+			d, err := deploymentfile.Load(deploymentPath)
 			if err != nil {
 				return fmt.Errorf("--deployment: %w", err)
 			}

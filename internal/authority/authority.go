@@ -27,6 +27,7 @@ import (
 
 	"fogsum.example/fogsum/internal/platform/atomicfile"
 	"fogsum.example/fogsum/internal/platform/filelock"
+	"fogsum.example/fogsum/internal/protocol/deploymentfile"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 	"fogsum.example/fogsum/internal/protocol/trust"
 )
@@ -58,7 +59,7 @@ func Create(path string, root trust.Root) error {
 
 func writeInitialFiles(path string, root trust.Root) error {
 	_, err := enrollmentpb.WriteFile(filepath.Join(path, archiveName), &enrollmentpb.AuthorityArchive{})
-	return errors.Join(err, atomicfile.Write(filepath.Join(path, RootName), root.EncodeFile(), 0o644))
+	return errors.Join(err, atomicfile.Write(filepath.Join(path, RootName), deploymentfile.EncodeRoot(root), 0o644))
 }
 
 // Open reads the directory at path, and locks it until Close. now is the time by
@@ -79,7 +80,7 @@ func (a *Authority) loadFiles() (err error) {
 	if a.archive, err = openArchive(filepath.Join(a.path, archiveName), a.path); err != nil {
 		return err
 	}
-	if a.root, err = trust.LoadRoot(filepath.Join(a.path, RootName)); errors.Is(err, fs.ErrNotExist) {
+	if a.root, err = deploymentfile.LoadRoot(filepath.Join(a.path, RootName)); errors.Is(err, fs.ErrNotExist) {
 		return a.migrateRoot()
 	}
 	return err

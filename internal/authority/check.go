@@ -12,6 +12,7 @@ import (
 
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/deploymentfile"
 	"fogsum.example/fogsum/internal/protocol/recordfile"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
@@ -48,7 +49,7 @@ func (k *Check) ReviewProposal(
 		return nil, nil
 	}
 	r := &Review{authority: &Authority{now: k.Now}, proposal: proto.CloneOf(proposal)}
-	if r.deployment, err = deployment.Parse("the proposal's deployment", proposal.Deployment); err != nil {
+	if r.deployment, err = deploymentfile.Parse("the proposal's deployment", proposal.Deployment); err != nil {
 		return nil, err
 	}
 	b := &batch{Review: r, isPreview: true}

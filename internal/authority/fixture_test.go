@@ -21,6 +21,7 @@ import (
 	"fogsum.example/fogsum/internal/operator/enrollment"
 	"fogsum.example/fogsum/internal/operator/inventory"
 	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/deploymentfile"
 	"fogsum.example/fogsum/internal/protocol/identity"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
@@ -62,7 +63,7 @@ func newEmptyFixture(tb testing.TB) *fixture {
 	f.fleet = &enrollment.Fleet{FetchEpochKeys: f.signEpochKeys, Deployment: &deployment.Deployment{
 		FormatVersion: deployment.FormatVersion, ID: make([]byte, deployment.IDSize),
 		Timing: deployment.DefaultTiming(), CenterSigningKey: make([]byte, ed25519.PublicKeySize),
-		Root: schemetest.Must(trust.LoadRoot(filepath.Join(f.authorityPath, authority.RootName))),
+		Root: schemetest.Must(deploymentfile.LoadRoot(filepath.Join(f.authorityPath, authority.RootName))),
 	}}
 	for node := range uint32(3) {
 		name := fmt.Sprint("s", node)

@@ -10,6 +10,7 @@ import (
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/platform/atomicfile"
 	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/deploymentfile"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 	"fogsum.example/fogsum/internal/protocol/trust"
@@ -23,7 +24,7 @@ func (a *Authority) migrateRoot() error {
 		return fmt.Errorf("%s is missing, and %w", RootName, err)
 	}
 	a.root = trust.NewSingleKeyRoot(key)
-	return atomicfile.Write(filepath.Join(a.path, RootName), a.root.EncodeFile(), 0o644)
+	return atomicfile.Write(filepath.Join(a.path, RootName), deploymentfile.EncodeRoot(a.root), 0o644)
 }
 
 // flatArchive is the content of an archive before version 5, which is one message.

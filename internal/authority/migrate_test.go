@@ -11,10 +11,10 @@ import (
 
 	"fogsum.example/fogsum/internal/authority"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/protocol/deploymentfile"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
-	"fogsum.example/fogsum/internal/protocol/trust"
 )
 
 func readSigned(path string) *enrollmentpb.SignedRosters {
@@ -45,7 +45,8 @@ func newReleaseFixture(t *testing.T, isVersionThree bool) *fixture {
 	f.authorityPath, f.now = t.TempDir(), f.now.Add(day)
 	f.requireSuccess(os.CopyFS(f.authorityPath, os.DirFS("testdata/20d2da5b/authority")))
 	f.restrictKeyFiles()
-	f.fleet.Deployment.Root = schemetest.Must(trust.LoadRoot(filepath.Join(f.authorityPath, authority.RootName)))
+	rootPath := filepath.Join(f.authorityPath, authority.RootName)
+	f.fleet.Deployment.Root = schemetest.Must(deploymentfile.LoadRoot(rootPath))
 	for _, entry := range readSigned("testdata/20d2da5b/center.signed").Rosters {
 		r := schemetest.Must(roster.Parse(entry.Roster))
 		if f.findRoster(r.NeighborhoodID) == nil {

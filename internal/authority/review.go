@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/deploymentfile"
 	"fogsum.example/fogsum/internal/protocol/recordfile"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 	"fogsum.example/fogsum/internal/protocol/trust"
@@ -101,7 +102,7 @@ func runSteps(steps ...func() error) error {
 }
 
 func (r *Review) checkDeployment() (err error) {
-	if r.deployment, err = deployment.Parse("the proposal's deployment", r.proposal.Deployment); err != nil {
+	if r.deployment, err = deploymentfile.Parse("the proposal's deployment", r.proposal.Deployment); err != nil {
 		return err
 	}
 	a, d := r.archive, r.deployment
@@ -109,7 +110,7 @@ func (r *Review) checkDeployment() (err error) {
 	if len(a.Deployment) == 0 {
 		return nil
 	}
-	if r.previousDeployment, err = deployment.Parse(archiveName, a.Deployment); err != nil {
+	if r.previousDeployment, err = deploymentfile.Parse(archiveName, a.Deployment); err != nil {
 		return err
 	}
 	previous := r.previousDeployment

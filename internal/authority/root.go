@@ -12,6 +12,7 @@ import (
 	"fogsum.example/fogsum/internal/platform/atomicfile"
 	"fogsum.example/fogsum/internal/platform/secretfile"
 	"fogsum.example/fogsum/internal/platform/yamlfile"
+	"fogsum.example/fogsum/internal/protocol/deploymentfile"
 	"fogsum.example/fogsum/internal/protocol/trust"
 )
 
@@ -77,7 +78,7 @@ func CreateRoot(path string, threshold int, publicKeyPaths []string) (root trust
 	if root, err = trust.NewRoot(threshold, publicKeys...); err != nil {
 		return root, err
 	}
-	return root, atomicfile.Write(path, root.EncodeFile(), 0o644)
+	return root, atomicfile.Write(path, deploymentfile.EncodeRoot(root), 0o644)
 }
 
 // CreateTrial is Create with the whole root ceremony on this machine. The root

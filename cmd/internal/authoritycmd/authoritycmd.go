@@ -10,7 +10,7 @@ import (
 
 	"fogsum.example/fogsum/cmd/internal/cli"
 	"fogsum.example/fogsum/internal/authority"
-	"fogsum.example/fogsum/internal/protocol/trust"
+	"fogsum.example/fogsum/internal/protocol/deploymentfile"
 )
 
 // NewCommand returns the parent of all the commands.
@@ -53,7 +53,7 @@ func newInitCommand() *cobra.Command {
 		if *isTrial {
 			return authority.CreateTrial(path, time.Now())
 		}
-		root, err := trust.LoadRoot(*rootPath)
+		root, err := deploymentfile.LoadRoot(*rootPath)
 		if err != nil {
 			return err
 		}

@@ -8,6 +8,7 @@ import (
 
 	"fogsum.example/fogsum/cmd/internal/cli"
 	"fogsum.example/fogsum/internal/authority"
+	"fogsum.example/fogsum/internal/protocol/deploymentfile"
 	"fogsum.example/fogsum/internal/protocol/trust"
 )
 
@@ -25,7 +26,7 @@ func newRootCommand() *cobra.Command {
 		&cobra.Command{
 			Use: "id ROOT", Short: "Print the ID that meters pin for a root file", Args: cobra.ExactArgs(1),
 			RunE: func(command *cobra.Command, arguments []string) error {
-				root, err := trust.LoadRoot(arguments[0])
+				root, err := deploymentfile.LoadRoot(arguments[0])
 				return cli.Confirmf(command, err, "%s", root.ComputeID())
 			},
 		},
@@ -97,7 +98,7 @@ func newRequestCommand() *cobra.Command {
 		}
 		var successor *trust.Root
 		if command.Flags().Changed("successor-root") {
-			root, err := trust.LoadRoot(*successorPath)
+			root, err := deploymentfile.LoadRoot(*successorPath)
 			if err != nil {
 				return err
 			}

@@ -11,15 +11,15 @@ import (
 	"os"
 	"path/filepath"
 
-	"golang.org/x/sync/errgroup"
-
 	"go.yaml.in/yaml/v3"
+	"golang.org/x/sync/errgroup"
 
 	"fogsum.example/fogsum/internal/platform/atomicfile"
 	"fogsum.example/fogsum/internal/platform/config"
 	"fogsum.example/fogsum/internal/platform/pki"
 	"fogsum.example/fogsum/internal/platform/yamlfile"
 	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/deploymentfile"
 	"fogsum.example/fogsum/internal/protocol/trust"
 )
 
@@ -114,7 +114,7 @@ func Open(path string) (d *Directory, err error) {
 	if d.Path, err = filepath.Abs(path); err != nil {
 		return nil, err
 	}
-	if d.Deployment, err = deployment.Load(d.GetDeploymentPath()); err != nil {
+	if d.Deployment, err = deploymentfile.Load(d.GetDeploymentPath()); err != nil {
 		return nil, fmt.Errorf("%s is not a deployment directory: %w", path, err)
 	}
 	if d.Secrets, err = config.LoadCenterSecrets(filepath.Join(d.Path, centerSecretsName), d.Deployment); err != nil {

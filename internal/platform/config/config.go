@@ -13,6 +13,7 @@ import (
 	"fogsum.example/fogsum/internal/platform/pki"
 	"fogsum.example/fogsum/internal/platform/yamlfile"
 	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/deploymentfile"
 )
 
 // Fog is the configuration of a fog node.
@@ -91,7 +92,7 @@ func (f *CommonFile) resolve(directory string) (*deployment.Deployment, pki.Iden
 	); err != nil {
 		return nil, pki.Identity{}, err
 	}
-	d, err := deployment.Load(f.Deployment)
+	d, err := deploymentfile.Load(f.Deployment)
 	if err != nil {
 		return nil, pki.Identity{}, fmt.Errorf("deployment: %w", err)
 	}

@@ -9,7 +9,6 @@ import (
 	"fmt"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
-	"fogsum.example/fogsum/internal/platform/yamlfile"
 	"fogsum.example/fogsum/internal/protocol/trust"
 )
 
@@ -42,8 +41,8 @@ type Deployment struct {
 
 // Validate returns an error that names the first invalid field.
 func (d *Deployment) Validate() error {
-	if err := yamlfile.CheckVersion(d.FormatVersion, FormatVersion); err != nil {
-		return err
+	if d.FormatVersion != FormatVersion {
+		return fmt.Errorf("format_version is %d, expected %d", d.FormatVersion, FormatVersion)
 	}
 	for _, field := range []struct {
 		name         string

@@ -19,9 +19,9 @@ import (
 	"fogsum.example/fogsum/internal/platform/config"
 	"fogsum.example/fogsum/internal/platform/yamlfile"
 	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/deploymentfile"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
-	"fogsum.example/fogsum/internal/protocol/trust"
 )
 
 var meterIDs = []string{"m-1", "m-2", "m-3", "m-4", "m-5"}
@@ -98,7 +98,7 @@ func TestEnrollmentFiles(t *testing.T) {
 
 	a := schemetest.Must(authority.Open("authority", f.Deployment.Timing.StartTime(f.rosters[1].FirstInterval)))
 	defer a.Close()
-	checkEqual(t, "root", schemetest.Must(trust.LoadRoot("authority/root.yaml")), f.Deployment.Root)
+	checkEqual(t, "root", schemetest.Must(deploymentfile.LoadRoot("authority/root.yaml")), f.Deployment.Root)
 	_, err := a.Review("rotation.proposal", authority.Decisions{})
 	if !strings.Contains(fmt.Sprint(err), "plan it again") {
 		t.Errorf("the review of the stored proposal has the error %v, expected a request to plan it again", err)

@@ -76,3 +76,21 @@ func TestLinterRulesHoldForTransitiveImports(t *testing.T) {
 		}
 	}
 }
+
+// Package fmt imports os, so no rule for transitive imports can deny it.
+func TestNoPackageOfTheMeterStateMachineImportsTheFileSystem(t *testing.T) {
+	listing := string(schemetest.Must(exec.Command("go", "list", "-C", repositoryRoot, "-deps", "-f",
+		`{{if and .Module .Module.Main}}{{.ImportPath}} {{join .Imports " "}}{{end}}`,
+		"./meter/internal/...").Output()))
+	if !strings.Contains(listing, "/internal/protocol/wire ") {
+		t.Fatalf("the listing lacks package wire:\n%s", listing)
+	}
+	for line := range strings.Lines(listing) {
+		paths := strings.Fields(line)
+		for _, denied := range []string{"os", "os/exec", "io/fs", "path/filepath", "syscall"} {
+			if slices.Contains(paths[1:], denied) {
+				t.Errorf("%s imports %s", paths[0], denied)
+			}
+		}
+	}
+}

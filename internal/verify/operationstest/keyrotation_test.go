@@ -9,7 +9,7 @@ import (
 
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
-	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/deploymentfile"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
@@ -52,7 +52,7 @@ fogsum roster reset --all --from 2h --output reset.proposal
 fogsum authority review authority reset.proposal --details | grep -F '(reset)'
 fogsum-trial stop
 `))
-	before := schemetest.Must(deployment.Load(filepath.Join(t.directory, "before.yaml"))).GetCenterKeys()
+	before := schemetest.Must(deploymentfile.Load(filepath.Join(t.directory, "before.yaml"))).GetCenterKeys()
 	firstIntervals := map[string]uint32{
 		"elm": t.readEffectiveInterval("deployment/initial.proposal"), "oak": t.readEffectiveInterval("oak.proposal"),
 	}

@@ -13,10 +13,10 @@ import (
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/platform/yamlfile"
+	"fogsum.example/fogsum/internal/protocol/deploymentfile"
 	"fogsum.example/fogsum/internal/protocol/identity"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
-	"fogsum.example/fogsum/internal/protocol/trust"
 )
 
 // signingInterval is the time of the authority's clock.
@@ -46,7 +46,7 @@ func newProposer(t *testing.T, exceptedRules []authority.Rule) *proposer {
 	}
 	p.authorityPath = t.TempDir()
 	p.requireNoError(authority.CreateTrial(p.authorityPath, p.deployment.Timing.StartTime(signingInterval)))
-	p.deployment.Root = schemetest.Must(trust.LoadRoot(filepath.Join(p.authorityPath, authority.RootName)))
+	p.deployment.Root = schemetest.Must(deploymentfile.LoadRoot(filepath.Join(p.authorityPath, authority.RootName)))
 	p.openAuthority(signingInterval)
 	t.Cleanup(func() { p.requireNoError(p.authority.Close()) })
 	return p

@@ -18,6 +18,7 @@ import (
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/platform/atomicfile"
+	"fogsum.example/fogsum/internal/protocol/deploymentfile"
 	"fogsum.example/fogsum/internal/protocol/identity"
 	"fogsum.example/fogsum/internal/protocol/trust"
 )
@@ -56,7 +57,7 @@ func newFleet(neighborhoodCount int) *fleet {
 
 // loadSwaps reads the root, and the swaps of earlier runs.
 func (f *fleet) loadSwaps() {
-	f.root = schemetest.Must(trust.LoadRoot("authority/root.yaml")).ComputeID()
+	f.root = schemetest.Must(deploymentfile.LoadRoot("authority/root.yaml")).ComputeID()
 	if stored, err := os.ReadFile("swaps.json"); err == nil {
 		requireNoError(json.Unmarshal(stored, &f.successors))
 	}
