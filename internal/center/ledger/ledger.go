@@ -101,14 +101,14 @@ func (l *Ledger) Apply(tx keyvalue.Transaction, index uint64, entry []byte) (any
 			index, entry[0], clusterversion.Latest)
 	}
 	if len(entry) > 0 && uint32(entry[0]) > l.applied.Metadata.FormatVersion {
-		convert := func(u *update) error { return u.convertRecords(uint32(entry[0])) }
+		convert := func(u *update) error { return migration{u}.convertRecords(uint32(entry[0])) }
 		if _, err := l.runUpdate(tx, convert); err != nil {
 			return nil, fmt.Errorf("convert the ledger at log entry %d: %w", index, err)
 		}
 	}
 	apply := (*update).applyEntry
 	if !l.applied.HasVersion(clusterversion.Oldest) {
-		apply = (*update).replayEntry
+		apply = func(u *update, entry []byte) error { return migration{u}.replayEntry(entry) }
 	}
 	result, err := l.runUpdate(tx, func(u *update) error { return apply(u, entry) })
 	if rejection := AsRejection(err); rejection != nil {
@@ -143,7 +143,7 @@ func (l *Ledger) Committed(uint64) {
 	// Readers see the format of the cluster version even before the log has converted the records. If
 	// this fails, so does that conversion, which reports the error.
 	u := l.newUpdate(nil)
-	if u.convertRecords(uint32(u.GetVersion())) != nil {
+	if (migration{u}).convertRecords(uint32(u.GetVersion())) != nil {
 		return
 	}
 	next := &committedState{state: u.State, superseded: make(chan struct{})}

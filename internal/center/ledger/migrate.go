@@ -16,6 +16,10 @@ import (
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
 
+// migration is an update of records in a format before clusterversion.Oldest. It can call the live rules, and they
+// cannot call it.
+type migration struct{ *update }
+
 // replayHooks extend the two steps that every command shares. Only a replay sets them.
 type replayHooks struct {
 	// prepareGroup modifies a group that is about to replace previous, which may be nil.
@@ -30,7 +34,7 @@ func (*Ledger) IsOutdated(entry []byte) bool {
 }
 
 // replayEntry is applyEntry for records of a format before clusterversion.Oldest.
-func (u *update) replayEntry(entry []byte) error {
+func (u migration) replayEntry(entry []byte) error {
 	format := u.Metadata.FormatVersion
 	command, err := decodeCommand(entry, max(format, 1))
 	if err == nil {

@@ -27,7 +27,7 @@ func (s *State) decodeFormat1(g *Group) error {
 }
 
 // replayFormat1 applies command, which was decoded from encoded. No caller awaits a result.
-func (u *update) replayFormat1(command *ledgerpb.Command, encoded []byte) error {
+func (u migration) replayFormat1(command *ledgerpb.Command, encoded []byte) error {
 	var removed ledgerpb.Format1_Command
 	switch err := proto.Unmarshal(encoded, &removed); {
 	case err != nil:
@@ -42,7 +42,7 @@ func (u *update) replayFormat1(command *ledgerpb.Command, encoded []byte) error 
 	return u.applyCommand(command)
 }
 
-func (u *update) replayExchange(exchange *ledgerpb.Exchange, removed []*ledgerpb.Format1_Write) error {
+func (u migration) replayExchange(exchange *ledgerpb.Exchange, removed []*ledgerpb.Format1_Write) error {
 	caller, err := u.identifyOutdatedCaller(exchange)
 	if caller == nil {
 		return err
@@ -73,7 +73,7 @@ func (u *update) replayExchange(exchange *ledgerpb.Exchange, removed []*ledgerpb
 	return nil
 }
 
-func (u *update) replayProposal(
+func (u migration) replayProposal(
 	group *Group, caller *rpc.Member, fields viewRequest, write *ledgerpb.Write, interval uint32,
 ) {
 	if !leadsActiveView(group, caller, fields.GetView()) {
@@ -95,7 +95,7 @@ func (u *update) replayProposal(
 	}
 }
 
-func (u *update) replayChange(upload *ledgerpb.Upload) error {
+func (u migration) replayChange(upload *ledgerpb.Upload) error {
 	change, err := u.assembleChange(upload)
 	if err != nil {
 		return err
@@ -116,7 +116,7 @@ func (u *update) replayChange(upload *ledgerpb.Upload) error {
 }
 
 // replayFormat1Neighborhood is putNeighborhood without meshes and site changes.
-func (u *update) replayFormat1Neighborhood(neighborhood *rpc.Neighborhood) error {
+func (u migration) replayFormat1Neighborhood(neighborhood *rpc.Neighborhood) error {
 	group, err := u.findChangedGroup(neighborhood)
 	if group != nil {
 		group.Feeder = neighborhood.Feeder
@@ -126,7 +126,7 @@ func (u *update) replayFormat1Neighborhood(neighborhood *rpc.Neighborhood) error
 }
 
 // replayFormat1Roster changes no interval up to the ack horizon, and lets no epoch precede another.
-func (u *update) replayFormat1Roster(next *roster.Roster) error {
+func (u migration) replayFormat1Roster(next *roster.Roster) error {
 	group := u.GetGroup(next.Neighborhood)
 	if group == nil || len(group.Rosters) == 0 {
 		return u.replayRoster(next, 0)
@@ -139,7 +139,7 @@ func (u *update) replayFormat1Roster(next *roster.Roster) error {
 	return err
 }
 
-func (u *update) replayLostNode(node uint32) error {
+func (u migration) replayLostNode(node uint32) error {
 	record := proto.CloneOf(u.GetFogNode(node))
 	if record == nil {
 		return Rejectf("lost_fog_nodes: %d is not a fog node", node)
@@ -156,7 +156,7 @@ func (u *update) replayLostNode(node uint32) error {
 	return nil
 }
 
-func (u *update) replayClockReport(report *ledgerpb.Format1_ReportClock) error {
+func (u migration) replayClockReport(report *ledgerpb.Format1_ReportClock) error {
 	if !slices.Contains(report.Members, report.Node) {
 		return Rejectf("center node %d is not among the members %v", report.Node, report.Members)
 	}

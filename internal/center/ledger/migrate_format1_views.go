@@ -46,7 +46,7 @@ func (g *Group) normalizeFormat1(previous *Group) {
 	})
 }
 
-func (u *update) beginView(group *Group, caller *rpc.Member, request *ledgerpb.Format1_BeginView) {
+func (u migration) beginView(group *Group, caller *rpc.Member, request *ledgerpb.Format1_BeginView) {
 	view := &ledgerpb.Format1_View{Number: request.PreviousView + 1, Members: request.Members}
 	replicaCount := 0
 	for _, member := range view.Members {
@@ -64,7 +64,7 @@ func (u *update) beginView(group *Group, caller *rpc.Member, request *ledgerpb.F
 	}
 }
 
-func (u *update) activateView(group *Group, caller *rpc.Member, request *ledgerpb.Format1_ActivateView) {
+func (u migration) activateView(group *Group, caller *rpc.Member, request *ledgerpb.Format1_ActivateView) {
 	state := group.Format1
 	if !leadsView(group, caller, request.View) || leadsActiveView(group, caller, request.View) ||
 		slices.ContainsFunc(state.View.Members, u.hasRestarted) {
@@ -107,7 +107,7 @@ func isDiskIntact(member *rpc.Member, view uint64, markers []*ledgerpb.Format1_D
 	})
 }
 
-func (u *update) dropUnresolvableDoubts(group *Group) {
+func (u migration) dropUnresolvableDoubts(group *Group) {
 	group.Format1.Doubts = slices.DeleteFunc(group.Format1.Doubts, func(doubt *ledgerpb.Format1_Doubt) bool {
 		if u.isResolvable(doubt, group.Format1.LastActiveView) {
 			return false
@@ -140,7 +140,7 @@ func (s *State) isResolvable(doubt *ledgerpb.Format1_Doubt, active *ledgerpb.For
 	return isAnyAbsent && !isAnyLost
 }
 
-func (u *update) raiseHorizon(group *Group, request viewRequest) (isRaised bool) {
+func (u migration) raiseHorizon(group *Group, request viewRequest) (isRaised bool) {
 	horizon := min(request.GetAckHorizon(), u.timing.IntervalAt(u.now.Add(u.timing.SkewTolerance()))+maxHorizonLead)
 	isRaised = horizon > group.Format1.AckHorizon
 	group.Format1.AckHorizon = max(group.Format1.AckHorizon, horizon)

@@ -19,7 +19,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
-func (u *update) replayFormat2(command *ledgerpb.Command) error {
+func (u migration) replayFormat2(command *ledgerpb.Command) error {
 	switch kind := command.Kind.(type) {
 	case *ledgerpb.Command_Exchange:
 		caller, err := u.identifyOutdatedCaller(kind.Exchange)
@@ -41,7 +41,7 @@ func (u *update) replayFormat2(command *ledgerpb.Command) error {
 }
 
 // identifyOutdatedCaller is identifyCaller. Routes listed the signing key of each replica.
-func (u *update) identifyOutdatedCaller(exchange *ledgerpb.Exchange) (*rpc.Member, error) {
+func (u migration) identifyOutdatedCaller(exchange *ledgerpb.Exchange) (*rpc.Member, error) {
 	previous := u.GetFogNode(exchange.Node)
 	caller, err := u.identifyCaller(exchange)
 	if caller != nil && caller.Incarnation != previous.Incarnation &&
@@ -54,7 +54,7 @@ func (u *update) identifyOutdatedCaller(exchange *ledgerpb.Exchange) (*rpc.Membe
 	return caller, err
 }
 
-func (u *update) replayWrite(caller *rpc.Member, write *ledgerpb.Write) (err error) {
+func (u migration) replayWrite(caller *rpc.Member, write *ledgerpb.Write) (err error) {
 	group := u.GetAssignedGroup(caller.Node, write.Neighborhood)
 	decide := func(fence uint64, interval uint32) {
 		if group != nil && checkFence(u.GetMesh(group.Mesh), caller, fence) == nil {
@@ -77,7 +77,7 @@ func (u *update) replayWrite(caller *rpc.Member, write *ledgerpb.Write) (err err
 }
 
 // replayDecision applies a leader's Freeze or Withhold. A dropout and a lapsed roster were final.
-func (u *update) replayDecision(group *Group, write *ledgerpb.Write, interval uint32) {
+func (u migration) replayDecision(group *Group, write *ledgerpb.Write, interval uint32) {
 	request, timing := write.GetFormat2Withhold(), u.ApplyMeshTiming(group, u.timing)
 	reported, reason := slotset.Set(request.GetReported()), outcome.ReasonDropout
 	switch r, failure := u.findClosedRoster(group, interval); {
@@ -101,7 +101,7 @@ func (u *update) replayDecision(group *Group, write *ledgerpb.Write, interval ui
 }
 
 // replaySettle applies a Settle, which had no fence.
-func (u *update) replaySettle(group *Group, request *ledgerpb.Settle) {
+func (u migration) replaySettle(group *Group, request *ledgerpb.Settle) {
 	_, err := parseRecord(group.Number, request.Interval, request.Record)
 	if err == nil && group.State.IsFrozen(request.Interval) {
 		u.storeOutcome(group, request.Interval, request.Record)
@@ -110,7 +110,7 @@ func (u *update) replaySettle(group *Group, request *ledgerpb.Settle) {
 }
 
 // replayExpiry applies an Expire, whose median included closed neighborhoods.
-func (u *update) replayExpiry() error {
+func (u migration) replayExpiry() error {
 	var passed []uint32
 	for _, group := range u.Groups() {
 		passed = append(passed, group.PassedBefore)
@@ -152,7 +152,7 @@ func decodeFormat2Radio(mesh *ledgerpb.Mesh) (radio *ledgerpb.Format2_Radio, gro
 }
 
 // refreshFormat2Links ends a change: it validates the link settings, and follows the meter counts.
-func (u *update) refreshFormat2Links() error {
+func (u migration) refreshFormat2Links() error {
 	for _, mesh := range u.clone().Meshes() {
 		radio, group := decodeFormat2Radio(mesh)
 		if radio.BitsPerSecond != 0 && radio.BitsPerSecond < 1000 || radio.FrameOverheadBytes > 2000 ||
@@ -167,7 +167,7 @@ func (u *update) refreshFormat2Links() error {
 
 // updateFormat2Link sets the contention window of mesh, and reports whether that or the multicast
 // group differs from previous. Routes listed both.
-func (u *update) updateFormat2Link(previous, mesh *ledgerpb.Mesh) (isChanged bool) {
+func (u migration) updateFormat2Link(previous, mesh *ledgerpb.Mesh) (isChanged bool) {
 	const reportSize, contentionFactor = 57, 3
 	radio, group := decodeFormat2Radio(mesh)
 	_, previousGroup := decodeFormat2Radio(previous)

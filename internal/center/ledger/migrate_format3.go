@@ -10,7 +10,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
 
-func (u *update) replayFormat3(command *ledgerpb.Command) error {
+func (u migration) replayFormat3(command *ledgerpb.Command) error {
 	switch kind := command.Kind.(type) {
 	case *ledgerpb.Command_Exchange:
 		caller, err := u.identifyCaller(kind.Exchange)
@@ -34,7 +34,7 @@ func (u *update) replayFormat3(command *ledgerpb.Command) error {
 
 // replayFormat3Write applies write, and then undoes what a Count has gained since: it stored no time,
 // and each count of a minority advanced PassedBefore by 2.
-func (u *update) replayFormat3Write(caller *rpc.Member, operation *ledgerpb.Write) error {
+func (u migration) replayFormat3Write(caller *rpc.Member, operation *ledgerpb.Write) error {
 	writeCount := len(u.writes)
 	if _, err := u.applyWrite(caller, operation); err != nil {
 		return err
@@ -59,7 +59,7 @@ func (u *update) replayFormat3Write(caller *rpc.Member, operation *ledgerpb.Writ
 }
 
 // replayFormat3Change is applyChange, with the two steps in which format 1 differs as parameters.
-func (u *update) replayFormat3Change(
+func (u migration) replayFormat3Change(
 	change *rpc.ApplyRequest, putNeighborhood func(*rpc.Neighborhood) error, putRoster func(*roster.Roster) error,
 ) error {
 	for _, step := range []func() error{
@@ -89,7 +89,7 @@ func (u *update) replayFormat3Change(
 }
 
 // replayToken replaces any token with the same name.
-func (u *update) replayToken(token *rpc.Token) error {
+func (u migration) replayToken(token *rpc.Token) error {
 	if err := u.updateTokens(nil, []string{token.Name}); err != nil {
 		return err
 	}
@@ -98,7 +98,7 @@ func (u *update) replayToken(token *rpc.Token) error {
 
 // replayRoster is putRoster without backfills. It fixes no center key, because its proposer had compared none.
 // No roster changes an interval below minInterval.
-func (u *update) replayRoster(next *roster.Roster, minInterval uint32) error {
+func (u migration) replayRoster(next *roster.Roster, minInterval uint32) error {
 	group, err := u.findRosterGroup(next)
 	if group == nil {
 		return err
@@ -112,7 +112,7 @@ func (u *update) replayRoster(next *roster.Roster, minInterval uint32) error {
 }
 
 // replayRevocation is revokeEpochs. It removed every earlier closure, and a reset had no generation step.
-func (u *update) replayRevocation(group *Group, next *roster.Roster) error {
+func (u migration) replayRevocation(group *Group, next *roster.Roster) error {
 	latest, err := group.findRevokedRoster(next)
 	if latest == nil {
 		return err

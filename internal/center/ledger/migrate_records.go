@@ -20,7 +20,7 @@ import (
 
 // convertRecords converts the records to format, one format at a time, as a node that ran every
 // release has. It reads neither u.tx nor u.now.
-func (u *update) convertRecords(format uint32) (err error) {
+func (u migration) convertRecords(format uint32) (err error) {
 	u.Metadata.FormatVersion = max(u.Metadata.FormatVersion, 1)
 	if clusterversion.Version(format) < clusterversion.Oldest { // Its commands carry no ID.
 		u.Metadata.DeploymentId = u.signer.Deployment.ID
@@ -41,10 +41,10 @@ func (u *update) convertRecords(format uint32) (err error) {
 }
 
 // convertFormat4 prepares the records for cluster version 5, which so far only adds fields.
-func (u *update) convertFormat4() error { return nil }
+func (u migration) convertFormat4() error { return nil }
 
 // convertFormat2 rewrites every record that State holds without the fields of earlier formats.
-func (u *update) convertFormat2() error {
+func (u migration) convertFormat2() error {
 	previous := u.clone()
 	for _, record := range previous.FogNodes() {
 		record = cloneKnownFields(record)
@@ -78,7 +78,7 @@ func cloneKnownFields[M proto.Message](message M) M {
 }
 
 // storeConverted stores group with a route that meters prefer to that of the earlier release.
-func (u *update) storeConverted(group *Group) {
+func (u migration) storeConverted(group *Group) {
 	group.RouteVersion++
 	group.ConfigVersion++
 	u.storeGroup(group)
@@ -86,7 +86,7 @@ func (u *update) storeConverted(group *Group) {
 
 // convertFormat1 creates the meshes. In format 1, each group had its own replicas. If
 // targetFormat is below 4, it must do what the release with that format has done on other nodes.
-func (u *update) convertFormat1(targetFormat uint32) error {
+func (u migration) convertFormat1(targetFormat uint32) error {
 	u.Metadata.Format1Clocks = nil
 	groupsByPrimary := make(map[uint32][]*Group)
 	for _, group := range u.Groups() {
@@ -104,7 +104,7 @@ func (u *update) convertFormat1(targetFormat uint32) error {
 // mergeIntoMesh puts groups, which have one primary, into a new mesh. That has the
 // longest of their replica lists, extended until it has a majority of the replicas that the
 // meters of each group know, because a minority may be down. Groups for which no route has room form a further mesh.
-func (u *update) mergeIntoMesh(groups []*Group, targetFormat uint32) error {
+func (u migration) mergeIntoMesh(groups []*Group, targetFormat uint32) error {
 	if len(groups) == 0 {
 		return nil
 	}

@@ -110,7 +110,7 @@ func (l *Ledger) Restore(tx keyvalue.Transaction, restoration Restoration) (*Res
 		return nil, err
 	}
 	return l.runUpdate(tx, func(u *update) error {
-		if err := u.convertRecords(uint32(u.GetVersion())); err != nil {
+		if err := (migration{u}).convertRecords(uint32(u.GetVersion())); err != nil {
 			return err
 		}
 		u.now = restoration.Now
@@ -176,7 +176,7 @@ func (u *update) finishRestore(restoration Restoration) error {
 		}
 	}
 	u.holdStoppedIntervals()
-	u.withdrawProposal() // The nodes that have confirmed it are gone.
+	segmentUpdate{u}.withdrawProposal() // The nodes that have confirmed it are gone.
 	if !restoration.KeepsTokens {
 		u.result.RevokedTokens, u.Tokens = u.Tokens, nil
 		u.deleteKey(tokensKey)

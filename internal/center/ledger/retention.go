@@ -33,7 +33,7 @@ func (s *State) GetSegmentLength(timing deployment.Timing) uint32 {
 		max(dayLength-dayLength%outcomeBlockLength, outcomeBlockLength))
 }
 
-func (u *update) changeHistoryPolicy(policy *rpc.HistoryPolicy) error {
+func (u segmentUpdate) changeHistoryPolicy(policy *rpc.HistoryPolicy) error {
 	if policy == nil || !u.HasVersion(clusterversion.V5) {
 		return nil
 	}
@@ -88,7 +88,7 @@ func (s *State) PlanDeletion(reader keyvalue.Reader, timing deployment.Timing, n
 	return end, err
 }
 
-func (u *update) deleteOutcomes(before uint32) error {
+func (u segmentUpdate) deleteOutcomes(before uint32) error {
 	end, err := u.PlanDeletion(u.tx, u.timing, u.now)
 	if err != nil {
 		return err
@@ -133,7 +133,7 @@ func (s *State) PlanReplacements(
 	return plans, err
 }
 
-func (u *update) validateReplacement(segment *ledgerpb.Segment) error {
+func (u segmentUpdate) validateReplacement(segment *ledgerpb.Segment) error {
 	expected, err := readReplacedSegment(u.tx, segment)
 	if err != nil {
 		return err

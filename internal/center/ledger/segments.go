@@ -121,7 +121,10 @@ func readLaterEntries(reader keyvalue.Reader, segment *ledgerpb.Segment) (later 
 	return later, err
 }
 
-func (u *update) applySegmentCommand(command *ledgerpb.SegmentCommand) error {
+// segmentUpdate is an update of the sealed history and its retention.
+type segmentUpdate struct{ *update }
+
+func (u segmentUpdate) applySegmentCommand(command *ledgerpb.SegmentCommand) error {
 	u.Metadata.Segments = u.GetSegmentState()
 	state := u.Metadata.Segments
 	if command.Revision != state.Revision {
@@ -145,14 +148,14 @@ func (u *update) applySegmentCommand(command *ledgerpb.SegmentCommand) error {
 }
 
 // withdrawProposal also makes every command that is in flight stale.
-func (u *update) withdrawProposal() {
+func (u segmentUpdate) withdrawProposal() {
 	if state := u.Metadata.Segments; state != nil {
 		state.Revision, state.Proposal = state.Revision+1, nil
 		u.deleteKey(proposedSegmentKey)
 	}
 }
 
-func (u *update) proposeSegment(segment *ledgerpb.Segment) error {
+func (u segmentUpdate) proposeSegment(segment *ledgerpb.Segment) error {
 	if err := u.validateSegment(segment); err != nil {
 		return err
 	}
@@ -163,7 +166,7 @@ func (u *update) proposeSegment(segment *ledgerpb.Segment) error {
 }
 
 // validateSegment checks what the manifest's invariants need. The nodes that confirm segment check its content.
-func (u *update) validateSegment(segment *ledgerpb.Segment) error {
+func (u segmentUpdate) validateSegment(segment *ledgerpb.Segment) error {
 	state := u.Metadata.Segments
 	if segment.From >= segment.To || segment.To > u.Metadata.LatestInterval || len(segment.Digest) != sha256.Size ||
 		(segment.From|segment.To)%outcomeBlockLength != 0 {
@@ -187,7 +190,7 @@ func (u *update) validateSegment(segment *ledgerpb.Segment) error {
 	return err
 }
 
-func (u *update) commitSegment(voters []uint32) error {
+func (u segmentUpdate) commitSegment(voters []uint32) error {
 	state := u.Metadata.Segments
 	if voters = mergeSorted(voters, nil); 2*CountConfirmed(state.Proposal, voters) <= len(voters) {
 		return Rejectf("the nodes %v have confirmed the segment, expected a majority of %v",
@@ -226,7 +229,7 @@ func (s *State) GetProposalAge(now time.Time) time.Duration {
 }
 
 // deleteSealedRecords takes constant time, but for the feed entries since segment was built.
-func (u *update) deleteSealedRecords(segment *ledgerpb.Segment) error {
+func (u segmentUpdate) deleteSealedRecords(segment *ledgerpb.Segment) error {
 	later, err := readLaterEntries(u.tx, segment)
 	if err != nil {
 		return err

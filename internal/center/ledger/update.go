@@ -107,7 +107,7 @@ func (u *update) applyCommand(command *ledgerpb.Command) error {
 		u.result.Additions = selectAdditions(change)
 		if err := u.changeRecovery(change); err != nil {
 			return err
-		} else if err := u.changeHistoryPolicy(change.HistoryPolicy); err != nil {
+		} else if err := (segmentUpdate{u}).changeHistoryPolicy(change.HistoryPolicy); err != nil {
 			return err
 		}
 		return u.applyChange(change, func(group *Group) uint32 { return u.FindEarliestChange(group, u.timing, u.now) })
@@ -128,7 +128,7 @@ func (u *update) applyV5Command(command *ledgerpb.Command) error {
 	case *ledgerpb.Command_Finalize:
 		return nil // The version of its entry has already converted the records.
 	case *ledgerpb.Command_Segment:
-		return u.applySegmentCommand(command.GetSegment())
+		return segmentUpdate{u}.applySegmentCommand(command.GetSegment())
 	default:
 		return errUnknownCommand
 	}
