@@ -69,8 +69,11 @@ func TestEightDaysBelowTheFloor(t *testing.T) {
 }
 
 func TestEightDaysOfFiveMinuteIntervalsBelowTheFloor(t *testing.T) {
+	if *dropoutMeterCount == 0 {
+		t.Skip("this takes minutes, so it needs -dropout-meters")
+	}
 	t.Parallel()
-	plan := fastLink.newPlan(*firstSeed, calmIntervalCount+8*288+1, 20)
+	plan := fastLink.newPlan(*firstSeed, calmIntervalCount+8*288+1, max(*dropoutMeterCount, 20))
 	plan.Scheme, plan.Radio.LossPercent = scheme.ElGamal, 0
 	plan.Timing.Interval, plan.LinkLimitTime = 5*time.Minute, plan.LinkLimitTime/3
 	newLongDropout(t, plan, 288).runAndCheck()
