@@ -121,7 +121,7 @@ func TestPlannerSaysWhyANeighborhoodGetsNoSubtotals(t *testing.T) {
 	requireReason("tariff_class has 4 values", "tariff", func(slot int) string { return fmt.Sprint("t", slot%4) })
 	for _, stated := range []wire.Capabilities{0, wire.CapabilityBase} {
 		f.stated["m-7"] = stated
-		requireReason(`1 meters lack them, such as "m-7"`, "phase", cyclePhases)
+		requireReason(`the firmware of "m-7" lacks them (such meters: 1)`, "phase", cyclePhases)
 	}
 	clear(f.stated)
 	f.fleet.ClusterVersion = clusterversion.V4

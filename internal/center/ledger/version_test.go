@@ -11,6 +11,9 @@ import (
 	"fogsum.example/fogsum/internal/center/centertest"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/protocol/clusterversion"
+	"fogsum.example/fogsum/internal/protocol/partition"
+	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
 
@@ -40,6 +43,23 @@ func TestOnlyTheFinalizationRaisesTheVersion(t *testing.T) {
 		t.Errorf("an entry that was proposed before the finalization was rejected after it: %v", err)
 	}
 	if err := centertest.NewCenter(c.Store).Ledger().GetState().RequireVersion(clusterversion.V5, "x"); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestRosterWithLabelsNeedsTheFinalization(t *testing.T) {
+	c, spec := centertest.NewUnfinalizedCenter(centertest.NewSpec(0, 10)), centertest.NewSpec(0, 200)
+	spec.Epoch, spec.Version, spec.FirstInterval = 2, 2, spec.FirstInterval+10
+	spec.Labels = roster.Labels{Kind: partition.Phase, ByID: map[string]string{}}
+	for slot, member := range spec.Members {
+		spec.Labels.ByID[member.ID] = []string{"A", "B"}[slot%2]
+	}
+	change := &rpc.ApplyRequest{Rosters: [][]byte{c.SignRoster(spec)}}
+	if _, err := c.CommitChange(change); !strings.Contains(fmt.Sprint(err), "run fogsum upgrade finalize") {
+		t.Errorf("the error is %v, expected a rejection with the remedy", err)
+	}
+	c.FinalizeUpgrade()
+	if _, err := c.CommitChange(change); err != nil {
 		t.Error(err)
 	}
 }

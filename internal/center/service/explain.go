@@ -161,6 +161,9 @@ func (s *Service) Explain(
 		response.Detail += " " + describeUnconfirmedReports(state, r, record.UnconfirmedReports)
 		response.Remedy += " " + unconfirmedReportsRemedy
 	}
+	if record.Subtotals.IsPresent() {
+		response.Detail += " " + describeSubtotals(&record.Subtotals)
+	}
 	if record.LacksMeterLists {
 		response.Detail = strings.TrimSpace(response.Detail + " The retention has deleted its meter lists.")
 	}

@@ -1,6 +1,9 @@
 package service
 
 import (
+	"fmt"
+	"strings"
+
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/partition"
 	"fogsum.example/fogsum/internal/protocol/roster"
@@ -25,4 +28,20 @@ func setPublished(o *outcome.Outcome, labels partition.Partition, split roster.S
 			o.Subtotals.Reason = outcome.ReasonDropout
 		}
 	}
+}
+
+// describeSubtotals returns a sentence for the operator about s, which is present.
+func describeSubtotals(s *outcome.Subtotals) string {
+	parts := make([]string, s.CountLabels())
+	for index, value := range s.Values[:len(parts)] {
+		parts[index] = fmt.Sprintf("%q has %d of %d meters", s.Labels[index], value.IncludedCount, value.EnrolledCount)
+		if s.IsReleased() {
+			parts[index] += fmt.Sprintf(" and %d Wh", value.TotalWh)
+		}
+	}
+	if s.IsReleased() {
+		return fmt.Sprintf("By %s, %s.", s.Kind, strings.Join(parts, ", "))
+	}
+	return fmt.Sprintf("The subtotals by %s are withheld, because a label is below its own floor: %s.", s.Kind,
+		strings.Join(parts, ", "))
 }

@@ -274,8 +274,8 @@ func (p *planner) checkSupport(n *neighborhood, members []roster.Member) (note l
 	}
 	switch {
 	case len(lacking) > 0:
-		return labelNote{summaryFirmware, fmt.Sprintf("%d meters lack them, such as %q", len(lacking),
-			lacking[0].ID)}, nil
+		return labelNote{summaryFirmware, fmt.Sprintf("the firmware of %q lacks them (such meters: %d)",
+			lacking[0].ID, len(lacking))}, nil
 	case 10*len(unheard) > len(members) && !isLabelled && p.LabelKind == nil:
 		return labelNote{summaryUnheard, fmt.Sprintf("%d have not. Plan again once they have reported or, if their "+
 			"firmware is known to support subtotals, pass --subtotals phase or tariff_class", len(unheard))}, nil
