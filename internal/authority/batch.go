@@ -17,7 +17,7 @@ import (
 type batch struct {
 	*Review
 	*view
-	// isPreview means that it is the planner's, which signs nothing.
+	// isPreview means that it is the planner's, which signs nothing. It trusts the center's check of the uploaded keys.
 	isPreview bool
 	// changes omits those of changeByNumber that need no roster.
 	changes        []*change

@@ -71,7 +71,7 @@ func (c *change) findOfferedKey(member roster.Member, uploaded []byte) (offered 
 		return offered
 	}
 	signed, err := identity.ParseEpochKey(uploaded)
-	if err != nil || current == nil || signed.Verify(r.deployment, member.Key) != nil {
+	if err != nil || current == nil || !r.isPreview && signed.Verify(r.deployment, member.Key) != nil {
 		return offeredKey{}
 	}
 	offered = offeredKey{signed.Key, unspent}

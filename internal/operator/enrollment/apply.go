@@ -18,7 +18,7 @@ import (
 )
 
 // MaxChangeSize bounds the bytes of the rosters in one change, unless one record has more. A test lowers it.
-var MaxChangeSize = 4 << 20
+var MaxChangeSize = 2 << 20
 
 // SignedFile is an open file of signed rosters.
 type SignedFile struct {

@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"runtime"
 	"strings"
 	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/operator/inventory"
@@ -45,6 +48,8 @@ func (s caseFoldedIDs) addID(column, id string, altered inventory.AlteredIDs) er
 type changePlanner struct {
 	*planner
 	file *inventory.ChangeFile
+	// scanMutex guards what the calls of scanMembers share.
+	scanMutex sync.Mutex
 	// meters and meterByKey have only the meters that the file or the queue may concern.
 	meters                                 map[string]meterEntry
 	meterByKey                             map[keys.Public]string
@@ -89,6 +94,7 @@ func newChangePlanner(fleet *Fleet, file *inventory.ChangeFile, options Options)
 }
 
 // scanMembers calls visit for each neighborhood, with its roster and its members after the waiting operations.
+// The calls are concurrent.
 func (p *changePlanner) scanMembers(visit func(*neighborhood, []roster.Member)) error {
 	all := p.listNeighborhoods(func(*neighborhood) bool { return true })
 	for _, n := range all {
@@ -96,16 +102,24 @@ func (p *changePlanner) scanMembers(visit func(*neighborhood, []roster.Member)) 
 			visit(n, n.listMembers())
 		}
 	}
-	return p.loadMembers(all, rpc.RosterSelection_ROSTER_SELECTION_LATEST, func(n *neighborhood, _ roster.Schedule) {
-		visit(n, n.listMembers())
-		n.releaseMembers()
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	err := p.loadMembers(all, rpc.RosterSelection_ROSTER_SELECTION_LATEST, func(n *neighborhood, _ roster.Schedule) {
+		group.Go(func() error {
+			visit(n, n.listMembers())
+			n.releaseMembers()
+			return nil
+		})
 	})
+	return cmp.Or(group.Wait(), err)
 }
 
 // indexMeter adds a member of n to the index.
 func (p *changePlanner) indexMeter(n *neighborhood, member roster.Member) {
 	_, isWaiting := n.joining[member.ID]
 	id := strings.Clone(member.ID) // It is a part of all the IDs of its roster.
+	p.scanMutex.Lock()
+	defer p.scanMutex.Unlock()
 	p.meters[id], p.meterByKey[member.Key] = meterEntry{neighborhood: n, key: member.Key, isWaiting: isWaiting}, id
 }
 
@@ -115,6 +129,8 @@ func (p *changePlanner) indexRemovals(n *neighborhood) {
 		return
 	}
 	enrolled := roster.IndexByID(n.latest.ListRemainingMembers())
+	p.scanMutex.Lock()
+	defer p.scanMutex.Unlock()
 	for id := range n.isLeaving {
 		if p.meters[id].neighborhood == nil {
 			p.meters[id] = meterEntry{key: cmp.Or(enrolled[id].Key, p.meters[id].key), isWaiting: true}
@@ -132,7 +148,10 @@ func (p *changePlanner) indexAlteredMeters() inventory.AlteredIDs {
 		}
 	}
 	_ = p.scanMembers(func(_ *neighborhood, members []roster.Member) {
-		for form, id := range inventory.NewAlteredIDs(maps.Keys(roster.IndexByID(members))) {
+		found := inventory.NewAlteredIDs(maps.Keys(roster.IndexByID(members)))
+		p.scanMutex.Lock()
+		defer p.scanMutex.Unlock()
+		for form, id := range found {
 			if isForm[form] {
 				altered[form] = strings.Clone(id)
 			}

@@ -137,6 +137,8 @@ type neighborhood struct {
 	deferredRows []uint32
 	// keepsLabels means that those rows alone need no batch.
 	keepsLabels bool
+	// previousSize is the number of meters before an export.
+	previousSize int
 	// labels is nil until getLabels.
 	labels *roster.Labels
 }

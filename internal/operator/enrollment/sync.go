@@ -38,8 +38,6 @@ type syncPlanner struct {
 	SyncResult
 	// isUnchanged holds, by index, for the rows that agree with the rosters and the queue.
 	isUnchanged []bool
-	// sizes has the number of meters before the export.
-	sizes map[*neighborhood]int
 	// doubtfulRows maps a neighborhood's ID to a row that may stand for any of its meters.
 	doubtfulRows map[string]int
 	lostCounts   map[*neighborhood]int
@@ -57,7 +55,7 @@ func PlanSync(
 		return nil, SyncResult{}, err
 	}
 	p := &syncPlanner{
-		changePlanner: base, isUnchanged: make([]bool, export.Count()), sizes: map[*neighborhood]int{},
+		changePlanner: base, isUnchanged: make([]bool, export.Count()),
 		doubtfulRows: map[string]int{}, lostCounts: map[*neighborhood]int{}, rowCounts: export.CountNeighborhoodRows(),
 	}
 	p.applyDeferredRow = func(n *neighborhood, index int) {
@@ -111,7 +109,7 @@ func (p *syncPlanner) compareMembers(n *neighborhood, members []roster.Member) {
 		return site == matchingSite
 	}
 	labels := map[string]inventory.Labels{}
-	p.sizes[n], n.deferredRows = len(members), make([]uint32, 0, len(members))
+	n.previousSize, n.deferredRows = len(members), make([]uint32, 0, len(members))
 	for _, member := range members {
 		var row inventory.Change
 		index, _ := p.file.FindMeter(member.ID)
@@ -223,21 +221,21 @@ func (p *syncPlanner) retireUnlisted() {
 // confirmLosses asks before a truncated or filtered export removes meters.
 func (p *syncPlanner) confirmLosses() error {
 	meterCount := 0
-	for size := range maps.Values(p.sizes) {
-		meterCount += size
+	for _, n := range p.neighborhoods {
+		meterCount += n.previousSize
 	}
 	isImplausible := func(count, size, percent int) bool {
 		return count >= minImplausibleCount &&
 			100*count > percent*size
 	}
 	shrinking := p.listNeighborhoods(func(n *neighborhood) bool {
-		return isImplausible(p.lostCounts[n], p.sizes[n], maxNeighborhoodPercent)
+		return isImplausible(p.lostCounts[n], n.previousSize, maxNeighborhoodPercent)
 	})
 	question := fmt.Sprintf("The export retires %d of %d meters", p.RetiredCount, meterCount)
 	if len(shrinking) > 0 {
 		question += fmt.Sprintf(". Neighborhoods that lose over %d%% of theirs: %d, such as %q with %d of %d",
 			maxNeighborhoodPercent, len(shrinking), shrinking[0].id, p.lostCounts[shrinking[0]],
-			p.sizes[shrinking[0]])
+			shrinking[0].previousSize)
 	} else if !isImplausible(p.RetiredCount, meterCount, maxFleetPercent) {
 		return nil
 	}

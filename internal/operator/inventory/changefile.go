@@ -32,11 +32,13 @@ type ChangeFile struct {
 	replaces  map[int]string
 	problems  map[int]error
 	laterRows map[int][]int
-	// index is a hash table with linear probing, of 1 + the index of each meter's first row. A map would take 1 GB
-	// more for 24 million meters.
-	index []uint32
+	// index is a hash table with linear probing, of each meter's first row. A map would take 1 GB more for 24 million.
+	index []indexEntry
 	seed  maphash.Seed
 }
+
+// indexEntry is empty if rowIndexPlusOne is 0. The hash spares a probe the cache misses of reading that row's ID.
+type indexEntry struct{ hash, rowIndexPlusOne uint32 }
 
 type block struct {
 	rows []storedRow
@@ -97,14 +99,21 @@ func (f *ChangeFile) FindMeter(id string) (index int, isRepeated bool) {
 	if f.count == 0 {
 		return -1, false
 	}
-	index = int(*f.findEntry(id)) - 1
+	entry, _ := f.findEntry(id)
+	index = int(entry.rowIndexPlusOne) - 1
 	return index, f.laterRows[index] != nil
 }
 
 // findEntry returns the entry of f.index that has id, or else the empty one for it.
-func (f *ChangeFile) findEntry(id string) *uint32 {
-	for position := maphash.String(f.seed, id); ; position++ {
-		if entry := &f.index[position&uint64(len(f.index)-1)]; *entry == 0 || f.getMeter(int(*entry-1)) == id {
+func (f *ChangeFile) findEntry(id string) (_ *indexEntry, hash uint32) {
+	hash = uint32(maphash.String(f.seed, id))
+	return f.probeIndex(hash, func(rowIndex int) bool { return f.getMeter(rowIndex) == id }), hash
+}
+
+func (f *ChangeFile) probeIndex(hash uint32, isMatch func(rowIndex int) bool) *indexEntry {
+	for position := hash; ; position++ {
+		entry := &f.index[position&uint32(len(f.index)-1)]
+		if entry.rowIndexPlusOne == 0 || entry.hash == hash && isMatch(int(entry.rowIndexPlusOne-1)) {
 			return entry
 		}
 	}
@@ -116,7 +125,7 @@ func (f *ChangeFile) Append(change Change) {
 		f.sharedIndexes, f.replaces = map[sharedValues]uint32{}, map[int]string{}
 		f.problems, f.laterRows, f.seed = map[int]error{}, map[int][]int{}, maphash.MakeSeed()
 	}
-	if 2*f.count >= len(f.index) {
+	if f.count >= len(f.index)/4*3 {
 		f.growIndex()
 	}
 	if f.count%blockRowCount == 0 {
@@ -134,18 +143,20 @@ func (f *ChangeFile) Append(change Change) {
 	if change.Problem != nil {
 		f.problems[index] = change.Problem
 	}
-	if entry := f.findEntry(change.Meter); *entry == 0 {
-		*entry = uint32(index + 1)
+	if entry, hash := f.findEntry(change.Meter); entry.rowIndexPlusOne == 0 {
+		*entry = indexEntry{hash, uint32(index + 1)}
 	} else {
-		f.laterRows[int(*entry-1)] = append(f.laterRows[int(*entry-1)], index)
+		first := int(entry.rowIndexPlusOne - 1)
+		f.laterRows[first] = append(f.laterRows[first], index)
 	}
 }
 
 func (f *ChangeFile) growIndex() {
-	f.index = make([]uint32, max(4*len(f.index), minIndexSize))
-	for index := range f.count {
-		if entry := f.findEntry(f.getMeter(index)); *entry == 0 {
-			*entry = uint32(index + 1)
+	previous := f.index
+	f.index = make([]indexEntry, max(2*len(previous), minIndexSize))
+	for _, entry := range previous {
+		if entry.rowIndexPlusOne != 0 {
+			*f.probeIndex(entry.hash, func(int) bool { return false }) = entry
 		}
 	}
 }

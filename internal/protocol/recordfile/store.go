@@ -7,10 +7,15 @@ import (
 	"os"
 	"slices"
 	"sync"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // A Store keeps up to maxBufferedSize bytes of its changes in memory, and beyond that those under maxSmallSize.
 const maxBufferedSize, maxSmallSize = 64 << 20, 1 << 10
+
+// readAheadCount is the number of chunks that WriteFile reads at once.
+const readAheadCount = 4
 
 // Store holds the records of a file, and changes that only WriteFile makes durable. It is safe for concurrent use.
 type Store struct {
@@ -120,17 +125,45 @@ func (f *files) spillRecord(record *location) (err error) {
 
 // WriteFile is Write for the records of s. It verifies each, so it copies no damage. s stays usable.
 func (s *Store) WriteFile(path string, firstLine []byte) (Digest, error) {
-	return Write(path, firstLine, func(w *Writer) error {
-		for _, key := range s.ListKeys() {
-			record := s.findRecord(key)
-			data, err := record.readContent()
-			if err == nil {
-				err = w.addHashed(key, data, record.hash)
+	return Write(path, firstLine, func(w *Writer) (err error) {
+		// The next chunks are read and verified during the write of one.
+		chunks := make(chan func() error, readAheadCount)
+		go func() {
+			defer close(chunks)
+			var keys []uint64
+			size, allKeys := 0, s.ListKeys()
+			for index, key := range allKeys {
+				keys, size = append(keys, key), size+s.GetSize(key)
+				if size >= writeBufferSize || index == len(allKeys)-1 {
+					chunks <- s.startCopy(w, keys)
+					keys, size = nil, 0
+				}
 			}
-			if err != nil {
-				return err
+		}()
+		for finishCopy := range chunks {
+			if err == nil {
+				err = finishCopy()
 			}
 		}
-		return nil
+		return err
 	})
+}
+
+// startCopy reads the records with keys in the background, and returns the function that adds them to w.
+func (s *Store) startCopy(w *Writer, keys []uint64) func() error {
+	contents := make([][]byte, len(keys))
+	var group errgroup.Group
+	group.Go(func() (err error) {
+		for index := 0; index < len(keys) && err == nil; index++ {
+			contents[index], err = s.Get(keys[index])
+		}
+		return err
+	})
+	return func() error {
+		err := group.Wait()
+		for index := 0; index < len(keys) && err == nil; index++ {
+			err = w.addHashed(keys[index], contents[index], s.findRecord(keys[index]).hash)
+		}
+		return err
+	}
 }

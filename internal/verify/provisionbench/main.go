@@ -48,7 +48,7 @@ func main() {
 		c.findPrimaries()
 	}
 	requireNoError(os.Setenv("GOMAXPROCS", strconv.Itoa(*dailyProcessors)))
-	horizon := 30
+	horizon := 9 // No routine epoch starts within 10 days.
 	for range *dayCount {
 		horizon = runDay(f, c, horizon)
 	}
