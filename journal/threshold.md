@@ -44,7 +44,7 @@ This is a sketch, and the tests cover only splits into two sets.
 
 ### The problem
 
-A neighborhood with subtotals has two or three labels. A holder answers with one value per label if every label meets its own floor (the *split* layout).
+A neighborhood with [subtotals](subtotals.md) has two or three labels. A holder answers with one value per label if every label meets its own floor (the *split* layout).
 Otherwise it answers with one value for the whole set (the *merged* layout), so that a storm on one phase does not cost the total.
 
 The argument above does not cover that. The split responses of some holders give every share of the other labels. The operator subtracts those from a merged response,
@@ -102,9 +102,12 @@ So `15d <= 9h`, which contradicts `5d > 3h`. With 21 colluders that is 390 again
 In its roster version the label's established members are enrolled for the whole epoch. Its set lacks at most `floor(s / 10)` enrolled meters, and at most `floor(s / 10)` collude.
 The class therefore has at least `max(100, ceil(s / 4)) - 2 floor(s / 10)` meters. That is least for `s = 400`, where it is 20. For three equal labels of 500 meters it is 66. ∎
 
+A model that did not write this proof has checked each step. Holders enforce rules 1, 3 and 4 themselves. Rule 2 is the authority's, and the center checks it too, apart from the newcomers.
+
 ### What the theorem does not give
 
 - A deviating operator may get two sums for one label, or a sum that lacks over 10% of a label. The proof bounds their size only. The known attack, with two classes, needs `2t - N - 1 = 29` colluding holders at threshold 47.
+  `mixed_layouts` in `internal/verify/privacytest` runs it on real meters: it succeeds with 21 holders at threshold 43 and with 29 at 47, and fails with 21 at 47.
   Excluding it by counting needs `3d > 2h`, which is threshold 50.
 - A sum of 20 honest homes hides nothing if 19 of them are known to be zero (attack A6).
 - It uses the floor of rule 4 for the neighborhood only. The floor of each label is what makes an honestly released subtotal a sum of at least 90.
