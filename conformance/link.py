@@ -28,6 +28,7 @@ class Type(IntEnum):
     SYNC_REPLY = 10
     REPORT_REQUEST = 11
     ANSWER = 12
+    FETCH = 13
     DIAGNOSIS_REQUEST = 14
     DIAGNOSIS_RESPONSE = 15
 
@@ -51,6 +52,7 @@ class Flag(IntFlag):
     PREVIOUS = 0x08
     PARENT = 0x10
     HELD = 0x20
+    FETCHED = 0x40
 
 
 class Section(IntEnum):

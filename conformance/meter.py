@@ -28,12 +28,14 @@ from link import (
     decode_redirect,
     encode_answer,
 )
+from packed import MAX_ENTRY_SIZE, Entry, unpack_entries
 from primitives import TAG_SIZE, ProtocolError, encode_u32, generate_key_pair, require, sign_message
-from relay import HANDOFF, HANDOFF_ACK_BYTE, HANDOFF_BYTE, Relay
+from relay import FORWARD_BYTE, LINK_LOCAL_BYTES, MAX_PATH_LENGTH, Relay, get_interval
 from roster import ELGAMAL, NO_KEY, Roster, decode_enrollment, encode_key_fields, encode_key_message
 from state import State
 
 RETRY_TICKS = 7
+FETCH_PREFIX_SIZE = 16
 MAX_UNANSWERED_COUNT = 6
 CAPABILITIES = 0x0005  # base and subtotals
 CAPABILITIES_STORED = 0x8000
@@ -117,7 +119,7 @@ class Meter:
         self.socket.settimeout(timeout_s)
         try:
             datagram, source = self.socket.recvfrom(MAX_DATAGRAM_SIZE)
-            if datagram.startswith((HANDOFF_BYTE, HANDOFF_ACK_BYTE)):
+            if datagram and datagram[0] in LINK_LOCAL_BYTES:
                 self.handle_neighbor_datagram(source, datagram)
                 return None
             try:
@@ -125,10 +127,12 @@ class Meter:
             except ProtocolError:
                 self.handle_unverified_datagram(datagram)
                 raise
-            if message.type in (Type.ACK, Type.REPORT_REQUEST, Type.SYNC_REPLY):
+            if message.type in (Type.ACK, Type.REPORT_REQUEST, Type.FETCH, Type.SYNC_REPLY):
                 self.preferred_index = replica_index
             for reply in self.handle_message(message):
                 self.link.send_message(replica_index, reply)
+            if message.type == Type.FETCH:
+                self.distribute_entries(unpack_entries(message.body[FETCH_PREFIX_SIZE:]), MAX_PATH_LENGTH)
             return message
         except (ProtocolError, struct.error) as error:
             self.log_event(f"refused {error}")
@@ -138,7 +142,7 @@ class Meter:
 
     def handle_message(self, message: Message) -> list[Message]:
         match message.type:
-            case Type.REPORT_REQUEST:
+            case Type.REPORT_REQUEST | Type.FETCH:
                 return self.answer_report_request(message)
             case Type.SHARE_REQUEST:
                 return [response] if (response := self.answer_share_request(message)) else []
@@ -164,13 +168,37 @@ class Meter:
     def encode_own_header(self, interval: int, message_type: Type) -> bytes:
         return self.link.encode_untagged(self.state.find_epoch(interval).build_message(message_type, b""))
 
+    def relay_message(self, interval: int, message: Message) -> bool:
+        """Returns whether the relay has taken the meter's own message."""
+        relay, datagram = self.select_relay(interval), self.link.encode_tagged(self.link.relay_key, message)
+        if not relay or len(datagram) > MAX_ENTRY_SIZE:
+            return False
+        relay.add_entries([Entry(datagram)])
+        return True
+
     def handle_neighbor_datagram(self, source: Address, datagram: bytes) -> None:
-        _, interval, _ = HANDOFF.unpack_from(datagram)
-        relay = self.select_relay(interval)
-        if relay and (
-            ack := relay.handle_datagram(source, datagram, self.encode_own_header(interval, Type.HANDOFF_ACK))
-        ):
-            self.socket.sendto(ack, source)
+        if datagram[0] == FORWARD_BYTE:
+            (hop_limit,) = struct.unpack_from(">xB", datagram)
+            self.distribute_entries(unpack_entries(datagram[2:]), hop_limit)
+        elif relay := self.select_relay(interval := get_interval(datagram)):
+            for reply in relay.handle_datagram(source, datagram, self.encode_own_header(interval, Type.HANDOFF)):
+                self.socket.sendto(*reply)
+
+    def distribute_entries(self, entries: list[Entry], hop_limit: int) -> None:
+        """Passes the fog's entries on to the children, and handles the meter's own."""
+        for forward in self.relay.build_forwards(entries, hop_limit) if self.relay else []:
+            self.socket.sendto(*forward)
+        for entry in entries:
+            try:
+                replica_index, message = self.link.decode_datagram(entry.datagram)
+            except (ProtocolError, struct.error):
+                continue  # It is another meter's.
+            if message.type == Type.ACK:
+                self.handle_ack(message)
+            elif message.type == Type.SHARE_REQUEST and (response := self.answer_share_request(message)):
+                sequence, interval = struct.unpack_from(">II", message.body)
+                if sequence != 0 or not self.relay_message(interval, response):
+                    self.link.send_message(replica_index, response)
 
     def send_handoff(self) -> None:
         relay = self.relay and self.select_relay(self.relay.interval)
@@ -192,7 +220,7 @@ class Meter:
         return self.state.epochs[message.epoch]
 
     def answer_report_request(self, request: Message) -> list[Message]:
-        sequence, interval, generation, own_count, relayed_count, cursor = struct.unpack(">IIBBBH", request.body)
+        sequence, interval, generation, own_count, relayed_count, cursor = struct.unpack_from(">IIBBBH", request.body)
         epoch = self.state.epochs.get(request.epoch)
         unacked = (
             sorted((other for other in epoch.unacked_intervals if other <= interval), reverse=True) if epoch else []
@@ -211,7 +239,11 @@ class Meter:
                     break
                 own_reports.append(bytes([interval - other]) + payload)
         relay = self.select_relay(interval) if relayed_count > 0 else None
-        first, *rest = relay.build_answer_fields(relayed_count, cursor, len(own_reports)) if relay else [{}]
+        if relay and request.type == Type.FETCH:
+            (name_end,) = struct.unpack_from(">H", request.body, 13)
+            first, *rest = relay.build_fetched_fields(relayed_count, cursor, name_end, len(own_reports))
+        else:
+            first, *rest = relay.build_answer_fields(relayed_count, cursor, len(own_reports)) if relay else [{}]
         bodies = [encode_answer(sequence, interval, fields | first, own_reports)]
         bodies += [encode_answer(0, interval, held, []) for held in rest]
         return [request._replace(type=Type.ANSWER, body=body) for body in bodies]
@@ -405,8 +437,8 @@ class Meter:
             epoch.unacked_intervals.add(interval)
         else:
             epoch = self.state.store_report(interval, reading_wh)
-        report, relay = epoch.build_report(interval), self.select_relay(interval)
+        report = epoch.build_report(interval)
         if self.link.route.has_nat:
             self.send_request(report, Type.ACK, encode_u32(interval))
-        elif not relay or not relay.hold_reports([self.link.encode_tagged(self.link.relay_key, report)]):
+        elif not self.relay_message(interval, report):
             self.link.send_message(self.preferred_index, report)

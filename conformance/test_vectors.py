@@ -13,11 +13,12 @@ from unittest import mock
 from deployment import CenterKeys, Deployment, Root, build_enrollment_record
 from link import Address, Flag, Type
 from meter import Meter
+from packed import Entry
 from primitives import TAG_SIZE, KeyPair, ProtocolError, compute_tag, derive_key_pair
-from relay import MAX_HELD_COUNT, RELAYED_REPORT_SIZE, Relay
+from relay import MAX_LOG_SIZE, RELAYED_REPORT_SIZE, Relay
 from state import State
 
-ADDRESSES = {"fog": ("127.0.0.1", 7000), "parent": ("fe80::1", 4000), "child": ("fe80::2", 4000)}
+ADDRESSES = {"fog": ("127.0.0.1", 7000), "parent": ("fe80::3a", 4000), "child": ("fe80::3b", 4000)}
 CHUNK_OFFSET = 20
 
 
@@ -120,8 +121,9 @@ class VectorTest(unittest.TestCase):
     def test_relay_holds_at_most_16_kb(self) -> None:
         relay = Relay()
         reports = [number.to_bytes(RELAYED_REPORT_SIZE, "big") for number in range(1000)]
-        self.assertEqual(sum(relay.hold_reports([report]) for report in reports), MAX_HELD_COUNT)
-        self.assertLessEqual(len(b"".join(relay.held)), 16_000)
+        held_count = sum(relay.hold_entries([Entry(report)]) for report in reports)
+        self.assertEqual(held_count, MAX_LOG_SIZE // RELAYED_REPORT_SIZE)
+        self.assertLessEqual(sum(len(entry.datagram) for entry in relay.log), 16_000)
 
     def test_certificate_with_succession(self) -> None:
         vectors = read_vectors("protocol.json")

@@ -84,9 +84,25 @@ func NewCache() *Cache { return &Cache{} }
 // Topology is what a mesh network stack must offer for a meter to relay reports.
 type Topology interface {
 	// GetParent returns the link-local address and fogsum port of the next hop toward the
-	// border router. It returns false if there is none, or if it is the border router.
-	// Call Meter.Tick when the result changes.
+	// border router. It returns false if that is the border router, or if the meter has never had a parent. While the
+	// stack has lost its parent, return the last one. Call Meter.Tick when the result changes.
 	GetParent() (parent netip.AddrPort, ok bool)
+}
+
+// NeighborTable is a Topology whose stack also names other neighbors. The meter then replaces a silent parent within
+// seconds, where the stack's own repair can take most of a minute.
+type NeighborTable interface {
+	Topology
+	// GetLinkLocalAddress returns the address by which the neighbors know this meter.
+	GetLinkLocalAddress() netip.Addr
+	// ListNeighbors returns the link-local addresses, with the fogsum port, to which the stack can send. The best
+	// candidates for a parent come first. The list may have dead neighbors, children, the parent and meters that do not
+	// relay. It is called only while the meter looks for a parent.
+	ListNeighbors() []netip.AddrPort
+	// IsComplete reports whether ListNeighbors has the stack's whole table, and not only a secondary parent. The fog
+	// then relies on the meter to find a path, and the children of the border router elect few heads. The result must
+	// not change.
+	IsComplete() bool
 }
 
 // Config configures a Meter.
@@ -109,7 +125,7 @@ type Config struct {
 	MaxReadingWh int64
 	// Timeline is the timer on which readings are stamped. Firmware must give one that runs without power.
 	Timeline Timeline
-	// Topology is optional. With it, the meter relays its neighbors' reports.
+	// Topology is optional. With it, the meter relays its neighbors' reports. It should be a NeighborTable.
 	Topology Topology
 
 	// Cache is optional, and useful only to a process that runs many meters.
@@ -192,6 +208,9 @@ func assembleComponents(config Config) *Meter {
 	if config.Topology != nil {
 		reportRelay = relay.New(config.Topology)
 	}
+	if reportRelay.HasAlternateParents() {
+		d.HostCapabilities = wire.CapabilityAlternateParents
+	}
 	m := &Meter{device: d, history: history.New(d)}
 	m.gate = gate.New(&d.Deployment.Timing, gate.Timeline(config.Timeline))
 	m.directory = membership.New(d, verifier.Verifier{
@@ -200,7 +219,7 @@ func assembleComponents(config Config) *Meter {
 	m.outbox = outbox.New(m.directory, m.history, m.gate)
 	m.link = link.New(m.directory, m.history, m.outbox, reportRelay)
 	m.transmitter = transmit.New(m.directory, m.history, m.outbox, m.link, reportRelay)
-	m.holder = holder.New(m.directory, m.history, m.outbox, m.link)
+	m.holder = holder.New(m.directory, m.history, m.outbox, m.link, m.transmitter)
 	m.keyring, m.routes = keyring.New(m.directory), routes.New(m.directory)
 	m.rosters = rosterclient.New(rosterclient.Components{
 		Device: d, Directory: m.directory, Outbox: m.outbox, Link: m.link, Transmitter: m.transmitter, Holder: m.holder,
@@ -321,7 +340,10 @@ func (m *Meter) ReceiveFrom(now Time, source netip.AddrPort, datagram []byte, ou
 	if m.device.Store.Err() != nil || !wire.IsLinkLocal(datagram) {
 		return m.Receive(now, datagram, out)
 	}
-	isAccepted := m.transmitter.ReceiveLinkLocal(step.Time(now), source, datagram, (*step.Output)(out))
+	isAccepted, err := m.dispatcher.ReceiveLinkLocal(step.Time(now), source, datagram, (*step.Output)(out))
+	if err != nil {
+		return err
+	}
 	return m.finishReceipt(now, isAccepted, out)
 }
 

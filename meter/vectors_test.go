@@ -52,7 +52,7 @@ func (r *recorder) Read(data []byte) (int, error) {
 // addDatagram appends to the transcript. direction is "from" or "to".
 func (r *recorder) addDatagram(direction, peer string, datagram []byte) {
 	r.transcript = append(r.transcript, object{
-		direction: peer, "type": wire.Type(datagram[0] & 0x0f).String(), "udp_payload": deployment.Hex(datagram),
+		direction: peer, "type": wire.GetType(datagram).String(), "udp_payload": deployment.Hex(datagram),
 	})
 }
 
@@ -146,12 +146,7 @@ func (r *recorder) runRequests(isHolder bool) {
 
 // runRelay hands reports from child, and the meter's own, to parent. Then it serves them as a head.
 func (r *recorder) runRelay(parent, child *device, reports wire.Bundle) {
-	names := map[netip.AddrPort]string{parent.address: "parent", child.address: "child"}
-	r.network.observeOutput = func(d *device, datagram meter.Datagram) {
-		if d == r.device && datagram.IsLinkLocal {
-			r.addDatagram("to", names[datagram.Address], datagram.Data)
-		}
-	}
+	names := r.observeNeighbors(parent, child)
 	deliver := func(neighbor *device, datagramType wire.Type, end uint16, reports wire.Bundle) {
 		header, _ := r.group.makeHeader(r.group.getLatestRoster(), neighbor, secondInterval)
 		header.Type = datagramType
@@ -179,7 +174,80 @@ func (r *recorder) runRelay(parent, child *device, reports wire.Bundle) {
 	r.deliverRequest(request)
 	request.RelayedCount, request.Cursor = wire.MaxFetchCount, 0
 	r.deliverRequest(request)
-	r.deliverAck(wire.StatusIncluded, 0)
+	r.runPackedRelay(parent, child, reports)
+	r.network.observeOutput = nil
+}
+
+// runPackedRelay continues with neighbors that take packed bundles. The meter's final ack comes through its parent.
+func (r *recorder) runPackedRelay(parent, child *device, reports wire.Bundle) {
+	deliver := func(name string, neighbor *device, datagram []byte) {
+		r.addDatagram("from", name, datagram)
+		r.receiveFrom(neighbor.address, datagram)
+	}
+	makeHeader := func(d *device, datagramType wire.Type) wire.Header {
+		header, _ := r.group.makeHeader(r.group.getLatestRoster(), d, secondInterval)
+		header.Type = datagramType
+		return header
+	}
+	makeAck := func(d *device) wire.Entry {
+		ack := wire.Ack{
+			Interval: secondInterval, Status: wire.StatusIncluded, EarlierCount: 1,
+			Generation: r.group.server.Generation(), RoundTime: 10, SendDelay: makeHeader(d, 0).Slot,
+		}
+		return wire.Entry{Datagram: r.group.makeFogDatagram(d, 0, firstInterval, wire.TypeAck, ack.Append(nil))}
+	}
+	offer := wire.AppendHeader(nil, makeHeader(child, wire.TypeHandoff).AddOffer())
+	deliver("child", child, wire.Handoff{Interval: secondInterval}.Append(offer))
+	poll := wire.AppendRelayedPoll(wire.AppendHeader(nil, makeHeader(child, wire.TypePoll)), []uint32{firstInterval})
+	entries := []wire.Entry{{Datagram: wire.AppendTag(poll, r.group.deriveRelayKey(child))}}
+	for report := range reports.Slice(0, 4).All() {
+		entries = append(entries, wire.Entry{Datagram: report})
+	}
+	for _, end := range []uint16{6, 5} { // The first has a gap.
+		handoff := wire.PackedHandoff{Interval: secondInterval, End: end, FailedCount: 2, Entries: entries}
+		deliver("child", child, handoff.Encode())
+	}
+	for _, fetch := range []wire.Fetch{{}, {NameEnd: 13, Entries: []wire.Entry{makeAck(child)}}} {
+		fetch.ReportRequest = wire.ReportRequest{
+			Sequence: uint32(len(r.transcript)), Interval: secondInterval, Generation: r.group.server.Generation(),
+			RelayedCount: wire.MaxFetchedBundles,
+		}
+		r.deliverFromFog(wire.TypeFetch, fetch.Append(nil))
+	}
+
+	r.setParent(parent.address)
+	r.addEvent("parent", object{"has_parent": true})
+	r.network.observeOutput = func(d *device, datagram meter.Datagram) { // The path update to the child is left out.
+		if d == r.device && datagram.Address == parent.address {
+			r.addDatagram("to", "parent", datagram.Data)
+		}
+	}
+	r.runUntilTimer("handoff_timer")
+	r.observeNeighbors(parent, child)
+	ack := wire.PathAck{
+		Interval: secondInterval, State: wire.PathRooted, Head: makeHeader(parent, wire.TypeHandoffAck),
+		Path: []uint16{0x1234},
+	}
+	deliver("parent", parent, ack.Encode())
+	deliver("child", child, wire.PackedHandoff{Interval: secondInterval, End: 5}.Encode())
+	forward := wire.Forward{HopLimit: 3}
+	for _, d := range r.network.devices[58:64] { // The last two have no route.
+		forward.Entries = append(forward.Entries, makeAck(d))
+	}
+	forward.Entries = append(forward.Entries, makeAck(r.device))
+	deliver("parent", parent, forward.Encode())
+	r.setParent(netip.AddrPort{})
+	r.addEvent("parent", object{"has_parent": false})
+}
+
+func (r *recorder) observeNeighbors(parent, child *device) (names map[netip.AddrPort]string) {
+	names = map[netip.AddrPort]string{parent.address: "parent", child.address: "child"}
+	r.network.observeOutput = func(d *device, datagram meter.Datagram) {
+		if d == r.device && datagram.IsLinkLocal {
+			r.addDatagram("to", names[datagram.Address], datagram.Data)
+		}
+	}
+	return names
 }
 
 // makeRelayedReports has devices report the second interval, and returns what their handoffs would carry.
@@ -263,7 +331,8 @@ func recordTranscripts(t *testing.T) object {
 		"interval": object{
 			"number": firstInterval, "absent_slots": absentSlots, "set_hash": deployment.Hex(setHash[:]),
 		},
-		"meters": meters, "certificate_with_succession": makeSuccessionVector(n),
+		"neighbors": object{"parent": parent.address.Addr(), "child": child.address.Addr()},
+		"meters":    meters, "certificate_with_succession": makeSuccessionVector(n),
 	}
 }
 

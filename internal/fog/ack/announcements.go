@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"fogsum.example/fogsum/internal/fog/collection"
 	"fogsum.example/fogsum/internal/fog/served"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 	"fogsum.example/fogsum/internal/protocol/wire"
@@ -15,6 +16,8 @@ type announcement struct {
 	interval uint32
 	// slots lists the meters that are owed one.
 	slots slotset.Set
+	// isRepeated means that only slots is owed one, and not the frozen set too.
+	isRepeated bool
 }
 
 // Announce queues an ack of interval for the meters in reported, and for those of the frozen set.
@@ -43,6 +46,12 @@ func (a *Sender) resolveAnnouncement(pending *announcement) (isResolved bool) {
 	if !isKnown {
 		a.requestOutcome(s.Neighborhood, pending.interval)
 		return false
+	}
+	if pending.isRepeated {
+		for slot := range pending.slots.All() {
+			a.oweAck(s.GetMember(slot), pending.interval)
+		}
+		return true
 	}
 	owed := slotset.Unite(pending.slots, included)
 	pending.slots = nil
@@ -76,23 +85,59 @@ func (a *Sender) HandleRetainedReport(u served.Uplink, interval uint32) {
 	case wire.StatusExcluded:
 		a.ReplyWithStatus(u.Meter, u.From, interval)
 	case wire.StatusIncluded:
-		pending := &announcement{epoch: u.Served, interval: interval}
-		for _, other := range *a.announcements.Get(u.Served) {
-			if other.interval == interval {
-				pending = other
-			}
-		}
-		pending.slots.Add(u.Slot)
-		a.addAnnouncement(pending)
-		u.GetState().QueueAck()
+		a.oweAck(u.Meter, interval)
 	default:
 	}
 }
 
-// SendNext sends the next ack that m is owed, if any. One ack covers consecutive intervals with the same final status.
+// RepeatFinalAck follows a poll that m has sent through its parent, because it still keeps its report of interval.
+func (a *Sender) RepeatFinalAck(m served.Meter, interval uint32) {
+	if m.Neighborhood.State.IsSettled(interval) && m.IsInForce(interval) && len(a.unresolved) < maxWaitingReplies {
+		a.unresolved = append(a.unresolved,
+			&announcement{epoch: m.Served, interval: interval, slots: slotset.New(m.Slot), isRepeated: true})
+	}
+}
+
+// oweAck queues an ack of interval, whose outcome is known, for m alone.
+func (a *Sender) oweAck(m served.Meter, interval uint32) {
+	pending := &announcement{epoch: m.Served, interval: interval}
+	for _, other := range *a.announcements.Get(m.Served) {
+		if other.interval == interval {
+			pending = other
+		}
+	}
+	pending.slots.Add(m.Slot)
+	a.addAnnouncement(pending)
+	m.GetState().QueueAck()
+}
+
+// SendNext sends the next ack that m is owed, if any.
 func (a *Sender) SendNext(m served.Meter) {
+	if ack, state := a.takeNext(m), m.GetState(); ack.Status != 0 && state.IsReachable() {
+		a.sendAck(m, a.router.SelectPath(m), ack)
+		state.AddOneWay(wire.Overhead + wire.AckSize)
+	}
+}
+
+// TakeNext is SendNext for an ack that a head is to pass on.
+func (a *Sender) TakeNext(m served.Meter) (forwarded collection.ForwardedAck, isOwed bool) {
+	ack := a.takeNext(m)
+	if ack.Status == 0 {
+		return forwarded, false
+	}
+	a.mesh.Counters.Acks++
+	forwarded.Datagram = m.MakeDatagram(wire.TypeAck, a.completeAck(m, a.router.SelectPath(m), ack).Append(nil))
+	forwarded.Restore = func() {
+		for age := range uint32(ack.EarlierCount) + 1 {
+			a.oweAck(m, ack.Interval-age)
+		}
+	}
+	return forwarded, forwarded.Datagram != nil
+}
+
+// takeNext returns the zero value if m is owed no ack. One ack covers consecutive intervals with the same final status.
+func (a *Sender) takeNext(m served.Meter) (ack wire.Ack) {
 	state := m.GetState()
-	var ack wire.Ack
 	for _, pending := range *a.announcements.Get(m.Served) {
 		if !pending.slots.Contains(m.Slot) || a.quarantine.DeferFinalAck(m, pending.interval) {
 			continue
@@ -108,10 +153,7 @@ func (a *Sender) SendNext(m served.Meter) {
 		}
 		pending.slots.Remove(m.Slot)
 	}
-	if ack.Status != 0 && state.IsReachable() {
-		a.sendAck(m, a.router.SelectPath(m), ack)
-		state.AddOneWay(wire.Overhead + wire.AckSize)
-	}
+	return ack
 }
 
 // SendStatus sends m an ack of interval, whether or not that has an outcome.

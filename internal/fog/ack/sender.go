@@ -75,8 +75,14 @@ func (a *Sender) reply(m served.Meter, to gateway.Path, interval uint32, status 
 	})
 }
 
-// sendAck adds to ack when and where the meter should send next.
 func (a *Sender) sendAck(m served.Meter, to gateway.Path, ack wire.Ack) {
+	var buffer [wire.AckSize]byte
+	a.router.SendTo(m, to, m.MakeHeader(wire.TypeAck), a.completeAck(m, to, ack).Append(buffer[:0]))
+	a.mesh.Counters.Acks++
+}
+
+// completeAck adds to ack when and where the meter should send next.
+func (a *Sender) completeAck(m served.Meter, to gateway.Path, ack wire.Ack) wire.Ack {
 	config, tick := m.Neighborhood.Config, a.mesh.Timing.Tick()
 	if ack.Status == wire.StatusPending || ack.Status == wire.StatusReceipt {
 		ack.EarlierCount = uint16(min(m.Neighborhood.State.CountUnsettledBefore(ack.Interval), math.MaxUint16))
@@ -99,9 +105,7 @@ func (a *Sender) sendAck(m served.Meter, to gateway.Path, ack wire.Ack) {
 	}
 	ack.RoundTime = uint16(min(roundTime/tick, math.MaxUint16))
 	ack.SendDelay = uint16(min(sendDelay/tick, math.MaxUint16))
-	var buffer [wire.AckSize]byte
-	a.router.SendTo(m, to, m.MakeHeader(wire.TypeAck), ack.Append(buffer[:0]))
-	a.mesh.Counters.Acks++
+	return ack
 }
 
 // getPollDelay returns the time after ack at which a meter behind a NAT should poll, or 0. isEarly means that the

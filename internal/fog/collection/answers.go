@@ -26,21 +26,18 @@ func (meter *Meter) handleTimeout(r scheduler.Request) {
 	}
 	meter.resetBurstMisses()
 	if detector.RecordTimeout(); r.Kind == scheduler.KindReports {
-		if h := meter.findHead(); h != nil {
-			h.HandleTimeout(meter.isUnresponsive())
-		}
 		meter.addMiss(false)
 	}
 }
 
-// finishRequest returns the request that sequence answers, and when it was sent. found is false for a replay, and if
-// isExchange does not match the request's kind.
-func (meter *Meter) finishRequest(
-	sequence uint32, isExchange bool,
+// finishRequestOf returns the request of entry that sequence answers, and when it was sent. found is false for a
+// replay, and if isExchange does not match the request's kind.
+func (meter *Meter) finishRequestOf(
+	entry *scheduler.Entry, sequence uint32, isExchange bool,
 ) (r scheduler.Request, sentAt time.Duration, found bool) {
 	m := meter.Epoch.mesh
 	for _, c := range m.collectors { // The meter may have changed its collector since the request.
-		r, sentAt, found = c.FindRequest(&meter.entry, sequence)
+		r, sentAt, found = c.FindRequest(entry, sequence)
 		if sequence == 0 || !found || (r.Kind == scheduler.KindExchange) != isExchange {
 			continue
 		}
@@ -66,6 +63,7 @@ func (c *Collector) recoverFromOutage(wasMeshDown bool) {
 	if wasMeshDown {
 		m.downSince, m.upSince = m.lastReceivedAt, m.now
 	}
+	c.resumeHeads()
 	for _, e := range m.epochs {
 		if e.IsIn(c) {
 			for _, t := range e.Totals {
@@ -78,7 +76,7 @@ func (c *Collector) recoverFromOutage(wasMeshDown bool) {
 
 // FinishExchange reports whether sequence is that of an unanswered request to the meter.
 func (meter *Meter) FinishExchange(sequence uint32) (isFresh bool) {
-	_, _, isFresh = meter.finishRequest(sequence, true)
+	_, _, isFresh = meter.finishRequestOf(&meter.entry, sequence, true)
 	return isFresh
 }
 
@@ -87,7 +85,10 @@ func (meter *Meter) FinishExchange(sequence uint32) (isFresh bool) {
 func (meter *Meter) HandleAnswer(answer *wire.Answer) (isFresh bool) {
 	m := meter.Epoch.mesh
 	m.policy.Retries.AddDelay(meter.GetID(), time.Duration(answer.RetryDelay)*m.Timing.Tick())
-	r, sentAt, isFresh := meter.finishRequest(answer.Sequence, false)
+	if meter.finishHeadRequest(answer) {
+		return true
+	}
+	r, sentAt, isFresh := meter.finishRequestOf(&meter.entry, answer.Sequence, false)
 	if isFresh && r.Kind != scheduler.KindReports {
 		meter.addClockSample(r, sentAt, answer.Time)
 		return true
@@ -95,16 +96,17 @@ func (meter *Meter) HandleAnswer(answer *wire.Answer) (isFresh bool) {
 	if isFresh {
 		answer.Interval = r.Interval // A head that names another interval would get requests for ever.
 	}
-	meter.updateHead(answer, isFresh)
-	if isFresh {
-		meter.liveness.RecordAnswer()
-		meter.awaitsRoster = answer.AwaitsRoster && len(answer.Reports) == 0
-		meter.noteMissingReports(r, answer)
-	}
-	if isFresh || answer.Relayed.Count() > 0 {
-		meter.scheduleSecondFetch(answer)
+	if meter.updateHead(answer, isFresh); isFresh {
+		meter.noteAnswer(r, answer)
 	}
 	return isFresh
+}
+
+// noteAnswer applies what the first answer to r says of the meter's own reports.
+func (meter *Meter) noteAnswer(r scheduler.Request, answer *wire.Answer) {
+	meter.liveness.RecordAnswer()
+	meter.awaitsRoster = answer.AwaitsRoster && len(answer.Reports) == 0
+	meter.noteMissingReports(r, answer)
 }
 
 // noteMissingReports records for which totals the meter has no report, so that a meter without a
@@ -130,7 +132,7 @@ func (meter *Meter) noteMissingReports(r scheduler.Request, answer *wire.Answer)
 		}
 		isMiss = isMiss || isRequested && (hasReading || !t.IsOverdue())
 	}
-	if next, _ := meter.findMissingTotal(); isMiss && !meter.isHead() &&
+	if next, _ := meter.findMissingTotal(); isMiss && !meter.isPolled(r.Interval) &&
 		(answer.AwaitsRoster || next == nil || next.Interval == r.Interval) {
 		if answer.AwaitsRoster {
 			meter.liveness.RecordMissingRoster(e.mesh.now)

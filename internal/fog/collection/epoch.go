@@ -23,6 +23,11 @@ type Source interface {
 	// GetForwardingDelay returns the time that a request and its answer spend between replicas.
 	GetForwardingDelay(meter *Meter) time.Duration
 	SendRequest(meter *Meter, request wire.ReportRequest)
+	SendFetch(meter *Meter, fetch wire.Fetch)
+	// IsDecided reports whether the total of interval is frozen or settled.
+	IsDecided(interval uint32) bool
+	// TakeAck is SendAck for an ack that a head is to pass on.
+	TakeAck(meter *Meter) (_ ForwardedAck, isOwed bool)
 	// SendAck sends the next ack that the meter is owed, if any.
 	SendAck(meter *Meter)
 	// SendStatus sends the meter an ack of interval, whether or not that has an outcome.

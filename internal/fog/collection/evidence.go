@@ -28,7 +28,7 @@ func (t *TotalLink) AwaitsLink(lastAt time.Duration) bool {
 	}
 	for meter := range t.iterateMissing {
 		isRequestPending := meter.entry.GetState() != scheduler.Idle
-		if isRequestPending && !meter.isUnresponsive() && !meter.isHead() && !t.hasNoReading(meter) {
+		if isRequestPending && !meter.isUnresponsive() && !meter.head.isActive() && !t.hasNoReading(meter) {
 			return true
 		}
 	}

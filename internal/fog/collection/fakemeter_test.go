@@ -21,6 +21,8 @@ type fakeMeter struct {
 	// held lists the slots whose reports the meter holds as a head. parent is the head that has its own.
 	held   []int
 	parent wire.Header
+	// isElected means that it takes fetches and expects polls.
+	isElected bool
 	// send is called at sendAt.
 	send   func()
 	sendAt time.Duration
@@ -106,6 +108,40 @@ func (h *harness) answerRequest(slot int, request wire.ReportRequest) {
 	}
 }
 
+// answerFetch is answerRequest for an elected head.
+func (h *harness) answerFetch(slot int, fetch *wire.Fetch) {
+	m, answer := &h.meters[slot], &wire.Answer{Sequence: fetch.Sequence, Interval: fetch.Interval}
+	if h.isLinkDown || m.behavior == "dark" {
+		return
+	} else if m.dropCount > 0 {
+		m.dropCount--
+		return
+	}
+	m.fillAnswer(answer, wire.ReportRequest{Interval: fetch.Interval, OwnCount: fetch.OwnCount})
+	cursor := min(int(fetch.Cursor), len(m.held))
+	bundleCount := min(max((len(m.held)-cursor+wire.MaxBundleCount-1)/wire.MaxBundleCount, 1), int(fetch.RelayedCount))
+	for remaining := bundleCount - 1; remaining >= 0; remaining-- {
+		answer.Fetched = &wire.Fetched{
+			HeldCount: uint16(len(m.held)), Cursor: uint16(cursor), RemainingCount: uint8(remaining),
+			ExpectsPolls: true,
+		}
+		if m.behavior == "invent-bundles" {
+			answer.Fetched.HeldCount = 65535
+		}
+		var relayedSlots []int
+		for end := min(cursor+wire.MaxBundleCount, len(m.held)); cursor < end; cursor++ {
+			header := wire.Header{Type: wire.TypeReport, Slot: uint16(m.held[cursor])}
+			e := wire.Entry{Datagram: wire.AppendHeader(nil, header)}
+			if cursor >= int(fetch.NameEnd) {
+				e.Datagram, relayedSlots = append(e.Datagram, 0), append(relayedSlots, m.held[cursor])
+			}
+			answer.Fetched.Entries = append(answer.Fetched.Entries, e)
+		}
+		h.sendAnswer(slot, answer, relayedSlots)
+		answer = &wire.Answer{Interval: fetch.Interval}
+	}
+}
+
 // fillAnswer is the answer of a correct meter.
 func (m *fakeMeter) fillAnswer(answer *wire.Answer, request wire.ReportRequest) (relayedSlots []int) {
 	hasReport := func(interval uint32) bool {
@@ -125,12 +161,14 @@ func (m *fakeMeter) fillAnswer(answer *wire.Answer, request wire.ReportRequest) 
 	if answer.Parent = m.parent; request.RelayedCount > 0 && len(m.held) > 0 {
 		start := min(int(request.Cursor), len(m.held))
 		relayedSlots = m.held[start:min(start+int(request.RelayedCount), len(m.held))]
-		answer.HeldCount, answer.Cursor = uint16(len(m.held)), request.Cursor
+		answer.HeldCount, answer.Cursor, answer.TakesFetches = uint16(len(m.held)), request.Cursor, m.isElected
 	}
 	return relayedSlots
 }
 
 // sendNotice is a head's unasked word that it holds heldCount reports.
 func (h *harness) sendNotice(slot, heldCount int) {
-	h.sendAnswer(slot, &wire.Answer{Interval: h.nextInterval - 1, HeldCount: uint16(heldCount)}, nil)
+	h.sendAnswer(slot, &wire.Answer{
+		Interval: h.nextInterval - 1, HeldCount: uint16(heldCount), TakesFetches: h.meters[slot].isElected,
+	}, nil)
 }

@@ -11,6 +11,7 @@ import (
 	"fogsum.example/fogsum/internal/fog/link"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/slotset"
+	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
 const headEntrySize = 3
@@ -37,16 +38,25 @@ func (m *Mesh) AddStatus(status *rpc.LeaderStatus) {
 }
 
 func (e *Epoch) addHeads(status *rpc.LeaderStatus) {
-	var entries []uint32
-	for _, meter := range e.mesh.heads {
-		if cursor, heldCount, isKnown := meter.head.GetHandover(); meter.Epoch == e && isKnown {
-			entries = append(entries, uint32(meter.Slot), cursor, heldCount)
+	heads := &rpc.Heads{Neighborhood: e.Neighborhood, Epoch: uint32(e.Number), Interval: e.mesh.closedInterval}
+	for _, h := range e.mesh.tree.heads {
+		if h.meter.Epoch != e || !h.isActive() {
+			continue
+		}
+		slot, heldCount := uint32(h.meter.Slot), h.GetHeldCount()
+		if h.CountFetched() == 0 {
+			heldCount = max(heldCount, h.previousCount, 1)
+		}
+		heads.Entries = append(heads.Entries, slot, uint32(h.CountFetched()), uint32(heldCount))
+		if h.TakesFetches {
+			heads.FetchSlots = append(heads.FetchSlots, slot)
+		}
+		if h.expectsPolls {
+			heads.PolledSlots = append(heads.PolledSlots, slot)
 		}
 	}
-	if entries != nil {
-		status.Heads = append(status.Heads, &rpc.Heads{
-			Neighborhood: e.Neighborhood, Epoch: uint32(e.Number), Interval: e.mesh.closedInterval, Entries: entries,
-		})
+	if heads.Entries != nil {
+		status.Heads = append(status.Heads, heads)
 	}
 }
 
@@ -107,11 +117,25 @@ func (m *Mesh) InheritTotals(status *rpc.LeaderStatus, receivedAt time.Duration)
 }
 
 func (e *Epoch) inheritHeads(heads *rpc.Heads) {
+	m := e.mesh
 	for entry := range slices.Chunk(heads.Entries, headEntrySize) {
-		if meter := e.GetMeter(int(entry[0])); meter != nil && len(entry) == headEntrySize {
-			meter.ensureHead().Inherit(heads.Interval, entry[1], entry[2])
+		meter := e.GetMeter(int(entry[0]))
+		if meter == nil || len(entry) < headEntrySize {
+			continue
+		}
+		h := meter.ensureHead()
+		h.previousCount = int(min(entry[2], wire.MaxEntryCount))
+		h.expectsPolls = slices.Contains(heads.PolledSlots, entry[0])
+		if heads.Interval == h.interval && entry[1] > 0 { // Without a cursor the count may be a guess.
+			h.state, h.hasAnswered = headActive, true
+			h.Inherit(entry[1], entry[2])
+		}
+		if slices.Contains(heads.FetchSlots, entry[0]) {
+			h.StartFetches()
 		}
 	}
+	m.tree.isKnown = len(m.tree.heads) > 0
+	m.scheduleHeads()
 }
 
 func (t *TotalLink) inheritAbsence(absence *rpc.Absence, receivedAt time.Duration) {

@@ -70,6 +70,8 @@ type delivery struct {
 	at      time.Duration
 	slot    int
 	request wire.ReportRequest
+	// fetch is nil unless request is part of one.
+	fetch *wire.Fetch
 }
 
 type event struct {
@@ -125,6 +127,15 @@ func (h *harness) GetForwardingDelay(*collection.Meter) time.Duration { return 0
 
 func (h *harness) SendAck(*collection.Meter) {}
 
+func (h *harness) TakeAck(*collection.Meter) (_ collection.ForwardedAck, isOwed bool) { return }
+
+func (h *harness) IsDecided(interval uint32) bool { return h.reports[interval] == nil }
+
+func (h *harness) SendFetch(meter *collection.Meter, fetch wire.Fetch) {
+	h.SendRequest(meter, fetch.ReportRequest)
+	h.deliveries[len(h.deliveries)-1].fetch = &fetch
+}
+
 func (h *harness) SendStatus(*collection.Meter, uint32) {}
 
 func (h *harness) IsRecovering() bool { return false }
@@ -138,7 +149,7 @@ func (h *harness) SendRequest(meter *collection.Meter, request wire.ReportReques
 		h.meters[meter.Slot].requestCount++
 	}
 	h.busyUntil = max(h.busyUntil, h.now) + h.exchangeTime
-	h.deliveries = append(h.deliveries, delivery{h.busyUntil + roundTrip, int(meter.Slot), request})
+	h.deliveries = append(h.deliveries, delivery{h.busyUntil + roundTrip, int(meter.Slot), request, nil})
 }
 
 // startLeader replaces the leader. status is the last of its predecessor, and may be nil.
@@ -256,7 +267,11 @@ func (h *harness) runUntil(end time.Duration, isDone func() bool) {
 		}
 		h.setTime(min(wakeAt, end))
 		for ; len(h.deliveries) > 0 && h.deliveries[0].at <= h.now; h.deliveries = h.deliveries[1:] {
-			h.answerRequest(h.deliveries[0].slot, h.deliveries[0].request)
+			if d := h.deliveries[0]; d.fetch != nil {
+				h.answerFetch(d.slot, d.fetch)
+			} else {
+				h.answerRequest(d.slot, d.request)
+			}
 		}
 		for slot := range h.meters {
 			if m := &h.meters[slot]; m.sendAt == h.now {

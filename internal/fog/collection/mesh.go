@@ -51,7 +51,7 @@ type Mesh struct {
 
 	epochs     []*Epoch
 	collectors []*Collector
-	heads      []*Meter
+	tree       tree
 	// answeredAt is the time of the last answer to any request.
 	answeredAt time.Duration
 	// lastReceivedAt is the time of the last datagram on a collector that was not silent.
@@ -65,6 +65,8 @@ type Mesh struct {
 	downSince, upSince time.Duration
 	// reportedAt is the time of the last new report, and currentReportedAt that of the last that was not overdue.
 	reportedAt, currentReportedAt time.Duration
+	// sharedAt is the time of the last new share response from a head.
+	sharedAt time.Duration
 	// recoveryTime is the time that the current totals need from their seals on.
 	recoveryTime time.Duration
 }
@@ -75,7 +77,7 @@ func NewMesh(config Config, now time.Duration) *Mesh {
 		Timing: config.Mode.Timing, ReplicaCount: config.ReplicaCount,
 		Scheduler: scheduler.New(config.Mode.Timing, config.Seed, now), now: now, downSince: minTime, upSince: now,
 		reportedAt: minTime, answeredAt: minTime, lastReceivedAt: minTime, clockReadAt: minTime,
-		random: rand.New(rand.NewPCG(uint64(config.Seed), 0)),
+		tree: newTree(), sharedAt: minTime, random: rand.New(rand.NewPCG(uint64(config.Seed), 0)),
 	}
 	m.policy = linkmode.NewPolicy(config.Mode, meshView{m})
 	return m
@@ -158,6 +160,7 @@ func (m *Mesh) Advance(currentCount int) {
 	for _, c := range m.collectors {
 		c.Advance(c.MeterCount)
 	}
+	m.startFinalPolls()
 	m.recoveryTime = m.estimateRecoveryTime(currentCount)
 }
 

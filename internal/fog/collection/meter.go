@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"fogsum.example/fogsum/internal/fog/link"
-	"fogsum.example/fogsum/internal/fog/linkmode"
 	"fogsum.example/fogsum/internal/fog/liveness"
 	"fogsum.example/fogsum/internal/fog/scheduler"
 	"fogsum.example/fogsum/internal/protocol/wire"
@@ -31,7 +30,9 @@ type Meter struct {
 	exchangeSequence uint32
 	// collector is nil while the address is unknown.
 	collector *Collector
-	head      *linkmode.Head
+	// head is nil, or of the last interval in which the meter was one.
+	head  *head
+	route route
 }
 
 // GetID returns the name of the meter in a datagram's header.
@@ -99,7 +100,7 @@ func (meter *Meter) isLinkLossy() bool {
 // reports have been added. isFresh means that it cannot be a replay.
 func (meter *Meter) HandleDatagram(size int, isFresh bool) {
 	m := meter.Epoch.mesh
-	if meter.findHead() != nil {
+	if meter.head.isCurrent() {
 		size = min(size, wire.RelayedReportSize) // A bundle would inflate the rate, which sizes single exchanges.
 	}
 	// A flood of replays need not have crossed the link, and would inflate its rate. Real retries are seconds apart.

@@ -36,22 +36,16 @@ func (meter *Meter) schedule(dueAt time.Duration) {
 	if meter.entry.Dequeue(); meter.entry.GetState() == scheduler.InFlight {
 		return
 	}
-	t, _ := meter.findMissingTotal()
-	isNeeded := t != nil || meter.isHead() && meter.getState() < liveness.Dormant
-	if isNeeded && meter.IsReachable() {
+	if t, _ := meter.findMissingTotal(); t != nil && meter.IsReachable() {
 		meter.collector.QueueRequest(&meter.entry, meter.selectClass(t), dueAt)
 	}
 }
 
-// selectClass returns the class of the request for t, which is nil only for a head.
+// selectClass returns the class of the request for t.
 func (meter *Meter) selectClass(t *TotalLink) scheduler.Class {
 	isResponsive := meter.getState() == liveness.Responsive
 	hasTimedOut := !isResponsive && !meter.liveness.HasReceivedSinceTimeout()
 	switch {
-	case meter.isPreferredHead():
-		return scheduler.ClassHeads
-	case meter.isHead():
-		return scheduler.ClassRetries
 	case hasTimedOut && t.IsOverdue() && !t.MeetsFloor() && !meter.Epoch.isResumed():
 		return scheduler.ClassProbes
 	case meter.Epoch.mesh.IsBacklog(t.Interval) || t.hasNoReading(meter):
@@ -62,36 +56,30 @@ func (meter *Meter) selectClass(t *TotalLink) scheduler.Class {
 	return scheduler.ClassRetries
 }
 
-// requestReports requests the newest run of reports that the fog lacks, and those that the meter holds as a head.
+// requestReports requests the newest run of reports that the fog lacks.
 func (meter *Meter) requestReports() {
 	e := meter.Epoch
 	t, index := meter.findMissingTotal()
-	isHead := meter.isHead()
-	if t == nil && !isHead || !meter.IsReachable() {
+	if t == nil || !meter.IsReachable() {
+		return
+	} else if meter.isPolled(t.Interval) {
+		meter.schedule(e.mesh.now + e.mesh.Timing.Tick())
 		return
 	}
-	body := wire.ReportRequest{Interval: e.mesh.closedInterval}
-	if t != nil && (!isHead || t.Interval == body.Interval) {
-		body.Interval, body.OwnCount = t.Interval, uint8(meter.countMissingRun(e.Totals[index:]))
-	} else if current := e.FindTotal(body.Interval); current != nil && current.IsMissing(int(meter.Slot)) {
-		body.OwnCount = 1
-	}
+	body := wire.ReportRequest{Interval: t.Interval, OwnCount: uint8(meter.countMissingRun(e.Totals[index:]))}
 	if body.Interval == e.mesh.closedInterval {
 		meter.addRelayedRange(&body)
 	}
 	// A run costs as much as its reports, because long frames collide far more often than short ones.
 	cost := max(float64(body.OwnCount)-1, 1)
-	if meter.isPreferredHead() { // Heads cannot sense each other, so two answers at once take longer than in turn.
-		cost = scheduler.WholeWindow
-		meter.head.CountPreferredRequest()
-	} else if !isHead && meter.getState() != liveness.Responsive && !t.IsOverdue() {
+	if meter.getState() != liveness.Responsive && !t.IsOverdue() {
 		// The meter is probably absent, and its request would hold the full cost for a timeout.
 		cost = meter.collector.DiscountUrgent(cost)
 	}
 	r := scheduler.Request{Kind: scheduler.KindReports, Interval: body.Interval, OwnCount: body.OwnCount}
 	body.Sequence = meter.startRequest(r, cost)
 	e.source.SendRequest(meter, body)
-	if !isHead && meter.needsDuplicateRequest(t) {
+	if meter.needsDuplicateRequest(t) {
 		e.source.SendRequest(meter, body)
 	}
 }

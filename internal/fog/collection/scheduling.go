@@ -25,7 +25,13 @@ func (s scheduledMeter) SendRequest() {
 }
 
 // SendAck implements scheduler.Meter.
-func (s scheduledMeter) SendAck() { s.Epoch.source.SendAck(s.Meter) }
+func (s scheduledMeter) SendAck() (isPaced bool) {
+	if s.forwardAck() { // A new leader has learned the route since QueueAck.
+		return false
+	}
+	s.Epoch.source.SendAck(s.Meter)
+	return true
+}
 
 // SendEcho implements scheduler.Meter.
 func (s scheduledMeter) SendEcho() { s.sendEcho(scheduler.KindEcho) }
@@ -40,8 +46,13 @@ func (meter *Meter) isQueuedAs(class scheduler.Class) bool {
 }
 
 func (meter *Meter) startRequest(r scheduler.Request, cost float64) (sequence uint32) {
+	return meter.startRequestOf(&meter.entry, r, cost)
+}
+
+// startRequestOf is startRequest for the entry of the meter, or of its part as a head.
+func (meter *Meter) startRequestOf(entry *scheduler.Entry, r scheduler.Request, cost float64) (sequence uint32) {
 	r.GatewayIndex = uint8(meter.GetNextGatewayIndex())
-	return meter.collector.StartRequest(&meter.entry, r, cost, meter.Epoch.source.GetForwardingDelay(meter))
+	return meter.collector.StartRequest(entry, r, cost, meter.Epoch.source.GetForwardingDelay(meter))
 }
 
 func (meter *Meter) sendEcho(kind scheduler.Kind) {
@@ -74,7 +85,7 @@ func (meter *Meter) GetExpiry() time.Duration {
 
 // QueueAck makes the Source's SendAck be called for a reachable meter when its link has room.
 func (meter *Meter) QueueAck() {
-	if meter.IsReachable() {
+	if meter.IsReachable() && !meter.forwardAck() {
 		meter.collector.QueueAck(&meter.entry)
 	}
 }

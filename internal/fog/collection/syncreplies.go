@@ -15,6 +15,6 @@ func (meter *Meter) SetSyncReplyQueued(isQueued bool) {
 // close, because a request can confirm its epoch, and often enough that a late total keeps waiting for it.
 func (meter *Meter) awaitsSyncReply() bool {
 	m := meter.Epoch.mesh
-	return meter.isSyncReplyQueued && meter.awaitsRoster && !meter.isHead() &&
+	return meter.isSyncReplyQueued && meter.awaitsRoster &&
 		meter.liveness.GetKeySetupTime() >= max(m.GetCloseTime(m.closedInterval), m.now-m.Timing.Interval/2)
 }

@@ -6,127 +6,131 @@ import (
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
-// Head is the progress of fetching, from one meter, the reports of Interval that it holds for the meters below it.
-// All that the meter says is a hint. heldCount only rises and is bounded, so a lying meter gets few requests.
+// maxUnproductiveCount bounds the timeouts, and the answers that only claim more entries, less the answers that
+// have brought a new one.
+const maxUnproductiveCount = 10
+
+// Head is the progress of fetching, from one meter, the entries of one interval that it holds for the meters below it.
+// All that the meter says is a hint, so a lying meter gets few requests. The zero value has fetched nothing.
 type Head struct {
-	Interval uint32
-	// cursor is the number of reports fetched, of heldCount. Those before requestedEnd have been requested.
-	cursor, requestedEnd, heldCount uint16
-	// expectedCount is the number of reports left to fetch. It is a guess until hasAnswered.
-	expectedCount uint16
-	hasAnswered   bool
+	// TakesFetches means that the meter gets a wire.Fetch, and otherwise a wire.ReportRequest.
+	TakesFetches bool
+	// nameEnd is the index before which the leader probably has the entries, but lacks their routes.
+	nameEnd uint16
+	// cursor is the number of entries fetched, of heldCount. noticedCount is the highest count in a notice.
+	cursor, heldCount, noticedCount uint16
+	// remainingCount is the number of bundles that may still follow the last answer.
+	remainingCount int
 	// isInterrupted means that the rest of an answer has not arrived. Requests are then for single bundles.
-	isInterrupted bool
-	// unproductiveCount is the number of preferred requests, less the full bundles that brought a new report.
+	isInterrupted     bool
 	unproductiveCount int
 }
 
-// GetSuccessor returns the Head of interval, which is expected to hold as many reports again, or nil if h held none.
-func (h *Head) GetSuccessor(interval uint32) *Head {
-	if h.heldCount == 0 {
-		return nil
-	}
-	return &Head{Interval: interval, expectedCount: h.heldCount}
-}
+// GetCursor returns the number of entries that have been fetched.
+func (h *Head) GetCursor() uint16 { return h.cursor }
 
-// HasReports reports whether a request would probably bring relayed reports.
-func (h *Head) HasReports() bool { return h.expectedCount > 0 }
+// GetHeldCount returns the number of entries that the meter holds, by its last answer.
+func (h *Head) GetHeldCount() int { return int(h.heldCount) }
 
-// HasAnswered reports whether the meter has stated how many reports of Interval it holds.
-func (h *Head) HasAnswered() bool { return h.hasAnswered }
+// GetNoticedCount returns the highest count in a notice.
+func (h *Head) GetNoticedCount() int { return int(h.noticedCount) }
+
+// GetNameEnd returns that of a wire.Fetch.
+func (h *Head) GetNameEnd() uint16 { return h.nameEnd }
+
+// NeedsNames reports whether the next answer begins with names.
+func (h *Head) NeedsNames() bool { return h.cursor < h.nameEnd }
+
+// EndNames follows the name of an entry that the leader lacks.
+func (h *Head) EndNames() { h.nameEnd = 0 }
+
+// CountFetched returns the number of entries that the leader probably has.
+func (h *Head) CountFetched() int { return int(max(h.cursor, h.nameEnd)) }
+
+// HasEntries reports whether the meter has stated entries that are yet to be fetched.
+func (h *Head) HasEntries() bool { return h.CountFetched() < int(h.heldCount) }
 
 // IsProductive reports whether the head may precede other requests and take the whole window. Without that limit, one
 // that lies about its count would stop all other requests.
-func (h *Head) IsProductive() bool {
-	const maxUnproductiveCount = 10
-	return h.unproductiveCount < maxUnproductiveCount
+func (h *Head) IsProductive() bool { return h.unproductiveCount < maxUnproductiveCount }
+
+// StartRequest returns the number of bundles to request. isLarge means that several are expected.
+func (h *Head) StartRequest(isLarge bool) (bundleCount int) {
+	if h.isInterrupted = h.remainingCount > 0; !isLarge || h.isInterrupted {
+		h.remainingCount = 0
+	} else {
+		h.remainingCount = wire.MaxFetchedBundles - 1
+	}
+	return h.remainingCount + 1
 }
 
-// Expect makes HasReports true.
-func (h *Head) Expect() { h.expectedCount = max(h.expectedCount, 1) }
+// CountTimeout follows the timeout of a request that has taken the whole window.
+func (h *Head) CountTimeout() { h.unproductiveCount++ }
 
-// StartRequest returns the range of reports to request. isPreferred means that the request takes the whole window.
-func (h *Head) StartRequest(isPreferred bool) (cursor uint16, count uint8) {
-	if count = wire.MaxBundleCount; isPreferred && !h.isInterrupted {
-		count = wire.MaxFetchCount
-	}
-	h.requestedEnd = h.cursor + uint16(count)
-	return h.cursor, count
+// Bundle describes the part of one answer that carries entries.
+type Bundle struct {
+	// HeldCount and Cursor are the meter's. Count is the number of entries that need no further request.
+	HeldCount, Cursor, Count uint16
+	// IsLast means that no further bundle of the same answer follows.
+	IsLast bool
+	// IsRequested is true for the first bundle of an answer, and HasNewEntry if the leader lacked one of its entries.
+	IsRequested, HasNewEntry bool
 }
 
-// CountPreferredRequest follows a request that takes the whole window.
-func (h *Head) CountPreferredRequest() { h.unproductiveCount++ }
-
-// HandleTimeout ends the fetch unless the timeout was probably a collision: the meter has answered, and is responsive.
-func (h *Head) HandleTimeout(isUnresponsive bool) {
-	if !h.hasAnswered || isUnresponsive {
-		h.expectedCount = 0
+// HandleBundle reports whether bundle belongs to the answer to a request, and whether more of that is in flight.
+func (h *Head) HandleBundle(bundle Bundle) (isAccepted, isContinuing bool) {
+	if !bundle.IsRequested && (h.remainingCount == 0 || bundle.Count == 0 || bundle.Cursor != h.cursor) {
+		return false, false
 	}
+	limit := uint16(wire.MaxHeldCount)
+	if h.TakesFetches {
+		limit = wire.MaxEntryCount
+	}
+	if !bundle.IsRequested {
+		h.remainingCount--
+	}
+	// A late answer and that to its retry state the same cursor. Adding both counts would skip entries.
+	heldCount := min(bundle.HeldCount, limit)
+	h.heldCount = max(h.heldCount, heldCount)
+	h.cursor = max(h.cursor, min(min(bundle.Cursor, limit)+bundle.Count, heldCount))
+	if bundle.IsLast || h.cursor == h.heldCount {
+		h.remainingCount = 0
+	}
+	if h.cursor == h.heldCount { // A head that has restarted may have fewer names.
+		h.nameEnd = 0
+	}
+	if bundle.HasNewEntry {
+		h.unproductiveCount = max(h.unproductiveCount-1, 0)
+	} else if bundle.IsRequested && h.cursor < h.heldCount {
+		h.unproductiveCount++
+	}
+	return true, h.remainingCount > 0
 }
 
-// Progress is the result of Head.HandleAnswer.
-type Progress uint8
-
-// The results.
-const (
-	// Unchanged is that of a datagram with nothing new, which may be a replay.
-	Unchanged Progress = iota
-	// Announced means that the head has said, unasked, that it holds more reports.
-	Announced
-	// Continuing means that further bundles of the same answer are in flight, and Fetched that none is.
-	Continuing
-	Fetched
-)
-
-// HandleAnswer follows the first answer to a request, if isRequested, or else a further bundle or a notice.
-// hasNewReport means that the datagram has brought a report that the leader lacked.
-func (h *Head) HandleAnswer(answer *wire.Answer, isRequested, hasNewReport bool) Progress {
-	heldCount, count := min(answer.HeldCount, wire.MaxHeldCount), uint16(answer.Relayed.Count())
-	isNextBundle := count > 0 && answer.Cursor == h.cursor && h.cursor < h.requestedEnd
-	if !isRequested && !isNextBundle {
-		if heldCount <= h.heldCount {
-			return Unchanged
-		}
-		h.hasAnswered, h.heldCount, h.expectedCount = true, heldCount, heldCount-min(h.cursor, heldCount)
-		return Announced
+// HandleNotice reports whether heldCount is news. Any other notice may be a replay.
+func (h *Head) HandleNotice(heldCount uint16) (isNew bool) {
+	heldCount = min(heldCount, wire.MaxEntryCount)
+	if isNew = heldCount > max(h.noticedCount, h.cursor, h.nameEnd); isNew {
+		h.noticedCount = heldCount
 	}
-	// A late answer and that to its retry state the same answer.Cursor. Adding both counts would skip reports.
-	h.hasAnswered, h.cursor = true, max(h.cursor, min(answer.Cursor, heldCount)+count)
-	if count == wire.MaxBundleCount && hasNewReport {
-		h.unproductiveCount--
-	}
-	if count > 0 || heldCount == 1 { // An empty answer backs no count, unless the head holds only its own report.
-		h.heldCount = max(h.heldCount, heldCount)
-	}
-	if h.expectedCount = h.heldCount - min(h.cursor, h.heldCount); count < wire.MaxBundleCount {
-		h.expectedCount = 0 // Only the last bundle of a correct head is short.
-	}
-	isContinuing := h.expectedCount > 0 && h.cursor < h.requestedEnd
-	if h.isInterrupted = isContinuing || h.isInterrupted && isRequested; isContinuing {
-		return Continuing
-	}
-	return Fetched
+	return isNew
 }
 
-// GetHandover returns the arguments of the next leader's Inherit. isKnown is false if there is nothing to hand over.
-func (h *Head) GetHandover() (cursor, heldCount uint32, isKnown bool) {
-	return uint32(h.cursor), uint32(max(h.heldCount, h.cursor+h.expectedCount)), h.heldCount+h.expectedCount > 0
-}
+// StartFetches follows the first sign that the meter takes fetches. The leader has no route for the entries before the
+// cursor, and may lack some: those that the previous leader had not replicated, or that did not fit a wire.Bundle. So
+// it starts again, with their names.
+func (h *Head) StartFetches() { h.TakesFetches, h.nameEnd, h.cursor = true, h.cursor, 0 }
 
-// Inherit continues the previous leader's fetch of interval. Without a cursor, heldCount may be a guess, and with
-// another interval it is one, so it then sets only expectedCount.
-func (h *Head) Inherit(interval, cursor, heldCount uint32) {
-	count := uint16(min(heldCount, wire.MaxHeldCount))
-	if interval == h.Interval && cursor > 0 {
-		h.cursor, h.heldCount = min(uint16(cursor), count), count
-	}
-	h.expectedCount = count - h.cursor
+// Inherit continues from the previous leader's cursor.
+func (h *Head) Inherit(cursor, heldCount uint32) {
+	h.heldCount = uint16(min(heldCount, wire.MaxEntryCount))
+	h.cursor = uint16(min(cursor, uint32(h.heldCount)))
 }
 
 // CheckInvariants returns an error if a lying meter has raised a count beyond its bound.
 func (h *Head) CheckInvariants() error {
-	if h.heldCount > wire.MaxHeldCount || h.expectedCount > wire.MaxHeldCount {
-		return fmt.Errorf("head %+v has a count above %d", *h, wire.MaxHeldCount)
+	if h.cursor > h.heldCount || h.heldCount > wire.MaxEntryCount {
+		return fmt.Errorf("head %+v has a cursor above its count, or a count above %d", *h, wire.MaxEntryCount)
 	}
 	return nil
 }

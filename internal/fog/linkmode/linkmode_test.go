@@ -73,21 +73,23 @@ func TestHeadFetchesEveryReport(t *testing.T) {
 	for seed := range uint64(200) {
 		random, h := rand.New(rand.NewPCG(seed, 1)), &linkmode.Head{}
 		isFetched := make([]bool, 2+random.IntN(100))
-		var inFlight []wire.Answer
-		for h.Expect(); h.HasReports(); {
-			cursor, count := h.StartRequest(random.IntN(2) == 0)
-			end := min(int(cursor)+int(count), len(isFetched))
-			for start := int(cursor); start < end; start += wire.MaxBundleCount {
-				inFlight = append(inFlight, wire.Answer{
-					Sequence: map[bool]uint32{true: 1}[start == int(cursor)], Cursor: uint16(start),
-					HeldCount: uint16(len(isFetched)),
-					Relayed:   make([]byte, min(len(isFetched)-start, wire.MaxBundleCount)*wire.RelayedReportSize),
+		var inFlight []linkmode.Bundle
+		for isFirst := true; isFirst || h.HasEntries(); isFirst = false {
+			cursor := int(h.GetCursor())
+			end := min(cursor+h.StartRequest(random.IntN(2) == 0)*wire.MaxBundleCount, len(isFetched))
+			for start := cursor; start < end; start += wire.MaxBundleCount {
+				inFlight = append(inFlight, linkmode.Bundle{
+					IsRequested: start == cursor, HasNewEntry: true, Cursor: uint16(start),
+					HeldCount: uint16(len(isFetched)), Count: uint16(min(len(isFetched)-start, wire.MaxBundleCount)),
 				})
 			}
-			answer := &inFlight[random.IntN(len(inFlight))]
-			h.HandleAnswer(answer, answer.Sequence != 0, true)
-			for index := range answer.Relayed.Count() {
-				isFetched[int(answer.Cursor)+index] = true
+			bundle := inFlight[random.IntN(len(inFlight))]
+			if isFirst {
+				bundle = inFlight[0]
+			}
+			h.HandleBundle(bundle)
+			for index := range bundle.Count {
+				isFetched[bundle.Cursor+index] = true
 			}
 			if err := h.CheckInvariants(); err != nil {
 				t.Fatal(err)

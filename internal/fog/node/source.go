@@ -47,6 +47,21 @@ func (s source) SendRequest(state *collection.Meter, request wire.ReportRequest)
 // SendAck implements collection.Source.
 func (s source) SendAck(state *collection.Meter) { s.acks.SendNext(s.GetMember(int(state.Slot))) }
 
+// TakeAck implements collection.Source.
+func (s source) TakeAck(state *collection.Meter) (_ collection.ForwardedAck, isOwed bool) {
+	return s.acks.TakeNext(s.GetMember(int(state.Slot)))
+}
+
+// SendFetch implements collection.Source.
+func (s source) SendFetch(state *collection.Meter, fetch wire.Fetch) {
+	fetch.Generation = s.Neighborhood.GetGeneration(fetch.Interval)
+	s.router.Send(s.GetMember(int(state.Slot)), wire.TypeFetch, fetch.Append(nil))
+	s.Mesh.Counters.ReportRequests++
+}
+
+// IsDecided implements collection.Source.
+func (s source) IsDecided(interval uint32) bool { return s.Neighborhood.State.IsDecided(interval) }
+
 // SendStatus implements collection.Source.
 func (s source) SendStatus(state *collection.Meter, interval uint32) {
 	s.acks.SendStatus(s.GetMember(int(state.Slot)), interval)

@@ -49,7 +49,7 @@ func (l *leader) dispatchUplink(u served.Uplink) (_ gateway.Disposition, isFresh
 		return disposition, disposition == gateway.Accepted
 	case wire.TypeShareResponse:
 		if response, err := wire.ParseShareResponse(u.Body); err == nil {
-			return l.shares.HandleResponse(u, response), u.GetState().FinishExchange(response.Sequence)
+			return l.shares.HandleResponse(u.Meter, response), u.GetState().FinishExchange(response.Sequence)
 		}
 	case wire.TypeDiagnosisResponse:
 		if response, err := wire.ParseDiagnosisResponse(u.Body); err == nil {
@@ -89,8 +89,13 @@ func (l *leader) handleAnswer(u served.Uplink, answer *wire.Answer) (disposition
 			l.acks.ReplyToReport(u, report.Interval, result, needsReply)
 		}
 	}
-	for datagram := range answer.Relayed.All() {
-		l.stats.RelayedReports[l.settler.AcceptRelayedReport(u.From, datagram)]++
+	for _, e := range answer.ListEntries() {
+		if e.IsName() {
+			continue
+		}
+		if result := l.settler.AcceptEntry(u, e, l.shares); wire.GetType(e.Datagram) == wire.TypeReport {
+			l.stats.RelayedReports[result]++
+		}
 	}
 	if isFresh = u.GetState().HandleAnswer(answer) || isFresh; isFresh && disposition == gateway.Replayed {
 		disposition = gateway.Accepted

@@ -9,8 +9,8 @@ import (
 type Meter interface {
 	// SendRequest is called when the queued report request is due. It may send nothing, or queue the request again.
 	SendRequest()
-	// SendAck sends the next ack that the meter is owed, if any.
-	SendAck()
+	// SendAck sends the next ack that the meter is owed, if any. isPaced means that it has no answer of its own.
+	SendAck() (isPaced bool)
 	// SendEcho sends a request of KindEcho.
 	SendEcho()
 	// AddOneWay calls Link.AddOneWay on the meter's present link.

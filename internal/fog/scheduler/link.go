@@ -121,8 +121,9 @@ func (l *Link) sendAck() (isSent bool) {
 	}
 	entry := l.acks[0]
 	l.acks, entry.ackLink = l.acks[1:], nil
-	entry.meter.SendAck()
-	l.LimitRate(GetDatagramCost(wire.Overhead + wire.AckSize))
+	if entry.meter.SendAck() {
+		l.LimitRate(GetDatagramCost(wire.Overhead + wire.AckSize))
+	}
 	return true
 }
 

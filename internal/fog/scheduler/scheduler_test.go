@@ -69,7 +69,11 @@ func (m *fakeMeter) SendRequest() {
 	}
 }
 
-func (m *fakeMeter) SendAck()                        { m.h.sent = append(m.h.sent, "ack") }
+func (m *fakeMeter) SendAck() bool {
+	m.h.sent = append(m.h.sent, "ack")
+	return true
+}
+
 func (m *fakeMeter) SendEcho()                       {}
 func (m *fakeMeter) AddOneWay(int)                   {}
 func (m *fakeMeter) HandleTimeout(scheduler.Request) {}

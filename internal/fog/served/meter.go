@@ -33,6 +33,15 @@ func (m Meter) FindTotal(interval uint32) *total.Total {
 	return nil
 }
 
+// MakeDatagram returns a datagram to m with this node's own tag, or nil if it has no key for m.
+func (m Meter) MakeDatagram(datagramType wire.Type, body []byte) []byte {
+	key := m.Served.Mesh.Keys.GetLinkKey(m.Epoch, m.Slot)
+	if key == nil {
+		return nil
+	}
+	return wire.AppendTag(append(wire.AppendHeader(nil, m.MakeHeader(datagramType)), body...), key)
+}
+
 // IterateAliases is that of replica.Meter. It requires that the Term is not stale.
 func (m Meter) IterateAliases(yield func(Meter) bool) {
 	for alias := range m.Meter.IterateAliases {

@@ -50,28 +50,6 @@ func (s *Settler) AcceptReport(
 	return gateway.SelectDisposition(isNew)
 }
 
-// AcceptRelayedReport takes a report that other meters have carried. It shows no address, and gets no reply.
-func (s *Settler) AcceptRelayedReport(from gateway.Path, datagram []byte) gateway.Disposition {
-	header, body, err := wire.Split(datagram)
-	report, reportErr := wire.ParseReport(body)
-	if err != nil || reportErr != nil || header.Type != wire.TypeReport {
-		return gateway.Malformed
-	}
-	n := s.assignment.FindNeighborhood(header.Neighborhood)
-	sender, found := n.FindSender(header, body)
-	if !found || n.Mesh != s.mesh.Mesh || len(report.Payload) != sender.Epoch.Sizes.Report {
-		return gateway.UnknownMeter
-	}
-	m := s.mesh.GetMeter(sender)
-	if t := m.FindTotal(report.Interval); t != nil && t.GetReported().Contains(m.Slot) {
-		return gateway.Replayed
-	}
-	if key := s.mesh.Keys.GetRelayKey(n.Config, m.Epoch, m.Slot); key == nil || !wire.Verify(datagram, key) {
-		return gateway.Forged
-	}
-	return s.AcceptReport(m, from, report, false)
-}
-
 // reserveMemory reports whether there is room for a report of interval, whose total t may be nil. A current
 // total always has room: it becomes volatile if the store is full at its first report.
 func reserveMemory(e *served.Epoch, t *total.Total, interval uint32) bool {

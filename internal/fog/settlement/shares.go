@@ -71,6 +71,10 @@ func (s *Shares) requestTotalShares(t *total.Total, isForRespondersOnly bool) {
 		if isForRespondersOnly && !responders.Contains(m.Slot) {
 			continue
 		}
+		buildDatagram := func() []byte { return s.buildForwardedRequest(m, r, holder) }
+		if m.GetState().ForwardShareRequest(t.Interval, buildDatagram) {
+			continue
+		}
 		if state := m.GetState(); state.IsCutOff() || r.IsEarlyRetry(holder) && s.syncs.IsSyncing(m) {
 			r.AddRequest(holder, state.GetExpiry())
 		} else if state.GetCollector().IsOpen() {
@@ -91,6 +95,14 @@ func (s *Shares) requestTotalShares(t *total.Total, isForRespondersOnly bool) {
 		}
 	}
 	s.mesh.Timer.WakeBy(r.GetWakeTime(now))
+}
+
+// buildForwardedRequest returns a request with the sequence 0, which makes the holder respond through its parent.
+func (s *Shares) buildForwardedRequest(m served.Meter, r *total.Recovery, holder int) []byte {
+	body := r.BuildRequest(holder)
+	wire.SetSequence(body, 0)
+	s.mesh.Counters.ShareRequests++
+	return m.MakeDatagram(wire.TypeShareRequest, body)
 }
 
 // requestVerifications asks for the unverified reports of t, without a gateway.
@@ -122,15 +134,15 @@ func findRecovery(m served.Meter, interval uint32) (r *total.Recovery, holder in
 }
 
 // HandleResponse gives response to the recovery or the diagnosis that has asked for it.
-func (s *Shares) HandleResponse(u served.Uplink, response wire.ShareResponse) gateway.Disposition {
-	if r, holder := findRecovery(u.Meter, response.Interval); r != nil {
+func (s *Shares) HandleResponse(m served.Meter, response wire.ShareResponse) gateway.Disposition {
+	if r, holder := findRecovery(m, response.Interval); r != nil {
 		isNew := r.AddResponse(holder, response.Value)
 		if isNew {
-			s.responders.Get(u.Served).Add(u.Slot)
+			s.responders.Get(m.Served).Add(m.Slot)
 		}
 		return gateway.SelectDisposition(isNew)
 	}
-	if s.quarantine.HandleShareResponse(u.Meter, response) {
+	if s.quarantine.HandleShareResponse(m, response) {
 		return gateway.Accepted
 	}
 	return gateway.Late

@@ -496,7 +496,10 @@ type Heads struct {
 	Epoch        uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Interval     uint32                 `protobuf:"varint,3,opt,name=interval,proto3" json:"interval,omitempty"`
 	// For each head: its slot, the number of reports fetched from it, and the number that it holds.
-	Entries       []uint32 `protobuf:"varint,4,rep,packed,name=entries,proto3" json:"entries,omitempty"`
+	Entries []uint32 `protobuf:"varint,4,rep,packed,name=entries,proto3" json:"entries,omitempty"`
+	// The slots of those that take a fetch, and of those that also expect polls.
+	FetchSlots    []uint32 `protobuf:"varint,5,rep,packed,name=fetch_slots,json=fetchSlots,proto3" json:"fetch_slots,omitempty"`
+	PolledSlots   []uint32 `protobuf:"varint,6,rep,packed,name=polled_slots,json=polledSlots,proto3" json:"polled_slots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -555,6 +558,20 @@ func (x *Heads) GetInterval() uint32 {
 func (x *Heads) GetEntries() []uint32 {
 	if x != nil {
 		return x.Entries
+	}
+	return nil
+}
+
+func (x *Heads) GetFetchSlots() []uint32 {
+	if x != nil {
+		return x.FetchSlots
+	}
+	return nil
+}
+
+func (x *Heads) GetPolledSlots() []uint32 {
+	if x != nil {
+		return x.PolledSlots
 	}
 	return nil
 }
@@ -1367,12 +1384,15 @@ const file_fog_proto_rawDesc = "" +
 	"\fis_congested\x18\t \x01(\bR\visCongested\x12 \n" +
 	"\fidle_mean_us\x18\n" +
 	" \x01(\rR\n" +
-	"idleMeanUs\"w\n" +
+	"idleMeanUs\"\xbb\x01\n" +
 	"\x05Heads\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1a\n" +
 	"\binterval\x18\x03 \x01(\rR\binterval\x12\x18\n" +
-	"\aentries\x18\x04 \x03(\rR\aentries\"\xb8\x01\n" +
+	"\aentries\x18\x04 \x03(\rR\aentries\x12\x1f\n" +
+	"\vfetch_slots\x18\x05 \x03(\rR\n" +
+	"fetchSlots\x12!\n" +
+	"\fpolled_slots\x18\x06 \x03(\rR\vpolledSlots\"\xb8\x01\n" +
 	"\aAbsence\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12\x1a\n" +
 	"\binterval\x18\x02 \x01(\rR\binterval\x12\x14\n" +

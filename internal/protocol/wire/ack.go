@@ -10,6 +10,8 @@ import (
 // AckSize is the length in bytes of an Ack.
 const AckSize = intervalSize + 10
 
+const sendDelayOffset = AckSize - 3
+
 // UnconfirmedGenerationMask is XORed into the generation by a fog node whose rosters may be outdated
 // for the intervals that the generation would confirm.
 const UnconfirmedGenerationMask = 0x80
@@ -109,7 +111,7 @@ func ParseAck(body []byte) (Ack, error) {
 	ack := Ack{
 		Interval: binary.BigEndian.Uint32(body), Status: Status(body[4]),
 		EarlierCount: binary.BigEndian.Uint16(body[5:]), Generation: body[7], Leader: body[8],
-		RoundTime: binary.BigEndian.Uint16(body[9:]), SendDelay: binary.BigEndian.Uint16(body[11:]),
+		RoundTime: binary.BigEndian.Uint16(body[9:]), SendDelay: binary.BigEndian.Uint16(body[sendDelayOffset:]),
 		PollDelay: body[13],
 	}
 	if !ack.Status.isValid() {

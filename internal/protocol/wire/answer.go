@@ -15,7 +15,8 @@ const (
 	flagPrevious
 	flagParent
 	flagHeld
-	knownFlags = flagHeld<<1 - 1
+	flagFetched
+	knownFlags = flagFetched<<1 - 1
 )
 
 const (
@@ -42,11 +43,24 @@ type Answer struct {
 	Previous uint32
 	// Parent names the meter that has taken this one's reports, if its Type is not 0.
 	Parent Header
+	// TakesFetches means that the meter is a head that answers a Fetch. It is encoded as a Parent of TypeFetch, which a
+	// fog node without that type ignores.
+	TakesFetches bool
 	// HeldCount is the number of reports that a head holds. Relayed has those from index Cursor on.
 	HeldCount, Cursor uint16
 	Relayed           Bundle
+	// Fetched is nil unless a head answers a Fetch.
+	Fetched *Fetched
 	// Reports are the meter's own, each at most 255 intervals before Interval.
 	Reports []Report
+}
+
+// ListEntries returns what the answer carries for other meters, in either kind of bundle.
+func (a *Answer) ListEntries() []Entry {
+	if a.Fetched != nil {
+		return a.Fetched.Entries
+	}
+	return a.Relayed.ListEntries()
 }
 
 // GetMaxOwnCount returns the number of a meter's own reports that one Answer may carry.
@@ -63,9 +77,14 @@ func selectFlag(flag byte, isSet bool) byte {
 
 // Append appends the encoded body to dst.
 func (a *Answer) Append(dst []byte) []byte {
+	parent := a.Parent
+	if a.TakesFetches {
+		parent = Header{Type: TypeFetch}
+	}
 	flags := selectFlag(flagRetry, a.RetryDelay != 0) | selectFlag(flagAwaitsRoster, a.AwaitsRoster) |
 		selectFlag(flagTime, !a.Time.IsZero()) | selectFlag(flagPrevious, a.Previous != 0) |
-		selectFlag(flagParent, a.Parent.Type != 0) | selectFlag(flagHeld, a.HeldCount != 0)
+		selectFlag(flagParent, parent.Type != 0) | selectFlag(flagHeld, a.HeldCount != 0) |
+		selectFlag(flagFetched, a.Fetched != nil)
 	dst = append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(dst, a.Sequence), a.Interval), flags)
 	if flags&flagRetry != 0 {
 		dst = binary.BigEndian.AppendUint16(dst, a.RetryDelay)
@@ -77,11 +96,14 @@ func (a *Answer) Append(dst []byte) []byte {
 		dst = binary.BigEndian.AppendUint32(dst, a.Previous)
 	}
 	if flags&flagParent != 0 {
-		dst = AppendHeader(dst, a.Parent)
+		dst = AppendHeader(dst, parent)
 	}
 	if flags&flagHeld != 0 {
 		dst = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(dst, a.HeldCount), a.Cursor)
 		dst = append(append(dst, byte(a.Relayed.Count())), a.Relayed...)
+	}
+	if flags&flagFetched != 0 {
+		dst = a.Fetched.append(dst)
 	}
 	for _, report := range a.Reports {
 		dst = append(append(dst, byte(a.Interval-report.Interval)), report.Payload...)
@@ -95,42 +117,42 @@ func ParseAnswer(body []byte, payloadSize int) (a Answer, err error) {
 		return Answer{}, err
 	}
 	a.Sequence, a.Interval = binary.BigEndian.Uint32(body), binary.BigEndian.Uint32(body[sequenceSize:])
-	flags, rest := body[answerPrefixSize-1], body[answerPrefixSize:]
+	flags, r := body[answerPrefixSize-1], fieldReader{rest: body[answerPrefixSize:]}
 	if flags&^knownFlags != 0 {
 		return Answer{}, fmt.Errorf("answer flags %#x are unknown", flags)
 	}
-	take := func(size int) (field []byte) {
-		if len(rest) < size {
-			rest, err = nil, errTruncatedAnswer
-			return make([]byte, size)
-		}
-		field, rest = rest[:size:size], rest[size:]
-		return field
-	}
 	a.AwaitsRoster = flags&flagAwaitsRoster != 0
 	if flags&flagRetry != 0 {
-		a.RetryDelay = binary.BigEndian.Uint16(take(2))
+		a.RetryDelay = binary.BigEndian.Uint16(r.take(2))
 	}
 	if flags&flagTime != 0 {
-		a.Time = time.UnixMilli(int64(binary.BigEndian.Uint64(take(8))))
+		a.Time = time.UnixMilli(int64(binary.BigEndian.Uint64(r.take(8))))
 	}
 	if flags&flagPrevious != 0 {
-		a.Previous = binary.BigEndian.Uint32(take(intervalSize))
+		a.Previous = binary.BigEndian.Uint32(r.take(intervalSize))
 	}
 	if flags&flagParent != 0 {
-		a.Parent, _, _ = ParseHeader(take(HeaderSize)) // a wrong hint is none
+		a.Parent, _, _ = ParseHeader(r.take(HeaderSize)) // a wrong hint is none
+		if a.Parent.Type == TypeFetch {
+			a.Parent, a.TakesFetches = Header{}, true
+		}
 	}
 	if flags&flagHeld != 0 {
-		prefix := take(heldPrefixSize)
+		prefix := r.take(heldPrefixSize)
 		a.HeldCount, a.Cursor = binary.BigEndian.Uint16(prefix), binary.BigEndian.Uint16(prefix[2:])
-		a.Relayed = take(int(prefix[4]) * RelayedReportSize)
+		a.Relayed = r.take(int(prefix[4]) * RelayedReportSize)
 	}
-	for len(rest) > 0 {
-		entry := take(1 + payloadSize)
+	if flags&flagFetched != 0 {
+		if a.Fetched, err = parseFetched(&r); err != nil {
+			return Answer{}, err
+		}
+	}
+	for len(r.rest) > 0 {
+		entry := r.take(1 + payloadSize)
 		a.Reports = append(a.Reports, Report{Interval: a.Interval - uint32(entry[0]), Payload: entry[1:]})
 	}
-	if err != nil {
-		return Answer{}, err
+	if r.isTruncated {
+		return Answer{}, errTruncatedAnswer
 	}
 	return a, nil
 }

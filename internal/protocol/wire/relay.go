@@ -13,14 +13,13 @@ import (
 )
 
 const (
-	// RelayedReportSize is the length in bytes of a report that can be relayed. Those of a
-	// scheme with a larger payload fill a frame by themselves.
+	// RelayedReportSize is the length in bytes of each report in a Bundle. Any other needs a packed bundle.
 	RelayedReportSize = Overhead + intervalSize + 32
 	// MaxBundleCount is the largest number of reports in a Handoff or an Answer.
 	MaxBundleCount = 10
 	// MaxFetchCount is the largest number of reports that a head sends for one ReportRequest, in consecutive Answers.
 	MaxFetchCount = 4 * MaxBundleCount
-	// MaxHeldCount is the largest number of reports that a meter holds, which take under 16 KB.
+	// MaxHeldCount is the largest number of reports that the fog fetches from one head in Bundles.
 	MaxHeldCount = 16_000 / RelayedReportSize
 
 	handoffPrefixSize = intervalSize + 2
@@ -42,6 +41,14 @@ func (b Bundle) Count() int { return len(b) / RelayedReportSize }
 // All iterates over the reports.
 func (b Bundle) All() iter.Seq[Bundle] { return slices.Chunk(b, RelayedReportSize) }
 
+// ListEntries returns the reports, which alias b. No Forward can follow their path.
+func (b Bundle) ListEntries() (entries []Entry) {
+	for report := range b.All() {
+		entries = append(entries, Entry{Datagram: report, HasNoRoute: true})
+	}
+	return entries
+}
+
 // Slice returns up to count reports, from index start on.
 func (b Bundle) Slice(start, count int) Bundle {
 	return b[min(start, b.Count())*RelayedReportSize : min(start+count, b.Count())*RelayedReportSize]
@@ -61,9 +68,9 @@ func (h Handoff) Append(dst []byte) []byte {
 	return append(binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint32(dst, h.Interval), h.End), h.Reports...)
 }
 
-// IsLinkLocal reports whether datagram has the type of a Handoff or of its ack.
+// IsLinkLocal reports whether datagram has a type that travels between neighbors.
 func IsLinkLocal(datagram []byte) bool {
-	return len(datagram) > 0 &&
+	return IsTreeDatagram(datagram) || len(datagram) > 0 &&
 		(datagram[0] == Version<<4|byte(TypeHandoff) || datagram[0] == Version<<4|byte(TypeHandoffAck))
 }
 

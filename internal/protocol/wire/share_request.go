@@ -12,8 +12,11 @@ import (
 // never exceeds one bit per slot, so every set of this size fits a datagram.
 const MaxSlotCount = 8400
 
-// shareRequestPrefixSize is the length of the fields before the included set.
-const shareRequestPrefixSize = sequenceSize + intervalSize + 2 + keys.TagSize + 2
+const (
+	authorizationOffset = sequenceSize + intervalSize + 2
+	// shareRequestPrefixSize is the length of the fields before the included set.
+	shareRequestPrefixSize = authorizationOffset + keys.TagSize + 2
+)
 
 // ShareRequest asks a holder for its share for the frozen set of an interval.
 type ShareRequest struct {
@@ -44,7 +47,7 @@ func SetSequence(body []byte, sequence uint32) { binary.BigEndian.PutUint32(body
 // SetAuthorization overwrites the Authorization of an encoded ShareRequest, so
 // that one encoding of the included set serves every holder.
 func SetAuthorization(body []byte, authorization keys.Tag) {
-	copy(body[10:22], authorization[:])
+	copy(body[authorizationOffset:], authorization[:])
 }
 
 // ParseShareRequest decodes a body of TypeShareRequest.
@@ -65,7 +68,7 @@ func ParseShareRequest(body []byte) (ShareRequest, error) {
 		Sequence:      binary.BigEndian.Uint32(body),
 		Interval:      binary.BigEndian.Uint32(body[4:]),
 		RosterVersion: binary.BigEndian.Uint16(body[8:]),
-		Authorization: keys.Tag(body[10:22]),
+		Authorization: keys.Tag(body[authorizationOffset:]),
 		SlotCount:     slotCount,
 		Included:      included,
 	}, nil

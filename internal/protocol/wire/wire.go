@@ -55,6 +55,7 @@ const (
 	TypeSyncReply     Type = 10 // fog node to meter: see package rostersync
 	TypeReportRequest Type = 11 // fog node to meter: ReportRequest
 	TypeAnswer        Type = 12 // meter to fog node: Answer
+	TypeFetch         Type = 13 // fog node to head: Fetch
 
 	TypeDiagnosisRequest  Type = 14 // fog node to meter
 	TypeDiagnosisResponse Type = 15 // meter to fog node
@@ -65,7 +66,7 @@ var typeNames = [...]string{
 	TypeShareRequest: "share_request", TypeShareResponse: "share_response",
 	TypePoll: "poll", TypeHandoff: "handoff", TypeHandoffAck: "handoff_ack",
 	TypeSyncRequest: "sync_request", TypeSyncReply: "sync_reply",
-	TypeReportRequest: "report_request", TypeAnswer: "answer",
+	TypeReportRequest: "report_request", TypeAnswer: "answer", TypeFetch: "fetch",
 	TypeDiagnosisRequest: "diagnosis_request", TypeDiagnosisResponse: "diagnosis_response",
 }
 

@@ -121,7 +121,7 @@ func TestSplitRejectsMalformedDatagrams(t *testing.T) {
 	}{
 		{0x31, Overhead, nil}, {0x3a, MaxDatagramSize, nil},
 		{0x31, 1, ErrSize}, {0x31, Overhead - 1, ErrSize}, {0x31, MaxDatagramSize + 1, ErrSize},
-		{0x21, Overhead, ErrVersion}, {0x30, Overhead, ErrType}, {0x3d, Overhead, ErrType},
+		{0x21, Overhead, ErrVersion}, {0x30, Overhead, ErrType},
 	} {
 		datagram := make([]byte, test.size)
 		datagram[0] = test.firstByte

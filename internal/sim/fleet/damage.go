@@ -10,40 +10,22 @@ import (
 	"fogsum.example/fogsum/internal/sim/scenario"
 )
 
-// damageDatagram alters the meter's own ciphertexts or share in place, under valid tags, as a
-// fault in its memory would.
-func (m *simulatedMeter) damageDatagram(datagram []byte, action scenario.Action) error {
-	var values, relayed [][]byte
-	header, body, _ := wire.Split(datagram)
-	if action == scenario.CorruptReports {
-		for reporter, report := range m.listReporters(datagram) {
-			if reporter != m {
-				continue
-			}
-			if values = append(values, report.Payload); report.Relayed != nil {
-				relayed = append(relayed, report.Relayed)
-			}
-		}
-	} else if response, err := wire.ParseShareResponse(body); err == nil && header.Type == wire.TypeShareResponse {
-		values = append(values, response.Value)
-	}
-	if len(values) == 0 {
-		return nil
-	}
+// damageDatagram returns datagram with the meter's own ciphertexts or share altered, under valid tags, as a fault in
+// its memory would.
+func (m *simulatedMeter) damageDatagram(datagram []byte, action scenario.Action) ([]byte, error) {
 	linkKey, relayKey, err := m.deriveTagKeys(datagram)
-	if err != nil {
-		return err
+	damagedType := wire.TypeShareResponse
+	if action == scenario.CorruptReports {
+		damagedType = wire.TypeReport
 	}
-	for _, value := range values {
-		reports.DamageValue(value)
+	damaged, isChanged := reports.DamageOwnValues(datagram, damagedType, &relayKey, m.neighborhood.getPayloadSize)
+	switch {
+	case !isChanged:
+		return datagram, nil
+	case wire.IsLinkLocal(datagram):
+		return damaged, err
 	}
-	for _, report := range relayed {
-		copy(report, wire.AppendTag(wire.StripTag(report), &relayKey))
-	}
-	if !wire.IsLinkLocal(datagram) {
-		copy(datagram, wire.AppendTag(wire.StripTag(datagram), &linkKey))
-	}
-	return nil
+	return wire.AppendTag(damaged, &linkKey), err
 }
 
 // deriveTagKeys returns the key of a routed datagram's tag, and that of the meter's relayed reports.

@@ -112,7 +112,8 @@ func (m *simulatedMeter) applyTransmitFaults(datagram []byte) (data []byte, copy
 		if !slices.ContainsFunc(m.faults, func(fault *activeFault) bool { return fault.Action == action }) {
 			continue
 		}
-		if err := m.damageDatagram(datagram, action); err != nil {
+		var err error
+		if datagram, err = m.damageDatagram(datagram, action); err != nil {
 			m.shard.fleet.Fail(fmt.Errorf("%s on meter %s: %w", action, m.id, err))
 			return nil, 0
 		}

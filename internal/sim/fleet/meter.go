@@ -7,7 +7,6 @@ import (
 
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/sim/events"
-	"fogsum.example/fogsum/internal/sim/radio"
 	"fogsum.example/fogsum/meter"
 )
 
@@ -59,7 +58,7 @@ func (m *simulatedMeter) bootMeter() {
 		Timeline: meter.Timeline{ID: 1, Offset: time.Duration(m.shard.fleet.convertToWall(0).UnixNano())},
 	}
 	if m.collector.CanRelay(int(m.linkNumber)) {
-		config.Topology = radio.Topology{Link: m.collector.Link, Meter: int(m.linkNumber)}
+		config.Topology = m.collector.NewTopology(int(m.linkNumber))
 	}
 	machine, err := meter.New(config)
 	if err != nil {

@@ -91,6 +91,14 @@ func (m *simulatedMeter) countTraffic(datagram []byte) record.TrafficClass {
 	case wire.TypeAnswer:
 		if len(reports.List(datagram, m.neighborhood.getPayloadSize)) > 0 {
 			class = record.ClassFirstDeliveries
+		} else if len(reports.ListEntries(datagram, m.neighborhood.getPayloadSize)) > 0 {
+			byteCount, class = &usage.RecoveryBytes, record.ClassShareExchanges
+		}
+	case wire.TypeFetch:
+		if entries := reports.ListEntries(datagram, m.neighborhood.getPayloadSize); len(entries) > 0 {
+			if class = record.ClassAcks; wire.GetType(entries[0].Datagram) == wire.TypeShareRequest {
+				byteCount, class = &usage.RecoveryBytes, record.ClassShareExchanges
+			}
 		}
 	case wire.TypeAck:
 		class = record.ClassAcks
@@ -125,6 +133,13 @@ func (m *simulatedMeter) addFirstMessages(datagram []byte) (isNew bool) {
 		for reporter, report := range m.listReporters(datagram) {
 			key := messageKey{datagramType: wire.TypeReport, position: report.Interval}
 			isNew = reporter.addCountedMessage(key) || isNew
+		}
+		for _, e := range reports.ListEntries(datagram, m.neighborhood.getPayloadSize) {
+			header := e.GetHeader()
+			isShare := header.Type == wire.TypeShareRequest || header.Type == wire.TypeShareResponse
+			if holder := m.shard.findMeter(header); isShare && holder != nil && !e.IsName() {
+				isNew = holder.addFirstMessages(e.Datagram) || isNew
+			}
 		}
 		return isNew
 	}

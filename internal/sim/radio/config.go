@@ -32,6 +32,13 @@ const (
 	RepairFixed    = "fixed"
 )
 
+// The values of Multihop.Neighbors.
+const (
+	NeighborsAll       = "all"
+	NeighborsSecondary = "secondary_parent"
+	NeighborsNone      = "none"
+)
+
 // Multihop configures the model of package multihop.
 type Multihop struct {
 	PHYKbps int `yaml:"phy_kbps"`
@@ -41,7 +48,9 @@ type Multihop struct {
 	Relays bool `yaml:"relays"`
 	// NonRelayFraction of the meters cannot do that, despite Relays.
 	NonRelayFraction float64 `yaml:"non_relay_fraction"`
-	Interleaved      bool    `yaml:"interleaved"`
+	// Neighbors is what a relay's stack lists beside the parent. It is NeighborsAll if it is empty.
+	Neighbors   string `yaml:"neighbors"`
+	Interleaved bool   `yaml:"interleaved"`
 	// Repair is RepairMeasured if it is empty.
 	Repair string `yaml:"repair"`
 	// Speedup divides every time of the model, for a run with shortened intervals. 0 selects 1.

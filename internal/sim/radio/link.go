@@ -77,7 +77,8 @@ func (l *Link) addMeter() int {
 }
 
 func (l *Link) registerMeter() int {
-	if l.hops != nil && l.random.Float64() < l.config.Multihop.NonRelayFraction {
+	// The firmware follows from the number alone, so that a run can start from the key setup of another seed.
+	if l.hops != nil && rand.New(rand.NewPCG(uint64(l.meterCount), 3)).Float64() < l.config.Multihop.NonRelayFraction {
 		l.isNonRelay[l.meterCount] = true
 	}
 	l.meterCount++

@@ -3,7 +3,7 @@ package reports
 
 import "fogsum.example/fogsum/internal/protocol/wire"
 
-// Carried is a report in a datagram, which its fields alias.
+// Carried is a report in a datagram, which its fields alias unless it is in a packed bundle.
 type Carried struct {
 	// Header names the meter that made the report.
 	wire.Header
@@ -15,12 +15,7 @@ type Carried struct {
 // List returns the reports in a datagram from a meter: its own, and those that it relays. It
 // skips what is malformed. getPayloadSize returns the size of a ciphertext of the meter that a header names.
 func List(datagram []byte, getPayloadSize func(wire.Header) int) (reports []Carried) {
-	header, body, _ := wire.Split(datagram)
-	if wire.IsLinkLocal(datagram) {
-		header, body, _ = wire.ParseHeader(datagram)
-	}
-	var bundle wire.Bundle
-	switch header.Type {
+	switch header, body, _ := wire.Split(datagram); header.Type {
 	case wire.TypeReport:
 		if report, err := wire.ParseReport(body); err == nil {
 			reports = append(reports, Carried{Header: header, Report: report})
@@ -30,16 +25,12 @@ func List(datagram []byte, getPayloadSize func(wire.Header) int) (reports []Carr
 		for _, report := range answer.Reports {
 			reports = append(reports, Carried{Header: header, Report: report})
 		}
-		bundle = answer.Relayed
-	case wire.TypeHandoff:
-		handoff, _ := wire.ParseHandoff(body)
-		bundle = handoff.Reports
 	default:
 	}
-	for relayed := range bundle.All() {
-		header, body, _ := wire.Split(relayed)
+	for _, e := range ListEntries(datagram, getPayloadSize) {
+		header, body, _ := wire.Split(e.Datagram)
 		if report, err := wire.ParseReport(body); err == nil && header.Type == wire.TypeReport {
-			reports = append(reports, Carried{header, report, relayed})
+			reports = append(reports, Carried{header, report, e.Datagram})
 		}
 	}
 	return reports

@@ -54,8 +54,8 @@ type total struct {
 	// meters is the frozen set or, without one, the meters that reported.
 	meters []*meterNode
 	// record is nil until the interval is settled.
-	record    *ledger.Record
-	settledAt time.Duration
+	record              *ledger.Record
+	frozenAt, settledAt time.Duration
 	// isLost means that a restored center lacks the record or, if there is none, the frozen set.
 	isLost bool
 }
@@ -190,6 +190,9 @@ func (s *simulation) observeTotal(reader consensus.Reader, state *ledger.State, 
 	if previous != nil && !slices.Equal(previous.meters, current.meters) {
 		s.failf(Finality, "%s: the frozen set changed", id)
 	}
+	if current.frozenAt = s.now; previous != nil {
+		current.frozenAt = previous.frozenAt
+	}
 	h.totals[id] = current
 	s.checkNotEarly(current)
 	if previous == nil && current.isFrozen {
@@ -225,6 +228,7 @@ func (s *simulation) observeDatagram(sender, receiver *process, m *meterNode, da
 		summary = requireValue(wire.ParseReport(body)).Interval
 		s.observeOwnReports(m, datagram)
 	case wire.TypeAnswer:
+		s.observeOwnShares(m, datagram)
 		if s.observeOwnReports(m, datagram); s.isTracing() {
 			summary = describeAnswer(s.parseAnswer(header, body))
 		}
@@ -239,6 +243,11 @@ func (s *simulation) observeDatagram(sender, receiver *process, m *meterNode, da
 	case wire.TypeReportRequest:
 		summary = requireValue(wire.ParseReportRequest(body))
 		s.fireTrigger(triggerRequest, sender)
+	case wire.TypeFetch:
+		fetch := requireValue(wire.ParseFetch(body))
+		summary = fmt.Sprintf("%+v, names to %d, %d entries", fetch.ReportRequest, fetch.NameEnd, len(fetch.Entries))
+		s.observeForwardedAcks(sender, fetch.Entries)
+		s.fireTrigger(triggerRequest, sender)
 	default:
 	}
 	if s.isTracing() {
@@ -248,9 +257,13 @@ func (s *simulation) observeDatagram(sender, receiver *process, m *meterNode, da
 }
 
 func describeAnswer(a wire.Answer) string {
-	return fmt.Sprintf("sequence %d, interval %d, %d own and %d relayed reports, previous %d, retry delay %d, "+
-		"awaits roster %t", a.Sequence, a.Interval, len(a.Reports), a.Relayed.Count(), a.Previous, a.RetryDelay,
-		a.AwaitsRoster)
+	heldCount := a.HeldCount
+	if a.Fetched != nil {
+		heldCount = a.Fetched.HeldCount
+	}
+	return fmt.Sprintf("sequence %d, interval %d, %d own reports, %d of %d entries, parent %d/%d, previous %d, "+
+		"retry delay %d, awaits roster %t", a.Sequence, a.Interval, len(a.Reports), len(a.ListEntries()), heldCount,
+		a.Parent.Neighborhood, a.Parent.Slot, a.Previous, a.RetryDelay, a.AwaitsRoster)
 }
 
 // findMesh returns the committed record of a neighborhood's mesh.

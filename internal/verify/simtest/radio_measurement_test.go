@@ -45,6 +45,8 @@ type totalResult struct {
 	// delay runs from the close, and added from the time at which the total was ready.
 	delay, added time.Duration
 	liveCount    int
+	// arrival runs from the close to the last included report, and recovery from the freeze to the outcome.
+	arrival, recovery time.Duration
 	// omitted lists the live meters that a published total lacks.
 	omitted []string
 }
@@ -76,7 +78,11 @@ func newIdealPlan(plan Plan) Plan {
 	ideal.FogCount, ideal.CenterCount, ideal.Scheme = plan.FogCount, plan.CenterCount, plan.Scheme
 	ideal.LabelCounts = plan.LabelCounts
 	if ideal.LinkLimitTime = permanent; plan.Mesh.isMultihop() {
-		ideal.Mesh.Multihop = radio.Multihop{PHYKbps: 1, Collectors: plan.Mesh.Multihop.Collectors}
+		m := plan.Mesh.Multihop // A meter states in its key setup whether it has alternate parents.
+		ideal.Mesh.Multihop = radio.Multihop{
+			PHYKbps: 1, Collectors: m.Collectors, Relays: m.Relays, NonRelayFraction: m.NonRelayFraction,
+			Neighbors: m.Neighbors,
+		}
 	}
 	return ideal
 }
@@ -186,9 +192,11 @@ func (r *radioRun) measureTotal(id totalID, isLast bool) totalResult {
 	result := totalResult{
 		totalID: id, isPublished: true, delay: t.settledAt - closeTime, added: t.settledAt - r.findReadyTime(id),
 	}
+	result.recovery = t.settledAt - t.frozenAt
 	included := map[*meterNode]bool{}
 	for _, m := range t.meters {
 		included[m] = true
+		result.arrival = max(result.arrival, m.readings[id.interval].arrivedAt-closeTime)
 	}
 	for _, m := range r.history.listEnrolledMeters(id) {
 		taken := m.readings[id.interval]

@@ -39,10 +39,10 @@ func (s *simulation) parseAnswer(header wire.Header, body []byte) wire.Answer {
 	return answer
 }
 
-// findReporter returns the meter that report names, or nil.
-func (s *simulation) findReporter(report reports.Carried) *meterNode {
-	if r := s.findHeaderRoster(report.Header); r != nil {
-		return s.history.metersByID[r.Members[report.Slot].ID]
+// findNamedMeter returns the meter that header names, or nil.
+func (s *simulation) findNamedMeter(header wire.Header) *meterNode {
+	if r := s.findHeaderRoster(header); r != nil {
+		return s.history.metersByID[r.Members[header.Slot].ID]
 	}
 	return nil
 }
@@ -50,26 +50,46 @@ func (s *simulation) findReporter(report reports.Carried) *meterNode {
 // observeOwnReports checks the reports of m itself in a datagram that it sends.
 func (s *simulation) observeOwnReports(m *meterNode, datagram []byte) {
 	for _, report := range reports.List(datagram, s.getPayloadSize) {
-		if s.findReporter(report) == m && !s.isForged(m, report) {
+		if s.findNamedMeter(report.Header) == m && !s.isForged(m, report.Relayed) {
 			s.checkReport(m, report)
 		}
 	}
 }
 
-// isForged reports whether a faulty relay has made a report in the name of m, which m may then pass on.
-func (s *simulation) isForged(m *meterNode, report reports.Carried) bool {
-	if report.Relayed == nil || !s.hasFaultyParticipant() {
+// observeOwnShares checks the share responses of m itself in a bundle that it sends.
+func (s *simulation) observeOwnShares(m *meterNode, datagram []byte) {
+	for _, e := range reports.ListEntries(datagram, s.getPayloadSize) {
+		header, body, _ := wire.Split(e.Datagram)
+		if header.Type == wire.TypeShareResponse && s.findNamedMeter(header) == m && !s.isForged(m, e.Datagram) {
+			response := requireValue(wire.ParseShareResponse(body))
+			s.checkShareResponse(m, totalID{header.Neighborhood, response.Interval}, response.Value)
+		}
+	}
+}
+
+// observeForwardedAcks checks the acks that sender gives to a head.
+func (s *simulation) observeForwardedAcks(sender *process, entries []wire.Entry) {
+	for _, e := range entries {
+		if header, body, _ := wire.Split(e.Datagram); header.Type == wire.TypeAck {
+			s.observeAck(sender, s.findNamedMeter(header), header.Neighborhood, requireValue(wire.ParseAck(body)))
+		}
+	}
+}
+
+// isForged reports whether a faulty relay has made entry, which may be nil, in the name of m. m may then pass it on.
+func (s *simulation) isForged(m *meterNode, entry []byte) bool {
+	if entry == nil || !s.hasFaultyParticipant() {
 		return false
 	}
 	meshKey := requireValue(roster.ParseRoute(m.config.Route)).MeshKey
 	key := wire.DeriveRelayKey(requireValue(m.key.Agree(meshKey)), s.deployment.ID, m.key.Public(), meshKey)
-	return !wire.Verify(report.Relayed, &key)
+	return !wire.Verify(entry, &key)
 }
 
 // recordArrivals notes the reports in a datagram that has reached a running fog node.
 func (s *simulation) recordArrivals(datagram []byte) {
 	for _, report := range reports.List(datagram, s.getPayloadSize) {
-		if m := s.findReporter(report); m != nil {
+		if m := s.findNamedMeter(report.Header); m != nil {
 			if r := m.readings[report.Interval]; r != nil && r.arrivedAt == 0 {
 				r.arrivedAt = s.now
 			}

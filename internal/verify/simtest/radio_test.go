@@ -27,6 +27,7 @@ var (
 	meterCountList = flag.String("meters", "0", "comma-separated numbers of meters in TestRadio; 0 is each case's own")
 	intervalCount  = flag.Int("intervals", 0, "number of intervals in TestRadio, in place of each case's own")
 	radioCutoff    = flag.Duration("cutoff", 0, "timing.cutoff in TestRadio, in place of each case's own")
+	neighborList   = flag.String("neighbors", "", "radio.multihop.neighbors in TestRadio, in place of each case's own")
 
 	leaderFaultIndex = flag.Int("leader-fault", -1, "fault of the leader in TestRadio: -1 any, 0 kill, 1 pause, "+
 		"2 to 5 partition from all, fog nodes, center or meters, 6 none")
@@ -61,6 +62,7 @@ func (c radioCase) applyFlags(meterCount int) radioCase {
 		useSubtotals(&c.plan)
 	}
 	if link := &c.plan.Mesh; link.isMultihop() {
+		link.Multihop.Neighbors = cmp.Or(*neighborList, link.Multihop.Neighbors)
 		link.Multihop.PHYKbps = cmp.Or(*radioRate, link.Multihop.PHYKbps)
 	} else {
 		link.BitsPerSecond = cmp.Or(1000**radioRate, link.BitsPerSecond)
@@ -156,6 +158,13 @@ func (c radioCase) formatSummary(measurements []measurement) (summary string, cu
 		passedCount, len(measurements), failedCount)
 	summary += c.formatTotals("totals", current) + c.formatTotals("first interval", first) +
 		c.formatTotals("late intervals", backlog)
+	var arrivals, recoveries []time.Duration
+	for _, t := range current {
+		arrivals, recoveries = append(arrivals, t.arrival), append(recoveries, t.recovery)
+	}
+	if len(current) > 0 {
+		summary += fmt.Sprintf(" | last report %s | shares %s", formatDurations(arrivals), formatDurations(recoveries))
+	}
 	if c.isKeySetup {
 		summary += fmt.Sprintf(" | key setup %s, airtime %.0f s", formatDurations(setupDurations),
 			measurements[0].minSetupAirtime.Seconds())

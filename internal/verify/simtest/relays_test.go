@@ -193,7 +193,7 @@ func runAttack(t *testing.T, attack relayAttack, seed uint64) (meterCount, fogCo
 		head := r.findLargestRelay(nil)
 		r.faulty = []*meterNode{head, r.findLargestRelay(r.findLargestRelay(nil, head))}
 		for _, m := range r.faulty {
-			m.config.Topology = &fakeTopology{Topology: m.config.Topology.(radio.Topology)}
+			m.config.Topology = &fakeTopology{Topology: radio.Topology{Link: m.collector.Link, Meter: m.linkNumber}}
 		}
 		r.runUntil(r.LinkLimitTime)
 		r.takeTraffic(0)

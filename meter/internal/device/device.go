@@ -10,6 +10,7 @@ import (
 
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/wire"
 	"fogsum.example/fogsum/meter/internal/state"
 	"fogsum.example/fogsum/meter/internal/step"
 )
@@ -35,6 +36,8 @@ type Device struct {
 	Store     state.Store
 	Timers    step.Timers
 	Uptime    Uptime
+	// HostCapabilities are those that depend on what the firmware around the meter offers.
+	HostCapabilities wire.Capabilities
 }
 
 // Load reads the key and the uptime, converts state of an earlier version, and checks that the state belongs to

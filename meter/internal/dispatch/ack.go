@@ -18,10 +18,10 @@ var finalEvents = map[wire.Status]step.EventKind{
 	wire.StatusWithheld: step.EventWithheld,
 }
 
-func (d *Dispatcher) handleAck(now step.Time, e *membership.Epoch, replica int, ack wire.Ack, out *step.Output) error {
+func (d *Dispatcher) handleAck(now step.Time, e *membership.Epoch, from source, ack wire.Ack, out *step.Output) error {
 	n := e.Neighborhood
 	// Ack.Leader is an index into the sender's route, which is the meter's only if the generations are equal.
-	if n.SetLeader(replica); int(ack.Leader) < len(n.Route.Replicas) && ack.Generation == n.Generation {
+	if n.SetLeader(from.replica); int(ack.Leader) < len(n.Route.Replicas) && ack.Generation == n.Generation {
 		n.SetLeader(int(ack.Leader))
 	}
 	report := d.Outbox.FindEncrypted(e, ack.Interval)
@@ -33,7 +33,7 @@ func (d *Dispatcher) handleAck(now step.Time, e *membership.Epoch, replica int, 
 	}
 	// Any other ack is a duplicate or a replay, whose schedule and generation may be outdated.
 	isCurrent := report != nil || ack.Interval+1 >= d.GetOpenInterval(now) && d.Transmitter.AwaitsAck(n)
-	if err := d.observeLink(now, e, replica, ack, isCurrent, out); err != nil {
+	if err := d.observeLink(now, e, from, ack, isCurrent, out); err != nil {
 		return err
 	}
 	if ack.Status == wire.StatusOffsetsStored {
@@ -52,10 +52,10 @@ func (d *Dispatcher) handleAck(now step.Time, e *membership.Epoch, replica int, 
 
 // observeLink applies what ack says of the meter's address, its schedule and its next poll.
 func (d *Dispatcher) observeLink(
-	now step.Time, e *membership.Epoch, replica int, ack wire.Ack, isCurrent bool, out *step.Output,
+	now step.Time, e *membership.Epoch, from source, ack wire.Ack, isCurrent bool, out *step.Output,
 ) error {
 	n, tick := e.Neighborhood, d.Link.GetTiming().Tick()
-	if isCurrent {
+	if isCurrent && !from.isForwarded {
 		if err := d.Transmitter.ObserveAckAddress(n, ack); err != nil {
 			return err
 		}
@@ -69,7 +69,7 @@ func (d *Dispatcher) observeLink(
 		}
 	}
 	if isCurrent {
-		d.Transmitter.SchedulePoll(now, e, replica, ack, tick, out)
+		d.Transmitter.SchedulePoll(now, e, from.replica, ack, tick, out)
 	}
 	return nil
 }

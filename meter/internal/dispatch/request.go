@@ -4,19 +4,18 @@ package dispatch
 // already stored, so a replayed one costs only its answer.
 
 import (
-	"slices"
-
 	"fogsum.example/fogsum/internal/protocol/wire"
 	"fogsum.example/fogsum/meter/internal/membership"
 	"fogsum.example/fogsum/meter/internal/outbox"
 	"fogsum.example/fogsum/meter/internal/step"
 )
 
-// handleReportRequest answers at once, whether or not the meter has a report.
+// handleReportRequest answers at once, whether or not the meter has a report. Unless header has wire.TypeFetch, fetch
+// has only its ReportRequest.
 func (d *Dispatcher) handleReportRequest(
-	now step.Time, n *membership.Neighborhood, replica int, header wire.Header, request wire.ReportRequest,
-	out *step.Output,
+	now step.Time, n *membership.Neighborhood, replica int, header wire.Header, fetch *wire.Fetch, out *step.Output,
 ) error {
+	request := fetch.ReportRequest
 	n.SetLeader(replica)
 	d.Rosters.GetSyncer(n).ObserveRequest(now, header.Epoch, request)
 	if err := d.Transmitter.ConfirmAddress(n); err != nil {
@@ -26,25 +25,20 @@ func (d *Dispatcher) handleReportRequest(
 		return err
 	}
 	answer := wire.Answer{Sequence: request.Sequence, Interval: request.Interval}
+	var further []wire.Answer
 	if request.IsEcho() {
 		answer.Time = now.Wall
 	} else {
 		d.addRequestedReports(now, n.FindEpochByNumber(header.Epoch), request, &answer)
-		d.Transmitter.AddRelayed(now, request, &answer, out)
+		further = d.Transmitter.AddRelayed(now, fetch, header.Type == wire.TypeFetch, &answer, out)
 	}
 	if len(answer.Reports) > 0 && d.Link.IsOverdue(now, request.Interval) {
 		d.Transmitter.PostponeRetries(now, false)
 	}
 	header.Type = wire.TypeAnswer
-	rest := answer.Relayed.Slice(wire.MaxBundleCount, wire.MaxHeldCount)
-	answer.Relayed = answer.Relayed.Slice(0, wire.MaxBundleCount)
 	d.Link.SendAnswer(n, replica, header, &answer, out)
-	for bundle := range slices.Chunk(rest, wire.MaxBundleCount*wire.RelayedReportSize) {
-		answer = wire.Answer{
-			Interval: answer.Interval, HeldCount: answer.HeldCount, Cursor: answer.Cursor + wire.MaxBundleCount,
-			Relayed: bundle,
-		}
-		d.Link.SendAnswer(n, replica, header, &answer, out)
+	for index := range further {
+		d.Link.SendAnswer(n, replica, header, &further[index], out)
 	}
 	return nil
 }

@@ -28,6 +28,7 @@ import (
 	"fogsum.example/fogsum/meter/internal/outbox"
 	"fogsum.example/fogsum/meter/internal/state"
 	"fogsum.example/fogsum/meter/internal/step"
+	"fogsum.example/fogsum/meter/internal/transmit"
 	"fogsum.example/fogsum/meter/internal/verifier"
 )
 
@@ -41,10 +42,11 @@ var (
 // record, and then evicted once it is below firstRetained. Only createAnswer makes these transitions.
 type Holder struct {
 	*device.Device
-	directory *membership.Directory
-	history   *history.History
-	outbox    *outbox.Outbox
-	link      *link.Link
+	directory   *membership.Directory
+	history     *history.History
+	outbox      *outbox.Outbox
+	link        *link.Link
+	transmitter *transmit.Transmitter
 
 	answerCount   int
 	firstRetained uint32
@@ -61,8 +63,12 @@ type Request struct {
 // New returns a holder without answers.
 func New(
 	directory *membership.Directory, readings *history.History, reports *outbox.Outbox, fogLink *link.Link,
+	transmitter *transmit.Transmitter,
 ) *Holder {
-	return &Holder{Device: directory.Device, directory: directory, history: readings, outbox: reports, link: fogLink}
+	return &Holder{
+		Device: directory.Device, directory: directory, history: readings, outbox: reports, link: fogLink,
+		transmitter: transmitter,
+	}
 }
 
 // Load reads the count of the stored answers, and the first interval that is not evicted.
@@ -98,8 +104,7 @@ func (h *Holder) AnswerRequest(now step.Time, n *membership.Neighborhood, reques
 		out.AddEvent(step.EventAnswered, request.Interval, nil)
 	}
 	response := wire.ShareResponse{Sequence: request.Sequence, Interval: request.Interval, Value: record[sha256.Size:]}
-	untagged := response.Append(link.StartDatagram(e.MakeHeader(wire.TypeShareResponse), len(response.Value)))
-	h.link.Send(n, request.Replica, untagged, out)
+	h.transmitter.SendShareResponse(now, e, request.Replica, response, out)
 	return nil
 }
 

@@ -17,6 +17,13 @@ type Topology interface {
 	GetParent() (parent netip.AddrPort, ok bool)
 }
 
+// NeighborTable is meter.NeighborTable.
+type NeighborTable interface {
+	GetLinkLocalAddress() netip.Addr
+	ListNeighbors() []netip.AddrPort
+	IsComplete() bool
+}
+
 // Host is the rest of the meter, at one instant. A Relay never retains it.
 type Host interface {
 	// GetTime returns the monotonic time.
@@ -24,6 +31,8 @@ type Host interface {
 	GetWallTime() time.Time
 	GetTiming() deployment.Timing
 	HasNAT() bool
+	// HasUpgradedServers reports whether every fog node is known to send a wire.Fetch.
+	HasUpgradedServers() bool
 	// GetRoundTime returns the time that the link needs for one report of each meter. isMeasured means that it
 	// reflects a whole collection.
 	GetRoundTime() (roundTime time.Duration, isMeasured bool)
@@ -37,9 +46,13 @@ type Host interface {
 	CanRelay(interval uint32) bool
 	// MakeHeader returns the meter's header for an interval in which it is enrolled.
 	MakeHeader(interval uint32, datagramType wire.Type) wire.Header
+	// IsOwnName reports whether header names the meter, in any epoch.
+	IsOwnName(header wire.Header) bool
+	// MakeOverduePoll returns an entry that asks for the final acks of reports before interval, or nil.
+	MakeOverduePoll(interval uint32) []byte
 	// GetOwnPayload returns the payload of the meter's report of interval, or nil if none waits for an ack.
 	GetOwnPayload(interval uint32) []byte
-	// RelayStoredReport calls AddOwnReport if the report of interval has not been sent since the meter's start.
+	// RelayStoredReport calls AddOwnEntry if the report of interval has not been sent since the meter's start.
 	RelayStoredReport(interval uint32)
 
 	// SendLinkLocal sends datagram to neighbor. ownInterval is that of the meter's own report in it, or 0.

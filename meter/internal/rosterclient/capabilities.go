@@ -13,8 +13,12 @@ import (
 	"fogsum.example/fogsum/meter/internal/step"
 )
 
-// capabilities is what this firmware supports.
-const capabilities = wire.CapabilityBase | wire.CapabilitySubtotals
+// firmwareCapabilities is what this package supports in any device.
+const firmwareCapabilities = wire.CapabilityBase | wire.CapabilitySubtotals
+
+func getCapabilities(dev *device.Device) wire.Capabilities {
+	return firmwareCapabilities | dev.HostCapabilities
+}
 
 // The extra syncs of a mesh are spread over minStatementPeriod, and then over longer periods.
 const (
@@ -31,23 +35,23 @@ type capabilityStatement struct {
 	dueAt time.Duration
 }
 
-func (s *capabilityStatement) load(store *state.Store) error {
+func (s *capabilityStatement) load(dev *device.Device) error {
 	var stored uint32
-	err := store.LoadIntegers(state.KindCapabilities, 0, &stored)
-	s.isStored = stored == uint32(capabilities)
+	err := dev.Store.LoadIntegers(state.KindCapabilities, 0, &stored)
+	s.isStored = stored == uint32(getCapabilities(dev))
 	return err
 }
 
 // observeReply handles the header of a sync reply from a neighborhood that enrolls the meter.
-func (s *capabilityStatement) observeReply(store *state.Store, header wire.Header) error {
+func (s *capabilityStatement) observeReply(dev *device.Device, header wire.Header) error {
 	stated, isStored := header.GetCapabilities()
-	if stated != capabilities || isStored == s.isStored {
+	if stated != getCapabilities(dev) || isStored == s.isStored {
 		return nil
 	}
 	if *s = (capabilityStatement{isStored: isStored}); isStored {
-		return store.Commit(state.KindCapabilities.MakeIntegerRecord(0, uint32(capabilities)))
+		return dev.Store.Commit(state.KindCapabilities.MakeIntegerRecord(0, uint32(getCapabilities(dev))))
 	}
-	return store.Commit(state.KindCapabilities.MakeDeletion(0))
+	return dev.Store.Commit(state.KindCapabilities.MakeDeletion(0))
 }
 
 // advance reports whether an extra sync is due. It needs no wake-up, because the next reading calls it again.

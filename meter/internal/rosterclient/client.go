@@ -83,7 +83,7 @@ func (c *Client) Load() error {
 			s.Ensure() // The manifest says whether the center needs the next key with the root attested.
 		}
 	}
-	return c.statement.load(&c.Store)
+	return c.statement.load(c.Device)
 }
 
 // SyncForEnrollment starts the syncs of a meter that has just started, and waits for a roster.
@@ -266,7 +266,7 @@ func (c *Client) MayBringRoster(now step.Time) bool {
 // StartRequest returns the header of a sync request to n, which states the firmware's capabilities.
 func (c *Client) StartRequest(n *membership.Neighborhood) []byte {
 	return link.StartDatagram(wire.Header{
-		Type: wire.TypeSyncRequest, Neighborhood: n.Route.Neighborhood, Epoch: uint16(capabilities),
+		Type: wire.TypeSyncRequest, Neighborhood: n.Route.Neighborhood, Epoch: uint16(getCapabilities(c.Device)),
 		Slot: c.Hook.SyncSlot,
 	}, rostersync.RequestSize)
 }

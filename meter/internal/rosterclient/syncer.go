@@ -132,7 +132,7 @@ func (s *Syncer) HandleReply(now step.Time, replica int, header wire.Header, bod
 		return nil
 	}
 	if s.n.HasOpenEnrollment() {
-		if err := s.client.statement.observeReply(&s.Store, header); err != nil {
+		if err := s.client.statement.observeReply(s.Device, header); err != nil {
 			return err
 		}
 	}

@@ -3,14 +3,17 @@ package transmit
 // This file connects package relay to the outbox and the link.
 
 import (
+	"cmp"
 	"net/netip"
 	"time"
 
+	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/wire"
 	"fogsum.example/fogsum/meter/internal/link"
 	"fogsum.example/fogsum/meter/internal/membership"
 	"fogsum.example/fogsum/meter/internal/outbox"
+	"fogsum.example/fogsum/meter/internal/state"
 	"fogsum.example/fogsum/meter/internal/step"
 )
 
@@ -26,41 +29,73 @@ func (t *Transmitter) SendRelayed(now step.Time, out *step.Output) {
 	}
 }
 
-// ReceiveLinkLocal handles a neighbor's datagram, and reports whether it was accepted.
-func (t *Transmitter) ReceiveLinkLocal(now step.Time, source netip.AddrPort, datagram []byte, out *step.Output) bool {
-	header, body, err := wire.ParseHeader(datagram)
-	handoff, handoffErr := wire.ParseHandoff(body)
-	return err == nil && handoffErr == nil && t.relay != nil &&
-		t.relay.Receive(relayHost{t, now, out}, source, header, handoff)
+// ReceiveLinkLocal handles a neighbor's datagram, and returns the fog's datagrams to this meter that it carries.
+func (t *Transmitter) ReceiveLinkLocal(
+	now step.Time, source netip.AddrPort, datagram []byte, out *step.Output,
+) (own [][]byte, isAccepted bool) {
+	if t.relay == nil {
+		return nil, false
+	}
+	return t.relay.Receive(relayHost{t, now, out}, source, datagram)
 }
 
-// AddRelayed adds to answer what request asks of the relay.
-func (t *Transmitter) AddRelayed(now step.Time, request wire.ReportRequest, answer *wire.Answer, out *step.Output) {
-	if t.relay != nil {
-		t.relay.AddToAnswer(relayHost{t, now, out}, request, answer)
+// Distribute passes on the entries of a wire.Fetch, and returns those for this meter.
+func (t *Transmitter) Distribute(now step.Time, entries []wire.Entry, out *step.Output) (own [][]byte) {
+	if t.relay == nil {
+		return nil
+	}
+	return t.relay.Distribute(relayHost{t, now, out}, wire.Forward{HopLimit: wire.MaxPathLength, Entries: entries})
+}
+
+// AddRelayed adds to answer what request asks of the relay, and returns the further answers. Unless isFetch, request
+// has only its ReportRequest.
+func (t *Transmitter) AddRelayed(
+	now step.Time, request *wire.Fetch, isFetch bool, answer *wire.Answer, out *step.Output,
+) (further []wire.Answer) {
+	switch {
+	case t.relay == nil:
+		return nil
+	case isFetch:
+		return t.relay.AddToFetchAnswer(relayHost{t, now, out}, *request, answer)
+	}
+	return t.relay.AddToAnswer(relayHost{t, now, out}, request.ReportRequest, answer)
+}
+
+// SendShareResponse sends response to replica or, if its request came through a head, to the meter's parent.
+func (t *Transmitter) SendShareResponse(
+	now step.Time, e *membership.Epoch, replica int, response wire.ShareResponse, out *step.Output,
+) {
+	untagged := response.Append(link.StartDatagram(e.MakeHeader(wire.TypeShareResponse), len(response.Value)))
+	if response.Sequence != 0 || !t.relayDatagram(now, e, response.Interval, untagged) {
+		t.link.Send(e.Neighborhood, replica, untagged, out)
 	}
 }
 
 // relayReport replaces the first attempt of report by a handoff, if it can be relayed.
 func (t *Transmitter) relayReport(now step.Time, report *outbox.Report) {
-	e := report.GetEpoch()
-	if t.relay == nil || report.Interval == t.requestedInterval || !canRelay(e) {
+	if t.relay == nil || report.Interval == t.requestedInterval {
 		return
 	}
-	body, key := t.outbox.LoadPayload(report), t.directory.GetRelayKey(e.Neighborhood)
-	if key == nil {
-		return
-	}
-	datagram := wire.AppendTag(body.Append(link.StartDatagram(e.MakeHeader(wire.TypeReport), len(body.Payload))), key)
-	if t.relay.AddOwnReport(relayHost{t: t, now: now}, report.Interval, datagram) {
+	e, body := report.GetEpoch(), t.outbox.LoadPayload(report)
+	untagged := body.Append(link.StartDatagram(e.MakeHeader(wire.TypeReport), len(body.Payload)))
+	if t.relayDatagram(now, e, report.Interval, untagged) {
 		report.Apply(outbox.Transmission)
 		report.Due = t.link.DrawRetryTime(now, report.Interval)
 	}
 }
 
+// relayDatagram reports whether the relay has taken the meter's own datagram about interval.
+func (t *Transmitter) relayDatagram(now step.Time, e *membership.Epoch, interval uint32, untagged []byte) bool {
+	if t.relay == nil || len(untagged)+keys.TagSize > wire.MaxEntrySize {
+		return false
+	}
+	key := t.directory.GetRelayKey(e.Neighborhood)
+	return key != nil && t.relay.AddOwnEntry(relayHost{t: t, now: now}, interval, wire.AppendTag(untagged, key))
+}
+
 // canRelay reports whether the reports of e, which may be nil, are small enough for a bundle.
 func canRelay(e *membership.Epoch) bool {
-	return e != nil && wire.GetReportSize(e.Scheme.Sizes().Report) == wire.RelayedReportSize
+	return e != nil && wire.GetReportSize(e.Scheme.Sizes().Report) <= wire.MaxEntrySize
 }
 
 // relayHost implements relay.Host. out is nil in a call that sends nothing.
@@ -86,6 +121,39 @@ func (h relayHost) DrawJitter(limit time.Duration) time.Duration { return h.t.Ti
 
 func (h relayHost) MakeHeader(interval uint32, datagramType wire.Type) wire.Header {
 	return h.t.directory.FindEpoch(interval).MakeHeader(datagramType)
+}
+
+// HasUpgradedServers relies on the center, which stores capabilities only once every node has been upgraded.
+func (h relayHost) HasUpgradedServers() bool { return h.t.Store.Get(state.KindCapabilities, 0) != nil }
+
+func (h relayHost) IsOwnName(header wire.Header) bool {
+	n := h.t.directory.FindNeighborhood(header.Neighborhood)
+	if n == nil {
+		return false
+	}
+	e := n.FindEpochByNumber(header.Epoch)
+	return e != nil && e.Slot == int(header.Slot)
+}
+
+// MakeOverduePoll returns nil for a longer backlog, which the fog is requesting anyway.
+func (h relayHost) MakeOverduePoll(interval uint32) []byte {
+	var e *membership.Epoch
+	var intervals []uint32
+	for report := range h.t.outbox.IterateNewestFirst {
+		if report.Interval < interval && report.GetStage() != outbox.AwaitingRoster {
+			if e = cmp.Or(e, report.GetEpoch()); e == report.GetEpoch() {
+				intervals = append(intervals, report.Interval)
+			}
+		}
+	}
+	if e == nil || len(intervals) > wire.MaxRelayedPollCount {
+		return nil
+	}
+	key := h.t.directory.GetRelayKey(e.Neighborhood)
+	if key == nil {
+		return nil
+	}
+	return wire.AppendTag(wire.AppendRelayedPoll(link.StartDatagram(e.MakeHeader(wire.TypePoll), 0), intervals), key)
 }
 
 func (h relayHost) GetOwnPayload(interval uint32) []byte {

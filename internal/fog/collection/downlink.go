@@ -1,0 +1,227 @@
+package collection
+
+// Share requests and acks travel in bundles, through the head that has delivered the meter's entry. The head's answer
+// confirms each bundle, which paces them. If the head or a relay below it fails, the meter is served directly.
+
+import (
+	"slices"
+	"time"
+
+	"fogsum.example/fogsum/internal/fog/scheduler"
+	"fogsum.example/fogsum/internal/protocol/wire"
+)
+
+const (
+	// maxForwardMissCount is the number of timeouts in a row after which a head's meters are served directly.
+	maxForwardMissCount = 2
+	// A share response is overdue that many ticks, plus that many round trips, after its head got the request.
+	shareTicks, shareRoundTrips = 2, 10
+)
+
+// route is the path of one meter's entries in one interval.
+type route struct {
+	// head has delivered the meter's last entry. It may be nil, or of an earlier interval.
+	head *head
+	// isForwardable means that every relay on the path takes a wire.Forward.
+	isForwardable bool
+	// hasShareRequest means that the meter's one forwarded request has been queued.
+	hasShareRequest bool
+	// isAckQueued means that the meter is in some downlink.ackMeters.
+	isAckQueued bool
+}
+
+func (r *route) isCurrent() bool { return r.head.isCurrent() }
+
+// downlink holds the datagrams that one head is to pass on.
+type downlink struct {
+	shares []forwardedShare
+	// ackMeters are owed an ack. acks holds those that have been made, of which the first sentAckCount are in flight.
+	ackMeters    []*Meter
+	acks         []ForwardedAck
+	sentAckCount int
+}
+
+// forwardedShare is a share request without a response.
+type forwardedShare struct {
+	meter    *Meter
+	datagram []byte
+	isSent   bool
+	// deliveredAt is the time at which the head confirmed it, or never.
+	deliveredAt time.Duration
+}
+
+// ForwardedAck is an ack that travels through a head.
+type ForwardedAck struct {
+	Datagram []byte
+	// Restore makes the meter be owed that ack again.
+	Restore func()
+}
+
+// RecordEntry follows an authentic entry of origin in an answer of meter. isNewShare means that it is a share response
+// which a recovery lacked.
+func (meter *Meter) RecordEntry(origin *Meter, e wire.Entry, isNewShare bool) {
+	if isNewShare {
+		meter.Epoch.mesh.sharedAt = meter.Epoch.mesh.now
+	}
+	if h := origin.route.head; h.isCurrent() && wire.GetType(e.Datagram) == wire.TypeShareResponse {
+		d := &h.downlink
+		d.shares = slices.DeleteFunc(d.shares, func(s forwardedShare) bool { return s.meter == origin })
+	}
+	if meter.head.isCurrent() {
+		origin.setRoute(meter.head, e)
+	}
+}
+
+func (meter *Meter) setRoute(h *head, e wire.Entry) {
+	r := &meter.route
+	r.hasShareRequest = r.hasShareRequest && r.isCurrent()
+	r.head, r.isForwardable = h, !e.HasNoRoute
+}
+
+// findForwardingHead returns the head that can pass a datagram on to the meter, or nil.
+func (meter *Meter) findForwardingHead() *head {
+	if h := meter.route.head; h.isCurrent() && meter.route.isForwardable && h.canForward() {
+		return h
+	}
+	return nil
+}
+
+func (h *head) canForward() bool {
+	return h.isCurrent() && h.TakesFetches && h.state <= headActive && h.missCount < maxForwardMissCount &&
+		h.IsProductive()
+}
+
+// abandonDownlink leaves the head's datagrams to direct exchanges.
+func (h *head) abandonDownlink() {
+	d := h.downlink
+	h.downlink = downlink{}
+	for _, meter := range d.ackMeters {
+		meter.route.isAckQueued = false
+		meter.QueueAck()
+	}
+	for _, ack := range d.acks {
+		ack.Restore()
+	}
+}
+
+func (h *head) handleDownlinkTimeout(r scheduler.Request) {
+	d := &h.downlink
+	switch {
+	case !h.canForward():
+		h.abandonDownlink()
+	case r.Kind == scheduler.KindReports:
+		for index := range d.shares {
+			d.shares[index].isSent = d.shares[index].deliveredAt != never
+		}
+	default:
+		d.sentAckCount = 0
+		h.meter.collector.QueueAck(&h.entry)
+	}
+}
+
+// ForwardShareRequest reports whether the holder's share for interval may still come through a head. The first call
+// queues the result of buildDatagram, if the holder has a route.
+func (meter *Meter) ForwardShareRequest(interval uint32, buildDatagram func() []byte) bool {
+	h := meter.findForwardingHead()
+	// With one holder for each of many heads, a bundle saves nothing.
+	if h == nil || !h.expectsPolls || interval != h.interval || h.getMesh().IsOverdue(interval) {
+		return false
+	} else if meter.route.hasShareRequest {
+		return slices.ContainsFunc(h.downlink.shares, func(s forwardedShare) bool { return s.meter == meter })
+	}
+	meter.route.hasShareRequest = true
+	datagram := buildDatagram()
+	if datagram == nil || len(datagram) > wire.MaxEntrySize {
+		return false
+	}
+	h.downlink.shares = append(h.downlink.shares, forwardedShare{meter: meter, datagram: datagram, deliveredAt: never})
+	h.expedite()
+	return true
+}
+
+func (d *downlink) awaitsShares() bool { return len(d.shares) > 0 }
+
+func (d *downlink) hasShareRequests() bool {
+	return slices.ContainsFunc(d.shares, func(s forwardedShare) bool { return !s.isSent })
+}
+
+// takeShareRequests returns the next bundle of unsent requests.
+func (d *downlink) takeShareRequests() (entries []wire.Entry) {
+	var unsent []*forwardedShare
+	for index := range d.shares {
+		if s := &d.shares[index]; !s.isSent {
+			unsent, entries = append(unsent, s), append(entries, wire.Entry{Datagram: s.datagram})
+		}
+	}
+	entries = entries[:wire.CountPackable(entries)]
+	for index := range entries {
+		unsent[index].isSent = true
+	}
+	return entries
+}
+
+// confirmShareRequests follows the answer to a poll. isLatest means that no later poll has been sent.
+func (d *downlink) confirmShareRequests(isLatest bool, now time.Duration) {
+	for index := range d.shares {
+		if s := &d.shares[index]; isLatest && s.isSent && s.deliveredAt == never {
+			s.deliveredAt = now
+		}
+	}
+}
+
+// pruneShares deletes the requests whose total has enough shares, and those whose response is overdue. The latter
+// needs a drained head, so that a backlog of entries causes no direct requests.
+func (d *downlink) pruneShares(h *head) {
+	timeout := shareTicks*h.getMesh().Timing.Tick() + shareRoundTrips*h.meter.collector.GetRoundTrip()
+	d.shares = slices.DeleteFunc(d.shares, func(s forwardedShare) bool {
+		t := s.meter.Epoch.FindTotal(h.interval)
+		return t == nil || !t.IsRecovering() || s.deliveredAt != never && h.drainedAt >= s.deliveredAt+timeout
+	})
+}
+
+// forwardAck reports whether the meter's next ack will travel through a head.
+func (meter *Meter) forwardAck() bool {
+	h := meter.findForwardingHead()
+	if h != nil && !meter.route.isAckQueued {
+		meter.route.isAckQueued, h.downlink.ackMeters = true, append(h.downlink.ackMeters, meter)
+		h.meter.collector.QueueAck(&h.entry)
+	}
+	return h != nil
+}
+
+// SendAck implements scheduler.Meter. It sends one bundle, in a wire.Fetch that asks for nothing.
+func (h *head) SendAck() (isPaced bool) {
+	d := &h.downlink
+	for len(d.ackMeters) > 0 && h.canForward() { // A meter with further acks is appended again.
+		meter := d.ackMeters[0]
+		d.ackMeters, meter.route.isAckQueued = d.ackMeters[1:], false
+		if ack, isOwed := meter.Epoch.source.TakeAck(meter); isOwed {
+			d.acks = append(d.acks, ack)
+		}
+	}
+	if !h.canForward() {
+		h.abandonDownlink()
+	}
+	if len(d.acks) == 0 || d.sentAckCount > 0 {
+		return false
+	}
+	fetch := wire.Fetch{ReportRequest: wire.ReportRequest{Interval: h.interval}}
+	for _, ack := range d.acks {
+		fetch.Entries = append(fetch.Entries, wire.Entry{Datagram: ack.Datagram})
+	}
+	d.sentAckCount = wire.CountPackable(fetch.Entries)
+	fetch.Entries = fetch.Entries[:d.sentAckCount]
+	fetch.Sequence = h.meter.startRequestOf(&h.entry, scheduler.Request{Kind: scheduler.KindExchange},
+		scheduler.WholeWindow)
+	h.meter.Epoch.source.SendFetch(h.meter, fetch)
+	return false
+}
+
+// finishAckDelivery follows the head's answer to a bundle of acks. After a timeout sentAckCount is 0 until the retry.
+func (h *head) finishAckDelivery() {
+	h.reserveLink(false)
+	d := &h.downlink
+	if d.acks, d.sentAckCount = d.acks[d.sentAckCount:], 0; len(d.acks)+len(d.ackMeters) > 0 {
+		h.meter.collector.QueueAck(&h.entry)
+	}
+}
