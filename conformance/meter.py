@@ -174,6 +174,7 @@ class Meter:
         if not relay or len(datagram) > MAX_ENTRY_SIZE:
             return False
         relay.add_entries([Entry(datagram)])
+        relay.has_own_report |= message.type == Type.REPORT
         return True
 
     def handle_neighbor_datagram(self, source: Address, datagram: bytes) -> None:

@@ -46,6 +46,7 @@ def get_interval(datagram: bytes) -> int:
 class Relay:
     def __init__(self) -> None:
         self.interval = self.failed_count = 0
+        self.has_own_report = False
         self.log: list[Entry] = []
         self.routes: dict[bytes, Address] = {}
         self.child_ends: dict[Address, int] = {}
@@ -60,7 +61,7 @@ class Relay:
     def select_interval(self, interval: int) -> None:
         if interval != self.interval:
             self.interval, self.failed_count, self.cursor_offset = interval, 0, None
-            self.log, self.routes, self.child_ends = [], {}, {}
+            self.log, self.routes, self.child_ends, self.has_own_report = [], {}, {}, False
             self.set_parent(self.parent)
 
     def is_head(self) -> bool:
@@ -166,7 +167,7 @@ class Relay:
         """Returns cursor_offset, and the fields of the answer of a meter that is no head."""
         if self.cursor_offset is None:
             self.cursor_offset = min(cursor, MAX_ENTRY_COUNT)
-        names_parent = self.ancestor and (self.log or own_report_count == 0)
+        names_parent = self.ancestor and (self.has_own_report or own_report_count == 0)
         return self.cursor_offset, {Flag.PARENT: self.ancestor} if names_parent else {}
 
     def build_answer_fields(self, relayed_count: int, cursor: int, own_report_count: int) -> list[dict[Flag, bytes]]:

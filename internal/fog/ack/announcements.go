@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"fogsum.example/fogsum/internal/fog/collection"
+	"fogsum.example/fogsum/internal/fog/gateway"
 	"fogsum.example/fogsum/internal/fog/served"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 	"fogsum.example/fogsum/internal/protocol/wire"
@@ -133,6 +134,16 @@ func (a *Sender) TakeNext(m served.Meter) (forwarded collection.ForwardedAck, is
 		}
 	}
 	return forwarded, forwarded.Datagram != nil
+}
+
+// MakeAddressRequest returns an ack of interval for a head to pass on, which makes m announce its address. It returns
+// nil once the total is decided.
+func (a *Sender) MakeAddressRequest(m served.Meter, interval uint32) []byte {
+	if m.Neighborhood.State.IsDecided(interval) {
+		return nil
+	}
+	ack := a.completeAck(m, gateway.Path{}, wire.Ack{Interval: interval, Status: wire.StatusPending})
+	return m.MakeDatagram(wire.TypeAck, ack.Append(nil)) // It has a PollDelay, because that path is not the stored one.
 }
 
 // takeNext returns the zero value if m is owed no ack. One ack covers consecutive intervals with the same final status.

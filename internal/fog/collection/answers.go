@@ -26,6 +26,7 @@ func (meter *Meter) handleTimeout(r scheduler.Request) {
 	}
 	meter.resetBurstMisses()
 	if detector.RecordTimeout(); r.Kind == scheduler.KindReports {
+		meter.requestAddress(r.Interval)
 		meter.addMiss(false)
 	}
 }

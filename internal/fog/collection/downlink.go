@@ -35,6 +35,8 @@ func (r *route) isCurrent() bool { return r.head.isCurrent() }
 // downlink holds the datagrams that one head is to pass on.
 type downlink struct {
 	shares []forwardedShare
+	// addressRequests go with the next poll.
+	addressRequests []wire.Entry
 	// ackMeters are owed an ack. acks holds those that have been made, of which the first sentAckCount are in flight.
 	ackMeters    []*Meter
 	acks         []ForwardedAck
@@ -139,14 +141,32 @@ func (meter *Meter) ForwardShareRequest(interval uint32, buildDatagram func() []
 	return true
 }
 
+// requestAddress follows the timeout of a request for interval. A meter with a route is alive, so the leader may have
+// an old address for it, and asks for an announcement through its head.
+func (meter *Meter) requestAddress(interval uint32) {
+	h := meter.findForwardingHead()
+	if h == nil || meter.GetTimeoutCount() < defaultGatewayAttempts || interval != h.interval {
+		return
+	}
+	if datagram := meter.Epoch.source.MakeAddressRequest(meter, interval); datagram != nil {
+		h.downlink.addressRequests = append(h.downlink.addressRequests, wire.Entry{Datagram: datagram})
+		h.expedite()
+	}
+}
+
 func (d *downlink) awaitsShares() bool { return len(d.shares) > 0 }
 
 func (d *downlink) hasShareRequests() bool {
 	return slices.ContainsFunc(d.shares, func(s forwardedShare) bool { return !s.isSent })
 }
 
-// takeShareRequests returns the next bundle of unsent requests.
-func (d *downlink) takeShareRequests() (entries []wire.Entry) {
+// takeRequests returns the next bundle of unsent share requests or, without those, of address requests.
+func (d *downlink) takeRequests() (entries []wire.Entry) {
+	if !d.hasShareRequests() {
+		count := wire.CountPackable(d.addressRequests)
+		entries, d.addressRequests = d.addressRequests[:count], d.addressRequests[count:]
+		return entries
+	}
 	var unsent []*forwardedShare
 	for index := range d.shares {
 		if s := &d.shares[index]; !s.isSent {

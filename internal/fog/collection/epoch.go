@@ -26,6 +26,8 @@ type Source interface {
 	SendFetch(meter *Meter, fetch wire.Fetch)
 	// IsDecided reports whether the total of interval is frozen or settled.
 	IsDecided(interval uint32) bool
+	// MakeAddressRequest returns an ack that makes the meter announce its address, or nil.
+	MakeAddressRequest(meter *Meter, interval uint32) []byte
 	// TakeAck is SendAck for an ack that a head is to pass on.
 	TakeAck(meter *Meter) (_ ForwardedAck, isOwed bool)
 	// SendAck sends the next ack that the meter is owed, if any.

@@ -129,6 +129,8 @@ func (h *harness) SendAck(*collection.Meter) {}
 
 func (h *harness) TakeAck(*collection.Meter) (_ collection.ForwardedAck, isOwed bool) { return }
 
+func (h *harness) MakeAddressRequest(*collection.Meter, uint32) []byte { return nil }
+
 func (h *harness) IsDecided(interval uint32) bool { return h.reports[interval] == nil }
 
 func (h *harness) SendFetch(meter *collection.Meter, fetch wire.Fetch) {

@@ -52,6 +52,11 @@ func (s source) TakeAck(state *collection.Meter) (_ collection.ForwardedAck, isO
 	return s.acks.TakeNext(s.GetMember(int(state.Slot)))
 }
 
+// MakeAddressRequest implements collection.Source.
+func (s source) MakeAddressRequest(state *collection.Meter, interval uint32) []byte {
+	return s.acks.MakeAddressRequest(s.GetMember(int(state.Slot)), interval)
+}
+
 // SendFetch implements collection.Source.
 func (s source) SendFetch(state *collection.Meter, fetch wire.Fetch) {
 	fetch.Generation = s.Neighborhood.GetGeneration(fetch.Interval)

@@ -55,8 +55,8 @@ func (d *Dispatcher) observeLink(
 	now step.Time, e *membership.Epoch, from source, ack wire.Ack, isCurrent bool, out *step.Output,
 ) error {
 	n, tick := e.Neighborhood, d.Link.GetTiming().Tick()
-	if isCurrent && !from.isForwarded {
-		if err := d.Transmitter.ObserveAckAddress(n, ack); err != nil {
+	if isCurrent {
+		if err := d.Transmitter.ObserveAckAddress(n, ack, from.isForwarded); err != nil {
 			return err
 		}
 	}

@@ -62,7 +62,7 @@ func (r *Relay) startAnswer(host Host, request wire.ReportRequest, answer *wire.
 	if r.isHead() {
 		return true
 	}
-	if h.polledName = (wire.Header{}); len(answer.Reports) == 0 || r.log.count() > 0 {
+	if h.polledName = (wire.Header{}); len(answer.Reports) == 0 || r.Holds(host.GetOwnPayload(r.interval)) {
 		answer.Parent = r.parent.headName // With an own report, it makes the fog ask that meter.
 	}
 	return false

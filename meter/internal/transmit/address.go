@@ -20,6 +20,8 @@ type announcement struct {
 	timer step.RetryTimer
 	// minBackoff keeps the retries of a whole mesh below the rate of its first attempts.
 	minBackoff time.Duration
+	// isRequested means that a total waits for it.
+	isRequested bool
 }
 
 // LoadAddress returns the address at which the fog nodes have last reached the meter, or the zero value.
@@ -116,10 +118,14 @@ func (t *Transmitter) ConfirmAddress(n *membership.Neighborhood) error {
 }
 
 // ObserveAckAddress follows a current ack of n. Without a NAT, an Ack.PollDelay above 0 means that the fog has sent it
-// to an address that it has not stored.
-func (t *Transmitter) ObserveAckAddress(n *membership.Neighborhood, ack wire.Ack) error {
+// to an address that it has not stored or, if isForwarded, that its requests to the stored one are lost.
+func (t *Transmitter) ObserveAckAddress(n *membership.Neighborhood, ack wire.Ack, isForwarded bool) error {
 	switch c := t.getContact(n); {
 	case getMode(n.Mode).hasBinding():
+	case isForwarded:
+		if ack.PollDelay > 0 && (c.announcement == nil || !c.announcement.isRequested) {
+			c.announcement = &announcement{isRequested: true}
+		}
 	case ack.PollDelay == 0:
 		return t.ConfirmAddress(n)
 	case c.announcement == nil:

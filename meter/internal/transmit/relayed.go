@@ -18,7 +18,10 @@ func (m relayedMode) getRestartSpread(t *Transmitter) time.Duration {
 func (relayedMode) deferAnnouncement(t *Transmitter, now step.Time, a *announcement) bool {
 	interval := t.GetOpenInterval(now) - 1
 	e := t.directory.FindEpoch(interval)
-	if !canRelay(e) || e.IsHolder() || t.outbox.HasUnencryptedReading() || t.relay.IsAwaitingFetch() {
+	if a.isRequested || !canRelay(e) || e.IsHolder() {
+		return false
+	}
+	if t.outbox.HasUnencryptedReading() || t.relay.IsAwaitingFetch() {
 		return false
 	}
 	if t.outbox.FindReport(interval) != nil && !t.relay.Holds(relayHost{t: t}.GetOwnPayload(interval)) {

@@ -135,7 +135,7 @@ func (h relayHost) IsOwnName(header wire.Header) bool {
 	return e != nil && e.Slot == int(header.Slot)
 }
 
-// MakeOverduePoll returns nil for a longer backlog, which the fog is requesting anyway.
+// MakeOverduePoll returns nil for a longer backlog, or in an outage of the fog, which then requests those reports.
 func (h relayHost) MakeOverduePoll(interval uint32) []byte {
 	var e *membership.Epoch
 	var intervals []uint32
@@ -146,7 +146,8 @@ func (h relayHost) MakeOverduePoll(interval uint32) []byte {
 			}
 		}
 	}
-	if e == nil || len(intervals) > wire.MaxRelayedPollCount {
+	isOutage := len(intervals) > 1 && intervals[1] == interval-2
+	if e == nil || isOutage || len(intervals) > wire.MaxRelayedPollCount {
 		return nil
 	}
 	key := h.t.directory.GetRelayKey(e.Neighborhood)
