@@ -69,8 +69,17 @@ func (meter *Meter) RecordEntry(origin *Meter, e wire.Entry, isNewShare bool) {
 		d := &h.downlink
 		d.shares = slices.DeleteFunc(d.shares, func(s forwardedShare) bool { return s.meter == origin })
 	}
-	if meter.head.isCurrent() {
-		origin.setRoute(meter.head, e)
+	if !meter.head.isCurrent() {
+		return
+	}
+	isFirst, interval := !origin.route.isCurrent(), meter.head.interval
+	origin.setRoute(meter.head, e)
+	// The meter is alive, although the leader could not use its report, as before its offsets.
+	t, isReport := origin.Epoch.FindTotal(interval), wire.GetType(e.Datagram) == wire.TypeReport
+	if isFirst && isReport && t != nil && t.IsRequesting() && t.IsMissing(int(origin.Slot)) {
+		origin.requestAddress(interval)
+		origin.liveness.ResetMisses()
+		origin.schedule(meter.Epoch.mesh.now)
 	}
 }
 

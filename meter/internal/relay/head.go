@@ -210,6 +210,9 @@ func (r *Relay) sendRouted(host Host) {
 		answer.HeldCount = uint16(h.cursorOffset + r.log.count())
 		answer.TakesFetches = answer.HeldCount > 0
 	}
+	if h.routedCount > 0 && !h.wasAsked && !r.stackParent.IsValid() { // The fog may be asking at an old address.
+		answer.Time = host.GetWallTime()
+	}
 	host.SendRouted(answer, h.routedCount)
 	h.routedCount++
 }
