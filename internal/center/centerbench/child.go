@@ -32,11 +32,17 @@ func runChild(configPath string) {
 
 // serveParent answers the requests on standard input, and exits when the parent does.
 func serveParent[Request, Response any](handle func(Request) Response) {
-	for decoder := json.NewDecoder(os.Stdin); ; {
-		var request Request
-		if decoder.Decode(&request) != nil {
-			os.Exit(0)
+	requests := make(chan Request)
+	go func() { // It also notices the end of the input while handle waits for a center that is gone.
+		for decoder := json.NewDecoder(os.Stdin); ; {
+			var request Request
+			if decoder.Decode(&request) != nil {
+				os.Exit(0)
+			}
+			requests <- request
 		}
+	}()
+	for request := range requests {
 		requireNoError(json.NewEncoder(os.Stdout).Encode(handle(request)))
 	}
 }
