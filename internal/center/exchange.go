@@ -3,6 +3,7 @@ package center
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"fogsum.example/fogsum/internal/center/consensus"
 	"fogsum.example/fogsum/internal/platform/pki"
 	"fogsum.example/fogsum/internal/platform/transport"
 	"fogsum.example/fogsum/internal/protocol/rpc"
@@ -21,7 +23,9 @@ const (
 	// faulty fog node can take. A correct one has at most 5 requests in progress,
 	// and one poll for each. A refused poll would make it copy a request to another node.
 	maxExchangesPerFogNode = 16
-	proposalTimeout        = 10 * time.Second
+	// maxProposalCount allows for the broken connection to a leader, the loss of that leader, and the next term.
+	maxProposalCount = 4
+	proposalTimeout  = 10 * time.Second
 )
 
 // exchangeServer serves fog nodes.
@@ -66,6 +70,7 @@ func (s *exchangeServer) serveExchange(
 		return nil, status.Errorf(codes.Unavailable, "fog node %d already has %d requests in progress",
 			fogNode, maxExchangesPerFogNode)
 	}
+	s.awaitElection(ctx)
 	if err := cmp.Or(s.checkCurrent(), s.checkNotDrill()); err != nil {
 		return nil, err
 	}
@@ -91,15 +96,35 @@ func (s *exchangeServer) serveExchange(
 	}
 	var applied any
 	if command != nil {
-		// The decryptions are committed even if the caller has timed out meanwhile.
-		// Otherwise an overloaded node would repeat them forever.
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), proposalTimeout)
-		defer cancel()
-		if applied, err = s.raft.Propose(ctx, command); err != nil {
+		if applied, err = s.commitExchange(ctx, command); err != nil {
 			return nil, err
 		}
 	}
 	return s.service.Respond(ctx, s.getReader(), fogNode, request, applied)
+}
+
+// awaitElection waits for the successor of a leader that was lost just now. A refusal would send the caller
+// to each other node, which knows no leader either. Without a prompt election the barrier fails.
+func (s *exchangeServer) awaitElection(ctx context.Context) {
+	if raftStatus := s.raft.Status(); !raftStatus.HasLeader && raftStatus.CaughtUp && !raftStatus.Gated {
+		_ = s.raft.ReadBarrier(ctx) // checkCurrent follows.
+	}
+}
+
+// commitExchange proposes command again after a change of leader, as its caller would. Every operation is
+// idempotent, and the caller's attempt would repeat the decryptions on another node.
+func (s *exchangeServer) commitExchange(ctx context.Context, command []byte) (applied any, err error) {
+	// The decryptions are committed even if the caller has timed out meanwhile.
+	// Otherwise an overloaded node would repeat them forever.
+	proposalCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), proposalTimeout)
+	defer cancel()
+	for range maxProposalCount {
+		applied, err = s.raft.Propose(proposalCtx, command)
+		if !errors.Is(err, consensus.ErrOutcomeUnknown) || ctx.Err() != nil {
+			break
+		}
+	}
+	return applied, err
 }
 
 // checkHistory refuses a fog node that knows a later restore: the nodes that it left out may have formed this
