@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"net"
 	"os"
-	"runtime/debug"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -28,10 +27,6 @@ import (
 	"fogsum.example/fogsum/internal/platform/transport"
 	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
 )
-
-// gcPercent replaces Go's default of 100, because most of the heap is long-lived
-// rosters and keys. See journal/ledger-layout.md for its gain and cost.
-const gcPercent = 50
 
 func newConsensusConfig(c *config.Center, h host.Host, logger *slog.Logger) consensus.Config {
 	return consensus.Config{
@@ -60,7 +55,9 @@ func BackUpOffline(c *config.Center, h host.Host, output io.Writer) (history uin
 // Run serves until ctx is done, and then returns nil, or until a part of the node fails.
 func Run(ctx context.Context, c *config.Center, h host.Host, logger *slog.Logger) error {
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		go tuneGarbageCollector(ctx)
 	}
 	return runService(ctx, c, h, logger, newServiceConfig(c), admission.NewPool(admission.CountWorkers()))
 }

@@ -40,7 +40,10 @@ const (
 
 var errNoOutcome = errors.New("the ledger has no outcome")
 
-func (s *Service) newCopyCipher(serial uint32) (cipher.AEAD, error) {
+func (s *Service) getCopyCipher(serial uint32) (cipher.AEAD, error) {
+	if cached, found := s.copyCiphers.Load(serial); found {
+		return cached.(cipher.AEAD), nil
+	}
 	secrets := s.config.Secrets.ListSerials()
 	if serial >= uint32(len(secrets)) {
 		return nil, fmt.Errorf("key_serial is %d, expected less than %d", serial, len(secrets))
@@ -50,7 +53,11 @@ func (s *Service) newCopyCipher(serial uint32) (cipher.AEAD, error) {
 	if err != nil {
 		return nil, err
 	}
-	return cipher.NewGCMWithRandomNonce(block)
+	aead, err := cipher.NewGCMWithRandomNonce(block)
+	if err == nil {
+		s.copyCiphers.Store(serial, aead)
+	}
+	return aead, err
 }
 
 // newCopyPage returns the empty page at cursor.
@@ -151,7 +158,7 @@ func (s *Service) sealCopy(
 	}
 	plaintext, encodeErr := proto.Marshal(item)
 	serial := uint32(group.GetCenterKeySerial())
-	aead, err := s.newCopyCipher(serial)
+	aead, err := s.getCopyCipher(serial)
 	if err := errors.Join(encodeErr, err); err != nil {
 		return nil, err
 	}
@@ -214,7 +221,7 @@ func (s *Service) ImportCopies(
 
 // OpenCopy decrypts a copy, and verifies nothing else.
 func (s *Service) OpenCopy(sealed *rpc.OutcomeCopy) (*ledgerpb.ImportedOutcome, error) {
-	aead, err := s.newCopyCipher(sealed.KeySerial)
+	aead, err := s.getCopyCipher(sealed.KeySerial)
 	if err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ package service
 
 import (
 	"context"
+	"sync"
 
 	"fogsum.example/fogsum/internal/center/admission"
 	"fogsum.example/fogsum/internal/center/clock"
@@ -51,6 +52,8 @@ type Service struct {
 	moves                             moveIndex
 	rosters                           ledger.RosterIndex
 	enrolledCounts                    ledger.EnrolledCounts
+	// copyCiphers maps a key serial to its cipher.AEAD.
+	copyCiphers sync.Map
 }
 
 // ProposeFunc commits a command and returns its result once it is applied locally.
