@@ -85,10 +85,8 @@ func (s *exchangeServer) serveExchange(
 	}
 	s.queryGate.recordOperations(len(request.Operations))
 	defer s.queryGate.recordOperations(len(request.Operations))
-	if s.service.IsBehind(fogNode, request) {
-		if err := s.raft.ReadBarrier(ctx); err != nil {
-			return nil, err
-		}
+	if err := s.awaitLedger(ctx, fogNode, request); err != nil {
+		return nil, err
 	}
 	command, err := s.service.Prepare(s.getReader(), fogNode, request, s.now)
 	if err != nil {
@@ -108,6 +106,34 @@ func (s *exchangeServer) serveExchange(
 func (s *exchangeServer) awaitElection(ctx context.Context) {
 	if raftStatus := s.raft.Status(); !raftStatus.HasLeader && raftStatus.CaughtUp && !raftStatus.Gated {
 		_ = s.raft.ReadBarrier(ctx) // checkCurrent follows.
+	}
+}
+
+// awaitLedger returns once the ledger has what request refers to.
+func (s *exchangeServer) awaitLedger(ctx context.Context, fogNode uint32, request *rpc.ExchangeRequest) error {
+	switch {
+	case !request.MayConfirmRosters() && request.CopyCursor == nil && request.CopyInventory == nil:
+		_, superseded := s.service.Ledger().WatchState()
+		return awaitProgress(ctx, s.raft.ReadBarrier, superseded)
+	case s.service.IsBehind(fogNode, request):
+		return s.raft.ReadBarrier(ctx)
+	}
+	return nil
+}
+
+// awaitProgress is readBarrier, but also succeeds once superseded is closed. It answers the poll with which a waiting
+// fog node asks whether this node still works. In a burst the barrier alone would wait for a second of
+// unapplied entries, and the fog node would send its request to the other nodes too.
+func awaitProgress(ctx context.Context, readBarrier func(context.Context) error, superseded <-chan struct{}) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	result := make(chan error, 1)
+	go func() { result <- readBarrier(ctx) }()
+	select {
+	case err := <-result:
+		return err
+	case <-superseded:
+		return nil
 	}
 }
 
