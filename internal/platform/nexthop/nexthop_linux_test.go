@@ -1,8 +1,12 @@
 package nexthop
 
 import (
+	"fmt"
 	"net"
+	"os"
+	"path/filepath"
 	"runtime"
+	"strings"
 	"testing"
 
 	"github.com/vishvananda/netlink"
@@ -11,7 +15,8 @@ import (
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 )
 
-func TestParentFollowsTheDefaultRoute(t *testing.T) {
+// enterMeshNamespace moves the test into a network namespace with one interface.
+func enterMeshNamespace(t *testing.T) *netlink.Veth {
 	runtime.LockOSThread() // The thread ends with the test, and its namespace with it.
 	if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
 		t.Skipf("create a network namespace: %v", err)
@@ -21,6 +26,11 @@ func TestParentFollowsTheDefaultRoute(t *testing.T) {
 	schemetest.Must(0, netlink.LinkSetUp(link))
 	schemetest.Must(0, netlink.LinkSetUp(schemetest.Must(netlink.LinkByName(link.PeerName))))
 	schemetest.Must(0, netlink.AddrAdd(link, schemetest.Must(netlink.ParseAddr("10.1.0.9/16"))))
+	return link
+}
+
+func TestParentFollowsTheDefaultRoute(t *testing.T) {
+	link := enterMeshNamespace(t)
 	for _, step := range []struct {
 		addedGateway     string
 		metric           int
@@ -53,5 +63,38 @@ func TestListenAddressMustBeReachableByNeighbors(t *testing.T) {
 		if _, err := NewDefaultRouter(schemetest.Must(net.ResolveUDPAddr("udp", address)), nil); err == nil {
 			t.Errorf("address %s was accepted", address)
 		}
+	}
+}
+
+func TestNeighborsAreTheOtherRoutersAndThoseInTheFile(t *testing.T) {
+	link, path := enterMeshNamespace(t), filepath.Join(t.TempDir(), "neighbors")
+	var routes []*netlink.Route
+	for metric, gateway := range []string{"10.1.0.2", "10.1.0.3", "10.1.0.1"} {
+		routes = append(routes, &netlink.Route{LinkIndex: link.Index, Gw: net.ParseIP(gateway), Priority: 1 + metric})
+		schemetest.Must(0, netlink.RouteAdd(routes[metric]))
+	}
+	router := schemetest.Must(NewDefaultRouter(&net.UDPAddr{Port: 7500}, []net.IP{net.ParseIP("10.1.0.1")}))
+	expectTable := func(expected string) {
+		t.Helper()
+		parent, _ := router.GetParent()
+		actual := fmt.Sprint(router.GetLinkLocalAddress(), parent, router.ListNeighbors(), router.IsComplete())
+		if actual = strings.ReplaceAll(actual, "10.1.0.", ""); actual != expected {
+			t.Errorf("the table is %q, expected %q", actual, expected)
+		}
+	}
+	expectTable("9 2:7500 [2:7500 3:7500] false")
+	if router.UseNeighborFile(path) == nil {
+		t.Error("a missing file was accepted")
+	}
+	schemetest.Must(0, os.WriteFile(path, []byte("\ufeff10.1.0.4\r\n\r\nfe80::5 10.1.0.1\r\n"), 0o600))
+	schemetest.Must(0, router.UseNeighborFile(path))
+	expectTable("9 2:7500 [2:7500 3:7500 4:7500 [fe80::5%mesh0]:7500] true")
+	schemetest.Must(0, os.WriteFile(path, []byte("10.1.0.6\n10.1."), 0o600))
+	for _, route := range routes {
+		schemetest.Must(0, netlink.RouteDel(route))
+	}
+	expectTable("9 2:7500 [4:7500 [fe80::5%mesh0]:7500] true")
+	if err := router.UseNeighborFile(path); err == nil || !strings.Contains(err.Error(), `"10.1."`) {
+		t.Errorf("the error is %v, expected one that names the invalid address", err)
 	}
 }
