@@ -64,7 +64,7 @@ func NewClient(config Config, socket *net.UDPConn, handleEvent func(Event)) (*Cl
 	if err != nil {
 		return nil, err
 	}
-	m.outbox.DeferSettlement()
+	m.machine.Outbox.DeferSettlement()
 	return &Client{socket: socket, handleEvent: handleEvent, timer: timer, meter: m}, nil
 }
 
@@ -98,7 +98,7 @@ func (c *Client) Run(ctx context.Context) error {
 // tickMeter is Meter.Tick. Once in addressCheckTicks it also gives the meter its address.
 func (c *Client) tickMeter(now Time, out *Output) error {
 	if now.Monotonic >= c.addressDueAt {
-		c.addressDueAt = now.Monotonic + addressCheckTicks*c.meter.link.GetTiming().Tick()
+		c.addressDueAt = now.Monotonic + addressCheckTicks*c.meter.machine.Link.GetTiming().Tick()
 		if address, err := c.findLocalAddress(); err == nil {
 			return c.meter.SetLocalAddress(now, address, out)
 		}
@@ -112,7 +112,7 @@ func (c *Client) findLocalAddress() (netip.AddrPort, error) {
 	if err != nil || !local.Addr().IsUnspecified() {
 		return local, err
 	}
-	neighborhoods := c.meter.directory.Neighborhoods
+	neighborhoods := c.meter.machine.Directory.Neighborhoods
 	route := neighborhoods[len(neighborhoods)-1].Route
 	// Connecting a UDP socket only looks up the route.
 	probe, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(route.Replicas[0].Address))
@@ -184,8 +184,8 @@ func (c *Client) applyInput(input func(Time, *Output) error) error {
 	for _, event := range c.output.Events {
 		c.handleEvent(event)
 	}
-	if c.output.Reset(); c.meter.device.Store.Err() == nil {
-		err = cmp.Or(c.meter.device.Store.CommitDeferred(), err)
+	if c.output.Reset(); c.meter.machine.Device.Store.Err() == nil {
+		err = cmp.Or(c.meter.machine.Device.Store.CommitDeferred(), err)
 	}
 	delay := maxTickPeriod
 	if wakeup, ok := c.meter.NextWakeup(); ok {

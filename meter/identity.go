@@ -71,8 +71,6 @@ func EraseState(storage Storage) error {
 // Retire erases the meter's key and state, unacked readings included. Every
 // later call returns ErrNoKey. No message and no clock value has that effect.
 func (m *Meter) Retire() error {
-	storage := m.device.Store.GetStorage()
-	*m = *assembleComponents(Config{Deployment: m.device.Deployment, Storage: storage})
-	m.device.Store.Stop(ErrNoKey)
-	return EraseState(storage)
+	m.machine.Stop(ErrNoKey)
+	return EraseState(m.machine.Device.Store.GetStorage())
 }

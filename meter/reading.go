@@ -43,30 +43,23 @@ type Reading struct {
 // again has no effect. Record refuses a reading with ErrOutOfRange, ErrConflict,
 // ErrDuration, ErrNoSupply, ErrFuture or ErrEvicted, and never alters one.
 func (m *Meter) Record(now Time, reading Reading, out *Output) error {
-	if err := m.device.Store.Err(); err != nil {
-		return err
-	}
-	isNew, err := m.intake.Record(step.Time(now), intake.Reading(reading), (*step.Output)(out))
-	if !isNew || err != nil {
-		return err
-	}
-	return m.performDueWork(step.Time(now), (*step.Output)(out))
+	return m.machine.Record(step.Time(now), intake.Reading(reading), (*step.Output)(out))
 }
 
 // HasReading reports whether a reading of interval is in the history, or is held.
 func (m *Meter) HasReading(interval uint32) bool {
-	return m.history.HasReading(interval) || m.gate.FindReading(interval) != nil
+	return m.machine.History.HasReading(interval) || m.machine.Gate.FindReading(interval) != nil
 }
 
 // CheckReading returns the error with which Record would refuse reading once its
 // interval has closed and has a roster. It changes nothing.
 func (m *Meter) CheckReading(reading Reading) error {
-	if err := m.device.Store.Err(); err != nil {
+	if err := m.machine.Device.Store.Err(); err != nil {
 		return err
 	}
-	return m.intake.CheckReading(intake.Reading(reading))
+	return m.machine.Intake.CheckReading(intake.Reading(reading))
 }
 
 // PendingCount returns the number of recorded readings whose final event has
 // not been emitted yet.
-func (m *Meter) PendingCount() int { return m.outbox.CountUnsettled() }
+func (m *Meter) PendingCount() int { return m.machine.Outbox.CountUnsettled() }

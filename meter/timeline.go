@@ -3,7 +3,6 @@ package meter
 import (
 	"time"
 
-	"fogsum.example/fogsum/meter/internal/gate"
 	"fogsum.example/fogsum/meter/internal/step"
 )
 
@@ -45,19 +44,13 @@ type SourceClock struct {
 // ObserveSourceClock gives a meter with Timeline.HasSourceClock the time of the clock that numbers its readings.
 // Call it as soon after the start as possible, and then often. It commits only at the first call, or after a step.
 func (m *Meter) ObserveSourceClock(now Time, clock SourceClock, out *Output) error {
-	if err := m.device.Store.Err(); err != nil || !m.gate.HasSourceClock() {
-		return err
-	}
-	if err := m.intake.SampleSourceClock(clock.ReadAt, clock.Time, gate.HashName(clock.ID)); err != nil {
-		return err
-	}
-	return m.performDueWork(step.Time(now), (*step.Output)(out))
+	return m.machine.ObserveSourceClock(step.Time(now), clock.ID, clock.Time, clock.ReadAt, (*step.Output)(out))
 }
 
 // EstimateCenterTime returns the center's time by the meter's anchor, or false if it has none.
 func (m *Meter) EstimateCenterTime(now Time) (_ time.Time, found bool) {
-	if !m.gate.HasAnchor() {
+	if !m.machine.Gate.HasAnchor() {
 		return time.Time{}, false
 	}
-	return m.gate.EstimateCenterTime(now.Monotonic), true
+	return m.machine.Gate.EstimateCenterTime(now.Monotonic), true
 }
