@@ -92,6 +92,8 @@ func (a *Sender) completeAck(m served.Meter, to gateway.Path, ack wire.Ack) wire
 	selected := a.router.FindGateway(gatewayIndex)
 	if a.mesh.HasNAT() && gatewayIndex > 0 { // Only the meter's own datagram shows which replica it reaches.
 		selected = to.Gateway
+	} else if m.GetState().IsLinkFull() { // The link has no time for a second attempt of every meter after a failure.
+		selected = a.router.FindGateway(m.Slot % len(config.Route.Replicas))
 	}
 	ack.Leader = uint8(max(slices.IndexFunc(config.Route.Replicas, func(e roster.Endpoint) bool {
 		return e.Node == selected

@@ -42,7 +42,11 @@ func (t *TotalLink) HasJustResumed() bool {
 	if m.downSince < t.GetCloseTime()+m.Timing.Cutoff {
 		resumedAt = max(resumedAt, m.upSince)
 	}
-	return m.now < resumedAt+max(timeoutCount*m.GetTimeout(), m.Timing.RadioTimeout())
+	timeout := m.GetTimeout()
+	if m.policy.NeedsBinding() { // The meters' retries do not depend on the timeout of a request.
+		timeout = min(timeout, m.Timing.RadioTimeout())
+	}
+	return m.now < resumedAt+max(timeoutCount*timeout, m.Timing.RadioTimeout())
 }
 
 // GetBurstEnd implements total.Evidence.

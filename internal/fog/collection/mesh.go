@@ -95,10 +95,12 @@ func (m *Mesh) SetTime(now time.Duration, origin time.Time, centerTimeout time.D
 	if m.closedInterval = closed; isFirst {
 		return
 	}
-	m.Scheduler.StartInterval()
 	for _, c := range m.collectors {
-		c.Completion = 0
+		if c.Completion = 0; m.policy.NeedsBinding() && m.reportedAt > m.now-m.Timing.Interval {
+			c.EndCollection(m.policy.GetSpread(c.getLoad()) > m.Timing.Burst())
+		}
 	}
+	m.Scheduler.StartInterval()
 	m.policy.StartInterval()
 	m.resetGateways()
 	m.locateMeters()

@@ -37,9 +37,16 @@ func (v meshView) CountCollectors() int { return len(v.collectors) }
 func (v meshView) GetLoad(index int) linkmode.Load { return v.collectors[index].getLoad() }
 
 func (c *Collector) getLoad() linkmode.Load {
+	meterCount := c.MeterCount
+	if c.mesh.policy.NeedsBinding() && !c.HasCollected() { // A key setup precedes both its epoch and most addresses.
+		meterCount = 0
+		for _, e := range c.mesh.epochs {
+			meterCount += len(e.meters)
+		}
+	}
 	return linkmode.Load{
-		MeterCount: c.MeterCount, Rate: c.GetRate(), PreviousRate: c.GetPreviousRate(), HasQueued: c.HasQueued(),
-		RoundTrip: c.GetRoundTrip(),
+		MeterCount: meterCount, Rate: c.GetRate(), PreviousRate: c.GetPreviousRate(), HasQueued: c.HasQueued(),
+		HasCollected: c.HasCollected(), RoundTrip: c.GetRoundTrip(),
 	}
 }
 
@@ -68,8 +75,19 @@ func (meter *Meter) GetSchedule() (roundTime, sendDelay time.Duration) {
 	if c == nil {
 		return 0, 0
 	}
-	return max(c.GetRoundTime(), deployment.TimeoutsPerRound*c.GetTimeout()),
-		c.mesh.policy.GetSendDelay(c.getLoad(), meter.rank)
+	rank, minRoundTime := meter.rank, deployment.TimeoutsPerRound*c.GetTimeout()
+	if c.mesh.policy.NeedsBinding() {
+		// meter.rank is 0 until its epoch is in force, and a longer minRoundTime would mean that the link is full.
+		const primeStride = 8419
+		rank = meter.Epoch.Neighborhood*primeStride + uint32(meter.Slot)
+		minRoundTime = min(minRoundTime, c.mesh.Timing.Burst())
+	}
+	return max(c.GetRoundTime(), minRoundTime), c.mesh.policy.GetSendDelay(c.getLoad(), rank)
+}
+
+// IsLinkFull is linkmode.Mode.IsFull for the meter's collector.
+func (meter *Meter) IsLinkFull() bool {
+	return meter.collector != nil && meter.Epoch.mesh.policy.IsFull(meter.collector.getLoad())
 }
 
 // GetBacklogStartTime returns the time from which backlog totals may request shares. The limit of half an interval

@@ -30,7 +30,11 @@ func (meter *Meter) GetHolderDelay() time.Duration {
 	}
 	// meter.Slot varies the delay, so that the holders do not all return at once.
 	const stepCount = 16
-	delay := neededAt - m.now - m.Timing.KeepalivePeriod()/2*time.Duration(meter.Slot%stepCount)/stepCount
+	period := m.Timing.KeepalivePeriod()
+	if !meter.IsLinkFull() {
+		period /= 2
+	}
+	delay := neededAt - m.now - period*time.Duration(meter.Slot%stepCount)/stepCount
 	return max(delay, m.policy.GetPollPeriod(meter.collector.getLoad()))
 }
 
@@ -63,6 +67,8 @@ func (t *TotalLink) estimateSealTime(c *Collector) time.Duration {
 	switch limit := t.GetCloseTime() + m.Timing.RetryLimit() + 2*m.Timing.RadioTimeout(); {
 	case t.IsSealed():
 		return m.now
+	case m.now < limit && t.CountMissing() > 0 && m.policy.IsFull(c.getLoad()):
+		return t.GetCloseTime() + m.Timing.Deadline*4/5 // Most of the deferred retries are over by then.
 	case m.now < limit || !t.IsLate():
 		const attemptsPerReport = 1.5
 		seconds := attemptsPerReport * float64(m.countMissing(t.Interval)) / max(c.GetPeakRate(), 1)
@@ -101,6 +107,7 @@ func (meter *Meter) GetOutcomeDelay(interval uint32) time.Duration {
 	// A meter sends at the later of two times within the burst: that of its reading, and the assigned one.
 	progress := min(max((age-m.Timing.RadioTimeout()).Seconds()/m.Timing.Burst().Seconds(), 0), 1)
 	if c := meter.collector; c == nil || age > m.Timing.Cutoff || m.policy.GetSpread(c.getLoad()) > m.Timing.Cutoff ||
+		meter.IsLinkFull() ||
 		float64(m.countMissing(interval)) > float64(c.MeterCount)*(1-minFraction*progress*progress) {
 		return 0
 	}

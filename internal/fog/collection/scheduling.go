@@ -66,6 +66,9 @@ func (meter *Meter) StartExchange(requestSize, answerSize int) (sequence uint32)
 	cost := math.Round(scheduler.GetDatagramCost(requestSize) + scheduler.GetDatagramCost(answerSize))
 	request := scheduler.Request{Kind: scheduler.KindExchange}
 	meter.exchangeSequence = meter.startRequest(request, meter.collector.DiscountUrgent(cost))
+	if meter.IsLinkFull() { // The holders' polls go on, and a few hidden border routers get all of these requests.
+		meter.collector.LimitRate(2 * cost)
+	}
 	return meter.exchangeSequence
 }
 

@@ -2,10 +2,13 @@ package collection_test
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/fog/collection"
+	"fogsum.example/fogsum/internal/fog/linkmode"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
@@ -25,7 +28,7 @@ func (h *harness) getSendDelay(slot int) time.Duration {
 
 // Each range of slots may be behind a border router of its own.
 func TestNATSendDelaysSpreadEveryRangeOfSlots(t *testing.T) {
-	const rangeSize, period, maxCount = 20, 15 * time.Second, 6
+	const rangeSize, period, maxCount = 20, 15 * time.Second, 7
 	h := newHarness(t)
 	h.startBehindSlowNAT(40 * time.Second)
 	for first := 0; first < meterCount; first += rangeSize {
@@ -41,7 +44,7 @@ func TestNATSendDelaysSpreadEveryRangeOfSlots(t *testing.T) {
 }
 
 func TestNATSendDelaysKeepTheRateLevelForEarlyAndLateReadings(t *testing.T) {
-	const period, maxRate = 10 * time.Second, 1.8 // 100 meters have 64 s.
+	const period, maxRate = 10 * time.Second, 2.15 // 100 meters have 52.5 s.
 	h := newHarness(t)
 	h.startBehindSlowNAT(40 * time.Second)
 	for _, readingCount := range []int{1, 30} { // The readings are uniform over that many seconds.
@@ -82,3 +85,35 @@ func TestEarlyHolderOnAFastLinkReturnsBeforeTheCutoff(t *testing.T) {
 		t.Errorf("the holder's delay is %s, expected under the cutoff", delay)
 	}
 }
+
+// No epoch is in force during a first key setup, and its rate says nothing of the link toward the fog.
+func TestMeshBehindANATIsPresumedFullUntilItsFirstCollection(t *testing.T) {
+	meshTiming := timing
+	meshTiming.Cutoff = 70 * time.Second
+	mesh := collection.NewMesh(collection.Config{Mode: linkmode.Config{Timing: meshTiming, HasNAT: true}}, 0)
+	mesh.SetTime(0, origin, centerTimeout)
+	mesh.Inherit(&rpc.LeaderStatus{Collectors: []*rpc.CollectorState{{
+		Prefix: schemetest.Must(netip.Prefix{}.MarshalBinary()), Rate: 700,
+	}}}, 0)
+	epoch := mesh.NewEpoch(collection.EpochConfig{}, futureEpochSource{})
+	epoch.Grow(300)
+	mesh.SetEpochs([]*collection.Epoch{epoch})
+	var delays []time.Duration
+	for slot := range 300 {
+		roundTime, sendDelay := epoch.GetMeter(slot).GetSchedule()
+		if delays = append(delays, sendDelay); roundTime <= meshTiming.Burst() {
+			t.Fatalf("slot %d has the round time %s, expected more than the burst", slot, roundTime)
+		}
+	}
+	if slices.Sort(delays); delays[150] < meshTiming.Burst() || delays[299] > meshTiming.SpreadLimit() {
+		t.Errorf("the median send delay is %s and the last %s, expected both from %s to %s",
+			delays[150], delays[299], meshTiming.Burst(), meshTiming.SpreadLimit())
+	}
+}
+
+// futureEpochSource implements the methods of collection.Source that locate a meter.
+type futureEpochSource struct{ collection.Source }
+
+func (futureEpochSource) IsInForce(uint32) bool { return false }
+
+func (futureEpochSource) GetAddress(int) netip.AddrPort { return netip.MustParseAddrPort("10.0.0.1:1") }

@@ -20,6 +20,8 @@ type Rate struct {
 	// WasCongested means that the link has queued at some time. IsCongested means that it has done so in this
 	// interval, and for long enough that Peak is its capacity.
 	IsCongested, WasCongested bool
+	// HasCollected means that EndCollection has been called.
+	HasCollected bool
 
 	sampleCost  float64
 	sampleStart time.Duration
@@ -79,6 +81,15 @@ func (r *Rate) Get() float64 {
 // IsLimit reports whether Get is the link's capacity, and not just the demand.
 func (r *Rate) IsLimit() bool { return r.IsCongested || r.WasCongested }
 
+// EndCollection precedes StartInterval if the interval has had reports. If mayBeSlow, the first call discards the
+// estimate from the key setup, whose long datagrams to the meters overstate what a mesh carries toward the fog.
+func (r *Rate) EndCollection(mayBeSlow bool) {
+	if mayBeSlow && !r.HasCollected {
+		r.Previous = 0
+	}
+	r.HasCollected = true
+}
+
 // StartInterval begins the samples of the next interval. Without congestion the estimate rises,
 // because traffic that is spread by it cannot show a higher capacity.
 func (r *Rate) StartInterval() {
@@ -87,5 +98,5 @@ func (r *Rate) StartInterval() {
 	if !r.IsCongested && r.Peak > 0 {
 		estimate = min(growth*estimate, maxRate)
 	}
-	*r = Rate{Previous: estimate, WasCongested: r.IsLimit()}
+	*r = Rate{Previous: estimate, WasCongested: r.IsLimit(), HasCollected: r.HasCollected}
 }

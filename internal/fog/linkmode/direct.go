@@ -40,6 +40,11 @@ func (Direct) GetCollectorPrefix(address netip.Addr) netip.Prefix {
 	return prefix
 }
 
+// GetRoundTime implements Mode. A link that has never queued is assumed to fit the burst with headroom.
+func (d Direct) GetRoundTime(load Load) time.Duration {
+	return d.p.computeRoundTime(load, d.p.timing.Burst()/headroom)
+}
+
 // GetSpread implements Mode. It is 0 unless the link carries all reports within the burst with headroom.
 func (d Direct) GetSpread(load Load) time.Duration {
 	if spread := headroom * d.p.GetRoundTime(load); spread <= d.p.timing.Burst() {
@@ -47,6 +52,12 @@ func (d Direct) GetSpread(load Load) time.Duration {
 	}
 	return 0
 }
+
+// IsFull implements Mode.
+func (Direct) IsFull(Load) bool { return false }
+
+// GetRetryStart implements Mode.
+func (d Direct) GetRetryStart() time.Duration { return d.p.GetSpreadEnd() }
 
 // GetSendDelay implements Mode.
 func (d Direct) GetSendDelay(load Load, rank uint32) time.Duration {

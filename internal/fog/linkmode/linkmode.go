@@ -24,8 +24,15 @@ type Mode interface {
 	// GetCollectorPrefix returns the part of address that identifies its border router, or the zero value.
 	GetCollectorPrefix(address netip.Addr) netip.Prefix
 
+	// GetRoundTime returns the time that the link needs for one report of each meter.
+	GetRoundTime(load Load) time.Duration
 	// GetSpread returns the period after a close in which the meters send unasked, or 0 if requests pace them.
 	GetSpread(load Load) time.Duration
+	// IsFull reports whether the first attempts leave no room for other unasked datagrams. Retries then follow the
+	// spread, the holders' polls follow those, and the meters divide their datagrams among the replicas.
+	IsFull(load Load) bool
+	// GetRetryStart returns the time after a close from which no meter defers an attempt.
+	GetRetryStart() time.Duration
 	// GetSendDelay returns the time after a close at which the meter with rank should send unasked.
 	GetSendDelay(load Load, rank uint32) time.Duration
 	// GetDeferral returns by how much the send delay that this meter got in the previous interval exceeds the burst.
@@ -86,7 +93,9 @@ type Load struct {
 	Rate, PreviousRate float64
 	// HasQueued means that the link has been at its capacity. Until then the rates are only the demand.
 	HasQueued bool
-	RoundTrip time.Duration
+	// HasCollected means that the rates are from a collection behind a NAT, and not from a key setup.
+	HasCollected bool
+	RoundTrip    time.Duration
 }
 
 // Activity holds the times of a mesh's last close, last new report or answer, and last datagram of any kind.
@@ -152,10 +161,9 @@ func (p *Policy) SetHasHeads(hasHeads bool) {
 // mesh that gets more of them than it can carry delivers a tenth of that. See journal/unasked-reports.md.
 const headroom = 3
 
-// GetRoundTime returns the time that the link needs for one report of each meter. Until load.HasQueued that is unknown,
-// and assumed to fit the burst with headroom.
-func (p *Policy) GetRoundTime(load Load) time.Duration {
-	limit := p.timing.Burst() / headroom
+// computeRoundTime is Mode.GetRoundTime by load.Rate. Until load.HasQueued the capacity is unknown, and the result is at
+// most limit.
+func (p *Policy) computeRoundTime(load Load, limit time.Duration) time.Duration {
 	if load.Rate == 0 {
 		return limit
 	}

@@ -29,11 +29,61 @@ func (n NAT) IsReachable(lastReceivedAt time.Duration) bool {
 // GetCollectorPrefix implements Mode. The NAT's addresses do not show the border routers.
 func (NAT) GetCollectorPrefix(netip.Addr) netip.Prefix { return netip.Prefix{} }
 
+// GetRoundTime implements Mode. No window can correct an optimistic guess, so the link has getInitialRoundTime until a
+// collection has measured it. A multi-hop mesh keeps at least that, because it collapses without a rising delay before.
+// See journal/load-behind-a-nat.md.
+func (n NAT) GetRoundTime(load Load) time.Duration {
+	initial := n.getInitialRoundTime(load.MeterCount)
+	roundTime := n.p.computeRoundTime(load, max(initial, n.p.timing.Burst()/headroom))
+	if !load.HasCollected || n.isMultihop() {
+		return max(roundTime, initial)
+	}
+	return roundTime
+}
+
+// isMultihop reports whether the operator has raised the cutoff, as for a mesh whose routes must heal.
+func (n NAT) isMultihop() bool { return n.p.timing.Cutoff > n.p.timing.Deadline/2 }
+
+// getInitialRoundTime assumes a cell of 250 kbit/s, or one border router of 150 kbit/s.
+func (n NAT) getInitialRoundTime(meterCount int) time.Duration {
+	const cellReportsPerTick, meshReportsPerTick = 150, 7
+	timing, rate := n.p.timing, time.Duration(cellReportsPerTick)
+	if n.isMultihop() {
+		rate = meshReportsPerTick
+	}
+	return min(time.Duration(meterCount)*timing.Tick()/rate, timing.Deadline/3)
+}
+
 // GetSpread implements Mode. It leaves time for retries whatever the rate: a spread that missed the deadline could not
 // show that the capacity has returned.
 func (n NAT) GetSpread(load Load) time.Duration {
-	timing := n.p.timing
-	return min(headroom*n.p.GetRoundTime(load), max(timing.Burst(), timing.RetryLimit()*3/4))
+	return min(headroom*n.p.GetRoundTime(load), n.p.timing.SpreadLimit())
+}
+
+// IsFull implements Mode. It is the meters' own test of the round time in their acks.
+func (n NAT) IsFull(load Load) bool { return n.getStatedRoundTime(load) > n.p.timing.Burst() }
+
+func (n NAT) getStatedRoundTime(load Load) time.Duration {
+	return max(n.GetRoundTime(load), n.GetPollTime(load))
+}
+
+// mayBeFull reports whether IsFull holds, or may have held for the acks of the previous interval. The rate grows by a
+// quarter at each close.
+func (n NAT) mayBeFull() bool {
+	for index := range n.p.mesh.CountCollectors() {
+		if n.getStatedRoundTime(n.p.mesh.GetLoad(index)) > n.p.timing.Burst()*3/4 {
+			return true
+		}
+	}
+	return false
+}
+
+// GetRetryStart implements Mode.
+func (n NAT) GetRetryStart() time.Duration {
+	if timing := n.p.timing; n.mayBeFull() {
+		return timing.GetDeferredRetry(timing.SpreadLimit())
+	}
+	return n.p.GetSpreadEnd()
 }
 
 // GetSendDelay implements Mode.
@@ -171,5 +221,9 @@ func (n NAT) LimitLateIdleTime(limit time.Duration) time.Duration {
 func (n NAT) GetSealReserve(recoveryTime time.Duration) time.Duration {
 	timing := n.p.timing
 	remaining := timing.Deadline - timing.RetryLimit() - 3*timing.RadioTimeout()
-	return min(recoveryTime, max(recoveryTime*2/3, remaining))
+	reserve := min(recoveryTime, max(recoveryTime*2/3, remaining))
+	if n.mayBeFull() { // A neighborhood's holders share few of the border routers whose sum is Load.Rate.
+		return max(reserve, timing.Deadline/7)
+	}
+	return reserve
 }

@@ -93,7 +93,7 @@ func (p *Policy) GetRetryTime() time.Duration {
 }
 
 // getAttemptsEnd returns the time after a close by which a live meter has made three attempts.
-func (p *Policy) getAttemptsEnd() time.Duration { return p.GetSpreadEnd() + p.GetRetryTime() }
+func (p *Policy) getAttemptsEnd() time.Duration { return p.GetRetryStart() + p.GetRetryTime() }
 
 // getRetryPeriod returns the time within which every meter with an overdue report makes two attempts.
 func (p *Policy) getRetryPeriod() time.Duration {

@@ -30,6 +30,12 @@ func (l *Link) GetPreviousRate() float64 { return l.window.Rate.Previous }
 // HasQueued reports whether the link has ever been at its capacity. Until then GetRate is only the demand.
 func (l *Link) HasQueued() bool { return l.window.Rate.IsLimit() }
 
+// HasCollected reports whether EndCollection has been called, on this leader or on an earlier one.
+func (l *Link) HasCollected() bool { return l.window.Rate.HasCollected }
+
+// EndCollection precedes Scheduler.StartInterval. If mayBeSlow, the first call discards all earlier rates.
+func (l *Link) EndCollection(mayBeSlow bool) { l.window.Rate.EndCollection(mayBeSlow) }
+
 // HasQueuedInInterval reports whether the link has been at its capacity in this interval.
 func (l *Link) HasQueuedInInterval() bool { return l.window.Rate.IsCongested }
 
@@ -44,7 +50,7 @@ func (l *Link) EncodeState() *rpc.CollectorState {
 	return &rpc.CollectorState{
 		Window: float32(w.GetProvenSize()),
 		Rate:   float32(w.Rate.Previous), IsRateLimit: w.Rate.WasCongested,
-		PeakRate: float32(w.Rate.Peak), IsCongested: w.Rate.IsCongested,
+		PeakRate: float32(w.Rate.Peak), IsCongested: w.Rate.IsCongested, HasCollected: w.Rate.HasCollected,
 		BaseUs: uint32(w.Base.Microseconds()), SmoothedUs: uint32(w.Smoothed.Microseconds()),
 		DeviationUs: uint32(w.Deviation.Microseconds()),
 		IdleMeanUs:  uint32(w.Jitter.GetIdleMean().Microseconds()),
@@ -72,6 +78,7 @@ func decodeWindowState(state *rpc.CollectorState) congestion.State {
 		Rate: congestion.Rate{
 			Previous: float64(state.GetRate()), WasCongested: state.GetIsRateLimit(),
 			Peak: float64(state.GetPeakRate()), IsCongested: state.GetIsCongested(),
+			HasCollected: state.GetHasCollected(),
 		},
 	}
 }

@@ -129,6 +129,16 @@ func (t Timing) BindingTime() time.Duration { return t.KeepalivePeriod() * 5 / 4
 // MaxBackoff is the longest delay between two attempts near the deadline: 30 s by default.
 func (t Timing) MaxBackoff() time.Duration { return t.Deadline / 4 }
 
+// SpreadLimit is the time after the close by which meters behind a NAT have made their first attempts: 60 s by default.
+func (t Timing) SpreadLimit() time.Duration { return max(t.Burst(), t.Deadline/2) }
+
+// GetDeferredRetry returns the time of the first retry on a full link behind a NAT, after a first attempt at sentAt.
+// Both count from the close. The retries have two fifths of the time of the first attempts, which suffices after the
+// failure of one replica in three.
+func (t Timing) GetDeferredRetry(sentAt time.Duration) time.Duration {
+	return t.SpreadLimit()*5/6 + min(sentAt, t.SpreadLimit())*2/5
+}
+
 // RetryLimit is the time after the close from which a report would probably miss the last seal that meets the
 // deadline: 95 s by default.
 func (t Timing) RetryLimit() time.Duration { return t.Deadline - (t.Deadline-t.Cutoff)/3 }

@@ -384,7 +384,9 @@ type CollectorState struct {
 	PeakRate    float32 `protobuf:"fixed32,8,opt,name=peak_rate,json=peakRate,proto3" json:"peak_rate,omitempty"`
 	IsCongested bool    `protobuf:"varint,9,opt,name=is_congested,json=isCongested,proto3" json:"is_congested,omitempty"`
 	// The mean round trip without queues, or 0 if unknown.
-	IdleMeanUs    uint32 `protobuf:"varint,10,opt,name=idle_mean_us,json=idleMeanUs,proto3" json:"idle_mean_us,omitempty"`
+	IdleMeanUs uint32 `protobuf:"varint,10,opt,name=idle_mean_us,json=idleMeanUs,proto3" json:"idle_mean_us,omitempty"`
+	// Whether rate is from a collection behind a NAT, and not only from a key setup.
+	HasCollected  bool `protobuf:"varint,15,opt,name=has_collected,json=hasCollected,proto3" json:"has_collected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -487,6 +489,13 @@ func (x *CollectorState) GetIdleMeanUs() uint32 {
 		return x.IdleMeanUs
 	}
 	return 0
+}
+
+func (x *CollectorState) GetHasCollected() bool {
+	if x != nil {
+		return x.HasCollected
+	}
+	return false
 }
 
 // Heads lists the meters of one epoch that hold relayed reports of an interval.
@@ -1370,7 +1379,7 @@ const file_fog_proto_rawDesc = "" +
 	"collectors\x18\t \x03(\v2\x1d.fogsum.fog.v3.CollectorStateR\n" +
 	"collectors\x12*\n" +
 	"\x05heads\x18\n" +
-	" \x03(\v2\x14.fogsum.fog.v3.HeadsR\x05headsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xb7\x02\n" +
+	" \x03(\v2\x14.fogsum.fog.v3.HeadsR\x05headsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xdc\x02\n" +
 	"\x0eCollectorState\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x16\n" +
 	"\x06window\x18\x02 \x01(\x02R\x06window\x12\x17\n" +
@@ -1384,7 +1393,8 @@ const file_fog_proto_rawDesc = "" +
 	"\fis_congested\x18\t \x01(\bR\visCongested\x12 \n" +
 	"\fidle_mean_us\x18\n" +
 	" \x01(\rR\n" +
-	"idleMeanUs\"\xbb\x01\n" +
+	"idleMeanUs\x12#\n" +
+	"\rhas_collected\x18\x0f \x01(\bR\fhasCollected\"\xbb\x01\n" +
 	"\x05Heads\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1a\n" +

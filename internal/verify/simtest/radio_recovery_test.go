@@ -56,6 +56,10 @@ var recoveryCases = []radioCase{
 	{name: "nat-mesh", plan: newNATMeshPlan(), faults: []radioFault{startSmallStorm}, hasOwnKeySetup: true},
 	{name: "nat-mesh-calm", plan: newNATMeshPlan(), hasOwnKeySetup: true},
 	{name: "nat-multihop", plan: newMultihopPlan(150, 300, useNAT, useIntervalCount(3)), faults: storm},
+	{
+		name: "nat-multihop-first", plan: newMultihopPlan(150, 300, useNAT, useFirstInterval), faults: storm,
+		hasOwnKeySetup: true,
+	},
 	{name: "nat-multihop-overload", plan: newMultihopPlan(150, 700, useNAT, useRealIntervals(2))},
 	{name: "activation", plan: newActivationPlan(), faults: []radioFault{activateFirmware}, hasOwnKeySetup: true},
 	{

@@ -3,7 +3,7 @@
 **Found by** CI: `links/channel-after-outage.yaml` included 99.39% of its live meters on real processes, and left 5,067 of 8,000 readings without an ack. In virtual time it passed 24 of 24 seeds.
 
 **Why virtual time passed.** `TestScenarios` runs one interval on an unlimited link first. A real run starts right after key setup, so no meter has had a final ack, and each retries eagerly during the outage.
-`TestLinkScenariosFromKeySetup` now runs the files that way. It also passed 24 of 24 seeds, but its timeline showed the overload. The five real runs that were repeated showed it too: about 4,900 readings had no ack at the end.
+`TestLinkScenariosFromKeySetup` now runs the files that way. It also passed 24 of 24 seeds, but its timeline showed the overload. Of five further real runs, four left about 4,900 readings without an ack, and the fifth included 99.12%.
 
 **Cause.** The target round trip is three times the lowest. This link has 1.8 s of delay and drops what would wait over 1 s, so no answer ever took the 5.5 s that count as congestion.
 Timeouts shrink the window only for meters that were just heard, and a backlog has none. The window grew to 1,400 where the link holds 180, and the rate from key setup, 616 per second, rose further while the link carried 58.
@@ -26,6 +26,6 @@ The current totals take longer because the link is now known to be full, so some
 
 - The jitter was first taken from the smoothed deviation. That shrinks during a run of similar samples, so an idle link with 1 s of jitter counted as congested within 100,000 samples. The mean difference of consecutive samples does not.
 - A cut at every standing queue, with growth of an eighth, left a deep queue with 26% random loss at 20 to 70% of its goodput. Random loss shrinks the window nearly as fast.
-- With the true rate the last seal time is earlier, and totals that met their floor just before it were sealed without 40 of 2,000 meters. [That](seal-at-the-end-of-an-outage.md) is probably what CI saw.
+- With the true rate the last seal time is earlier, and totals that met their floor just before it were sealed without 40 of 2,000 meters. [That](seal-at-the-end-of-an-outage.md) is a second bug, which the fifth real run had too: it published those totals at 115 s.
 
 **Tests.** `TestWindowFindsAQueueThatIsShorterThanTheRoundTrip` and `TestJitterIsNoStandingQueue` in `internal/fog/congestion`.

@@ -24,6 +24,11 @@ func (natMode) sendFirstAttempt(t *Transmitter, now step.Time, report *outbox.Re
 		t.Timers.ScheduleWakeup(t.retries.Due)
 	}
 	t.link.LimitBackoff(now, &t.retries, report.Interval)
+	// On a full link, a retry during the first attempts would cause further losses. See journal/load-behind-a-nat.md.
+	if timing := t.link.GetTiming(); t.link.GetCongestedTime() > 0 {
+		closeAt := min(now.ConvertToMonotonic(timing.CloseTime(report.Interval)), now.Monotonic)
+		t.retries.Due = max(t.retries.Due, closeAt+timing.GetDeferredRetry(now.Monotonic-closeAt))
+	}
 	t.sendReport(report, out)
 }
 
@@ -36,10 +41,14 @@ func (natMode) defersOutcomePolls(*Transmitter) bool { return false }
 func (natMode) handleRequestedReport(*Transmitter, step.Time, *outbox.Report) {}
 
 // listDestinations copies two retries before the deadline of interval to the preferred replica, because the followers
-// may be unable to pass them on. It does not on a link that is slow or near its capacity.
+// may be unable to pass them on. It does not on a slow link. On a full one the replicas take equal turns, because a
+// loss is no sign that the preferred one has failed.
 func (natMode) listDestinations(
 	t *Transmitter, now step.Time, c *contact, timer step.RetryTimer, replica int, interval uint32,
 ) []int {
+	if t.link.GetCongestedTime() > 0 {
+		return []int{(c.GetPreferred() + int(timer.AttemptCount) - 1) % len(c.Route.Replicas)}
+	}
 	isCopied := timer.AttemptCount == step.FastAttemptCount || timer.AttemptCount == step.FastAttemptCount+1
 	isFast := t.link.GetRetryTimeout() == t.link.GetTiming().RadioTimeout()
 	if isCopied && isFast && replica != c.GetPreferred() && t.link.IsUrgent(now, interval) {

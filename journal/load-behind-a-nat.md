@@ -1,0 +1,62 @@
+# Who limits the load behind a NAT
+
+## Problem
+
+Behind a NAT the fog cannot reach a meter that it has not heard, so no window limits the reports. A border router of 150 kbit/s carries about 7 unpaced reports per second, and under 1 once it has had more.
+After [eight fixes](bugs/collection/nat-mesh-collapses.md), the first interval of `nat-mesh` (1,500 meters on five border routers) still took 420 to 485 s, and 22 of 48 storm totals passed.
+A cell of 6,000 meters on 250 kbit/s was late in its first interval. Timelines of single seeds showed five causes:
+
+| Cause | Evidence |
+| --- | --- |
+| The first schedule came from key setup. | It had measured 691 reports per second, where the five border routers carry 35. |
+| A meter's rank was 0 until its epoch was in force, so a key setup in advance gave every meter the same send time. | With a correct round time, 12% of the first intervals still collapsed, because early meters were told that the mesh was small. |
+| Retries ran during the first attempts. | One border router got 4 first attempts per second, and over 10 with the retries after dark parents. |
+| Every meter sent to the leader. | After its failure each remaining report crossed the mesh twice, which no schedule fits into the deadline. |
+| Polls and shares came on top. | The holders polled during the retries, the others polled for acks during the shares, and the shares' window of 35 lost half of them. |
+
+## Options
+
+| Option | Judgment |
+| --- | --- |
+| Meters keep their bindings open, and the fog requests each report | A keepalive in 25 s is 12 datagrams per second for 300 meters, more than the mesh carries. |
+| A meter asks for permission first | That datagram costs as much as the report. |
+| Relays behind a NAT, with heads that keep a binding | It would close the loop, but only for firmware that relays, which this scenario lacks. Not built. |
+| A better backoff in the meter | A meter sees only its own loss. A search for the capacity by doubling takes about four times the airtime, and each failed step costs 30 s of collapse. |
+| **A timetable that keeps each kind of traffic to its own period** | Chosen. It needs no new field, because a `round_time` above the burst already tells a meter that its link is full. |
+
+[Collection](../docs/collection.md#load-behind-a-nat) has the timetable. Earlier firmware follows all of it but the deferred retry.
+
+## What each rule gains
+
+Totals that pass, in the storm interval and in the first. The runs start from a copy of a key setup, with the schedule that it assigned. Each row is from the code of that moment, so compare only within a group.
+
+| Case, seeds | Rules | Storm | First |
+| --- | --- | --- | --- |
+| `nat-mesh`, 12 | A first spread of 55 s | 67%, 10 of 36 unpublished at 300 s | 53% |
+| | And a first round time of 41 s | 78% | 92% |
+| | And deferred retries | 78% | 100% |
+| | And a spread of 60 s in place of 55 and 77 s | 81% | 100% |
+| `nat-mesh`, 16 | Without, and with 20 s for the shares | 75%, 92% | 100% |
+| `nat-mesh`, 16 and 20 | The whole timetable without, and with shares at half of the rate | 90%, 98% | 90%, 98% |
+| `nat-multihop`, 40, with a failure of the leader at any time | Before | 48% | 0% |
+| | Deferred retries and late holders, with every meter at the leader | 13% | |
+| | Deferred retries and divided replicas, with early holders | 70% | |
+| | All three | 100% | |
+| The cell, 3 | First retries from 60 s, and from 50 s | | 75%, 100% |
+
+The rules work only together: deferred retries without divided replicas are worse than neither, because all the meters after a failure then retry within 24 s.
+
+## What failed
+
+- A spread of 54 s collapsed in 4 of 20 storms. One of 64 s left out more than twice as many meters, whose routes were repaired after the seal.
+- A first retry after 3/5 of the remaining time delayed the last reports, and passed 75% of the storm totals where no change passed 85%.
+- Share requests in turn for each total, or in a shuffled order of the holders, gained nothing. Pacing at two thirds of the rate passed 85%, and at half 95 to 98%.
+- The wrong guess was that 300 meters are at the mesh's limit. Without retries and polls on top, it carried 30 reports per second with a round trip of 300 ms.
+- The fog cannot find a mesh's capacity by probing: at 83% of the load that collapses it, the round trip was still below its target. A mesh with a raised cutoff therefore keeps the assumed rate.
+- Discarding the rate of every key setup would let one slow answer on a fast link turn its demand into its capacity. Only a link that is assumed to be slow discards it.
+
+## Costs
+
+- On a full link a complete total is published at about 90 s, because its holders return only from 76 s on. A total with a dark meter takes about 110 s.
+- A fast cell of over 1,500 meters, and any mesh of over 70 with a raised cutoff, has a spread of over 30 s. The cell loses it within about nine intervals.
+- Two thirds of a full link's datagrams cross the backhaul, and the failure of a follower now costs as much as that of the leader.
