@@ -253,7 +253,7 @@ class Meter:
         interval, status, earlier_count, generation, leader, poll_delay = struct.unpack(">IBHBB4xB", ack.body)
         epoch = self.get_epoch(ack)
         require(ack.slot == epoch.roster.slot, f"the ack has slot {ack.slot}, expected {epoch.roster.slot}")
-        if generation == self.generation and leader < len(self.link.keys):
+        if (generation == self.generation or status == Status.OFFSETS_STORED) and leader < len(self.link.keys):
             self.preferred_index = leader
         is_before_cutoff = time.time() - (interval + 1) * self.deployment.interval_s < self.get_cutoff_s()
         if poll_delay and is_before_cutoff and self.link.route.has_nat and len(self.link.keys) > 1:

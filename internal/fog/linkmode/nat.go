@@ -15,6 +15,9 @@ type NAT struct {
 	setAt time.Duration
 }
 
+// These are the unpaced reports that a cell of 250 kbit/s carries, and one border router of 150 kbit/s.
+const cellReportsPerTick, MeshReportsPerTick = 150, 7
+
 // NeedsBinding implements Mode.
 func (NAT) NeedsBinding() bool { return true }
 
@@ -44,12 +47,11 @@ func (n NAT) GetRoundTime(load Load) time.Duration {
 // isMultihop reports whether the operator has raised the cutoff, as for a mesh whose routes must heal.
 func (n NAT) isMultihop() bool { return n.p.timing.Cutoff > n.p.timing.Deadline/2 }
 
-// getInitialRoundTime assumes a cell of 250 kbit/s, or one border router of 150 kbit/s.
+// getInitialRoundTime is at most two thirds of Timing.SpreadLimit, because a NAT may hide any number of border routers.
 func (n NAT) getInitialRoundTime(meterCount int) time.Duration {
-	const cellReportsPerTick, meshReportsPerTick = 150, 7
 	timing, rate := n.p.timing, time.Duration(cellReportsPerTick)
 	if n.isMultihop() {
-		rate = meshReportsPerTick
+		rate = MeshReportsPerTick
 	}
 	return min(time.Duration(meterCount)*timing.Tick()/rate, timing.Deadline/3)
 }

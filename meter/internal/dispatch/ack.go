@@ -21,7 +21,9 @@ var finalEvents = map[wire.Status]step.EventKind{
 func (d *Dispatcher) handleAck(now step.Time, e *membership.Epoch, from source, ack wire.Ack, out *step.Output) error {
 	n := e.Neighborhood
 	// Ack.Leader is an index into the sender's route, which is the meter's only if the generations are equal.
-	if n.SetLeader(from.replica); int(ack.Leader) < len(n.Route.Replicas) && ack.Generation == n.Generation {
+	// The offsets are stored during a sync, which has fetched the route but sets n.Generation only at its end.
+	hasRoute := ack.Generation == n.Generation || ack.Status == wire.StatusOffsetsStored
+	if n.SetLeader(from.replica); int(ack.Leader) < len(n.Route.Replicas) && hasRoute {
 		n.SetLeader(int(ack.Leader))
 	}
 	report := d.Outbox.FindEncrypted(e, ack.Interval)
