@@ -161,8 +161,8 @@ func (p *Policy) SetHasHeads(hasHeads bool) {
 // mesh that gets more of them than it can carry delivers a tenth of that. See journal/unasked-reports.md.
 const headroom = 3
 
-// computeRoundTime is Mode.GetRoundTime by load.Rate. Until load.HasQueued the capacity is unknown, and the result is at
-// most limit.
+// computeRoundTime is Mode.GetRoundTime by load.Rate. Until load.HasQueued the capacity is unknown, and the result is
+// at most limit.
 func (p *Policy) computeRoundTime(load Load, limit time.Duration) time.Duration {
 	if load.Rate == 0 {
 		return limit

@@ -15,8 +15,12 @@ type NAT struct {
 	setAt time.Duration
 }
 
-// These are the unpaced reports that a cell of 250 kbit/s carries, and one border router of 150 kbit/s.
-const cellReportsPerTick, MeshReportsPerTick = 150, 7
+const (
+	// MeshReportsPerTick is the unpaced load that one border router of 150 kbit/s carries.
+	MeshReportsPerTick = 7
+	// cellReportsPerTick is that of a cell of 250 kbit/s.
+	cellReportsPerTick = 150
+)
 
 // NeedsBinding implements Mode.
 func (NAT) NeedsBinding() bool { return true }
