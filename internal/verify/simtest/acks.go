@@ -19,12 +19,12 @@ func (s *simulation) observeAck(sender *process, m *meterNode, neighborhood uint
 	switch id := (totalID{neighborhood, ack.Interval}); ack.Status {
 	case wire.StatusIncluded, wire.StatusExcluded, wire.StatusWithheld:
 		for age := range uint32(ack.EarlierCount) + 1 {
-			s.checkFinalAck(m, totalID{neighborhood, ack.Interval - age}, ack.Status)
+			s.promises.checkFinalAck(m, totalID{neighborhood, ack.Interval - age}, ack.Status)
 		}
-		s.fireTrigger(triggerAck, sender)
+		s.episodes.fireTrigger(triggerAck, sender)
 	case wire.StatusReceipt:
 		s.observeReceipt(m, id)
-		s.fireTrigger(triggerAck, sender)
+		s.episodes.fireTrigger(triggerAck, sender)
 	default:
 	}
 }
@@ -38,14 +38,15 @@ func (s *simulation) observeMeterEvent(m *meterNode, event meter.Event) {
 	}
 	r := m.readings[event.Interval]
 	if r.isFinished, r.finishedAt = true, s.now; isFinal && r.report != nil {
-		s.checkFinalAck(m, totalID{r.neighborhood, event.Interval}, status)
+		s.promises.checkFinalAck(m, totalID{r.neighborhood, event.Interval}, status)
 	} else if event.Kind == meter.EventAcked {
 		s.failf(DurableAcks, "%s has an ack for interval %d, which it never reported", m.name, event.Interval)
 	}
 }
 
 // checkFinalAck is stricter than the promise: status must state an outcome that is committed.
-func (s *simulation) checkFinalAck(m *meterNode, id totalID, status wire.Status) {
+func (pc *promiseChecker) checkFinalAck(m *meterNode, id totalID, status wire.Status) {
+	s := pc.sim
 	expected := wire.StatusExcluded
 	switch t := s.history.totals[id]; {
 	case s.history.state.GetGroup(id.neighborhood).FindClosure(id.interval) != nil:

@@ -297,7 +297,7 @@ func runChainScript(t *testing.T, seed uint64) Result {
 	s := newTestSimulation(plan)
 	return s.catchViolation(func() {
 		s.provisionCluster()
-		s.scheduleEpisodes()
+		s.episodes.scheduleEpisodes()
 		s.advanceIntervals(1)
 		o := newChainOperator(s, t.TempDir())
 		for s.now < s.getHealTime() {

@@ -49,7 +49,8 @@ func (p *process) stepClock(step time.Duration) {
 }
 
 // getEarliestDecisionTime returns the time before which t must be neither frozen nor final.
-func (s *simulation) getEarliestDecisionTime(t *total) time.Duration {
+func (pc *promiseChecker) getEarliestDecisionTime(t *total) time.Duration {
+	s := pc.sim
 	closeTime := s.getCloseTime(t.interval)
 	switch {
 	case t.isExpired() || !t.isFrozen:
@@ -83,11 +84,12 @@ func (s *simulation) getClockTolerance() time.Duration {
 	return s.MaxClockSkew + min(s.getServerClockError(), meterStep+s.MaxMeterClockSkew+s.Timing.Cutoff*2/15)
 }
 
-func (s *simulation) checkNotEarly(t *total) {
+func (pc *promiseChecker) checkNotEarly(t *total) {
+	s := pc.sim
 	if s.network.interceptExchange != nil {
 		return // A fog node that misstates its set can use all of the center's skew tolerance.
 	}
-	if early, tolerance := s.getEarliestDecisionTime(t)-s.now, s.getClockTolerance(); early > tolerance {
+	if early, tolerance := pc.getEarliestDecisionTime(t)-s.now, s.getClockTolerance(); early > tolerance {
 		s.failf(NoEarlyDecision, "%s: decided with %d meters %s early, expected at most %s",
 			t, len(t.meters), early, tolerance)
 	}

@@ -22,7 +22,15 @@ const (
 	triggerCount
 )
 
-func (s *simulation) scheduleEpisodes() {
+// episodes starts the random faults, at times or at triggers.
+type episodes struct {
+	sim *simulation
+	// armedCounts holds the number of episodes that wait for each trigger.
+	armedCounts [triggerCount]int
+}
+
+func (e *episodes) scheduleEpisodes() {
+	s := e.sim
 	for range s.EpisodeCount {
 		at := drawDuration(s.random, s.getHealTime())
 		if drawChance(s.random, 70) {
@@ -31,38 +39,40 @@ func (s *simulation) scheduleEpisodes() {
 		}
 		s.scheduleAt(at, func() {
 			if drawChance(s.random, 35) {
-				s.startEpisode(nil)
+				e.startEpisode(nil)
 			} else {
-				s.armedEpisodes[s.random.IntN(int(triggerCount))]++
+				e.armedCounts[s.random.IntN(int(triggerCount))]++
 			}
 		})
 	}
 }
 
-func (s *simulation) fireOperationTrigger(operation *rpc.Operation, sender *fogNode) {
+func (e *episodes) fireOperationTrigger(operation *rpc.Operation, sender *fogNode) {
+	s := e.sim
 	switch operation.Kind.(type) {
 	case *rpc.Operation_Lead:
-		s.fireTrigger(triggerLead, &sender.process)
+		e.fireTrigger(triggerLead, &sender.process)
 	case *rpc.Operation_Freeze, *rpc.Operation_Count:
-		s.fireTrigger(triggerFreeze, &sender.process)
+		e.fireTrigger(triggerFreeze, &sender.process)
 		if s.now >= sender.requestsHeldUntil {
 			s.releaseHeldRequests()
 		}
 	case *rpc.Operation_Publish:
-		s.fireTrigger(triggerPublish, &sender.process)
+		e.fireTrigger(triggerPublish, &sender.process)
 	}
 }
 
-func (s *simulation) fireTrigger(kind trigger, cause *process) {
-	if s.armedEpisodes[kind] > 0 {
-		s.armedEpisodes[kind]--
-		s.startEpisode(cause)
+func (e *episodes) fireTrigger(kind trigger, cause *process) {
+	if e.armedCounts[kind] > 0 {
+		e.armedCounts[kind]--
+		e.startEpisode(cause)
 	}
 }
 
 // startEpisode schedules each fault as an event of its own, so that no process
 // crashes in the middle of a step. cause may be nil.
-func (s *simulation) startEpisode(cause *process) {
+func (e *episodes) startEpisode(cause *process) {
+	s := e.sim
 	at, faultCount := s.now, 1+s.random.IntN(4)
 	if s.MaxAddedLatency > 0 {
 		faultCount = 1

@@ -48,7 +48,7 @@ func (f *fogNode) startExchange(exchange centerclient.Exchange) {
 		if freeze := operation.GetFreeze(); freeze != nil {
 			s.observeProposal(f, totalID{operation.Neighborhood, freeze.Interval}, freeze.Fence, freeze.Included)
 		}
-		s.fireOperationTrigger(operation, f)
+		s.episodes.fireOperationTrigger(operation, f)
 	}
 	// Sending is a separate event, so that a triggered fault can precede it.
 	s.scheduleAfter(time.Microsecond, f.bindCallback(call.sendToNextCenter))

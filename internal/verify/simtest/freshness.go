@@ -11,34 +11,37 @@ import (
 
 // isPromised reports whether the deadline applies to interval: it closed a deadline or more
 // after the faults healed, or at most a minority of the fog nodes has faults.
-func (s *simulation) isPromised(interval uint32) bool {
+func (pc *promiseChecker) isPromised(interval uint32) bool {
+	s := pc.sim
 	return s.getCloseTime(interval) >= s.getHealTime()+s.Timing.Deadline || s.HasHealthyMajority ||
 		s.EpisodeCount == 0 && !s.HasScriptedOutage
 }
 
 // scheduleDeadlineChecks checks each interval from interval on, just after its deadline.
-func (s *simulation) scheduleDeadlineChecks(interval uint32) {
+func (pc *promiseChecker) scheduleDeadlineChecks(interval uint32) {
+	s := pc.sim
 	s.scheduleAt(s.getCloseTime(interval)+s.Timing.Deadline+1, func() {
-		s.scheduleDeadlineChecks(interval + 1)
-		if !s.isPromised(interval) {
+		pc.scheduleDeadlineChecks(interval + 1)
+		if !pc.isPromised(interval) {
 			return
 		}
 		for neighborhood := range uint32(len(s.MeterCounts)) {
-			s.checkDeadline(totalID{neighborhood, interval})
+			pc.checkDeadline(totalID{neighborhood, interval})
 		}
 	})
 }
 
 // checkDeadline requires a final outcome if enough healthy meters had their readings by the
 // midpoint between cutoff and deadline. Otherwise a provisional one suffices.
-func (s *simulation) checkDeadline(id totalID) {
+func (pc *promiseChecker) checkDeadline(id totalID) {
+	s := pc.sim
 	midpoint := s.getCloseTime(id.interval) + (s.Timing.Cutoff+s.Timing.Deadline)/2
 	switch {
 	case s.history.isSettled(id):
 		s.counts["deadlines_checked"]++
-	case s.canMeetFloor(id, func(m *meterNode, id totalID) bool { return s.isHealthyWithReading(m, id, midpoint) }):
-		s.failf(Freshness, "at its deadline, %s", s.describeLostTotal(id))
-	case s.history.withholdings[id] == nil && !s.isHeld(id):
+	case s.canMeetFloor(id, func(m *meterNode, id totalID) bool { return pc.isHealthyWithReading(m, id, midpoint) }):
+		s.failf(Freshness, "at its deadline, %s", pc.describeLostTotal(id))
+	case s.history.withholdings[id] == nil && !s.recovery.isHeld(id):
 		s.failf(Freshness, "%s has been neither published nor withheld by its deadline; frozen is %t",
 			id, s.history.totals[id] != nil)
 	default:
@@ -48,28 +51,31 @@ func (s *simulation) checkDeadline(id totalID) {
 
 // isHealthyWithReading reports whether m had its reading for id by availableBy, and no fault
 // of its own or of its radio from shortly before the close on.
-func (s *simulation) isHealthyWithReading(m *meterNode, id totalID, availableBy time.Duration) bool {
+func (pc *promiseChecker) isHealthyWithReading(m *meterNode, id totalID, availableBy time.Duration) bool {
+	s := pc.sim
 	return s.canDeliver(m, id) && m.readings[id.interval].availableAt <= availableBy && !m.hasMoved &&
 		m.impairedUntil < s.getCloseTime(id.interval)-s.Timing.Deadline/4
 }
 
 // checkInclusion requires a newly frozen set to have every healthy meter that had its reading
 // within the burst, and has lost no datagram since the close.
-func (s *simulation) checkInclusion(t *total) {
+func (pc *promiseChecker) checkInclusion(t *total) {
+	s := pc.sim
 	closeTime := s.getCloseTime(t.interval)
-	if !s.isPromised(t.interval) || s.hasFaultyParticipant() {
+	if !pc.isPromised(t.interval) || s.hasFaultyParticipant() {
 		return
 	}
 	for _, m := range s.history.listEnrolledMeters(t.totalID) {
 		if !slices.Contains(t.meters, m) && m.lastLossAt < closeTime &&
-			s.isHealthyWithReading(m, t.totalID, closeTime+s.Timing.Cutoff*2/3) {
+			pc.isHealthyWithReading(m, t.totalID, closeTime+s.Timing.Cutoff*2/3) {
 			s.failf(Inclusion, "%s: frozen %s after the close without the healthy %s", t, s.now-closeTime, m.name)
 		}
 	}
 }
 
-func (s *simulation) checkAddedLatency(t *total) {
-	if s.MaxAddedLatency == 0 || !s.isPromised(t.interval) || t.record.Status != outcome.Published {
+func (pc *promiseChecker) checkAddedLatency(t *total) {
+	s := pc.sim
+	if s.MaxAddedLatency == 0 || !pc.isPromised(t.interval) || t.record.Status != outcome.Published {
 		return
 	}
 	if added := s.now - s.findReadyTime(t.totalID); added > s.MaxAddedLatency {

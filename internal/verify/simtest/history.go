@@ -111,7 +111,7 @@ func (s *simulation) observeLogEntry(
 	}
 	s.mixBytes(entry)
 	h.entries[index], h.lastIndex = entry, index
-	s.archiveEntry(index, entry)
+	s.recovery.archiveEntry(index, entry)
 	if result.State == nil {
 		return
 	}
@@ -131,12 +131,12 @@ func (s *simulation) observeLogEntry(
 	}
 	for number, mesh := range result.State.Meshes() {
 		if h.state != nil && mesh.Fence != h.state.GetMesh(number).Fence && len(mesh.Members) > 0 {
-			s.checkNewLeader(mesh, h.state.GetMesh(number))
+			s.promises.checkNewLeader(mesh, h.state.GetMesh(number))
 		}
 	}
 	s.observeSegments(reader, result.State)
 	h.state = result.State
-	s.fireTrigger(triggerCommit, &node.process)
+	s.episodes.fireTrigger(triggerCommit, &node.process)
 }
 
 func (s *simulation) observeGroup(group *ledger.Group) {
@@ -166,7 +166,7 @@ func (s *simulation) observeGroup(group *ledger.Group) {
 func (s *simulation) observeTotal(reader consensus.Reader, state *ledger.State, group *ledger.Group, interval uint32) {
 	h, id := &s.history, totalID{group.Number, interval}
 	if t := h.totals[id]; t != nil && t.isLost {
-		if !s.observeLostTotal(reader, t) {
+		if !s.recovery.observeLostTotal(reader, t) {
 			return
 		}
 		delete(h.totals, id)
@@ -194,12 +194,12 @@ func (s *simulation) observeTotal(reader consensus.Reader, state *ledger.State, 
 		current.frozenAt = previous.frozenAt
 	}
 	h.totals[id] = current
-	s.checkNotEarly(current)
+	s.promises.checkNotEarly(current)
 	if previous == nil && current.isFrozen {
-		s.checkProposal(current, h.state.GetMesh(group.Mesh).Fence, state.GetMesh(group.Mesh).Fence)
+		s.promises.checkProposal(current, h.state.GetMesh(group.Mesh).Fence, state.GetMesh(group.Mesh).Fence)
 		s.tracef("commit: %s is frozen with %d meters", id, len(current.meters))
-		s.checkFrozenSet(current)
-		s.checkInclusion(current)
+		s.promises.checkFrozenSet(current)
+		s.promises.checkInclusion(current)
 	}
 	if record := current.record; record != nil {
 		s.tracef("commit: %s is %s %s with %d meters", id, record.Status, record.Reason, len(current.meters))
@@ -207,7 +207,7 @@ func (s *simulation) observeTotal(reader consensus.Reader, state *ledger.State, 
 		if h.withholdings[id] != nil && record.Status == outcome.Published {
 			s.counts["outcome/published_late"]++
 		}
-		s.checkOutcome(current)
+		s.promises.checkOutcome(current)
 	}
 }
 
@@ -242,12 +242,12 @@ func (s *simulation) observeDatagram(sender, receiver *process, m *meterNode, da
 		s.observeAck(sender, m, header.Neighborhood, ack)
 	case wire.TypeReportRequest:
 		summary = requireValue(wire.ParseReportRequest(body))
-		s.fireTrigger(triggerRequest, sender)
+		s.episodes.fireTrigger(triggerRequest, sender)
 	case wire.TypeFetch:
 		fetch := requireValue(wire.ParseFetch(body))
 		summary = fmt.Sprintf("%+v, names to %d, %d entries", fetch.ReportRequest, fetch.NameEnd, len(fetch.Entries))
 		s.observeForwardedAcks(sender, fetch.Entries)
-		s.fireTrigger(triggerRequest, sender)
+		s.episodes.fireTrigger(triggerRequest, sender)
 	default:
 	}
 	if s.isTracing() {

@@ -41,7 +41,7 @@ func TestJitterAndLossDoNotDelayTotalsDuringAChangeOfScheme(t *testing.T) {
 		// The checks of the deadlines run, but not those at the end, which expect no intervals of key setup.
 		if result := s.catchViolation(func() {
 			s.provisionCluster()
-			s.scheduleDeadlineChecks(s.getFirstRosterInterval())
+			s.promises.scheduleDeadlineChecks(s.getFirstRosterInterval())
 			s.runUntil(s.getHealTime())
 		}); result.Violation != nil || s.counts["deadlines_checked"] < 24 || s.counts["change/change_scheme"] != 1 {
 			t.Errorf("the violation is %v and the counts are %v, expected 24 totals on time and a change",

@@ -25,7 +25,7 @@ func TestTotalThatMeetsItsFloorAtTheLastMomentIsVisibleByTheDeadline(t *testing.
 				}
 				// The simulation's check of the deadline requires a published or withheld total.
 				requireNoViolation(t, s)
-				if !s.history.isSettled(id) || !s.isPromised(id.interval) {
+				if !s.history.isSettled(id) || !s.promises.isPromised(id.interval) {
 					t.Errorf("%s is not settled, or its deadline was not checked", id)
 				}
 			})

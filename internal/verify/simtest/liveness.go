@@ -22,7 +22,8 @@ func (s *simulation) listTotalIDs(end uint32) (ids []totalID) {
 }
 
 // checkNewLeader allows a first leader, any leader during faults, and the primary after them.
-func (s *simulation) checkNewLeader(mesh, previous *ledgerpb.Mesh) {
+func (pc *promiseChecker) checkNewLeader(mesh, previous *ledgerpb.Mesh) {
+	s := pc.sim
 	number, leader := mesh.Definition.Number, mesh.Members[0].Node
 	s.tracef("commit: fog%d leads mesh %d under fence %d", leader, number, mesh.Fence)
 	s.counts["leaderships"]++
@@ -40,14 +41,15 @@ func (s *simulation) checkNewLeader(mesh, previous *ledgerpb.Mesh) {
 
 // checkLiveness runs the healed cluster until it has no outstanding work, up to
 // and including the first interval to which the deadline applies again.
-func (s *simulation) checkLiveness() {
+func (pc *promiseChecker) checkLiveness() {
+	s := pc.sim
 	end := firstInterval + uint32((s.now+s.Timing.Deadline)/s.Timing.Interval) + 1
 	timeout := s.now + time.Duration(maxRecoveryIntervals+s.IntervalCount)*s.Timing.Interval
 	if s.RestoreCount > 0 {
 		timeout += maxImportIntervals * s.Timing.Interval
 	}
 	s.runUntil(s.getCloseTime(end - 1))
-	for property, work := s.findOutstandingWork(end); work != ""; property, work = s.findOutstandingWork(end) {
+	for property, work := pc.findOutstandingWork(end); work != ""; property, work = pc.findOutstandingWork(end) {
 		if s.now >= timeout {
 			s.failf(property, "%s, %s after the faults healed", work, s.now-s.getHealTime())
 		}
@@ -57,20 +59,21 @@ func (s *simulation) checkLiveness() {
 
 // findOutstandingWork describes something unfinished below the interval end, or
 // returns "".
-func (s *simulation) findOutstandingWork(end uint32) (Property, string) {
+func (pc *promiseChecker) findOutstandingWork(end uint32) (Property, string) {
+	s := pc.sim
 	for _, id := range s.listTotalIDs(end) {
 		switch t := s.history.totals[id]; {
-		case t != nil && t.isLost && t.record != nil && s.isOutcomeUnrecoverable(id):
+		case t != nil && t.isLost && t.record != nil && s.recovery.isOutcomeUnrecoverable(id):
 			continue
 		case t != nil && t.isLost && t.record != nil:
 			return NoLostTotal, fmt.Sprintf("%s is still missing from the restored center", id)
-		case t == nil && s.isHeld(id) && !s.canMeetFloor(id, s.canDeliver):
+		case t == nil && s.recovery.isHeld(id) && !s.canMeetFloor(id, s.canDeliver):
 			continue
 		}
 		if !s.history.isSettled(id) {
 			if s.history.totals[id] == nil && s.history.withholdings[id] == nil {
 				return Liveness, fmt.Sprintf("%s is neither frozen nor withheld", id)
-			} else if loss := s.describeLostTotal(id); loss != "" {
+			} else if loss := pc.describeLostTotal(id); loss != "" {
 				return NoLostTotal, loss
 			} else if !s.isWithheldProvisionally(id) {
 				return Liveness, fmt.Sprintf("%s is pending, although it is below the floor", id)
@@ -93,10 +96,11 @@ func (s *simulation) findOutstandingWork(end uint32) (Property, string) {
 }
 
 // checkCenterCopies requires every center node to serve every outcome.
-func (s *simulation) checkCenterCopies() {
+func (pc *promiseChecker) checkCenterCopies() {
+	s := pc.sim
 	for _, c := range s.centers {
 		isServed, timeout := false, s.now+s.Timing.Deadline
-		s.readOutcomes(c, func() { isServed = true })
+		pc.readOutcomes(c, func() { isServed = true })
 		for !isServed {
 			if !s.runNextEvent(timeout) {
 				s.failf(Liveness, "%s serves no read after the faults healed: %+v", c.name, c.raft.GetStatus())

@@ -45,7 +45,7 @@ func (s *simulation) provisionServers() {
 	s.bootstrapCenters()
 	s.startCenters()
 	if s.HasUpgrade {
-		s.commitOutdatedEntry()
+		s.upgrade.commitOutdatedEntry()
 	}
 	for range min(s.MeshCount, len(s.MeterCounts)) {
 		s.addMesh()

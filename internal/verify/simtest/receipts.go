@@ -98,7 +98,8 @@ func (s *simulation) areConnected(a, b *fogNode) bool {
 
 // checkProposal requires that the freeze of t comes from a valid proposal. fences holds
 // the fence of its mesh before and after the log entry.
-func (s *simulation) checkProposal(t *total, fences ...uint64) {
+func (pc *promiseChecker) checkProposal(t *total, fences ...uint64) {
+	s := pc.sim
 	problem := fmt.Sprintf("no leader with a fence in %v proposed that set", fences)
 	for _, p := range s.history.proposals[t.totalID] {
 		if slices.Equal(p.meters, t.meters) && slices.Contains(fences, p.fence) && problem != "" {

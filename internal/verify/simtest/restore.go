@@ -43,6 +43,7 @@ const (
 )
 
 type recovery struct {
+	sim   *simulation
 	phase recoveryPhase
 	// isScripted means that the test calls destroyCenter.
 	isScripted bool
@@ -76,28 +77,31 @@ type storedCopy struct {
 }
 
 // scheduleRestores destroys the center RestoreCount times, mostly while it publishes.
-func (s *simulation) scheduleRestores() {
+func (rec *recovery) scheduleRestores() {
+	s := rec.sim
 	if s.RestoreCount == 0 {
 		return
 	}
-	s.takeSnapshots()
-	for index := 0; index < s.RestoreCount && !s.recovery.isScripted; index++ {
+	rec.takeSnapshots()
+	for index := 0; index < s.RestoreCount && !rec.isScripted; index++ {
 		at := s.getCloseTime(firstInterval+uint32(s.random.IntN(s.IntervalCount-1))) +
 			drawDuration(s.random, drawElement(s.random, s.Timing.Cutoff*5/4, s.Timing.Cutoff*5/4, s.Timing.Interval))
 		s.scheduleAt(at, func() {
-			s.destroyCenter(drawElement(s.random, 0, drawLogDuration(s.random, time.Millisecond, 2*s.Timing.Interval)),
+			rec.destroyCenter(
+				drawElement(s.random, 0, drawLogDuration(s.random, time.Millisecond, 2*s.Timing.Interval)),
 				min(s.drawFaultDuration(), s.getHealTime()-s.now))
 		})
 	}
 	for _, f := range s.fogs {
-		s.returnCopies(f)
+		rec.returnCopies(f)
 	}
 }
 
 // takeSnapshots also advances the phase after a restore.
-func (s *simulation) takeSnapshots() {
+func (rec *recovery) takeSnapshots() {
+	s := rec.sim
 	r := &s.recovery
-	s.scheduleAfter(drawDuration(s.random, s.Timing.Cutoff), s.takeSnapshots)
+	s.scheduleAfter(drawDuration(s.random, s.Timing.Cutoff), rec.takeSnapshots)
 	if r.phase == recoveryCopying && !slices.ContainsFunc(s.centers,
 		func(c *centerNode) bool { return c.disk.IsEmpty() }) {
 		r.phase = recoveryUnarchived
@@ -105,7 +109,7 @@ func (s *simulation) takeSnapshots() {
 	isDue := r.phase == recoveryUnarchived || r.phase == recoveryArchived &&
 		(r.snapshot == nil || drawChance(s.random, 10))
 	for _, c := range s.centers {
-		if isDue && c.isRunning && c.raft.GetStatus().Applied >= s.history.lastIndex && s.archiveSegments(c) {
+		if isDue && c.isRunning && c.raft.GetStatus().Applied >= s.history.lastIndex && rec.archiveSegments(c) {
 			r.snapshot, r.snapshotIndex = c.raft.CopyState()
 			r.phase, r.entries = recoveryArchived, nil
 			return
@@ -113,7 +117,8 @@ func (s *simulation) takeSnapshots() {
 	}
 }
 
-func (s *simulation) archiveEntry(index uint64, entry []byte) {
+func (rec *recovery) archiveEntry(index uint64, entry []byte) {
+	s := rec.sim
 	if r := &s.recovery; r.snapshot != nil && r.phase == recoveryArchived {
 		var command ledgerpb.Command
 		requireNoError(proto.Unmarshal(entry[1:], &command))
@@ -126,7 +131,8 @@ func (s *simulation) archiveEntry(index uint64, entry []byte) {
 
 // destroyCenter erases every center disk, and restores the center after outage. The archive lacks
 // the entries of the last lag, but no operator's change, because that waits for the archive.
-func (s *simulation) destroyCenter(lag, outage time.Duration) {
+func (rec *recovery) destroyCenter(lag, outage time.Duration) {
+	s := rec.sim
 	r := &s.recovery
 	if r.phase == recoveryDestroyed {
 		return
@@ -138,14 +144,15 @@ func (s *simulation) destroyCenter(lag, outage time.Duration) {
 	}
 	s.tracef("fault: every center disk is destroyed for %s, and the archive lags by %s", outage, lag)
 	r.phase = recoveryDestroyed
-	s.scheduleAfter(outage, s.restoreCenter)
+	s.scheduleAfter(outage, rec.restoreCenter)
 	for _, c := range s.centers {
 		c.crashFor(outage + 1)
 		c.disk, c.images = memnode.NewDisk(), nil
 	}
 }
 
-func (s *simulation) restoreCenter() {
+func (rec *recovery) restoreCenter() {
+	s := rec.sim
 	r, h, target := &s.recovery, &s.history, s.centers[len(s.centers)-1]
 	records := r.snapshot.Clone()
 	files := vfs.NewCrashableMem()
@@ -169,7 +176,7 @@ func (s *simulation) restoreCenter() {
 	if len(result.Warnings) > 0 {
 		s.failf(Finality, "the restore warns: %q", result.Warnings)
 	}
-	s.observeRestore(ledger.AttachSegments(records, segments.Store), result.State)
+	rec.observeRestore(ledger.AttachSegments(records, segments.Store), result.State)
 	h.lastIndex += 1 << 10 // An entry that no node had applied may still be in a message.
 	target.disk = memnode.Restore(records, s.random.Uint64()|1, h.lastIndex, s.listCenterNumbers())
 	target.segments = centerSegments{disk: target.disk, files: files}
@@ -184,7 +191,8 @@ func (s *simulation) listCenterNumbers() (numbers []uint32) {
 }
 
 // observeRestore requires every counter to have risen, and marks the totals that the restored ledger lacks.
-func (s *simulation) observeRestore(reader consensus.Reader, state *ledger.State) {
+func (rec *recovery) observeRestore(reader consensus.Reader, state *ledger.State) {
+	s := rec.sim
 	h := &s.history
 	for number, mesh := range h.state.Meshes() {
 		if state.GetMesh(number).Fence <= mesh.Fence {
@@ -216,7 +224,8 @@ func (s *simulation) observeRestore(reader consensus.Reader, state *ledger.State
 
 // observeLostTotal follows a log entry that may have decided t again. It reports whether the caller
 // must treat t as a new total, because the previous center had only frozen it.
-func (s *simulation) observeLostTotal(reader consensus.Reader, t *total) (isNew bool) {
+func (rec *recovery) observeLostTotal(reader consensus.Reader, t *total) (isNew bool) {
+	s := rec.sim
 	if t.record == nil {
 		return true
 	}
@@ -237,15 +246,16 @@ func (s *simulation) observeLostTotal(reader consensus.Reader, t *total) (isNew 
 }
 
 // isHeld reports whether id can be neither withheld nor expired, because of a restore.
-func (s *simulation) isHeld(id totalID) bool {
+func (rec *recovery) isHeld(id totalID) bool {
+	s := rec.sim
 	// A hold excuses a pending total, so the ledger's word counts only in a run with a restore.
 	return s.RestoreCount > 0 && s.history.state.GetGroup(id.neighborhood).IsHeld(id.interval)
 }
 
 // isOutcomeUnrecoverable reports whether fog nodes have received the copy of an outcome
 // that the archive lacks, and every one of them has lost its disk since.
-func (s *simulation) isOutcomeUnrecoverable(id totalID) (isReceived bool) {
-	for _, f := range s.fogs {
+func (rec *recovery) isOutcomeUnrecoverable(id totalID) (isReceived bool) {
+	for _, f := range rec.sim.fogs {
 		for _, stored := range f.copies.stored {
 			if (totalID{stored.Neighborhood, stored.Interval}) != id {
 				continue
@@ -255,7 +265,7 @@ func (s *simulation) isOutcomeUnrecoverable(id totalID) (isReceived bool) {
 			isReceived = true
 		}
 	}
-	return isReceived && !s.recovery.requiresEveryTotal
+	return isReceived && !rec.requiresEveryTotal
 }
 
 func (f *fogNode) keepsCopy(stored storedCopy) bool {
@@ -278,8 +288,9 @@ func (f *fogNode) receiveCopies(response *rpc.ExchangeResponse) bool {
 }
 
 // returnCopies repeats the return of the copies of f until a restored center has imported them.
-func (s *simulation) returnCopies(f *fogNode) {
-	s.scheduleAfter(time.Second, func() { s.returnCopies(f) })
+func (rec *recovery) returnCopies(f *fogNode) {
+	s := rec.sim
+	s.scheduleAfter(time.Second, func() { rec.returnCopies(f) })
 	history, c := f.copies.history, drawElement(s.random, s.centers...)
 	if !f.isRunning || history == f.copies.returnedHistory {
 		return

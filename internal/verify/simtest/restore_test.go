@@ -53,9 +53,9 @@ func TestCurrentTotalsMeetTheirDeadlineAfterARestore(t *testing.T) {
 		restoreTime := s.getCloseTime(firstRestored) - 10*time.Second
 		if violation := s.catchViolation(func() {
 			s.provisionCluster()
-			s.scheduleRestores()
+			s.recovery.scheduleRestores()
 			s.runUntil(s.getCloseTime(firstRestored-2) + s.Timing.Interval/2)
-			s.destroyCenter(time.Second, restoreTime-s.now)
+			s.recovery.destroyCenter(time.Second, restoreTime-s.now)
 			s.runUntil(s.getHealTime())
 		}).Violation; violation != nil {
 			t.Fatal(violation)
@@ -88,7 +88,7 @@ func newRunWithLostFreeze(seed uint64, fogFault Fault, delay time.Duration, repl
 	s.network.interceptExchange = func(request *rpc.ExchangeRequest) {
 		if slices.ContainsFunc(request.Operations, func(o *rpc.Operation) bool { return o.GetPublish() != nil }) {
 			s.network.interceptExchange = nil
-			s.scheduleAfter(0, func() { s.destroyCenter(s.Timing.Cutoff, 20*time.Second) })
+			s.scheduleAfter(0, func() { s.recovery.destroyCenter(s.Timing.Cutoff, 20*time.Second) })
 			s.scheduleFault(fogFault, s.now+delay, s.now+delay+time.Second, replicas...)
 		}
 	}
@@ -134,7 +134,7 @@ func TestFrozenSetOfSomeHoldersOutlivesTheFogDisks(t *testing.T) {
 			if slices.ContainsFunc(request.Operations, func(o *rpc.Operation) bool { return o.GetFreeze() != nil }) {
 				s.network.interceptExchange = nil
 				archived := s.recovery
-				s.scheduleAt(lossTime, func() { s.recovery = archived; s.destroyCenter(0, 20*time.Second) })
+				s.scheduleAt(lossTime, func() { s.recovery = archived; s.recovery.destroyCenter(0, 20*time.Second) })
 				for index := 1 + answeredCount; index < 20; index++ {
 					s.scheduleFault(MeterDark, s.now, lossTime, index)
 				}
@@ -175,7 +175,7 @@ func TestPublishedTotalThatTheArchiveLacksOutlivesTheDiskOfTheLeader(t *testing.
 				return m.GetAppend().GetSettledBefore() > firstInterval
 			}) {
 				s.network.interceptEnvelope = nil
-				s.scheduleAfter(0, func() { s.destroyCenter(s.Timing.Cutoff, 20*time.Second) })
+				s.scheduleAfter(0, func() { s.recovery.destroyCenter(s.Timing.Cutoff, 20*time.Second) })
 				s.scheduleFault(FogEmptyDisk, s.now+5*time.Millisecond, s.now+time.Second, int(leader.number))
 			}
 		}

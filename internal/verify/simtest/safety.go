@@ -13,6 +13,9 @@ import (
 	"fogsum.example/fogsum/internal/sim/reports"
 )
 
+// promiseChecker compares the history with the promises, and fails the simulation at a violation.
+type promiseChecker struct{ sim *simulation }
+
 func meetsPrivacyFloor(includedCount, enrolledCount int) bool {
 	return includedCount >= checker.CountRequired(enrolledCount)
 }
@@ -37,7 +40,8 @@ func (s *simulation) checkShareResponse(m *meterNode, id totalID, value []byte) 
 	m.responses[id.interval] = value
 }
 
-func (s *simulation) checkFrozenSet(t *total) {
+func (pc *promiseChecker) checkFrozenSet(t *total) {
+	s := pc.sim
 	enrolled := s.history.listEnrolledMeters(t.totalID)
 	if !meetsPrivacyFloor(len(t.meters), len(enrolled)) {
 		s.failf(PrivacyFloor, "%s: frozen with %d of %d meters", t, len(t.meters), len(enrolled))
@@ -49,7 +53,8 @@ func (s *simulation) checkFrozenSet(t *total) {
 	}
 }
 
-func (s *simulation) checkOutcome(t *total) {
+func (pc *promiseChecker) checkOutcome(t *total) {
+	s := pc.sim
 	for _, violation := range s.judgeTotal(t.totalID).Violations {
 		property := Exactness
 		if violation.Kind == checker.BelowPrivacyFloor {
@@ -57,9 +62,9 @@ func (s *simulation) checkOutcome(t *total) {
 		}
 		s.failf(property, "%s: %s", t, violation.Detail)
 	}
-	s.checkAddedLatency(t)
+	pc.checkAddedLatency(t)
 	if t.record.Status != outcome.Published {
-		s.checkFinalWithholding(t)
+		pc.checkFinalWithholding(t)
 		return
 	}
 	enrolledCount := len(s.history.listEnrolledMeters(t.totalID))
@@ -82,25 +87,27 @@ func (s *simulation) hasFaultyParticipant() bool {
 }
 
 // scheduleChecks starts the checks that are due at a time, and not after an event.
-func (s *simulation) scheduleChecks() {
-	s.scheduleReads()
-	s.scheduleDeadlineChecks(s.getFirstRosterInterval())
+func (pc *promiseChecker) scheduleChecks() {
+	pc.scheduleReads()
+	pc.scheduleDeadlineChecks(pc.sim.getFirstRosterInterval())
 }
 
 // scheduleReads acts as an API client: a read that passes the read barrier must
 // return every outcome that was committed before the read began.
-func (s *simulation) scheduleReads() {
+func (pc *promiseChecker) scheduleReads() {
+	s := pc.sim
 	s.scheduleAfter(drawDuration(s.random, s.Timing.Cutoff), func() {
-		s.scheduleReads()
+		pc.scheduleReads()
 		if c := drawElement(s.random, s.centers...); c.isReady() {
-			s.readOutcomes(c, func() { s.counts["center_reads"]++ })
+			pc.readOutcomes(c, func() { s.counts["center_reads"]++ })
 		}
 	})
 }
 
 // readOutcomes checks the outcomes that c serves, and then calls done. It does
 // neither if the read barrier fails, or c lacks a segment.
-func (s *simulation) readOutcomes(c *centerNode, done func()) {
+func (pc *promiseChecker) readOutcomes(c *centerNode, done func()) {
+	s := pc.sim
 	var expected []*ledger.Record
 	for _, id := range s.listTotalIDs(s.getOpenInterval()) {
 		if s.history.isSettled(id) && !s.history.totals[id].isLost {

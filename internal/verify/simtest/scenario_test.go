@@ -180,7 +180,7 @@ func (r *scenarioRun) runIntervals(directory string) {
 	setupEnd := min(r.now-startUpDuration+getSetupTimeout(r.scenario), firstClose)
 	r.prepareMeters(r.meters)
 	r.installAllMeters()
-	r.scheduleReads()
+	r.promises.scheduleReads()
 	r.scheduleTimeline(firstClose - timelinePeriod)
 	r.lastEvent = r.getCloseTime(r.getInterval(r.scenario.Intervals - 1))
 	r.scheduleScenarioFaults(r.now, firstClose)

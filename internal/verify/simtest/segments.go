@@ -157,8 +157,8 @@ func listSegments(reader consensus.Reader) []*ledgerpb.Segment {
 }
 
 // archiveSegments copies the segments that the ledger of c lists, and reports whether the archive has all.
-func (s *simulation) archiveSegments(c *centerNode) bool {
-	r := &s.recovery
+func (rec *recovery) archiveSegments(c *centerNode) bool {
+	r := &rec.sim.recovery
 	if r.segments == nil {
 		r.segments = segment.NewStore(vfs.NewMem(), "")
 	}
@@ -168,12 +168,13 @@ func (s *simulation) archiveSegments(c *centerNode) bool {
 	})
 }
 
-func (r *recovery) importSegment(digest segment.Digest, target *segment.Store) error {
-	return target.Fetch(digest, []segment.Source{r.segments.CopyTo}, segment.Unpaced)
+func (rec *recovery) importSegment(digest segment.Digest, target *segment.Store) error {
+	return target.Fetch(digest, []segment.Source{rec.segments.CopyTo}, segment.Unpaced)
 }
 
 // checkSegments follows the healing. Every node must come to have every segment, and the whole feed.
-func (s *simulation) checkSegments() {
+func (pc *promiseChecker) checkSegments() {
+	s := pc.sim
 	if !s.SealsHistory {
 		return
 	}

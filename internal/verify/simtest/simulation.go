@@ -85,8 +85,8 @@ type simulation struct {
 	recovery      recovery
 	history       history
 	upgrade       upgrade
-	// armedEpisodes holds the number of fault episodes that wait for each trigger.
-	armedEpisodes [triggerCount]int
+	episodes      episodes
+	promises      promiseChecker
 }
 
 // observeResult gets the result of every run, from any goroutine. The -digests flag replaces it.
@@ -101,6 +101,7 @@ func newSimulation(plan Plan, traceOutput io.Writer) *simulation {
 	var seed [32]byte
 	binary.BigEndian.PutUint64(seed[:], plan.Seed)
 	s := &simulation{Plan: plan, entropy: rand.NewChaCha8(seed), history: newHistory()}
+	s.recovery.sim, s.upgrade.sim, s.episodes.sim, s.promises.sim = s, s, s, s
 	s.network.traffic = map[trafficClass]*traffic{}
 	s.random = rand.New(s.entropy)
 	s.tracer = tracer{output: traceOutput, clock: &s.now, counts: map[string]int{}}
@@ -111,15 +112,15 @@ func (s *simulation) runToEnd() Result {
 	return s.catchViolation(func() {
 		s.provisionCluster()
 		s.scheduleChanges(s.Changes)
-		s.scheduleEpisodes()
-		s.scheduleUpgrade()
-		s.scheduleRestores()
-		s.scheduleChecks()
+		s.episodes.scheduleEpisodes()
+		s.upgrade.scheduleUpgrade()
+		s.recovery.scheduleRestores()
+		s.promises.scheduleChecks()
 		s.runUntil(s.getHealTime())
 		s.tracef("all faults have healed")
-		s.checkLiveness()
-		s.checkSegments()
-		s.checkCenterCopies()
+		s.promises.checkLiveness()
+		s.promises.checkSegments()
+		s.promises.checkCenterCopies()
 	})
 }
 

@@ -18,6 +18,7 @@ import (
 
 // upgrade is the operator's progress in a plan with HasUpgrade.
 type upgrade struct {
+	sim *simulation
 	// isScripted means that the test schedules the steps.
 	isScripted bool
 	// hasProposedFinalization rules out the rollback of a center node, which would stop that node.
@@ -26,30 +27,32 @@ type upgrade struct {
 
 // scheduleUpgrade restarts the servers at random times with either release, and upgrades the remaining
 // ones before the faults heal. The operator keeps trying to finalize, so a fog node may be rolled back too late.
-func (s *simulation) scheduleUpgrade() {
-	if !s.HasUpgrade || s.upgrade.isScripted {
+func (u *upgrade) scheduleUpgrade() {
+	s := u.sim
+	if !s.HasUpgrade || u.isScripted {
 		return
 	}
 	const maxDowntime = time.Second
 	end := s.getHealTime() - maxDowntime
 	for _, server := range s.listServers() {
 		upgradeTime := s.now + drawDuration(s.random, (end-s.now)*2/3)
-		s.scheduleAt(upgradeTime, func() { s.installRelease(server, false, drawDuration(s.random, maxDowntime)) })
+		s.scheduleAt(upgradeTime, func() { u.installRelease(server, false, drawDuration(s.random, maxDowntime)) })
 		if drawChance(s.random, 40) {
 			rollbackTime := upgradeTime + drawDuration(s.random, (end-upgradeTime)/2)
-			s.scheduleAt(rollbackTime, func() { s.installRelease(server, true, drawDuration(s.random, maxDowntime)) })
+			s.scheduleAt(rollbackTime, func() { u.installRelease(server, true, drawDuration(s.random, maxDowntime)) })
 			s.scheduleAt(rollbackTime+drawDuration(s.random, end-rollbackTime), func() {
-				s.installRelease(server, false, drawDuration(s.random, maxDowntime))
+				u.installRelease(server, false, drawDuration(s.random, maxDowntime))
 			})
 		}
 	}
-	s.scheduleFinalization()
+	u.scheduleFinalization()
 }
 
 // installRelease restarts server with the previous release, or with the current one.
-func (s *simulation) installRelease(server *process, isOutdated bool, downtime time.Duration) {
+func (u *upgrade) installRelease(server *process, isOutdated bool, downtime time.Duration) {
+	s := u.sim
 	if _, isCenter := server.program.(*centerNode); server.isOutdated == isOutdated ||
-		isCenter && s.upgrade.hasProposedFinalization {
+		isCenter && u.hasProposedFinalization {
 		return
 	}
 	s.tracef("%s changes its release, outdated: %t", server.name, isOutdated)
@@ -59,12 +62,13 @@ func (s *simulation) installRelease(server *process, isOutdated bool, downtime t
 }
 
 // scheduleFinalization repeats fogsum upgrade finalize at random center nodes until it has succeeded.
-func (s *simulation) scheduleFinalization() {
+func (u *upgrade) scheduleFinalization() {
+	s := u.sim
 	if s.history.state.HasVersion(clusterversion.Latest) {
 		s.counts["finalizations"]++
 		return
 	}
-	s.scheduleAfter(s.Timing.Cutoff/4, s.scheduleFinalization)
+	s.scheduleAfter(s.Timing.Cutoff/4, u.scheduleFinalization)
 	c := drawElement(s.random, s.centers...)
 	if !c.isReady() || c.isOutdated || s.recovery.phase != recoveryArchived {
 		return
@@ -76,7 +80,7 @@ func (s *simulation) scheduleFinalization() {
 		}
 	}
 	propose := func(_ context.Context, command *ledgerpb.Command) (*ledger.Result, error) {
-		s.upgrade.hasProposedFinalization = true
+		u.hasProposedFinalization = true
 		_ = c.raft.Propose(c.service.Ledger().EncodeCommand(command, c.clock.Now()), func(any, error) {})
 		return &ledger.Result{}, nil
 	}
@@ -94,7 +98,8 @@ func (p *process) getLatestVersion() clusterversion.Version {
 }
 
 // commitOutdatedEntry gives the empty ledger the version of the previous release.
-func (s *simulation) commitOutdatedEntry() {
+func (u *upgrade) commitOutdatedEntry() {
+	s := u.sim
 	for timeout := s.now + s.Timing.Interval; slices.ContainsFunc(s.centers, func(c *centerNode) bool {
 		return c.service.Ledger().GetState().HasVersion(clusterversion.Latest)
 	}); {

@@ -26,12 +26,12 @@ func TestRollingUpgradeDelaysNoTotalPastItsDeadline(t *testing.T) {
 					offset := time.Duration(step%stepsPerInterval)*30*time.Second + 14*time.Second +
 						drawDuration(s.random, 2*time.Second)
 					s.scheduleAt(s.getCloseTime(firstInterval+uint32(step/stepsPerInterval))+offset, func() {
-						s.installRelease(server, isOutdated, downtime)
+						s.upgrade.installRelease(server, isOutdated, downtime)
 					})
 					step++
 				}
 			}
-			s.scheduleAt(s.getCloseTime(firstInterval+5), s.scheduleFinalization)
+			s.scheduleAt(s.getCloseTime(firstInterval+5), s.upgrade.scheduleFinalization)
 		})
 		s.scheduleFault(MeterDark, s.getCloseTime(firstInterval), s.getHealTime(), 0) // Totals wait for the cutoff.
 		requireAllPublished(t, s)
@@ -56,9 +56,9 @@ func TestCenterLearnsTheCapabilitiesOfEveryMeter(t *testing.T) {
 				s.IntervalCount, s.HasScriptedOutage = 60, true
 				s.scheduleAt(s.getCloseTime(firstInterval+9), func() {
 					for _, server := range s.listServers() {
-						s.installRelease(server, false, time.Second)
+						s.upgrade.installRelease(server, false, time.Second)
 					}
-					s.scheduleFinalization()
+					s.upgrade.scheduleFinalization()
 				})
 			}
 			requireAllPublished(t, s)

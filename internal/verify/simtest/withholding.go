@@ -39,11 +39,12 @@ func (s *simulation) observeProvisional(reader consensus.Reader, group *ledger.G
 		}
 		w.record = record
 		s.tracef("commit: %s is withheld provisionally with %d meters", id, record.ReportedCount)
-		s.checkProvisional(id, record)
+		s.promises.checkProvisional(id, record)
 	}
 }
 
-func (s *simulation) checkProvisional(id totalID, record *ledger.Record) {
+func (pc *promiseChecker) checkProvisional(id totalID, record *ledger.Record) {
+	s := pc.sim
 	reported, enrolledCount := s.history.listMeters(id, record.Slots), len(s.history.listEnrolledMeters(id))
 	if s.history.totals[id] != nil {
 		s.failf(Finality, "%s is withheld provisionally after it was frozen or settled", id)
@@ -69,7 +70,8 @@ func (s *simulation) isWithheldProvisionally(id totalID) bool {
 }
 
 // checkFinalWithholding allows an expiry, whose time checkNotEarly judges, and a faulty participant's work.
-func (s *simulation) checkFinalWithholding(t *total) {
+func (pc *promiseChecker) checkFinalWithholding(t *total) {
+	s := pc.sim
 	switch {
 	case t.isExpired():
 		hasHadTime := func(m *meterNode, id totalID) bool {
@@ -106,7 +108,8 @@ func (s *simulation) canDeliver(m *meterNode, id totalID) bool {
 }
 
 // describeLostTotal returns "" unless id is unsettled although its meters could deliver enough readings.
-func (s *simulation) describeLostTotal(id totalID) string {
+func (pc *promiseChecker) describeLostTotal(id totalID) string {
+	s := pc.sim
 	if s.history.isSettled(id) || s.history.totals[id] == nil && !s.canMeetFloor(id, s.canDeliver) {
 		return ""
 	}
