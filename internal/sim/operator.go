@@ -67,9 +67,9 @@ func newOperator(r *run) (*operator, error) {
 
 // fetchRoutes returns the signed routes, and the first interval that a roster may change.
 func (o *operator) fetchRoutes(ctx context.Context) (routes map[uint32][]byte, earliestChange uint32, err error) {
-	topology, err := o.client.FetchTopology(ctx)
+	neighborhoods, err := o.client.FetchRoutes(ctx)
 	routes = map[uint32][]byte{}
-	for _, n := range topology.Neighborhoods {
+	for _, n := range neighborhoods {
 		routes[n.GetNeighborhood().GetNumber()] = n.GetRoute()
 		earliestChange = max(earliestChange, n.GetEarliestChange())
 	}

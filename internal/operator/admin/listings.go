@@ -97,7 +97,7 @@ func (c *Client) TabulateTokens(ctx context.Context) (*Table, error) {
 // ExportRoutes writes each neighborhood's signed route to outputDirectory, in a
 // file named after its percent-encoded ID. It returns the number of files.
 func (c *Client) ExportRoutes(ctx context.Context, outputDirectory string) (int, error) {
-	neighborhoods, err := c.fetchNeighborhoods(ctx, false)
+	neighborhoods, err := c.FetchRoutes(ctx)
 	if err != nil {
 		return 0, err
 	}

@@ -21,7 +21,7 @@ type Topology struct {
 	draining *rpc.FogNodeStatus
 }
 
-// FetchTopology reads the topology from the center.
+// FetchTopology reads the topology from the center, without the signed routes.
 func (c *Client) FetchTopology(ctx context.Context) (Topology, error) {
 	neighborhoods, err := c.fetchNeighborhoods(ctx, true)
 	if err != nil {
@@ -33,6 +33,11 @@ func (c *Client) FetchTopology(ctx context.Context) (Topology, error) {
 	}
 	nodes, err := c.fetchFogNodes(ctx)
 	return Topology{FogNodes: nodes, Neighborhoods: neighborhoods, Meshes: meshes.Meshes}, err
+}
+
+// FetchRoutes reads every neighborhood's status with its signed route.
+func (c *Client) FetchRoutes(ctx context.Context) ([]*rpc.NeighborhoodStatus, error) {
+	return c.fetchNeighborhoods(ctx, false)
 }
 
 func (c *Client) fetchNeighborhoods(ctx context.Context, omitsRoutes bool) ([]*rpc.NeighborhoodStatus, error) {
