@@ -53,6 +53,7 @@ The rules work only together: deferred retries without divided replicas are wors
 - Share requests in turn for each total, or in a shuffled order of the holders, gained nothing. Pacing at two thirds of the rate passed 85%, and at half 95 to 98%.
 - The wrong guess was that 300 meters are at the mesh's limit. Without retries and polls on top, it carried 30 reports per second with a round trip of 300 ms.
 - The fog cannot find a mesh's capacity by probing: at 83% of the load that collapses it, the round trip was still below its target. A mesh with a raised cutoff therefore keeps the assumed rate.
+- A mesh of 40 or 50 holders on 50 kbit/s is full of polls, and not of reports. With late holders and deferred retries, 1 of 36 and then 2 of 72 outages had a late total, because the shares met all the polls. Neither rule applies there now, and 0 of 96 fail.
 - Discarding the rate of every key setup would let one slow answer on a fast link turn its demand into its capacity. Only a link that is assumed to be slow discards it.
 
 ## Costs

@@ -31,12 +31,16 @@ func (meter *Meter) GetHolderDelay() time.Duration {
 	// meter.Slot varies the delay, so that the holders do not all return at once.
 	const stepCount = 16
 	period := m.Timing.KeepalivePeriod()
-	if !meter.IsLinkFull() {
+	if !meter.collector.defersHolders() {
 		period /= 2
 	}
 	delay := neededAt - m.now - period*time.Duration(meter.Slot%stepCount)/stepCount
 	return max(delay, m.policy.GetPollPeriod(meter.collector.getLoad()))
 }
+
+// defersHolders reports whether the reports alone fill the link. One that the holders' polls fill would collapse if
+// they all returned just before the seal.
+func (c *Collector) defersHolders() bool { return c.GetRoundTime() > c.mesh.Timing.Burst() }
 
 // needsHolders reports whether a recovery may begin soon.
 func (t *TotalLink) needsHolders() bool {
@@ -67,7 +71,7 @@ func (t *TotalLink) estimateSealTime(c *Collector) time.Duration {
 	switch limit := t.GetCloseTime() + m.Timing.RetryLimit() + 2*m.Timing.RadioTimeout(); {
 	case t.IsSealed():
 		return m.now
-	case m.now < limit && t.CountMissing() > 0 && m.policy.IsFull(c.getLoad()):
+	case m.now < limit && t.CountMissing() > 0 && c.defersHolders():
 		return t.GetCloseTime() + m.Timing.Deadline*4/5 // Most of the deferred retries are over by then.
 	case m.now < limit || !t.IsLate():
 		const attemptsPerReport = 1.5

@@ -27,6 +27,10 @@ const RouteDelayIntervals = 3
 // TimeoutsPerRound is the ratio of the round time in an ack to a meter's first backoff.
 const TimeoutsPerRound = 6
 
+// MinDeferringMembers is the size of the smallest neighborhood whose meters use Timing.GetDeferredRetry. In a smaller
+// one most meters are holders, so a long round time is that of their polls, and the link is idle after the burst.
+const MinDeferringMembers = 128
+
 // Timing fixes the interval grid, and every protocol timeout scales with it.
 // Interval n covers [n*Interval, (n+1)*Interval) since the Unix epoch.
 type Timing struct {

@@ -25,7 +25,8 @@ func (natMode) sendFirstAttempt(t *Transmitter, now step.Time, report *outbox.Re
 	}
 	t.link.LimitBackoff(now, &t.retries, report.Interval)
 	// On a full link, a retry during the first attempts would cause further losses. See journal/load-behind-a-nat.md.
-	if timing := t.link.GetTiming(); t.link.GetCongestedTime() > 0 {
+	if t.link.GetCongestedTime() > 0 && report.GetEpoch().Header.MemberCount >= deployment.MinDeferringMembers {
+		timing := t.link.GetTiming()
 		closeAt := min(now.ConvertToMonotonic(timing.CloseTime(report.Interval)), now.Monotonic)
 		t.retries.Due = max(t.retries.Due, closeAt+timing.GetDeferredRetry(now.Monotonic-closeAt))
 	}
