@@ -36,7 +36,7 @@ func TestOperationOutsideTheCallersGroupsRevealsNothing(t *testing.T) {
 	kinds := []proto.Message{
 		&rpc.SetDiagnosis{}, &rpc.CheckDiagnostic{Epoch: 1},
 		&rpc.GetState{}, &rpc.GetConfig{}, &rpc.GetFrozen{Interval: 100}, &rpc.LocateMeter{}, &rpc.StoreEpochKey{},
-		&rpc.AddressBackup{}, &rpc.StoreCapabilities{},
+		&rpc.AddressBackup{}, &rpc.StoreCapabilities{}, &rpc.GetCapabilities{},
 		freeze, &rpc.Count{Fence: 1, Interval: 100, Epoch: 1}, publish,
 	}
 	lead := &rpc.Lead{Mesh: 1, Members: c.ListMembers(3)}

@@ -143,7 +143,7 @@ func isFirstSettle(writes []*ledgerpb.Write, write *ledgerpb.Write) bool {
 func isRead(operation *rpc.Operation) bool {
 	switch operation.Kind.(type) {
 	case *rpc.Operation_GetState, *rpc.Operation_GetConfig, *rpc.Operation_GetFrozen, *rpc.Operation_LocateMeter,
-		*rpc.Operation_CheckDiagnostic:
+		*rpc.Operation_GetCapabilities, *rpc.Operation_CheckDiagnostic:
 		return true
 	}
 	return false

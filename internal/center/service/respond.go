@@ -153,7 +153,7 @@ func isRedirect(state *ledger.State, operation *rpc.Operation, result *rpc.Resul
 func hasPayload(operation *rpc.Operation) bool {
 	switch operation.Kind.(type) {
 	case *rpc.Operation_GetConfig, *rpc.Operation_GetFrozen, *rpc.Operation_Freeze, *rpc.Operation_LocateMeter,
-		*rpc.Operation_CheckDiagnostic:
+		*rpc.Operation_CheckDiagnostic, *rpc.Operation_GetCapabilities:
 		return true
 	}
 	return false
@@ -166,6 +166,8 @@ func (s *Service) addPayload(
 	switch kind := operation.Kind.(type) {
 	case *rpc.Operation_GetConfig:
 		result.Config, err = s.buildConfig(reader, state, group)
+	case *rpc.Operation_GetCapabilities:
+		result.Config, err = buildCapabilityConfig(reader, group)
 	case *rpc.Operation_GetFrozen:
 		if interval := kind.GetFrozen.GetInterval(); group.State.IsSettled(interval) {
 			err = addSettled(reader, group, interval, result)

@@ -92,6 +92,23 @@ func listSlotCapabilities(stated ledger.MeterCapabilities, r *roster.Roster) []u
 	return list
 }
 
+// buildCapabilityConfig returns the result of rpc.GetCapabilities.
+func buildCapabilityConfig(reader keyvalue.Reader, group *ledger.Group) (*rpc.NeighborhoodConfig, error) {
+	stated, err := ledger.ReadCapabilities(reader, group.Number)
+	if err != nil {
+		return nil, err
+	}
+	config := &rpc.NeighborhoodConfig{Version: group.ConfigVersion}
+	for _, summary := range group.Rosters {
+		r, err := summary.Read(reader)
+		if err != nil {
+			return nil, err
+		}
+		config.Epochs = append(config.Epochs, &rpc.EpochConfig{Capabilities: listSlotCapabilities(stated, r)})
+	}
+	return config, nil
+}
+
 // ListCapabilities groups the meters by what they have stated. An empty neighborhoodID selects all.
 func (s *Service) ListCapabilities(reader keyvalue.Reader, neighborhoodID string) ([]*rpc.CapabilityClass, error) {
 	classes, isFound := map[wire.Capabilities]*rpc.CapabilityClass{}, neighborhoodID == ""

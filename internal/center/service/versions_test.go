@@ -72,6 +72,10 @@ func TestCapabilitiesAreStoredOnlyAfterTheFinalization(t *testing.T) {
 	if !slices.Equal(slots, []uint32{0, 0, 0, 0, 3, 0, 0, 0, 0, 0}) {
 		t.Errorf("the config has the capabilities %v, expected 3 in slot 4", slots)
 	}
+	read := c.RunOperation(1, 0, &rpc.GetCapabilities{}).Config.Epochs[0]
+	if !slices.Equal(read.Capabilities, slots) || read.Roster != nil {
+		t.Errorf("GetCapabilities returned %v, expected only %v", read, slots)
+	}
 	classes := schemetest.Must(c.ListCapabilities(c.Store, spec.NeighborhoodID))
 	if len(classes) != 2 || classes[0].MeterCount != 9 || !slices.Equal(classes[1].MeterIds, []string{member.ID}) {
 		t.Errorf("the classes are %v, expected 9 meters without capabilities, and %s", classes, member.ID)

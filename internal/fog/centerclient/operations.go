@@ -25,6 +25,7 @@ const (
 	StoreEpochKey
 	StoreAddresses
 	StoreCapabilities
+	GetCapabilities
 )
 
 // Key identifies an operation that is in flight at most once.

@@ -27,6 +27,7 @@ func (meter *Meter) handleTimeout(r scheduler.Request) {
 	meter.resetBurstMisses()
 	if detector.RecordTimeout(); r.Kind == scheduler.KindReports {
 		meter.requestAddress(r.Interval)
+		meter.addToSample(r.Interval, false)
 		meter.addMiss(false)
 	}
 }
@@ -64,6 +65,7 @@ func (c *Collector) recoverFromOutage(wasMeshDown bool) {
 	if wasMeshDown {
 		m.downSince, m.upSince = m.lastReceivedAt, m.now
 	}
+	c.sample.timeoutCount = 0
 	c.resumeHeads()
 	for _, e := range m.epochs {
 		if e.IsIn(c) {
@@ -98,6 +100,9 @@ func (meter *Meter) HandleAnswer(answer *wire.Answer) (isFresh bool) {
 		answer.Interval = r.Interval // A head that names another interval would get requests for ever.
 	}
 	if meter.updateHead(answer, isFresh); isFresh {
+		if len(answer.Reports) > 0 && m.reportedAt == m.now {
+			meter.addToSample(r.Interval, true)
+		}
 		meter.noteAnswer(r, answer)
 	}
 	return isFresh

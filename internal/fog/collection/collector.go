@@ -25,6 +25,7 @@ type Collector struct {
 	lossyUntil time.Duration
 	// lackingOffsets holds the meters for which UrgentSetup has a request for their share offsets.
 	lackingOffsets map[*Meter]bool
+	sample         treeSample
 	echoTargets    echoTargets
 	statusRound    statusRound
 }

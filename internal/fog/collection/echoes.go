@@ -121,9 +121,10 @@ func (c *Collector) sendEchoes(count int) {
 // sendEchoToLastSender ends the silence of a link behind a NAT as soon as a meter gets through. Only that meter's
 // binding is certain, because the NAT may have lost the others.
 // See journal/bugs/collection/lost-bindings-silence-link.md.
+// It does the same on a relayed mesh, whose few heads are the only candidates, and can all be dark.
 func (c *Collector) sendEchoToLastSender() {
 	m, t := c.mesh, &c.echoTargets
-	if !m.policy.NeedsBinding() || !c.IsSilent() {
+	if !m.policy.NeedsBinding() && !m.HasHeads() || !c.IsSilent() {
 		t.lastSender = nil
 	} else if t.lastSender != nil && m.now >= t.senderEchoAt+c.GetTimeout() {
 		t.lastSender.sendEcho(scheduler.KindLinkCheck)

@@ -18,6 +18,8 @@ type Source interface {
 	IsInForce(interval uint32) bool
 	// GetAddress returns the zero value if the meter's address is unknown.
 	GetAddress(slot int) netip.AddrPort
+	// GetCapabilities returns what the meter is known to support.
+	GetCapabilities(slot int) wire.Capabilities
 	// CanStore reports whether there is memory for the backlog reports of interval.
 	CanStore(interval uint32) bool
 	// GetForwardingDelay returns the time that a request and its answer spend between replicas.

@@ -64,7 +64,8 @@ func (t *TotalLink) AreMissingSilent() bool {
 		return false
 	}
 	for meter := range t.iterateMissing {
-		if !t.isAbsent(meter, t.getFinalRoundTime()) {
+		isInTransit := t.usesTree(meter) && !meter.IsCutOff() && !t.isDrained(meter.collector)
+		if isInTransit || !t.isAbsent(meter, t.getFinalRoundTime()) {
 			return false
 		}
 	}
@@ -92,6 +93,8 @@ func (t *TotalLink) isAbsent(meter *Meter, since time.Duration) bool {
 		return true
 	} else if t.IsLate() && t.hasRecentContact(meter) {
 		return false
+	} else if t.isChecked(meter) {
+		return true
 	}
 	// A slow link needs minutes to make every absent meter Unresponsive. Once reports have stopped, one miss does.
 	minState := liveness.Unresponsive

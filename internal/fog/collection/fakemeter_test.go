@@ -22,7 +22,8 @@ type fakeMeter struct {
 	held   []int
 	parent wire.Header
 	// isElected means that it takes fetches and expects polls.
-	isElected bool
+	isElected    bool
+	capabilities wire.Capabilities
 	// send is called at sendAt.
 	send   func()
 	sendAt time.Duration

@@ -131,6 +131,8 @@ func (h *harness) TakeAck(*collection.Meter) (_ collection.ForwardedAck, isOwed 
 
 func (h *harness) MakeAddressRequest(*collection.Meter, uint32) []byte { return nil }
 
+func (h *harness) GetCapabilities(slot int) wire.Capabilities { return h.meters[slot].capabilities }
+
 func (h *harness) IsDecided(interval uint32) bool { return h.reports[interval] == nil }
 
 func (h *harness) SendFetch(meter *collection.Meter, fetch wire.Fetch) {

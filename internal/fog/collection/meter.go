@@ -26,6 +26,8 @@ type Meter struct {
 	isSyncReplyQueued bool
 	// awaitsRoster means that its last answer to a report request had that flag, and no report.
 	awaitsRoster bool
+	// omittedInterval is the last whose frozen set lacks the meter.
+	omittedInterval uint32
 	// exchangeSequence is that of the last share or diagnosis request.
 	exchangeSequence uint32
 	// collector is nil while the address is unknown.

@@ -37,7 +37,7 @@ func (meter *Meter) schedule(dueAt time.Duration) {
 		return
 	}
 	if t, _ := meter.findMissingTotal(); t != nil && meter.IsReachable() {
-		meter.collector.QueueRequest(&meter.entry, meter.selectClass(t), dueAt)
+		meter.collector.QueueRequest(&meter.entry, meter.selectClass(t), max(dueAt, t.getRequestStart(meter)))
 	}
 }
 
@@ -62,7 +62,7 @@ func (meter *Meter) requestReports() {
 	t, index := meter.findMissingTotal()
 	if t == nil || !meter.IsReachable() {
 		return
-	} else if meter.isPolled(t.Interval) {
+	} else if meter.isPolled(t.Interval) || t.leavesToTree(meter) {
 		meter.schedule(e.mesh.now + e.mesh.Timing.Tick())
 		return
 	}

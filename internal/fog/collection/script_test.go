@@ -21,6 +21,7 @@ package collection_test
 //	drop SLOTS COUNT                that many report requests to each are lost
 //	head SLOT SLOTS                 it holds their reports, and they name it as their parent
 //	elected SLOTS                   as heads they take fetches, and expect polls
+//	alternates SLOTS                they have wire.CapabilityAlternateParents
 //	report SLOTS [PERIOD]           they send their report unasked, at once or one per PERIOD, and are not dark
 //	move SLOTS                      their addresses have just changed
 //	replay SLOTS [PERIOD]           each sends a datagram with nothing new, once or in every PERIOD
@@ -133,6 +134,8 @@ func (s *script) applySetting(command string, arguments []string) (isKnown bool)
 		updateMeters(arguments[0], func(m *fakeMeter) { m.behavior = command })
 	case "drop":
 		updateMeters(arguments[0], func(m *fakeMeter) { m.dropCount = parseInteger(arguments[1]) })
+	case "alternates":
+		updateMeters(arguments[0], func(m *fakeMeter) { m.capabilities = wire.CapabilityAlternateParents })
 	case "elected":
 		updateMeters(arguments[0], func(m *fakeMeter) { m.isElected = true })
 	case "head":

@@ -71,6 +71,9 @@ func (t *TotalLink) HandleDeadline() { t.noReadingSlots = nil }
 
 // PrepareShares implements total.Link.
 func (t *TotalLink) PrepareShares() {
+	for meter := range t.iterateMissing {
+		meter.omittedInterval = max(meter.omittedInterval, t.Interval)
+	}
 	for _, c := range t.epoch.collectors {
 		c.ShrinkToProvenSize()
 	}

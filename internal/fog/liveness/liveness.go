@@ -101,6 +101,9 @@ func (d *Detector) HasMissedAfterBackoff() bool { return d.missCount > unrespons
 // ShowsLossyLink reports whether an answer now would have come one timeout before the meter became Unresponsive.
 func (d *Detector) ShowsLossyLink() bool { return d.timeoutCount == unresponsiveThreshold-1 }
 
+// GetMissCount returns the number of consecutive misses, up to that of Offline.
+func (d *Detector) GetMissCount() int { return int(d.missCount) }
+
 // GetTimeoutCount returns the number of consecutive requests of any kind without an answer, modulo 256.
 func (d *Detector) GetTimeoutCount() int { return int(d.timeoutCount) }
 

@@ -74,6 +74,7 @@ func (l *leader) advance() {
 	m.Collection.Scheduler.SendDue(&l.producer)
 	m.CheckLink(!l.quarantine.IsEmpty()) // The requests have moved the time of the next echo.
 	m.CheckCenter()
+	m.RefreshCapabilities()
 	l.reporter.Report(m)
 	l.router.BackUp()
 	l.quarantine.Record()

@@ -9,6 +9,7 @@ import (
 	"fogsum.example/fogsum/internal/fog/peer"
 	"fogsum.example/fogsum/internal/fog/replication"
 	"fogsum.example/fogsum/internal/fog/rostercache"
+	"fogsum.example/fogsum/internal/protocol/clusterversion"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
@@ -30,6 +31,8 @@ type Neighborhood struct {
 
 	// latestConfigVersion is the one in the assignment, and unusableConfigVersion the last without a valid roster.
 	latestConfigVersion, unusableConfigVersion uint64
+	// capabilitiesFence is the mesh's fence at the last result of RefreshCapabilities.
+	capabilitiesFence uint64
 	// isRemoved means that a later assignment lacks this replica, so that its results are discarded.
 	isRemoved  bool
 	operations centerclient.Operations
@@ -148,6 +151,21 @@ func (n *Neighborhood) Request(key centerclient.Key, build func() *rpc.Operation
 
 // CountOperations returns the number of operations that are in flight or wait for their retry delay.
 func (n *Neighborhood) CountOperations() int { return n.operations.Count() }
+
+// RefreshCapabilities reads the meters' capabilities once under each fence. Those that an earlier leader has stored
+// have changed no config.
+func (n *Neighborhood) RefreshCapabilities() {
+	fence := n.Mesh.State.Fence
+	if n.capabilitiesFence == fence || !n.HasCurrentConfig() || n.Host.Center.GetClusterVersion() < clusterversion.V5 {
+		return
+	}
+	n.Request(centerclient.Key{Kind: centerclient.GetCapabilities}, func() *rpc.Operation {
+		return &rpc.Operation{Kind: &rpc.Operation_GetCapabilities{GetCapabilities: &rpc.GetCapabilities{}}}
+	}, func(result *rpc.Result) {
+		n.capabilitiesFence = fence
+		n.Config.ReplaceCapabilities(result.Config)
+	})
+}
 
 // RefreshState reads n.State from the center once it is older than maxAge.
 func (n *Neighborhood) RefreshState(maxAge time.Duration) {

@@ -96,6 +96,15 @@ func (c *Config) Inherit(previous *Config, now time.Duration) {
 	}
 }
 
+// ReplaceCapabilities adopts the result of rpc.GetCapabilities, unless that is nil or of another version.
+func (c *Config) ReplaceCapabilities(encoded *rpc.NeighborhoodConfig) {
+	if encoded.GetVersion() == c.Version && len(encoded.GetEpochs()) == len(c.Epochs) {
+		for index, e := range c.Epochs {
+			e.capabilities = encoded.Epochs[index].GetCapabilities()
+		}
+	}
+}
+
 // EncodeMemberKeys returns the identity keys of c for a replica that lacks the center.
 func (c *Config) EncodeMemberKeys() *rpc.MemberKeys {
 	message := &rpc.MemberKeys{ConfigVersion: c.Version}

@@ -75,7 +75,7 @@ func (e *Epoch) GetPauseKey(interval uint32) store.TableKey {
 }
 
 // GetCapabilities returns what the center is known to have for slot. Another replica's StoreCapabilities shows only
-// with the next config, or with the meter's next sync request.
+// with the next config, Config.ReplaceCapabilities or the meter's next sync request.
 func (e *Epoch) GetCapabilities(slot int) wire.Capabilities {
 	if slot >= len(e.capabilities) {
 		return 0

@@ -9,6 +9,7 @@ import (
 	"fogsum.example/fogsum/internal/fog/collection"
 	"fogsum.example/fogsum/internal/fog/replica"
 	"fogsum.example/fogsum/internal/fog/rostercache"
+	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
 // Past Config.MaxReportSize, meters keep their reports until they are requested. A
@@ -50,6 +51,9 @@ func (s *Epoch) IsInForce(interval uint32) bool {
 func (s *Epoch) GetAddress(slot int) netip.AddrPort {
 	return s.GetMember(slot).GetStoredAddress().AddrPort
 }
+
+// GetCapabilities implements collection.Source.
+func (s *Epoch) GetCapabilities(slot int) wire.Capabilities { return s.Latest.GetCapabilities(slot) }
 
 // HasFencedMajority implements collection.Source.
 func (s *Epoch) HasFencedMajority() bool { return s.Neighborhood.HasFencedMajority() }

@@ -56,6 +56,15 @@ func (m *Mesh) AwaitsDatagram() bool {
 	})
 }
 
+// RefreshCapabilities reads which meters can replace their parents, if the mesh has relays.
+func (m *Mesh) RefreshCapabilities() {
+	if m.Collection.HasHeads() {
+		for _, n := range m.Neighborhoods {
+			n.RefreshCapabilities()
+		}
+	}
+}
+
 // CheckCenter polls the center often while a collecting leader lacks a majority or its meters. The same failure may
 // have cut it off from the center, and only an unanswered exchange shows that.
 func (m *Mesh) CheckCenter() {

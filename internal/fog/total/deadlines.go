@@ -73,7 +73,7 @@ func (d *deadlines) getIdleTime() time.Duration {
 	gap := (d.delayedReportAt - closeAt - d.Timing.Burst()) / 3
 	gap = max(min(gap, d.Conditions.GetMaxIdleTime(d.floorMetAt != wakeup.Never && d.IsLate())),
 		d.Conditions.GetTimeout())
-	return max(d.delayedReportAt+gap, closeAt+d.Timing.Cutoff, d.Link.GetUnaskedEnd())
+	return max(d.delayedReportAt+gap, closeAt+d.Timing.Cutoff, d.Link.GetRepairEnd())
 }
 
 // GetLastSealTime returns the last time at which a seal meets the deadline. For a late total it is GetLateTimeout after

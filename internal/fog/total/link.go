@@ -33,8 +33,8 @@ type Conditions interface {
 // Link requests the reports of one total, and knows what has become of those requests.
 type Link interface {
 	Evidence
-	// GetUnaskedEnd returns the time by which each missing head has sent its report, if no request reaches it.
-	GetUnaskedEnd() time.Duration
+	// GetRepairEnd returns the time until which a relayed mesh may still be repairing the path of a missing report.
+	GetRepairEnd() time.Duration
 
 	// RequestHeads asks the meters that hold others' reports, and RequestMissing also every missing meter.
 	RequestHeads()

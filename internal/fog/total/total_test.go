@@ -36,7 +36,7 @@ func (l *fakeLink) GetSealReserve() time.Duration     { return 10 * time.Second 
 func (l *fakeLink) GetUpTime() time.Duration          { return 0 }
 func (l *fakeLink) GetLastReportTime() time.Duration  { return 0 }
 func (l *fakeLink) GetMaxIdleTime(bool) time.Duration { return 20 * time.Second }
-func (l *fakeLink) GetUnaskedEnd() time.Duration      { return 0 }
+func (l *fakeLink) GetRepairEnd() time.Duration       { return 0 }
 func (l *fakeLink) RequestHeads()                     {}
 func (l *fakeLink) RequestMissing()                   {}
 func (l *fakeLink) RequestFinalRound(bool)            {}

@@ -973,6 +973,7 @@ type Operation struct {
 	//	*Operation_StoreEpochKey
 	//	*Operation_StoreAddresses
 	//	*Operation_StoreCapabilities
+	//	*Operation_GetCapabilities
 	//	*Operation_LocateMeter
 	//	*Operation_Lead
 	//	*Operation_SetDiagnosis
@@ -1107,6 +1108,15 @@ func (x *Operation) GetStoreCapabilities() *StoreCapabilities {
 	return nil
 }
 
+func (x *Operation) GetGetCapabilities() *GetCapabilities {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_GetCapabilities); ok {
+			return x.GetCapabilities
+		}
+	}
+	return nil
+}
+
 func (x *Operation) GetLocateMeter() *LocateMeter {
 	if x != nil {
 		if x, ok := x.Kind.(*Operation_LocateMeter); ok {
@@ -1185,8 +1195,12 @@ type Operation_StoreCapabilities struct {
 	StoreCapabilities *StoreCapabilities `protobuf:"bytes,60,opt,name=store_capabilities,json=storeCapabilities,proto3,oneof"`
 }
 
+type Operation_GetCapabilities struct {
+	// Reads.
+	GetCapabilities *GetCapabilities `protobuf:"bytes,61,opt,name=get_capabilities,json=getCapabilities,proto3,oneof"`
+}
+
 type Operation_LocateMeter struct {
-	// A read.
 	LocateMeter *LocateMeter `protobuf:"bytes,11,opt,name=locate_meter,json=locateMeter,proto3,oneof"`
 }
 
@@ -1222,6 +1236,8 @@ func (*Operation_StoreEpochKey) isOperation_Kind() {}
 func (*Operation_StoreAddresses) isOperation_Kind() {}
 
 func (*Operation_StoreCapabilities) isOperation_Kind() {}
+
+func (*Operation_GetCapabilities) isOperation_Kind() {}
 
 func (*Operation_LocateMeter) isOperation_Kind() {}
 
@@ -1366,6 +1382,43 @@ func (*GetConfig) Descriptor() ([]byte, []int) {
 	return file_center_proto_rawDescGZIP(), []int{13}
 }
 
+// GetCapabilities reads a NeighborhoodConfig that has only its version and each epoch's capabilities.
+type GetCapabilities struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetCapabilities) Reset() {
+	*x = GetCapabilities{}
+	mi := &file_center_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetCapabilities) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetCapabilities) ProtoMessage() {}
+
+func (x *GetCapabilities) ProtoReflect() protoreflect.Message {
+	mi := &file_center_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetCapabilities.ProtoReflect.Descriptor instead.
+func (*GetCapabilities) Descriptor() ([]byte, []int) {
+	return file_center_proto_rawDescGZIP(), []int{14}
+}
+
 // GetFrozen reads the frozen set of a frozen or published interval. For a withheld
 // one, included is empty. An interval under restore_hold gives CODE_NOT_FOUND.
 type GetFrozen struct {
@@ -1377,7 +1430,7 @@ type GetFrozen struct {
 
 func (x *GetFrozen) Reset() {
 	*x = GetFrozen{}
-	mi := &file_center_proto_msgTypes[14]
+	mi := &file_center_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1442,7 @@ func (x *GetFrozen) String() string {
 func (*GetFrozen) ProtoMessage() {}
 
 func (x *GetFrozen) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[14]
+	mi := &file_center_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1455,7 @@ func (x *GetFrozen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFrozen.ProtoReflect.Descriptor instead.
 func (*GetFrozen) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{14}
+	return file_center_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetFrozen) GetInterval() uint32 {
@@ -1425,7 +1478,7 @@ type StoreEpochKey struct {
 
 func (x *StoreEpochKey) Reset() {
 	*x = StoreEpochKey{}
-	mi := &file_center_proto_msgTypes[15]
+	mi := &file_center_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1490,7 @@ func (x *StoreEpochKey) String() string {
 func (*StoreEpochKey) ProtoMessage() {}
 
 func (x *StoreEpochKey) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[15]
+	mi := &file_center_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1503,7 @@ func (x *StoreEpochKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreEpochKey.ProtoReflect.Descriptor instead.
 func (*StoreEpochKey) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{15}
+	return file_center_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StoreEpochKey) GetMeterKey() []byte {
@@ -1481,7 +1534,7 @@ type AddressBackup struct {
 
 func (x *AddressBackup) Reset() {
 	*x = AddressBackup{}
-	mi := &file_center_proto_msgTypes[16]
+	mi := &file_center_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1546,7 @@ func (x *AddressBackup) String() string {
 func (*AddressBackup) ProtoMessage() {}
 
 func (x *AddressBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[16]
+	mi := &file_center_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1559,7 @@ func (x *AddressBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddressBackup.ProtoReflect.Descriptor instead.
 func (*AddressBackup) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{16}
+	return file_center_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AddressBackup) GetEpoch() uint32 {
@@ -1540,7 +1593,7 @@ type LocateMeter struct {
 
 func (x *LocateMeter) Reset() {
 	*x = LocateMeter{}
-	mi := &file_center_proto_msgTypes[17]
+	mi := &file_center_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1552,7 +1605,7 @@ func (x *LocateMeter) String() string {
 func (*LocateMeter) ProtoMessage() {}
 
 func (x *LocateMeter) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[17]
+	mi := &file_center_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1565,7 +1618,7 @@ func (x *LocateMeter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateMeter.ProtoReflect.Descriptor instead.
 func (*LocateMeter) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{17}
+	return file_center_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LocateMeter) GetMeterKey() []byte {
@@ -1591,7 +1644,7 @@ type Freeze struct {
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_center_proto_msgTypes[18]
+	mi := &file_center_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1656,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[18]
+	mi := &file_center_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1669,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{18}
+	return file_center_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Freeze) GetInterval() uint32 {
@@ -1672,7 +1725,7 @@ type Count struct {
 
 func (x *Count) Reset() {
 	*x = Count{}
-	mi := &file_center_proto_msgTypes[19]
+	mi := &file_center_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1684,7 +1737,7 @@ func (x *Count) String() string {
 func (*Count) ProtoMessage() {}
 
 func (x *Count) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[19]
+	mi := &file_center_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1697,7 +1750,7 @@ func (x *Count) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Count.ProtoReflect.Descriptor instead.
 func (*Count) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{19}
+	return file_center_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Count) GetInterval() uint32 {
@@ -1748,7 +1801,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_center_proto_msgTypes[20]
+	mi := &file_center_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1760,7 +1813,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[20]
+	mi := &file_center_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1773,7 +1826,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{20}
+	return file_center_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Publish) GetInterval() uint32 {
@@ -1829,7 +1882,7 @@ type SuppliedReports struct {
 
 func (x *SuppliedReports) Reset() {
 	*x = SuppliedReports{}
-	mi := &file_center_proto_msgTypes[21]
+	mi := &file_center_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1841,7 +1894,7 @@ func (x *SuppliedReports) String() string {
 func (*SuppliedReports) ProtoMessage() {}
 
 func (x *SuppliedReports) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[21]
+	mi := &file_center_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1854,7 +1907,7 @@ func (x *SuppliedReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuppliedReports.ProtoReflect.Descriptor instead.
 func (*SuppliedReports) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{21}
+	return file_center_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SuppliedReports) GetNode() uint32 {
@@ -1877,7 +1930,7 @@ type Result struct {
 	Detail string                 `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
 	// The state after the operation. Absent only for Lead and with CODE_NOT_ASSIGNED.
 	State *GroupState `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
-	// For GetConfig.
+	// For GetConfig and GetCapabilities.
 	Config *NeighborhoodConfig `protobuf:"bytes,4,opt,name=config,proto3" json:"config,omitempty"`
 	// For GetFrozen and Freeze: the set that won, which may be another
 	// proposal's. CODE_OK in either case.
@@ -1896,7 +1949,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_center_proto_msgTypes[22]
+	mi := &file_center_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +1961,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[22]
+	mi := &file_center_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +1974,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{22}
+	return file_center_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Result) GetCode() Code {
@@ -1997,7 +2050,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_center_proto_msgTypes[23]
+	mi := &file_center_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2009,7 +2062,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[23]
+	mi := &file_center_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2022,7 +2075,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{23}
+	return file_center_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Member) GetNode() uint32 {
@@ -2058,7 +2111,7 @@ type GroupState struct {
 
 func (x *GroupState) Reset() {
 	*x = GroupState{}
-	mi := &file_center_proto_msgTypes[24]
+	mi := &file_center_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2070,7 +2123,7 @@ func (x *GroupState) String() string {
 func (*GroupState) ProtoMessage() {}
 
 func (x *GroupState) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[24]
+	mi := &file_center_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2083,7 +2136,7 @@ func (x *GroupState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupState.ProtoReflect.Descriptor instead.
 func (*GroupState) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{24}
+	return file_center_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GroupState) GetRevision() uint64 {
@@ -2139,7 +2192,7 @@ type NeighborhoodConfig struct {
 
 func (x *NeighborhoodConfig) Reset() {
 	*x = NeighborhoodConfig{}
-	mi := &file_center_proto_msgTypes[25]
+	mi := &file_center_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2151,7 +2204,7 @@ func (x *NeighborhoodConfig) String() string {
 func (*NeighborhoodConfig) ProtoMessage() {}
 
 func (x *NeighborhoodConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[25]
+	mi := &file_center_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2164,7 +2217,7 @@ func (x *NeighborhoodConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NeighborhoodConfig.ProtoReflect.Descriptor instead.
 func (*NeighborhoodConfig) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{25}
+	return file_center_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *NeighborhoodConfig) GetVersion() uint64 {
@@ -2218,7 +2271,7 @@ type EpochConfig struct {
 
 func (x *EpochConfig) Reset() {
 	*x = EpochConfig{}
-	mi := &file_center_proto_msgTypes[26]
+	mi := &file_center_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2230,7 +2283,7 @@ func (x *EpochConfig) String() string {
 func (*EpochConfig) ProtoMessage() {}
 
 func (x *EpochConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[26]
+	mi := &file_center_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2243,7 +2296,7 @@ func (x *EpochConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochConfig.ProtoReflect.Descriptor instead.
 func (*EpochConfig) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{26}
+	return file_center_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *EpochConfig) GetRoster() []byte {
@@ -2291,7 +2344,7 @@ type Frozen struct {
 
 func (x *Frozen) Reset() {
 	*x = Frozen{}
-	mi := &file_center_proto_msgTypes[27]
+	mi := &file_center_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2303,7 +2356,7 @@ func (x *Frozen) String() string {
 func (*Frozen) ProtoMessage() {}
 
 func (x *Frozen) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[27]
+	mi := &file_center_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2316,7 +2369,7 @@ func (x *Frozen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frozen.ProtoReflect.Descriptor instead.
 func (*Frozen) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{27}
+	return file_center_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Frozen) GetInterval() uint32 {
@@ -2445,7 +2498,7 @@ const file_center_proto_rawDesc = "" +
 	"\aFogPeer\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1f\n" +
 	"\vrpc_address\x18\x02 \x01(\tR\n" +
-	"rpcAddress\"\xb1\x06\n" +
+	"rpcAddress\"\xfa\x06\n" +
 	"\tOperation\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x122\n" +
 	"\tget_state\x18\x02 \x01(\v2\x13.fogsum.v1.GetStateH\x00R\bgetState\x125\n" +
@@ -2459,7 +2512,8 @@ const file_center_proto_rawDesc = "" +
 	"\x05count\x18\r \x01(\v2\x10.fogsum.v1.CountH\x00R\x05count\x12B\n" +
 	"\x0fstore_epoch_key\x18\x1e \x01(\v2\x18.fogsum.v1.StoreEpochKeyH\x00R\rstoreEpochKey\x12C\n" +
 	"\x0fstore_addresses\x18( \x01(\v2\x18.fogsum.v1.AddressBackupH\x00R\x0estoreAddresses\x12M\n" +
-	"\x12store_capabilities\x18< \x01(\v2\x1c.fogsum.v1.StoreCapabilitiesH\x00R\x11storeCapabilities\x12;\n" +
+	"\x12store_capabilities\x18< \x01(\v2\x1c.fogsum.v1.StoreCapabilitiesH\x00R\x11storeCapabilities\x12G\n" +
+	"\x10get_capabilities\x18= \x01(\v2\x1a.fogsum.v1.GetCapabilitiesH\x00R\x0fgetCapabilities\x12;\n" +
 	"\flocate_meter\x18\v \x01(\v2\x16.fogsum.v1.LocateMeterH\x00R\vlocateMeter\x12%\n" +
 	"\x04lead\x18\f \x01(\v2\x0f.fogsum.v1.LeadH\x00R\x04lead\x12>\n" +
 	"\rset_diagnosis\x18\x14 \x01(\v2\x17.fogsum.v1.SetDiagnosisH\x00R\fsetDiagnosis\x12G\n" +
@@ -2472,7 +2526,8 @@ const file_center_proto_rawDesc = "" +
 	"\amembers\x18\x03 \x03(\v2\x11.fogsum.v1.MemberR\amembers\"\n" +
 	"\n" +
 	"\bGetState\"\v\n" +
-	"\tGetConfig\"'\n" +
+	"\tGetConfig\"\x11\n" +
+	"\x0fGetCapabilities\"'\n" +
 	"\tGetFrozen\x12\x1a\n" +
 	"\binterval\x18\x01 \x01(\rR\binterval\"K\n" +
 	"\rStoreEpochKey\x12\x1b\n" +
@@ -2571,7 +2626,7 @@ func file_center_proto_rawDescGZIP() []byte {
 }
 
 var file_center_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_center_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_center_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_center_proto_goTypes = []any{
 	(Code)(0),                    // 0: fogsum.v1.Code
 	(*ExchangeRequest)(nil),      // 1: fogsum.v1.ExchangeRequest
@@ -2588,44 +2643,45 @@ var file_center_proto_goTypes = []any{
 	(*Lead)(nil),                 // 12: fogsum.v1.Lead
 	(*GetState)(nil),             // 13: fogsum.v1.GetState
 	(*GetConfig)(nil),            // 14: fogsum.v1.GetConfig
-	(*GetFrozen)(nil),            // 15: fogsum.v1.GetFrozen
-	(*StoreEpochKey)(nil),        // 16: fogsum.v1.StoreEpochKey
-	(*AddressBackup)(nil),        // 17: fogsum.v1.AddressBackup
-	(*LocateMeter)(nil),          // 18: fogsum.v1.LocateMeter
-	(*Freeze)(nil),               // 19: fogsum.v1.Freeze
-	(*Count)(nil),                // 20: fogsum.v1.Count
-	(*Publish)(nil),              // 21: fogsum.v1.Publish
-	(*SuppliedReports)(nil),      // 22: fogsum.v1.SuppliedReports
-	(*Result)(nil),               // 23: fogsum.v1.Result
-	(*Member)(nil),               // 24: fogsum.v1.Member
-	(*GroupState)(nil),           // 25: fogsum.v1.GroupState
-	(*NeighborhoodConfig)(nil),   // 26: fogsum.v1.NeighborhoodConfig
-	(*EpochConfig)(nil),          // 27: fogsum.v1.EpochConfig
-	(*Frozen)(nil),               // 28: fogsum.v1.Frozen
-	(*LinkMeasurement)(nil),      // 29: fogsum.v1.LinkMeasurement
-	(*ClockNotice)(nil),          // 30: fogsum.v1.ClockNotice
-	(*CopyCursor)(nil),           // 31: fogsum.v1.CopyCursor
-	(*OutcomeCopies)(nil),        // 32: fogsum.v1.OutcomeCopies
-	(*CopyInventory)(nil),        // 33: fogsum.v1.CopyInventory
-	(*CopyPage)(nil),             // 34: fogsum.v1.CopyPage
-	(*HeldRange)(nil),            // 35: fogsum.v1.HeldRange
-	(*StoreCapabilities)(nil),    // 36: fogsum.v1.StoreCapabilities
-	(*SetDiagnosis)(nil),         // 37: fogsum.v1.SetDiagnosis
-	(*CheckDiagnostic)(nil),      // 38: fogsum.v1.CheckDiagnostic
-	(*Diagnosis)(nil),            // 39: fogsum.v1.Diagnosis
+	(*GetCapabilities)(nil),      // 15: fogsum.v1.GetCapabilities
+	(*GetFrozen)(nil),            // 16: fogsum.v1.GetFrozen
+	(*StoreEpochKey)(nil),        // 17: fogsum.v1.StoreEpochKey
+	(*AddressBackup)(nil),        // 18: fogsum.v1.AddressBackup
+	(*LocateMeter)(nil),          // 19: fogsum.v1.LocateMeter
+	(*Freeze)(nil),               // 20: fogsum.v1.Freeze
+	(*Count)(nil),                // 21: fogsum.v1.Count
+	(*Publish)(nil),              // 22: fogsum.v1.Publish
+	(*SuppliedReports)(nil),      // 23: fogsum.v1.SuppliedReports
+	(*Result)(nil),               // 24: fogsum.v1.Result
+	(*Member)(nil),               // 25: fogsum.v1.Member
+	(*GroupState)(nil),           // 26: fogsum.v1.GroupState
+	(*NeighborhoodConfig)(nil),   // 27: fogsum.v1.NeighborhoodConfig
+	(*EpochConfig)(nil),          // 28: fogsum.v1.EpochConfig
+	(*Frozen)(nil),               // 29: fogsum.v1.Frozen
+	(*LinkMeasurement)(nil),      // 30: fogsum.v1.LinkMeasurement
+	(*ClockNotice)(nil),          // 31: fogsum.v1.ClockNotice
+	(*CopyCursor)(nil),           // 32: fogsum.v1.CopyCursor
+	(*OutcomeCopies)(nil),        // 33: fogsum.v1.OutcomeCopies
+	(*CopyInventory)(nil),        // 34: fogsum.v1.CopyInventory
+	(*CopyPage)(nil),             // 35: fogsum.v1.CopyPage
+	(*HeldRange)(nil),            // 36: fogsum.v1.HeldRange
+	(*StoreCapabilities)(nil),    // 37: fogsum.v1.StoreCapabilities
+	(*SetDiagnosis)(nil),         // 38: fogsum.v1.SetDiagnosis
+	(*CheckDiagnostic)(nil),      // 39: fogsum.v1.CheckDiagnostic
+	(*Diagnosis)(nil),            // 40: fogsum.v1.Diagnosis
 }
 var file_center_proto_depIdxs = []int32{
 	11, // 0: fogsum.v1.ExchangeRequest.operations:type_name -> fogsum.v1.Operation
-	29, // 1: fogsum.v1.ExchangeRequest.measurements:type_name -> fogsum.v1.LinkMeasurement
-	30, // 2: fogsum.v1.ExchangeRequest.clock_notices:type_name -> fogsum.v1.ClockNotice
-	31, // 3: fogsum.v1.ExchangeRequest.copy_cursor:type_name -> fogsum.v1.CopyCursor
-	32, // 4: fogsum.v1.ExchangeRequest.returned_copies:type_name -> fogsum.v1.OutcomeCopies
-	33, // 5: fogsum.v1.ExchangeRequest.copy_inventory:type_name -> fogsum.v1.CopyInventory
+	30, // 1: fogsum.v1.ExchangeRequest.measurements:type_name -> fogsum.v1.LinkMeasurement
+	31, // 2: fogsum.v1.ExchangeRequest.clock_notices:type_name -> fogsum.v1.ClockNotice
+	32, // 3: fogsum.v1.ExchangeRequest.copy_cursor:type_name -> fogsum.v1.CopyCursor
+	33, // 4: fogsum.v1.ExchangeRequest.returned_copies:type_name -> fogsum.v1.OutcomeCopies
+	34, // 5: fogsum.v1.ExchangeRequest.copy_inventory:type_name -> fogsum.v1.CopyInventory
 	3,  // 6: fogsum.v1.ExchangeResponse.assignment:type_name -> fogsum.v1.Assignment
-	23, // 7: fogsum.v1.ExchangeResponse.results:type_name -> fogsum.v1.Result
-	34, // 8: fogsum.v1.ExchangeResponse.copy_page:type_name -> fogsum.v1.CopyPage
-	35, // 9: fogsum.v1.ExchangeResponse.held_range:type_name -> fogsum.v1.HeldRange
-	32, // 10: fogsum.v1.ExchangeResponse.missing_copies:type_name -> fogsum.v1.OutcomeCopies
+	24, // 7: fogsum.v1.ExchangeResponse.results:type_name -> fogsum.v1.Result
+	35, // 8: fogsum.v1.ExchangeResponse.copy_page:type_name -> fogsum.v1.CopyPage
+	36, // 9: fogsum.v1.ExchangeResponse.held_range:type_name -> fogsum.v1.HeldRange
+	33, // 10: fogsum.v1.ExchangeResponse.missing_copies:type_name -> fogsum.v1.OutcomeCopies
 	9,  // 11: fogsum.v1.Assignment.neighborhoods:type_name -> fogsum.v1.AssignedNeighborhood
 	10, // 12: fogsum.v1.Assignment.peers:type_name -> fogsum.v1.FogPeer
 	8,  // 13: fogsum.v1.Assignment.meshes:type_name -> fogsum.v1.MeshState
@@ -2633,35 +2689,36 @@ var file_center_proto_depIdxs = []int32{
 	7,  // 15: fogsum.v1.Mesh.radio:type_name -> fogsum.v1.Radio
 	6,  // 16: fogsum.v1.Mesh.expected_previous:type_name -> fogsum.v1.Mesh
 	6,  // 17: fogsum.v1.MeshState.mesh:type_name -> fogsum.v1.Mesh
-	24, // 18: fogsum.v1.MeshState.members:type_name -> fogsum.v1.Member
+	25, // 18: fogsum.v1.MeshState.members:type_name -> fogsum.v1.Member
 	5,  // 19: fogsum.v1.AssignedNeighborhood.certificate:type_name -> fogsum.v1.ReplicaCertificate
 	13, // 20: fogsum.v1.Operation.get_state:type_name -> fogsum.v1.GetState
 	14, // 21: fogsum.v1.Operation.get_config:type_name -> fogsum.v1.GetConfig
-	15, // 22: fogsum.v1.Operation.get_frozen:type_name -> fogsum.v1.GetFrozen
-	19, // 23: fogsum.v1.Operation.freeze:type_name -> fogsum.v1.Freeze
-	21, // 24: fogsum.v1.Operation.publish:type_name -> fogsum.v1.Publish
-	20, // 25: fogsum.v1.Operation.count:type_name -> fogsum.v1.Count
-	16, // 26: fogsum.v1.Operation.store_epoch_key:type_name -> fogsum.v1.StoreEpochKey
-	17, // 27: fogsum.v1.Operation.store_addresses:type_name -> fogsum.v1.AddressBackup
-	36, // 28: fogsum.v1.Operation.store_capabilities:type_name -> fogsum.v1.StoreCapabilities
-	18, // 29: fogsum.v1.Operation.locate_meter:type_name -> fogsum.v1.LocateMeter
-	12, // 30: fogsum.v1.Operation.lead:type_name -> fogsum.v1.Lead
-	37, // 31: fogsum.v1.Operation.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
-	38, // 32: fogsum.v1.Operation.check_diagnostic:type_name -> fogsum.v1.CheckDiagnostic
-	24, // 33: fogsum.v1.Lead.members:type_name -> fogsum.v1.Member
-	22, // 34: fogsum.v1.Publish.unconfirmed_reports:type_name -> fogsum.v1.SuppliedReports
-	0,  // 35: fogsum.v1.Result.code:type_name -> fogsum.v1.Code
-	25, // 36: fogsum.v1.Result.state:type_name -> fogsum.v1.GroupState
-	26, // 37: fogsum.v1.Result.config:type_name -> fogsum.v1.NeighborhoodConfig
-	28, // 38: fogsum.v1.Result.frozen:type_name -> fogsum.v1.Frozen
-	39, // 39: fogsum.v1.GroupState.diagnoses:type_name -> fogsum.v1.Diagnosis
-	27, // 40: fogsum.v1.NeighborhoodConfig.epochs:type_name -> fogsum.v1.EpochConfig
-	17, // 41: fogsum.v1.NeighborhoodConfig.address_backups:type_name -> fogsum.v1.AddressBackup
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	16, // 22: fogsum.v1.Operation.get_frozen:type_name -> fogsum.v1.GetFrozen
+	20, // 23: fogsum.v1.Operation.freeze:type_name -> fogsum.v1.Freeze
+	22, // 24: fogsum.v1.Operation.publish:type_name -> fogsum.v1.Publish
+	21, // 25: fogsum.v1.Operation.count:type_name -> fogsum.v1.Count
+	17, // 26: fogsum.v1.Operation.store_epoch_key:type_name -> fogsum.v1.StoreEpochKey
+	18, // 27: fogsum.v1.Operation.store_addresses:type_name -> fogsum.v1.AddressBackup
+	37, // 28: fogsum.v1.Operation.store_capabilities:type_name -> fogsum.v1.StoreCapabilities
+	15, // 29: fogsum.v1.Operation.get_capabilities:type_name -> fogsum.v1.GetCapabilities
+	19, // 30: fogsum.v1.Operation.locate_meter:type_name -> fogsum.v1.LocateMeter
+	12, // 31: fogsum.v1.Operation.lead:type_name -> fogsum.v1.Lead
+	38, // 32: fogsum.v1.Operation.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
+	39, // 33: fogsum.v1.Operation.check_diagnostic:type_name -> fogsum.v1.CheckDiagnostic
+	25, // 34: fogsum.v1.Lead.members:type_name -> fogsum.v1.Member
+	23, // 35: fogsum.v1.Publish.unconfirmed_reports:type_name -> fogsum.v1.SuppliedReports
+	0,  // 36: fogsum.v1.Result.code:type_name -> fogsum.v1.Code
+	26, // 37: fogsum.v1.Result.state:type_name -> fogsum.v1.GroupState
+	27, // 38: fogsum.v1.Result.config:type_name -> fogsum.v1.NeighborhoodConfig
+	29, // 39: fogsum.v1.Result.frozen:type_name -> fogsum.v1.Frozen
+	40, // 40: fogsum.v1.GroupState.diagnoses:type_name -> fogsum.v1.Diagnosis
+	28, // 41: fogsum.v1.NeighborhoodConfig.epochs:type_name -> fogsum.v1.EpochConfig
+	18, // 42: fogsum.v1.NeighborhoodConfig.address_backups:type_name -> fogsum.v1.AddressBackup
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_center_proto_init() }
@@ -2684,6 +2741,7 @@ func file_center_proto_init() {
 		(*Operation_StoreEpochKey)(nil),
 		(*Operation_StoreAddresses)(nil),
 		(*Operation_StoreCapabilities)(nil),
+		(*Operation_GetCapabilities)(nil),
 		(*Operation_LocateMeter)(nil),
 		(*Operation_Lead)(nil),
 		(*Operation_SetDiagnosis)(nil),
@@ -2695,7 +2753,7 @@ func file_center_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_center_proto_rawDesc), len(file_center_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

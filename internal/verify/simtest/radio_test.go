@@ -34,6 +34,7 @@ var (
 	isLimitedAtStart = flag.Bool("limited-start", false, "limit the link of TestRadio from the start of the meters")
 	hasSubtotals     = flag.Bool("subtotals", false, "give each neighborhood of TestRadio three phases")
 	hasTimeline      = flag.Bool("timeline", false, "run only the first seed of TestRadio, and print its progress")
+	loggedDelay      = flag.Duration("log-after", permanent, "also log the totals of TestRadio that take longer than this")
 	hasTrafficTables = flag.Bool("traffic", false, "print the traffic of TestRadio by datagram type")
 )
 
@@ -118,8 +119,11 @@ func (c radioCase) reportSeed(t *testing.T, seed uint64) measurement {
 		return !strings.HasSuffix(name, "_ms") && !strings.HasPrefix(name, "leader_")
 	})
 	description := fmt.Sprintf("seed %d %v:", seed, result.Counts)
+	isLogged := func(total totalResult) bool {
+		return !c.isPassed(total) || *radioSeedCount == 1 || total.delay > *loggedDelay || len(total.omitted) > 0
+	}
 	for _, total := range m.current {
-		if !c.isPassed(total) || *radioSeedCount == 1 {
+		if isLogged(total) {
 			description += fmt.Sprintf(" n%d/%d after %.1fs omits %d %v;",
 				total.neighborhood, total.interval-firstInterval, total.delay.Seconds(),
 				len(total.omitted), total.omitted[:min(len(total.omitted), 2)])
@@ -128,7 +132,7 @@ func (c radioCase) reportSeed(t *testing.T, seed uint64) measurement {
 	if len(m.failures) > 0 {
 		t.Errorf("%.600s %d failures: %s", description, len(m.failures),
 			strings.Join(m.failures[:min(len(m.failures), 3)], "; "))
-	} else if c.countPassed(m.current) < len(m.current) || *radioSeedCount == 1 {
+	} else if slices.ContainsFunc(m.current, isLogged) {
 		t.Logf("%.600s", description)
 	}
 	return m

@@ -1,0 +1,185 @@
+package collection
+
+// On a relayed mesh, a live meter that can replace its parent delivers its report through the tree within seconds. A
+// request cannot tell a dark meter from one whose route is being repaired, and occupies the link for a timeout. So such
+// meters count as absent once the heads have nothing left, and a sample of requests has found none that the tree
+// misses, as it does below a faulty relay. See journal/seal-on-evidence.md.
+
+import (
+	"slices"
+	"time"
+
+	"fogsum.example/fogsum/internal/protocol/wire"
+)
+
+const (
+	// transitTicks is the time in which a report usually reaches the leader through the tree.
+	transitTicks = 3
+	// rerouteTicks is the time in which the children of a failed relay hand their reports to another. Those of a head
+	// need idleProbeTicks more, because they probe less often once their reports are old.
+	rerouteTicks, idleProbeTicks = 12, 4
+	// noticeTicks is the time in which a head that is not polled announces new reports.
+	noticeTicks = 8
+	// repairTicks is the time in which a network stack usually replaces a parent that has lost a datagram, and
+	// slowRepairTicks that in which it always has, and the border router knows the new route.
+	repairTicks, slowRepairTicks = 40, 56
+	// After stallTicks without a new report from any head, the meters probably wait for requests.
+	stallTicks = 12
+	// sampleSize is the number of requests to a collector's missing meters that must time out.
+	sampleSize = 16
+)
+
+// treeSample is the result of one interval's requests to the meters of one collector that use the tree.
+type treeSample struct {
+	timeoutCount int
+	// answered lists the meters whose report a request has brought first.
+	answered []*Meter
+}
+
+// countBypassed returns the number of reports that only a request has brought.
+func (s *treeSample) countBypassed() (count int) {
+	for _, meter := range s.answered {
+		if !meter.route.isCurrent() && !meter.head.isActive() {
+			count++
+		}
+	}
+	return count
+}
+
+// addToSample follows the timeout of a request for the meter's report of interval, or the answer that has brought it.
+func (meter *Meter) addToSample(interval uint32, hasAnswered bool) {
+	t, s := meter.Epoch.FindTotal(interval), &meter.collector.sample
+	switch {
+	case t == nil || !t.usesTree(meter) || t.mayLackRoster(meter):
+	case hasAnswered:
+		s.answered = append(s.answered, meter)
+	default:
+		s.timeoutCount++
+	}
+}
+
+func (m *Mesh) convertTicks(count int) time.Duration { return time.Duration(count) * m.Timing.Tick() }
+
+// HasHeads reports whether some meter has been named as a head for the last interval.
+func (m *Mesh) HasHeads() bool { return len(m.tree.heads) > 0 }
+
+func (meter *Meter) hasAlternateParents() bool {
+	return meter.Epoch.source.GetCapabilities(int(meter.Slot)).Has(wire.CapabilityAlternateParents)
+}
+
+// usesTree reports whether meter hands its report for t to any neighbor that leads to a head.
+func (t *TotalLink) usesTree(meter *Meter) bool {
+	e, m := t.epoch, t.epoch.mesh
+	isRelayed := t.Interval == m.closedInterval && !m.IsOverdue(t.Interval) && !m.policy.NeedsBinding()
+	return isRelayed && meter.collector != nil && wire.GetReportSize(e.ReportSize) <= wire.MaxEntrySize &&
+		meter.hasAlternateParents()
+}
+
+// mayLackRoster reports whether meter has got no ack of the previous interval. Without one it may encrypt its reading
+// only after a request, which confirms its roster.
+func (t *TotalLink) mayLackRoster(meter *Meter) bool {
+	previous := t.epoch.FindTotal(t.Interval - 1)
+	return meter.omittedInterval == t.Interval-1 || previous != nil && previous.IsMissing(int(meter.Slot))
+}
+
+// getRequestStart returns the time before which a request to meter would probably bring what the tree brings too.
+func (t *TotalLink) getRequestStart(meter *Meter) time.Duration {
+	m, closeAt := t.epoch.mesh, t.GetCloseTime()
+	if !t.usesTree(meter) || t.mayLackRoster(meter) && meter.liveness.GetLastResultTime() < closeAt {
+		return minTime
+	}
+	// The offset shuffles the requests, so that the first are a sample of the whole collector.
+	const goldenRatio = 0x9e3779b9
+	offset := time.Duration(meter.rank * goldenRatio >> 16)
+	stalledAt := max(closeAt, m.tree.grownAt) + m.convertTicks(stallTicks)
+	return min(closeAt+m.Timing.Burst()+m.convertTicks(transitTicks), stalledAt) + offset
+}
+
+// isChecked reports whether the requests so far are enough to leave meter to the tree. Each report that the tree has
+// missed calls for one more request to every missing meter.
+func (t *TotalLink) isChecked(meter *Meter) bool {
+	d, closeAt := &meter.liveness, t.GetCloseTime()
+	if !t.usesTree(meter) {
+		return false
+	}
+	s, hasResult := &meter.collector.sample, d.GetLastResultTime() > closeAt
+	if meter.route.isCurrent() || d.GetLastReceiveTime() > closeAt { // It has been alive in this interval.
+		return meter.isUnresponsive() && d.GetLastResultTime() > closeAt+t.Timing.Burst()
+	}
+	switch bypassedCount := s.countBypassed(); {
+	case d.GetLastResultTime() > closeAt+t.Timing.Burst() && meter.isUnresponsive():
+		return true
+	case bypassedCount > 0:
+		return hasResult && d.GetMissCount() >= bypassedCount
+	case t.mayLackRoster(meter):
+		return hasResult && (s.timeoutCount >= sampleSize || d.GetMissCount() > 1)
+	}
+	return s.timeoutCount >= sampleSize
+}
+
+// leavesToTree reports whether a request to meter would only delay the polls and the shares.
+func (t *TotalLink) leavesToTree(meter *Meter) bool {
+	return t.epoch.mesh.now < t.getRequestStart(meter) || t.MeetsFloor() && t.isChecked(meter)
+}
+
+// isSilent reports whether the head is probably dark. One that has answered has more probably met collisions.
+func (h *head) isSilent() bool { return h.silentCount > 2 || h.silentCount == 2 && !h.hasAnswered }
+
+// blocksSeal reports whether a seal would wait for the head's answer, or for further timeouts.
+func (h *head) blocksSeal() bool {
+	return h.getMesh().tree.hasFinalPolls && h.isActive() && !h.isSilent()
+}
+
+// getRerouteEnd returns the time by which every live meter that uses the tree has handed its report to a live head.
+func (t *TotalLink) getRerouteEnd() time.Duration {
+	m, closeAt := t.epoch.mesh, t.GetCloseTime()
+	failedAt := closeAt + m.Timing.Burst()
+	for _, h := range m.tree.heads {
+		if h.isSilent() && h.hasAnswered {
+			failedAt = max(failedAt, h.silentSince+m.convertTicks(idleProbeTicks))
+		}
+	}
+	return max(failedAt+m.convertTicks(rerouteTicks), closeAt+m.Timing.Cutoff-m.Timing.RadioTimeout())
+}
+
+// isDrained reports whether the leader has fetched all that the heads of c have received by getRerouteEnd.
+func (t *TotalLink) isDrained(c *Collector) bool {
+	m, rerouteEnd := t.epoch.mesh, t.getRerouteEnd()
+	return !slices.ContainsFunc(m.tree.heads, func(h *head) bool {
+		isBehind := h.drainedAt == minTime || h.expectsPolls && h.drainedAt < rerouteEnd
+		return h.meter.collector == c && h.isActive() && !h.isSilent() && isBehind
+	})
+}
+
+// GetRepairEnd implements total.Link. A mesh with alternate parents needs no longer cutoff, not even for its other
+// meters.
+func (t *TotalLink) GetRepairEnd() time.Duration {
+	m, closeAt, end := t.epoch.mesh, t.GetCloseTime(), t.getUnaskedEnd()
+	if t.Interval != m.closedInterval ||
+		!slices.ContainsFunc(m.tree.heads, func(h *head) bool { return h.meter.hasAlternateParents() }) {
+		return end
+	}
+	end = max(end, t.getRerouteEnd())
+	if slices.ContainsFunc(m.tree.heads, func(h *head) bool { return h.isActive() && !h.expectsPolls }) {
+		end = max(end, t.getRerouteEnd()+m.convertTicks(noticeTicks))
+	}
+	// A relay without alternate parents also keeps the reports of other neighborhoods.
+	for _, e := range m.epochs {
+		if other := e.FindTotal(t.Interval); other != nil && other.lacksMeterOutsideTree() {
+			if 50*other.CountMissing() > other.CountEnrolled() { // With so many dark, some are probably parents.
+				return max(end, closeAt+m.Timing.Burst()+m.convertTicks(slowRepairTicks))
+			}
+			end = max(end, closeAt+m.Timing.Burst()+m.convertTicks(repairTicks))
+		}
+	}
+	return end
+}
+
+func (t *TotalLink) lacksMeterOutsideTree() bool {
+	for meter := range t.iterateMissing {
+		if meter.collector != nil && !t.usesTree(meter) && !t.hasNoReading(meter) {
+			return true
+		}
+	}
+	return false
+}
