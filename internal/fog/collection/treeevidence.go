@@ -27,6 +27,8 @@ const (
 	stallTicks = 12
 	// sampleSize is the number of requests to a collector's missing meters that must time out.
 	sampleSize = 16
+	// A tree that has missed maxBypassedCount reports is no evidence at all.
+	maxBypassedCount = 4
 )
 
 // treeSample is the result of one interval's requests to the meters of one collector that use the tree.
@@ -36,11 +38,13 @@ type treeSample struct {
 	answered []*Meter
 }
 
-// countBypassed returns the number of reports that only a request has brought.
+// countBypassed returns the number of reports that only a request has brought, up to maxBypassedCount.
 func (s *treeSample) countBypassed() (count int) {
-	for _, meter := range s.answered {
+	for _, meter := range slices.Backward(s.answered) {
 		if !meter.route.isCurrent() && !meter.head.isActive() {
-			count++
+			if count++; count == maxBypassedCount {
+				break
+			}
 		}
 	}
 	return count
@@ -50,10 +54,10 @@ func (s *treeSample) countBypassed() (count int) {
 func (meter *Meter) addToSample(interval uint32, hasAnswered bool) {
 	t, s := meter.Epoch.FindTotal(interval), &meter.collector.sample
 	switch {
-	case t == nil || !t.usesTree(meter) || t.mayLackRoster(meter):
+	case t == nil || !t.usesTree(meter):
 	case hasAnswered:
 		s.answered = append(s.answered, meter)
-	default:
+	case !t.mayLackRoster(meter): // The others are no random sample.
 		s.timeoutCount++
 	}
 }
@@ -75,11 +79,11 @@ func (t *TotalLink) usesTree(meter *Meter) bool {
 		meter.hasAlternateParents()
 }
 
-// mayLackRoster reports whether meter has got no ack of the previous interval. Without one it may encrypt its reading
-// only after a request, which confirms its roster.
+// mayLackRoster reports whether meter is missing from the previous total, or from the last that is unsettled. Without
+// an ack it may encrypt its reading only after a request, which confirms its roster.
 func (t *TotalLink) mayLackRoster(meter *Meter) bool {
-	previous := t.epoch.FindTotal(t.Interval - 1)
-	return meter.omittedInterval == t.Interval-1 || previous != nil && previous.IsMissing(int(meter.Slot))
+	totals := t.epoch.Totals // The first is t, if it uses the tree.
+	return meter.omittedInterval == t.Interval-1 || len(totals) > 1 && totals[1].IsMissing(int(meter.Slot))
 }
 
 // getRequestStart returns the time before which a request to meter would probably bring what the tree brings too.
@@ -102,17 +106,18 @@ func (t *TotalLink) isChecked(meter *Meter) bool {
 	if !t.usesTree(meter) {
 		return false
 	}
-	s, hasResult := &meter.collector.sample, d.GetLastResultTime() > closeAt
-	if meter.route.isCurrent() || d.GetLastReceiveTime() > closeAt { // It has been alive in this interval.
-		return meter.isUnresponsive() && d.GetLastResultTime() > closeAt+t.Timing.Burst()
-	}
+	s, resultAt := &meter.collector.sample, d.GetLastResultTime()
 	switch bypassedCount := s.countBypassed(); {
-	case d.GetLastResultTime() > closeAt+t.Timing.Burst() && meter.isUnresponsive():
+	case bypassedCount == maxBypassedCount:
+		return false
+	case resultAt > closeAt+t.Timing.Burst() && meter.isUnresponsive():
 		return true
+	case meter.route.isCurrent() || d.GetLastReceiveTime() > closeAt: // It has been alive in this interval.
+		return false
 	case bypassedCount > 0:
-		return hasResult && d.GetMissCount() >= bypassedCount
+		return resultAt > closeAt && d.GetMissCount() > bypassedCount
 	case t.mayLackRoster(meter):
-		return hasResult && (s.timeoutCount >= sampleSize || d.GetMissCount() > 1)
+		return resultAt > closeAt && (s.timeoutCount >= sampleSize || d.GetMissCount() > 1)
 	}
 	return s.timeoutCount >= sampleSize
 }
