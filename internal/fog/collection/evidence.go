@@ -64,7 +64,7 @@ func (t *TotalLink) AreMissingSilent() bool {
 		return false
 	}
 	for meter := range t.iterateMissing {
-		isInTransit := t.usesTree(meter) && !meter.IsCutOff() && !t.isDrained(meter.collector)
+		isInTransit := t.usesTree(meter) && !meter.IsCutOff() && !meter.collector.isDrained()
 		if isInTransit || !t.isAbsent(meter, t.getFinalRoundTime()) {
 			return false
 		}

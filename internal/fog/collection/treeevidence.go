@@ -95,8 +95,12 @@ func (t *TotalLink) getRequestStart(meter *Meter) time.Duration {
 	// The offset shuffles the requests, so that the first are a sample of the whole collector.
 	const goldenRatio = 0x9e3779b9
 	offset := time.Duration(meter.rank * goldenRatio >> 16)
+	lastReadingAt := closeAt + m.Timing.Burst()
+	if !t.MeetsFloor() { // On a full link the heads still hold many reports then.
+		lastReadingAt = min(max(lastReadingAt, m.tree.grownAt), closeAt+m.Timing.Cutoff)
+	}
 	stalledAt := max(closeAt, m.tree.grownAt) + m.convertTicks(stallTicks)
-	return min(closeAt+m.Timing.Burst()+m.convertTicks(transitTicks), stalledAt) + offset
+	return min(lastReadingAt+m.convertTicks(transitTicks), stalledAt) + offset
 }
 
 // isChecked reports whether the requests so far are enough to leave meter to the tree. Each report that the tree has
@@ -122,9 +126,12 @@ func (t *TotalLink) isChecked(meter *Meter) bool {
 	return s.timeoutCount >= sampleSize
 }
 
-// leavesToTree reports whether a request to meter would only delay the polls and the shares.
+// leavesToTree reports whether a request to meter would only delay the polls and the shares. Heads that stay undrained
+// for rerouteTicks are no reason not to ask.
 func (t *TotalLink) leavesToTree(meter *Meter) bool {
-	return t.epoch.mesh.now < t.getRequestStart(meter) || t.MeetsFloor() && t.isChecked(meter)
+	m := t.epoch.mesh
+	return m.now < t.getRequestStart(meter) || t.MeetsFloor() && t.isChecked(meter) &&
+		(m.now < m.getRerouteEnd()+m.convertTicks(rerouteTicks) || meter.collector.isDrained())
 }
 
 // isSilent reports whether the head is probably dark. One that has answered has more probably met collisions.
@@ -136,8 +143,8 @@ func (h *head) blocksSeal() bool {
 }
 
 // getRerouteEnd returns the time by which every live meter that uses the tree has handed its report to a live head.
-func (t *TotalLink) getRerouteEnd() time.Duration {
-	m, closeAt := t.epoch.mesh, t.GetCloseTime()
+func (m *Mesh) getRerouteEnd() time.Duration {
+	closeAt := m.GetCloseTime(m.closedInterval)
 	failedAt := closeAt + m.Timing.Burst()
 	for _, h := range m.tree.heads {
 		if h.isSilent() && h.hasAnswered {
@@ -148,8 +155,8 @@ func (t *TotalLink) getRerouteEnd() time.Duration {
 }
 
 // isDrained reports whether the leader has fetched all that the heads of c have received by getRerouteEnd.
-func (t *TotalLink) isDrained(c *Collector) bool {
-	m, rerouteEnd := t.epoch.mesh, t.getRerouteEnd()
+func (c *Collector) isDrained() bool {
+	m, rerouteEnd := c.mesh, c.mesh.getRerouteEnd()
 	return !slices.ContainsFunc(m.tree.heads, func(h *head) bool {
 		isBehind := h.drainedAt == minTime || h.expectsPolls && h.drainedAt < rerouteEnd
 		return h.meter.collector == c && h.isActive() && !h.isSilent() && isBehind
@@ -164,9 +171,9 @@ func (t *TotalLink) GetRepairEnd() time.Duration {
 		!slices.ContainsFunc(m.tree.heads, func(h *head) bool { return h.meter.hasAlternateParents() }) {
 		return end
 	}
-	end = max(end, t.getRerouteEnd())
+	end = max(end, m.getRerouteEnd())
 	if slices.ContainsFunc(m.tree.heads, func(h *head) bool { return h.isActive() && !h.expectsPolls }) {
-		end = max(end, t.getRerouteEnd()+m.convertTicks(noticeTicks))
+		end = max(end, m.getRerouteEnd()+m.convertTicks(noticeTicks))
 	}
 	// A relay without alternate parents also keeps the reports of other neighborhoods.
 	for _, e := range m.epochs {
