@@ -35,7 +35,7 @@ func (t *TotalLink) isReceiving() bool {
 func (t *TotalLink) IsOverloaded() bool {
 	m := t.epoch.mesh
 	isDelivering := t.isReceiving() && m.policy.MayMissRequests(t.GetCloseTime()) || t.awaitsAnnouncements()
-	return t.hasUnaskedMeters() || isDelivering && slices.ContainsFunc(t.epoch.collectors, (*Collector).HasQueued)
+	return t.hasUnaskedMeters() || t.hasNeverAskedMeters() || isDelivering && slices.ContainsFunc(t.epoch.collectors, (*Collector).HasQueued)
 }
 
 // awaitsAnnouncements reports whether over 0.5% of the total's meters are missing while the meters of the mesh are
@@ -65,4 +65,16 @@ func (t *TotalLink) hasUnaskedMeters() bool {
 		other := e.FindTotal(t.Interval)
 		return other != nil && other.isReceiving()
 	})
+}
+
+// hasNeverAskedMeters reports whether over 2% of the total's meters still wait for their first request, as after a
+// collapse of the link, which brings no reports.
+func (t *TotalLink) hasNeverAskedMeters() bool {
+	count := 0
+	for meter := range t.iterateMissing {
+		if meter.isQueued() && meter.liveness.GetLastResultTime() < t.GetCloseTime() && !t.isChecked(meter) {
+			count++
+		}
+	}
+	return count >= t.getOverloadCount()
 }
