@@ -12,6 +12,8 @@ import (
 const (
 	// noticeTicks is the least delay of a notice.
 	noticeTicks = 4
+	// lateNoticeTicks replaces it when a seal is near.
+	lateNoticeTicks = 1
 	// firstPollTicks is the time after a close by which the fog has begun to poll.
 	firstPollTicks = 6
 )
@@ -173,11 +175,20 @@ func (r *Relay) sendNotice(host Host) {
 		h.noticeAt = now + drawTicks(host, noticeTicks, h.noticeCount)
 		if h.isPolled() && h.noticeCount == 0 {
 			h.noticeAt = max(h.noticeAt, h.pollDueAt+drawTicks(host, noticeTicks, 0)+host.DrawJitter(2*h.pollDelay))
+		} else if r.isUnknownToFog(host) {
+			h.noticeAt = now + drawTicks(host, lateNoticeTicks, h.noticeCount)
 		} else if r.isClustering && h.noticeCount == 0 { // In a mesh's first interval all heads send one.
 			h.noticeAt += host.DrawJitter(noticeTicks * host.GetTiming().Tick())
 		}
 	}
 	host.ScheduleWakeup(h.noticeAt)
+}
+
+// isUnknownToFog reports whether the meter is an elected head that the fog has not found, late in the burst or after it.
+// A seal waits only for the heads that the fog knows.
+func (r *Relay) isUnknownToFog(host Host) bool {
+	return r.isClustering && !r.isMember && !r.head.wasAsked && !r.head.isPolled() &&
+		r.getAge(host) >= host.GetTiming().Burst()*2/3
 }
 
 // sendUnaskedReport sends the report of a head that no request has reached. The fog may be asking at an old address,
