@@ -35,7 +35,8 @@ func (t *TotalLink) isReceiving() bool {
 func (t *TotalLink) IsOverloaded() bool {
 	m := t.epoch.mesh
 	isDelivering := t.isReceiving() && m.policy.MayMissRequests(t.GetCloseTime()) || t.awaitsAnnouncements()
-	return t.hasUnaskedMeters() || t.hasNeverAskedMeters() || isDelivering && slices.ContainsFunc(t.epoch.collectors, (*Collector).HasQueued)
+	return t.hasUnaskedMeters() || t.hasNeverAskedMeters() ||
+		isDelivering && slices.ContainsFunc(t.epoch.collectors, (*Collector).HasQueued)
 }
 
 // awaitsAnnouncements reports whether over 0.5% of the total's meters are missing while the meters of the mesh are

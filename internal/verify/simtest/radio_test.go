@@ -34,7 +34,7 @@ var (
 	isLimitedAtStart = flag.Bool("limited-start", false, "limit the link of TestRadio from the start of the meters")
 	hasSubtotals     = flag.Bool("subtotals", false, "give each neighborhood of TestRadio three phases")
 	hasTimeline      = flag.Bool("timeline", false, "run only the first seed of TestRadio, and print its progress")
-	loggedDelay      = flag.Duration("log-after", permanent, "also log the totals of TestRadio that take longer than this")
+	loggedDelay      = flag.Duration("log-after", permanent, "also log the totals of TestRadio that take longer")
 	hasTrafficTables = flag.Bool("traffic", false, "print the traffic of TestRadio by datagram type")
 )
 

@@ -184,7 +184,7 @@ func (r *Relay) sendNotice(host Host) {
 	host.ScheduleWakeup(h.noticeAt)
 }
 
-// isUnknownToFog reports whether the meter is an elected head that the fog has not found, late in the burst or after it.
+// isUnknownToFog reports whether the meter is an elected head that no poll has reached, from late in the burst on.
 // A seal waits only for the heads that the fog knows.
 func (r *Relay) isUnknownToFog(host Host) bool {
 	return r.isClustering && !r.isMember && !r.head.wasAsked && !r.head.isPolled() &&
