@@ -35,6 +35,8 @@ type Query struct {
 	Period, GroupBy, TimeZone string
 	// Subtotals (phase or tariff_class) splits each roll-up into one for each label.
 	Subtotals string
+	// OmitMissing leaves Rollup.Missing nil. The counts remain, and a year of a fleet may have millions of gaps.
+	OmitMissing bool
 }
 
 func (q Query) encode() url.Values {
@@ -53,6 +55,9 @@ func (q Query) encode() url.Values {
 	}
 	if q.Included {
 		parameters.Set("included", "true")
+	}
+	if q.OmitMissing {
+		parameters.Set("missing", "false")
 	}
 	if q.Provisional {
 		parameters.Set("provisional", "true")

@@ -53,6 +53,7 @@ and lists what each sum lacks.`,
 	flags.StringVar(&f.query.Period, "period", "", "sum over each interval, hour, day or month")
 	flags.StringVar(&f.query.GroupBy, "group-by", "", "sum over each neighborhood, feeder or substation, or the fleet")
 	flags.StringVar(&f.query.Subtotals, "subtotals", "", "split each sum by its labels of phase or tariff_class")
+	flags.BoolVar(&f.query.OmitMissing, "omit-missing", false, "only count the totals that a sum lacks, without a list")
 	flags.BoolVar(&f.query.Included, "included", false,
 		`list the included and the missing meters; needs the scope "meters" and jsonl or parquet`)
 	flags.BoolVar(&f.query.Provisional, "provisional", true,
@@ -81,7 +82,7 @@ func (f *totalsFlags) exportTotals(command *cobra.Command) (err error) {
 	}
 	defer c.Close()
 	exportRows := c.ExportRollups
-	if query.Period == "" && query.GroupBy == "" && query.Subtotals == "" {
+	if query.Period == "" && query.GroupBy == "" && query.Subtotals == "" && !query.OmitMissing {
 		exportRows = c.ExportTotals
 	}
 	defaultFormat, permissions := "table", os.FileMode(0o666)

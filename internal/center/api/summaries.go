@@ -136,7 +136,7 @@ func (r *rollupScan) readPart(part summary.Part, summarized *summarizedRange) (e
 			}
 		}
 		if !r.sums.omitMissing {
-			gaps, err := summary.ReadWithheld(records, stored)
+			gaps, err := summary.ReadWithheld(records, stored, part.Cells.From)
 			if err != nil {
 				return err
 			}

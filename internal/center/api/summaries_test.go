@@ -60,7 +60,7 @@ func drawRollupQuery(random *rand.Rand) client.Query {
 		TimeZone:  draw("UTC", "America/New_York", "Asia/Kathmandu", "Australia/Lord_Howe", "Pacific/Kiritimati"),
 		Subtotals: draw("", "phase", "tariff_class"), Provisional: random.IntN(2) == 0, PageSize: 40 * random.IntN(2),
 	}
-	if random.IntN(2) == 0 {
+	if query.OmitMissing = random.IntN(4) == 0; random.IntN(2) == 0 {
 		query.To = query.From.Add(time.Duration(1+random.IntN(250)) * 15 * time.Minute)
 	}
 	if query.GroupBy == "feeder" && random.IntN(2) == 0 {

@@ -130,6 +130,7 @@ func (f *fleet) measureEmptyNode(ctx context.Context) {
 		f.cluster.startNode(ctx, follower)
 		go func() {
 			f.measurePhase("empty node until ready", func() { follower.waitUntilReady(ctx) })
+			f.measurePhase("  and then until it has every segment", func() { follower.waitForSegments(ctx) })
 			ready <- struct{}{}
 		}()
 	})}

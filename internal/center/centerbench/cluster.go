@@ -2,9 +2,7 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"time"
@@ -16,7 +14,6 @@ import (
 	"fogsum.example/fogsum/client"
 	"fogsum.example/fogsum/internal/center"
 	"fogsum.example/fogsum/internal/center/api"
-	"fogsum.example/fogsum/internal/center/consensus"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/platform/config"
 	"fogsum.example/fogsum/internal/platform/host"
@@ -195,6 +192,7 @@ func (c *cluster) addOtherNodes(ctx context.Context) {
 	}
 	for _, n := range c.nodes {
 		n.waitForKeys(ctx)
+		n.waitForSegments(ctx)
 	}
 }
 
@@ -202,19 +200,4 @@ func (c *cluster) addOtherNodes(ctx context.Context) {
 func (c *cluster) findRoles(ctx context.Context) (leader, follower *nodeProcess) {
 	index := int(c.nodes[0].waitUntilReady(ctx).GetLeader())
 	return c.nodes[index], c.nodes[(index+1)%len(c.nodes)]
-}
-
-func (c *cluster) measureBackup(ctx context.Context) {
-	source, destination := io.Pipe()
-	start, size := time.Now(), 0
-	stream := schemetest.Must(c.nodes[0].admin.Backup(ctx, &rpc.BackupRequest{}))
-	go func() {
-		defer destination.Close()
-		for response, err := stream.Recv(); !errors.Is(err, io.EOF); response, err = stream.Recv() {
-			size += schemetest.Must(destination.Write(schemetest.Must(response, err).Chunk))
-		}
-	}()
-	summary := schemetest.Must(consensus.VerifyBackup(source))
-	fmt.Printf("backup of %d records, %d MB: %v\n",
-		summary.RecordCount, size/1e6, time.Since(start).Round(time.Millisecond))
 }

@@ -95,7 +95,7 @@ func runBenchmark(ctx context.Context, directory string) figures {
 		f.measureExportMemory(ctx, c.nodes[0])
 	}
 	f.measureQueries(ctx, c.nodes[0])
-	c.measureBackup(ctx)
+	f.measureBackups(ctx)
 	if *injectsFaults || *killsLeader {
 		for range 3 {
 			f.measureLeaderFailure(ctx)
@@ -124,6 +124,7 @@ func (f *fleet) startCenter(ctx context.Context) {
 			f.storeHistory(ctx)
 		})
 		c.startNode(ctx, c.nodes[0])
+		f.measurePhase("seal them", func() { f.waitUntilSealed(ctx) })
 	}
 	f.measurePhase("add the other nodes", func() { c.addOtherNodes(ctx) })
 }

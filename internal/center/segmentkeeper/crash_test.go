@@ -35,7 +35,7 @@ func newNodeConfig(fileSystem vfs.FS) consensus.Config {
 	return consensus.Config{Directory: "data", Peers: map[uint32]string{0: "127.0.0.1:1"}, Host: h}
 }
 
-func startSingleNode(f *fixture, fileSystem vfs.FS) *singleNode {
+func startSingleNode(f *centertest.Center, fileSystem vfs.FS) *singleNode {
 	machine := ledger.New(f.Signer())
 	n := &singleNode{raft: schemetest.Must(consensus.Open(newNodeConfig(fileSystem), machine))}
 	n.keeper = &segmentkeeper.Keeper{
@@ -92,7 +92,7 @@ func TestConversionSurvivesAPowerLossAtAnyWrite(t *testing.T) {
 		return nil
 	}))
 	schemetest.Must(0, consensus.Bootstrap(newNodeConfig(observed)))
-	original := startSingleNode(f, observed)
+	original := startSingleNode(f.Center, observed)
 	for _, entry := range f.Log {
 		original.commitEntry(entry)
 	}
@@ -108,7 +108,7 @@ func TestConversionSurvivesAPowerLossAtAnyWrite(t *testing.T) {
 		slots <- struct{}{}
 		restarts.Go(func() {
 			defer func() { <-slots }()
-			n, random := startSingleNode(f, image), rand.New(rand.NewPCG(uint64(index), 0))
+			n, random := startSingleNode(f.Center, image), rand.New(rand.NewPCG(uint64(index), 0))
 			defer n.stop()
 			reader := ledger.AttachSegments(n.raft.Reader(), n.keeper.Store)
 			checkReads(t, reader, f.feed, random)

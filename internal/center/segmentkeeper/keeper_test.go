@@ -299,7 +299,7 @@ func TestNothingIsSealedBeforeTheFinalization(t *testing.T) {
 func TestDigestIsStable(t *testing.T) {
 	f := newFixture(t, 1)
 	f.addIntervals(first, first+13)
-	const expected = "9908a0d7c423627939ebaa90064dade51e57b8d4edc8300f3daa80b278f263f1"
+	const expected = "fdd54844dcf7e8cba66f4b7f416d3c5c7fb616f1a7087f094515e12cbe635824"
 	if actual := fmt.Sprintf("%x", f.planCommand(0).GetSegment().GetPropose().Digest); actual != expected {
 		t.Errorf("the digest is %s, expected %s", actual, expected)
 	}

@@ -151,7 +151,7 @@ func (b *Builder) WriteRecords(add func(key, value []byte) error) error {
 			}
 		}
 		if len(g.withheld) > 0 {
-			if err := add(append(group.makeKey(), withheldSuffix), encodeGaps(g.withheld)); err != nil {
+			if err := add(append(group.makeKey(), withheldSuffix), encodeGaps(g.withheld, b.from)); err != nil {
 				return err
 			}
 		}
@@ -161,9 +161,8 @@ func (b *Builder) WriteRecords(add func(key, value []byte) error) error {
 
 // encodeGaps sorts gaps, and returns three uvarints for each: the rise of the interval, the neighborhood and
 // the reason.
-func encodeGaps(gaps []Gap) (encoded []byte) {
+func encodeGaps(gaps []Gap, previous uint32) (encoded []byte) {
 	slices.SortFunc(gaps, Gap.Compare)
-	var previous uint32
 	for _, gap := range gaps {
 		for _, value := range []uint32{gap.Interval - previous, gap.Neighborhood, uint32(gap.Reason)} {
 			encoded = binary.AppendUvarint(encoded, uint64(value))
@@ -173,10 +172,10 @@ func encodeGaps(gaps []Gap) (encoded []byte) {
 	return encoded
 }
 
-// ReadWithheld returns the withheld totals of group in a summary, ascending.
-func ReadWithheld(records keyvalue.Reader, group Group) (gaps []Gap, err error) {
+// ReadWithheld returns the withheld totals of group in a summary that begins with from, ascending.
+func ReadWithheld(records keyvalue.Reader, group Group, from uint32) (gaps []Gap, err error) {
 	encoded, _, err := records.Get(append(group.makeKey(), withheldSuffix))
-	for interval := uint32(0); len(encoded) > 0; {
+	for interval := from; len(encoded) > 0; {
 		var values [3]uint64
 		for index := range values {
 			value, size := binary.Uvarint(encoded)
