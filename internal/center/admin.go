@@ -119,6 +119,9 @@ func (s *adminServer) applyChange(ctx context.Context, change *rpc.ApplyRequest)
 	logger := s.logger.With("fog_node_count", len(change.FogNodes), "neighborhood_count", len(change.Neighborhoods),
 		"mesh_count", len(change.Meshes), "removed_fog_nodes", change.RemovedFogNodes,
 		"token_count", len(change.Tokens), "revoked_token_names", change.RevokedTokenNames)
+	if err := s.service.UnsealRosters(ctx, s.proposeCommand, s.getReader(), change.Rosters); err != nil {
+		return err
+	}
 	uploadID := uint64(s.now().Add(rand.N(time.Hour)).UnixNano())
 	rosterCount, err := s.service.ApplyChange(ctx, s.proposeCommand, change, uploadID)
 	if err != nil {

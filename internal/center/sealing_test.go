@@ -16,6 +16,7 @@ import (
 	"fogsum.example/fogsum/client"
 	"fogsum.example/fogsum/internal/center/api/apitest"
 	"fogsum.example/fogsum/internal/center/backup"
+	"fogsum.example/fogsum/internal/center/centertest"
 	"fogsum.example/fogsum/internal/center/restore"
 	"fogsum.example/fogsum/internal/center/segment"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
@@ -245,4 +246,37 @@ func TestBackupsCarryTheSegments(t *testing.T) {
 		c.applyToken()
 		c.checkAnswers(expected, 1)
 	}
+}
+
+func TestSealedRostersSurviveARestoreAndARevocation(t *testing.T) {
+	c, directory, stopArchive := newArchivedCluster(t)
+	signEpoch := func(epoch uint16, firstInterval uint32) *rpc.ApplyRequest {
+		spec := centertest.NewSpec(0, 10+int(epoch))
+		spec.Epoch, spec.Version, spec.FirstInterval, spec.Members = epoch, epoch, firstInterval, spec.Members[epoch:]
+		return &rpc.ApplyRequest{Rosters: [][]byte{c.SignRoster(spec)}}
+	}
+	c.applyChange(signEpoch(2, 106), signEpoch(3, 110), signEpoch(4, 114))
+	c.publishIntervals(101, sealedEnd)
+	expected := c.fetchAnswers(0)
+	// The first two epochs are due once a week after the start of the third is sealed.
+	c.applyChange(&rpc.ApplyRequest{HistoryPolicy: &rpc.HistoryPolicy{SegmentLength: 196}})
+	c.publishAtCutoff(783)
+	c.publishAtCutoff(802)
+	c.waitForStorage(0, func(s *rpc.StorageStatus) bool { return s.SegmentCount >= 3 })
+	c.waitForArchive()
+	stopArchive()
+	c.destroyCenter()
+	result := schemetest.Must(restore.Run(c.configs[0], c.newHost(), directory, restore.Options{KeepsTokens: true}))
+	if !result.State.GetSegmentState().HasSealedRosters || result.Warnings != nil {
+		t.Fatalf("the restore has the state %v and the warnings %q, expected sealed rosters",
+			result.State.GetSegmentState(), result.Warnings)
+	}
+	c.startNodes(0, 1, 2)
+	c.startArchive(directory)
+	c.waitForStorage(1, func(s *rpc.StorageStatus) bool { return s.SegmentCount >= 3 && s.MissingSegmentCount == 0 })
+	c.checkAnswers(expected, 1)
+
+	c.ReplaceCertificate()
+	c.applyChange(signEpoch(2, 810))
+	c.checkAnswers(expected, 0, 1)
 }

@@ -73,8 +73,8 @@ func convertHistoryError(err error) error {
 	return err
 }
 
-func (s *apiStore) CheckHistory(from, to uint32) error {
-	return convertHistoryError(s.history.checkSegments(from, to))
+func (s *apiStore) CheckHistory(from, to uint32, withLists bool) error {
+	return convertHistoryError(s.history.checkSegments(from, to, withLists))
 }
 
 func (s *apiStore) ListSummaries(from, to uint32) ([]summary.Part, error) {

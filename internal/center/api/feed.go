@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
 	"time"
@@ -62,8 +63,12 @@ func (s *server) serveFeed(c *call) error {
 		cursor.Sequence += uint64(len(outcomes))
 		outcomes = slices.DeleteFunc(outcomes, func(o outcome.Outcome) bool { return o.Status == outcome.Pending })
 	}
-	for index := range outcomes {
-		if err := s.checkRetained(c, head.Retention, outcomes[index].Interval); err != nil {
+	if c.withIncluded {
+		from, to := uint32(math.MaxUint32), uint32(0)
+		for index := range outcomes {
+			from, to = min(from, outcomes[index].Interval), max(to, outcomes[index].Interval+1)
+		}
+		if err := s.checkHistory(c, from, to); err != nil {
 			return err
 		}
 	}

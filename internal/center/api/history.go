@@ -24,22 +24,17 @@ type Retention struct {
 func (s *server) checkHistory(c *call, from, to uint32) error {
 	if from >= to {
 		return nil
-	} else if err := s.checkRetained(c, s.Store.GetFeedHead().Retention, from); err != nil {
-		return err
 	}
-	return s.Store.CheckHistory(from, to)
-}
-
-func (s *server) checkRetained(c *call, retention Retention, interval uint32) error {
+	retention := s.Store.GetFeedHead().Retention
 	formatStart := func(interval uint32) string { return s.timing.StartTime(interval).Format(time.RFC3339) }
-	if interval < retention.OutcomesFrom {
+	if from < retention.OutcomesFrom {
 		return newError(http.StatusGone, "history_deleted",
 			"the retention has deleted the totals before %s, and the request needs those from %s on",
-			formatStart(retention.OutcomesFrom), formatStart(interval))
-	} else if c.withIncluded && interval < retention.MeterListsFrom {
+			formatStart(retention.OutcomesFrom), formatStart(from))
+	} else if c.withIncluded && from < retention.MeterListsFrom {
 		return newError(http.StatusGone, "history_deleted",
 			"the retention has deleted the meter lists before %s, and the request needs them from %s: omit included",
-			formatStart(retention.MeterListsFrom), formatStart(interval))
+			formatStart(retention.MeterListsFrom), formatStart(from))
 	}
-	return nil
+	return s.Store.CheckHistory(from, to, c.withIncluded)
 }

@@ -35,8 +35,9 @@ type Store interface {
 	// blocks nor retains its argument. A scan covers about 20,000 outcomes at
 	// most: many neighborhoods for a few intervals, or the reverse.
 	ScanOutcomes(neighborhoods []uint32, from, to uint32, visit func(*outcome.Outcome)) error
-	// CheckHistory fails with ErrHistoryUnavailable if the node is known to lack outcomes with from <= Interval < to.
-	CheckHistory(from, to uint32) error
+	// CheckHistory fails with ErrHistoryUnavailable if the node is known to lack outcomes with from <= Interval < to,
+	// or with withLists their rosters.
+	CheckHistory(from, to uint32, withLists bool) error
 	// ListSummaries returns summaries that have an interval from <= t < to, in ascending order of interval. Two of
 	// them have either the same intervals and no cell in common, or no interval in common.
 	ListSummaries(from, to uint32) ([]summary.Part, error)

@@ -2,11 +2,9 @@ package ledger
 
 import (
 	"bytes"
-	"math"
 	"sync"
 
 	"fogsum.example/fogsum/internal/center/keyvalue"
-	"fogsum.example/fogsum/internal/protocol/roster"
 )
 
 // EnrolledCounts counts the meters of an interval in any stored epoch. An interval that a restore holds stays
@@ -37,24 +35,19 @@ func (c *EnrolledCounts) CountEnrolled(reader keyvalue.Reader, group *Group, int
 	if bytes.Equal(run.signature, latest.Signature) && run.from <= interval && interval < run.to {
 		return run.count, nil
 	}
-	run = enrolledRun{signature: bytes.Clone(latest.Signature), to: math.MaxUint32}
-	addBoundary := func(boundary uint32) {
-		if boundary <= interval {
-			run.from = max(run.from, boundary)
-		} else {
-			run.to = min(run.to, boundary)
-		}
-	}
-	if err := scanRosters(reader, group.Number, func(r *roster.Roster) {
-		if addBoundary(r.FirstInterval); r.FirstInterval <= interval {
-			run.count = uint32(r.Enrolled(interval).Count())
-		}
-		for _, member := range r.Members {
-			addBoundary(member.From)
-			addBoundary(member.Until)
-		}
-	}); err != nil {
+	r, from, to, err := readRosterInForce(reader, group.Number, interval)
+	if r == nil {
 		return 0, err
+	}
+	run = enrolledRun{bytes.Clone(latest.Signature), from, to, uint32(r.Enrolled(interval).Count())}
+	for _, member := range r.Members {
+		for _, boundary := range []uint32{member.From, member.Until} {
+			if boundary <= interval {
+				run.from = max(run.from, boundary)
+			} else {
+				run.to = min(run.to, boundary)
+			}
+		}
 	}
 	c.runs.Store(group.Number, run)
 	return run.count, nil

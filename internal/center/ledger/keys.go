@@ -26,6 +26,7 @@ const (
 	prefixNextKey   = 0x22 // neighborhood, slot: the signed epoch key last uploaded for a next epoch
 	// neighborhood, epoch, first interval: a roster that has outcomes, and that a later certificate has replaced
 	prefixRevokedRoster = 0x23
+	prefixSealedRoster  = 0x24 // neighborhood, epoch: ledgerpb.SealedRoster
 	prefixAddresses     = 0x28 // neighborhood, first slot: rpc.AddressBackup
 	prefixCapabilities  = 0x2c // neighborhood, meterKeyPrefix: wire.Capabilities
 	prefixOutcome       = 0x30 // block, neighborhood, interval within the block: outcome record

@@ -42,7 +42,12 @@ func (i *RosterIndex) ReadMemberships(
 
 func readGroupMemberships(reader keyvalue.Reader, neighborhood uint32, meterID string) ([]Membership, error) {
 	var memberships []Membership
-	err := scanRosters(reader, neighborhood, func(r *roster.Roster) {
+	epochs, err := readEpochs(reader, neighborhood)
+	for _, epoch := range epochs {
+		r, err := epoch.readRoster(reader)
+		if err != nil {
+			return nil, err
+		}
 		for index, earlier := range memberships {
 			memberships[index].Until = min(earlier.Until, r.FirstInterval)
 		}
@@ -52,6 +57,6 @@ func readGroupMemberships(reader keyvalue.Reader, neighborhood uint32, meterID s
 				memberships = append(memberships, Membership{r, slot, member.From, until})
 			}
 		}
-	})
+	}
 	return slices.DeleteFunc(memberships, func(m Membership) bool { return m.From >= m.Until }), err
 }

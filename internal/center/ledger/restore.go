@@ -295,6 +295,9 @@ func (u *update) restoreChange(change *rpc.ApplyRequest) error {
 		return err
 	}
 	if err := applyEachRoster(change.Rosters, func(next, following *roster.Roster) error {
+		if err := (segmentUpdate{u}).unsealForRestore(next); err != nil {
+			return err
+		}
 		// A reset reads the earlier rosters from tx, which a failed restore discards.
 		err := errors.Join(u.putRoster(next, following, findEarliestChange), u.flushWrites())
 		u.writes = nil

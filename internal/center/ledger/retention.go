@@ -108,7 +108,7 @@ func (u segmentUpdate) deleteOutcomes(before uint32) error {
 	}
 	state.OutcomesDeletedBefore, state.MeterListsDeletedBefore = before, max(state.MeterListsDeletedBefore, before)
 	u.deleteRange(makeKey(prefixOutcome), makeOutcomeBound(before))
-	u.deleteRange(makeKey(prefixSegment), makeKey(prefixSegment, before+1))
+	u.deleteRange(makeKey(prefixSegment, 1), makeKey(prefixSegment, before+1))
 	u.setMessage(makeSegmentKey(before, math.MaxUint64), &ledgerpb.Segment{To: before})
 	if state.FeedDeletedUntil > 0 {
 		u.deleteRange(makeKey(prefixSealedFeed), makeSealedFeedKey(state.FeedDeletedUntil))

@@ -61,6 +61,9 @@ func (g *Group) findRevokedRoster(next *roster.Roster) (*RosterSummary, error) {
 // removeEpochs removes the epochs from firstRevoked on, with everything that refers to their slots. The
 // rosters that start before usedBefore stay readable.
 func (u *update) removeEpochs(group *Group, firstRevoked uint16, usedBefore uint32) error {
+	if err := (segmentUpdate{u}).prepareRevocation(group, firstRevoked); err != nil {
+		return err
+	}
 	for _, interval := range slices.Clone(group.State.Frozen) {
 		frozen, err := ReadFrozen(u.tx, group.Number, interval)
 		if err != nil {

@@ -63,13 +63,15 @@ func (i *RosterIndex) loadSummary(reader keyvalue.Reader, group *Group) (*indexe
 		}
 	}
 	summary, hashes := &indexedGroup{signature: bytes.Clone(latest.Signature)}, map[uint32]struct{}{}
-	if err := scanRosters(reader, group.Number, func(r *roster.Roster) {
-		summary.limits = appendLimits(summary.limits, &r.Header)
-		for slot := range r.Members {
-			hashes[hashName(r.Members[slot].ID)] = struct{}{}
-		}
-	}); err != nil {
+	epochs, err := readEpochs(reader, group.Number)
+	if err != nil {
 		return summary, err
+	}
+	for _, epoch := range epochs {
+		summary.limits = appendLimits(summary.limits, epoch.getHeader())
+		for id := range epoch.listMeters {
+			hashes[hashName(id)] = struct{}{}
+		}
 	}
 	summary.meterHashes = slices.AppendSeq(make([]uint32, 0, len(hashes)), maps.Keys(hashes))
 	slices.Sort(summary.meterHashes)
@@ -95,14 +97,17 @@ func hashName(name string) uint32 {
 
 // HasListedKey reports whether any stored roster of neighborhood has a member with key.
 func HasListedKey(reader keyvalue.Reader, neighborhood uint32, key keys.Public) (isListed bool, err error) {
-	err = scanRosters(reader, neighborhood, func(r *roster.Roster) {
-		isListed = isListed || FindSlot(r, key) >= 0
-	})
+	epochs, err := readEpochs(reader, neighborhood)
+	for _, epoch := range epochs {
+		for _, listed := range epoch.listMeters {
+			isListed = isListed || bytes.Equal(listed, key[:])
+		}
+	}
 	return isListed, err
 }
 
-// scanRosters calls visit with the latest roster of each stored epoch of a neighborhood,
-// in ascending order. visit may retain its argument.
+// scanRosters calls visit with the latest roster of each epoch of a neighborhood that is in
+// the database, in ascending order. visit may retain its argument.
 func scanRosters(reader keyvalue.Reader, neighborhood uint32, visit func(*roster.Roster)) error {
 	return scanRange(reader, makeKey(prefixRoster, neighborhood), makeKey(prefixRoster, neighborhood, math.MaxUint32),
 		func(_, value []byte) error {

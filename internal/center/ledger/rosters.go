@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -160,7 +161,9 @@ func (g *Group) ReadRoster(reader keyvalue.Reader, record *Record) (r *roster.Ro
 	if r == nil {
 		r, err = readRoster(reader, g.Number, record.Epoch)
 	}
-	if err != nil || record.Interval < r.FirstInterval {
+	if errors.Is(err, ErrSegmentUnavailable) {
+		return nil, err // A revoked roster may have the same epoch number.
+	} else if err != nil || record.Interval < r.FirstInterval {
 		if revoked, err := readRevokedRoster(reader, g.Number, record); revoked != nil || err != nil {
 			return revoked, err
 		}
@@ -173,24 +176,6 @@ func (g *Group) ReadRosterInForce(reader keyvalue.Reader, interval uint32) (inFo
 	if summary := g.FindRoster(interval); summary != nil {
 		return summary.Read(reader)
 	}
-	err = scanRange(reader, makeKey(prefixRoster, g.Number), makeKey(prefixRoster, g.Number, math.MaxUint32),
-		func(_, value []byte) error {
-			stored, err := roster.Parse(value)
-			if err == nil && stored.FirstInterval <= interval {
-				inForce = stored
-			}
-			return err
-		})
+	inForce, _, _, err = readRosterInForce(reader, g.Number, interval)
 	return inForce, err
-}
-
-func readRoster(reader keyvalue.Reader, neighborhood, epoch uint32) (*roster.Roster, error) {
-	value, found, err := reader.Get(makeKey(prefixRoster, neighborhood, epoch))
-	if err != nil {
-		return nil, err
-	}
-	if !found {
-		return nil, fmt.Errorf("neighborhood %d has no roster of epoch %d", neighborhood, epoch)
-	}
-	return roster.Parse(value)
 }

@@ -1,6 +1,7 @@
 package ledger
 
 // A segment has the keys and values that its outcomes and feed entries had in the database, and then a summary.
+// One of rosters has their keys and values alone.
 
 import (
 	"cmp"
@@ -91,7 +92,9 @@ func (s *State) BuildSegment(
 	if err := add(segmentHeaderKey, appendMessage([]byte{segmentFormat}, built)); err != nil {
 		return nil, err
 	}
-	if plan.LacksMeterLists {
+	if IsRosterSegment(plan) {
+		return built, copyRosters(reader, plan, built, add)
+	} else if plan.LacksMeterLists {
 		return copyWithoutMeterLists(reader, plan, add)
 	}
 	sums, err := s.copyOutcomes(reader, plan, add)

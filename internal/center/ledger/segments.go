@@ -59,13 +59,20 @@ func DecodeCells(segment *ledgerpb.Segment) cellset.Set {
 func isDeleted(segment *ledgerpb.Segment) bool { return len(segment.Digest) == 0 }
 
 // readManifest returns the entries that have an interval from <= t < to, ascending.
-func readManifest(reader keyvalue.Reader, from, to uint32) (segments []*ledgerpb.Segment, err error) {
+func readManifest(reader keyvalue.Reader, from, to uint32) ([]*ledgerpb.Segment, error) {
 	if from >= to {
 		return nil, nil
 	}
-	scanErr := reader.Scan(makeKey(prefixSegment, from+1), makeKey(prefixSegment+1), func(_, value []byte) bool {
+	return scanManifest(reader, from+1, func(segment *ledgerpb.Segment) bool { return segment.From < to })
+}
+
+// scanManifest returns the entries whose field to is at least minTo, up to the first that is not selected.
+func scanManifest(
+	reader keyvalue.Reader, minTo uint32, isSelected func(*ledgerpb.Segment) bool,
+) (segments []*ledgerpb.Segment, err error) {
+	scanErr := reader.Scan(makeKey(prefixSegment, minTo), makeKey(prefixSegment+1), func(_, value []byte) bool {
 		segment := &ledgerpb.Segment{}
-		if err = proto.Unmarshal(value, segment); err != nil || segment.From >= to {
+		if err = proto.Unmarshal(value, segment); err != nil || !isSelected(segment) {
 			return false
 		}
 		segments = append(segments, segment)
@@ -74,9 +81,22 @@ func readManifest(reader keyvalue.Reader, from, to uint32) (segments []*ledgerpb
 	return segments, cmp.Or(scanErr, err)
 }
 
-// ListSegments returns the segments of the manifest that have an interval from <= t < to, ascending.
-func ListSegments(reader keyvalue.Reader, from, to uint32) ([]*ledgerpb.Segment, error) {
+// ListSegments returns the manifest: the segments of rosters, and then the others in ascending order of interval.
+func ListSegments(reader keyvalue.Reader) ([]*ledgerpb.Segment, error) {
+	segments, err := scanManifest(reader, 0, func(*ledgerpb.Segment) bool { return true })
+	return slices.DeleteFunc(segments, isDeleted), err
+}
+
+// ListNeededSegments returns the segments with the outcomes of the intervals from <= t < to, and those
+// with their rosters if withRosters is set.
+func ListNeededSegments(reader keyvalue.Reader, from, to uint32, withRosters bool) ([]*ledgerpb.Segment, error) {
 	segments, err := readManifest(reader, from, to)
+	if withRosters && len(segments) > 0 && err == nil {
+		var rosters []*ledgerpb.Segment
+		rosters, err = scanManifest(reader, 0, IsRosterSegment)
+		segments = append(segments, slices.DeleteFunc(rosters,
+			func(s *ledgerpb.Segment) bool { return s.RostersTo <= from || s.RostersFrom >= to })...)
+	}
 	return slices.DeleteFunc(segments, isDeleted), err
 }
 
@@ -127,7 +147,9 @@ type segmentUpdate struct{ *update }
 func (u segmentUpdate) applySegmentCommand(command *ledgerpb.SegmentCommand) error {
 	u.Metadata.Segments = u.GetSegmentState()
 	state := u.Metadata.Segments
-	if command.Revision != state.Revision {
+	if encoded := command.GetUnsealRoster(); encoded != nil {
+		return u.unsealRoster(encoded)
+	} else if command.Revision != state.Revision {
 		return &Rejection{Message: "the segments have changed since this command was proposed", IsTransient: true}
 	}
 	switch kind := command.Kind.(type) {
@@ -168,6 +190,9 @@ func (u segmentUpdate) proposeSegment(segment *ledgerpb.Segment) error {
 // validateSegment checks what the manifest's invariants need. The nodes that confirm segment check its content.
 func (u segmentUpdate) validateSegment(segment *ledgerpb.Segment) error {
 	state := u.Metadata.Segments
+	if IsRosterSegment(segment) && len(segment.Digest) == sha256.Size {
+		return u.validateRosterSegment(segment)
+	}
 	if segment.From >= segment.To || segment.To > u.Metadata.LatestInterval || len(segment.Digest) != sha256.Size ||
 		(segment.From|segment.To)%outcomeBlockLength != 0 {
 		return Rejectf("the segment of the intervals from %d to %d is malformed", segment.From, segment.To)
@@ -200,7 +225,9 @@ func (u segmentUpdate) commitSegment(voters []uint32) error {
 	if err != nil {
 		return err
 	}
-	if segment.LacksMeterLists {
+	if IsRosterSegment(segment) {
+		u.replaceSealedRosters(segment)
+	} else if segment.LacksMeterLists {
 		state.MeterListsDeletedBefore = max(state.MeterListsDeletedBefore, segment.To)
 	} else if err := u.deleteSealedRecords(segment); err != nil {
 		return err

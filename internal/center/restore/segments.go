@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
 
 	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/center/ledger"
@@ -56,7 +55,7 @@ func (r *Replica) buildProposedSegment() error {
 // importSegments gives the replica every segment that its ledger lists. The center serves
 // without those that the source lacks, so they give only a warning.
 func (r *Replica) importSegments() (warnings []string, err error) {
-	segments, err := ledger.ListSegments(r.tx, 0, math.MaxUint32)
+	segments, err := ledger.ListSegments(r.tx)
 	var failures []error
 	for _, listed := range segments {
 		if err := r.tx.importMissing(segment.Digest(listed.Digest)); errors.Is(err, fs.ErrNotExist) ||

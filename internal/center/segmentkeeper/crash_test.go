@@ -73,7 +73,7 @@ func (n *singleNode) convertHistory(now time.Time) {
 
 // The ledger has the entries of cluster version 4. The power fails before each write of its conversion.
 func TestConversionSurvivesAPowerLossAtAnyWrite(t *testing.T) {
-	f := newFixture(t, 1)
+	f := newFixture(1)
 	f.Center = centertest.NewUnfinalizedCenter(centertest.NewSpec(0, 10), centertest.NewSpec(1, 10),
 		centertest.NewSpec(2, 10))
 	f.addIntervals(first, 300)

@@ -10,7 +10,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -39,11 +38,13 @@ type Keeper struct {
 	Database keyvalue.Reader
 	Store    *segment.Store
 	Pace     segment.PaceFunc
-	// Delay, unless nil, replaces the number of intervals for which the latest outcomes stay in the database.
+	// Delay, unless nil, replaces the number of intervals for which outcomes and past rosters stay in the database.
 	Delay *uint32
 
 	// divergedRevision is that of a proposal which this node cannot build.
 	divergedRevision uint64
+	// rostersSealedRevision is the latest at which no roster was due.
+	rostersSealedRevision uint64
 }
 
 // Role is the node's place in the cluster.
@@ -58,6 +59,14 @@ func (k *Keeper) getDelay(state *ledger.State) uint32 {
 		return *k.Delay
 	}
 	return max(state.GetSegmentLength(k.Timing)/12, minDelay)
+}
+
+// getRosterDelay is the time for which meters and fog nodes keep the reports and copies of an ended epoch.
+func (k *Keeper) getRosterDelay(state *ledger.State) uint32 {
+	if k.Delay != nil {
+		return *k.Delay
+	}
+	return state.CountRetainedIntervals(k.Timing)
 }
 
 // Advance does the node's next step, which may take as long as writing a segment, and returns the command to propose
@@ -123,11 +132,17 @@ func (k *Keeper) planNext(state *ledger.State, role Role, now time.Time) (*ledge
 	if plan == nil && err == nil {
 		plan, err = k.planReplacement(state, now)
 	}
+	// That reads a key of every neighborhood, and mostly has another result only after another day is sealed.
+	if revision := state.GetSegmentState().Revision; plan == nil && err == nil && revision != k.rostersSealedRevision {
+		if plan, err = state.PlanRosterSegment(k.Database, k.getRosterDelay(state)); plan == nil && err == nil {
+			k.rostersSealedRevision = revision
+		}
+	}
 	if plan == nil || err != nil {
 		return nil, err
 	}
 	built, err := build(state, ledger.AttachSegments(k.Database, k.Store), plan, k.Store, k.Pace)
-	if len(built.GetCells()) == 0 { // Its outcomes are newer than state.
+	if len(built.GetCells())+len(built.GetRosters()) == 0 { // Its outcomes are newer than state.
 		return nil, err
 	}
 	return &ledgerpb.SegmentCommand{Kind: &ledgerpb.SegmentCommand_Propose{Propose: built}}, err
@@ -184,7 +199,7 @@ type Inventory struct {
 
 // ReadInventory is safe for concurrent use.
 func (k *Keeper) ReadInventory() (inventory Inventory, err error) {
-	segments, err := ledger.ListSegments(k.Database, 0, math.MaxUint32)
+	segments, err := ledger.ListSegments(k.Database)
 	for _, listed := range slices.Backward(segments) {
 		digest := segment.Digest(listed.Digest)
 		if size, isIntact := k.Store.GetIntactSize(digest); isIntact {
@@ -206,7 +221,7 @@ func (k *Keeper) DeleteUnlisted() error {
 	// A commit moves a segment in this order too, and only a listed one is fetched.
 	digests, listErr := k.Store.ListDigests()
 	proposed, proposedErr := ledger.ReadProposedSegment(k.Database)
-	segments, err := ledger.ListSegments(k.Database, 0, math.MaxUint32)
+	segments, err := ledger.ListSegments(k.Database)
 	if err = errors.Join(listErr, proposedErr, err); err != nil {
 		return err
 	}

@@ -35,24 +35,27 @@ var voters = []uint32{0, 1, 2}
 // fixture is one ledger with the files and keepers of three nodes, of which node 0 leads.
 type fixture struct {
 	*centertest.Center
-	t       *testing.T
 	random  *rand.Rand
 	keepers []*segmentkeeper.Keeper
 	// feed has every outcome, in commit order.
 	feed []outcome.Outcome
 }
 
-func newFixture(t *testing.T, seed uint64) *fixture {
-	f := &fixture{t: t, random: rand.New(rand.NewPCG(seed, 0)), Center: centertest.NewProvisionedCenter(
+func newFixture(seed uint64) *fixture {
+	f := &fixture{random: rand.New(rand.NewPCG(seed, 0)), Center: centertest.NewProvisionedCenter(
 		centertest.NewSpec(0, 10), centertest.NewSpec(1, 10), centertest.NewSpec(2, 10))}
+	f.createKeepers(nil)
+	f.setPolicy(&rpc.HistoryPolicy{SegmentLength: 8})
+	return f
+}
+
+func (f *fixture) createKeepers(delay *uint32) {
 	for _, node := range voters {
 		f.keepers = append(f.keepers, &segmentkeeper.Keeper{
 			Node: node, Timing: f.Deployment.Timing, Ledger: f.Ledger(), Database: f.Store,
-			Store: segment.NewStore(vfs.NewMem(), ""), Pace: segment.Unpaced,
+			Store: segment.NewStore(vfs.NewMem(), ""), Pace: segment.Unpaced, Delay: delay,
 		})
 	}
-	f.setPolicy(&rpc.HistoryPolicy{SegmentLength: 8})
-	return f
 }
 
 func (f *fixture) setPolicy(policy *rpc.HistoryPolicy) {
@@ -115,7 +118,7 @@ func (f *fixture) getReader(node int) keyvalue.Reader {
 }
 
 func (f *fixture) listSegments() []*ledgerpb.Segment {
-	return schemetest.Must(ledger.ListSegments(f.Store, 0, math.MaxUint32))
+	return schemetest.Must(ledger.ListSegments(f.Store))
 }
 
 // checkReads compares every kind of read with feed, which has the neighborhoods 0 to 2.
@@ -162,7 +165,7 @@ func checkReads(t *testing.T, reader keyvalue.Reader, feed []outcome.Outcome, ra
 func TestSealingChangesNoRead(t *testing.T) {
 	lateSegmentCount := 0
 	for seed := range uint64(30) {
-		f := newFixture(t, seed)
+		f := newFixture(seed)
 		var late []ledger.FeedEntry
 		var commands []*ledgerpb.Command
 		for interval := uint32(first); interval < first+60; {
@@ -219,7 +222,7 @@ func TestSealingChangesNoRead(t *testing.T) {
 }
 
 func TestCommitNeedsEveryVoterOrAMajorityAndTheTimeout(t *testing.T) {
-	f := newFixture(t, 1)
+	f := newFixture(1)
 	f.addIntervals(first, first+13)
 	expectSealed := func(situation string, isExpected bool) {
 		t.Helper()
@@ -249,7 +252,7 @@ func TestCommitNeedsEveryVoterOrAMajorityAndTheTimeout(t *testing.T) {
 }
 
 func TestNodeWithOtherRecordsDoesNotConfirm(t *testing.T) {
-	f := newFixture(t, 1)
+	f := newFixture(1)
 	f.addIntervals(first, first+13)
 	f.runKeepers(0)
 	diverged := f.Store.Clone()
@@ -266,7 +269,7 @@ func TestNodeWithOtherRecordsDoesNotConfirm(t *testing.T) {
 }
 
 func TestImportNeedsNoSegmentAndReplacesNoSealedOutcome(t *testing.T) {
-	f, hole := newFixture(t, 1), ledger.FeedEntry{Neighborhood: 1, Interval: first + 1}
+	f, hole := newFixture(1), ledger.FeedEntry{Neighborhood: 1, Interval: first + 1}
 	f.addIntervals(first, first+13, hole)
 	f.runKeepers(voters...)
 	other := centertest.DrawOutcome(f.random, 0, first+1)
@@ -279,7 +282,7 @@ func TestImportNeedsNoSegmentAndReplacesNoSealedOutcome(t *testing.T) {
 }
 
 func TestNothingIsSealedBeforeTheFinalization(t *testing.T) {
-	f := newFixture(t, 1)
+	f := newFixture(1)
 	f.addIntervals(first, first+13)
 	proposal := f.planCommand(0)
 	f.Center = centertest.NewUnfinalizedCenter(centertest.NewSpec(0, 10), centertest.NewSpec(1, 10),
@@ -297,7 +300,7 @@ func TestNothingIsSealedBeforeTheFinalization(t *testing.T) {
 
 // Every node and every later release must build the same records from the same log.
 func TestDigestIsStable(t *testing.T) {
-	f := newFixture(t, 1)
+	f := newFixture(1)
 	f.addIntervals(first, first+13)
 	const expected = "fdd54844dcf7e8cba66f4b7f416d3c5c7fb616f1a7087f094515e12cbe635824"
 	if actual := fmt.Sprintf("%x", f.planCommand(0).GetSegment().GetPropose().Digest); actual != expected {
@@ -316,7 +319,7 @@ func (f *fixture) passTime(interval uint32) {
 
 func TestRetention(t *testing.T) {
 	const end = first + deployment.DefaultRetainedIntervals + 100
-	f := newFixture(t, 1)
+	f := newFixture(1)
 	late, unsettled := ledger.FeedEntry{Interval: first + 2}, ledger.FeedEntry{Neighborhood: 1, Interval: first + 40}
 	f.setPolicy(&rpc.HistoryPolicy{SegmentLength: 20})
 	f.addIntervals(first, first+90, late, unsettled)
@@ -387,7 +390,7 @@ func TestRetention(t *testing.T) {
 }
 
 func TestRecentSummariesFollowLateOutcomes(t *testing.T) {
-	f, hole := newFixture(t, 1), ledger.FeedEntry{Neighborhood: 1, Interval: first + 9}
+	f, hole := newFixture(1), ledger.FeedEntry{Neighborhood: 1, Interval: first + 9}
 	var recent segmentkeeper.RecentSummaries
 	expectCounts := func(expected ...uint64) {
 		t.Helper()

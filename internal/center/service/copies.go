@@ -204,7 +204,9 @@ func (s *Service) ImportCopies(
 			return result, err
 		}
 		verified, err := s.verifyCopy(reader, group, item)
-		if err != nil {
+		if errors.Is(err, ledger.ErrSegmentUnavailable) && !s.isHistoryLost(err) {
+			return result, err // The fog node returns the copy again.
+		} else if err != nil {
 			result.Failures = append(result.Failures,
 				fmt.Errorf("neighborhood %q, interval %d: %w", group.Id, item.Interval, err))
 			continue

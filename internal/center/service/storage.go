@@ -2,15 +2,19 @@ package service
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"time"
 
+	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/platform/pki"
+	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
 
 const (
@@ -109,4 +113,29 @@ func (b *statusBuilder) checkStorage() {
 				node.MissingSegmentCount, node.SegmentCount, node.UnavailableSegmentCount)})
 		}
 	}
+}
+
+// UnsealRosters precedes a change with rosters. It returns to the database the past ones that a revocation among
+// them needs, because the ledger applies its commands without segments.
+func (s *Service) UnsealRosters(
+	ctx context.Context, propose ProposeFunc, reader keyvalue.Reader, rosters [][]byte,
+) error {
+	if !s.ledger.GetState().GetSegmentState().HasSealedRosters {
+		return nil
+	}
+	for index, encoded := range rosters {
+		next, err := roster.Parse(encoded)
+		if err != nil {
+			return ledger.Rejectf("rosters[%d]: %v", index, err)
+		}
+		needed, err := s.ledger.GetState().ReadRevocationNeeds(reader, next)
+		for ; len(needed) > 0 && err == nil; needed = needed[1:] {
+			command := &ledgerpb.SegmentCommand{Kind: &ledgerpb.SegmentCommand_UnsealRoster{UnsealRoster: needed[0]}}
+			_, err = propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Segment{Segment: command}})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -125,6 +125,8 @@ func (pc *promiseChecker) readOutcomes(c *centerNode, done func()) {
 				return
 			} else if !reflect.DeepEqual(requireValue(actual, err), record) {
 				s.failf(Finality, "%s serves the outcome %+v, expected %+v", c.name, actual, record)
+			} else if s.SealsHistory && !c.checkMeterList(record) {
+				return
 			}
 		}
 		done()

@@ -5,6 +5,7 @@ package simtest
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"math"
 	"slices"
@@ -19,6 +20,7 @@ import (
 	"fogsum.example/fogsum/internal/center/segment"
 	"fogsum.example/fogsum/internal/center/segmentkeeper"
 	"fogsum.example/fogsum/internal/protocol/clusterversion"
+	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
@@ -134,7 +136,7 @@ func (c *centerNode) damageSegment(digest segment.Digest) {
 // must be on a synced disk that no fault erases.
 func (s *simulation) observeSegments(reader consensus.Reader, state *ledger.State) {
 	if previous := s.history.state; previous == nil ||
-		previous.GetSegmentState().SealedOutcomeCount == state.GetSegmentState().SealedOutcomeCount {
+		previous.GetSegmentState().Proposal == nil || state.GetSegmentState().Proposal != nil {
 		return
 	}
 	s.counts["segments/committed"]++
@@ -146,14 +148,16 @@ func (s *simulation) observeSegments(reader consensus.Reader, state *ledger.Stat
 		}) && s.recovery.phase != recoveryDestroyed {
 			s.failf(Finality, "no durable disk has the segment of the intervals from %d to %d", listed.From, listed.To)
 		}
-		if index > 0 && segments[index-1].To == listed.To {
+		if ledger.IsRosterSegment(listed) {
+			s.counts["segments/rosters"]++
+		} else if index > 0 && segments[index-1].To == listed.To {
 			s.counts["segments/late"]++
 		}
 	}
 }
 
 func listSegments(reader consensus.Reader) []*ledgerpb.Segment {
-	return requireValue(ledger.ListSegments(reader, 0, math.MaxUint32))
+	return requireValue(ledger.ListSegments(reader))
 }
 
 // archiveSegments copies the segments that the ledger of c lists, and reports whether the archive has all.
@@ -206,4 +210,21 @@ func (pc *promiseChecker) checkSegments() {
 			s.failf(Finality, "the feed of %s has %d outcomes, expected %d", c.name, len(isListed), expected)
 		}
 	}
+}
+
+// checkMeterList compares the list of a published record with its hash. It reports false if c lacks the
+// roster's segment.
+func (c *centerNode) checkMeterList(record *ledger.Record) bool {
+	if record.Status != outcome.Published {
+		return true
+	}
+	ids, err := c.service.ListIncluded(c.getReader(), record.Neighborhood, record.Interval)
+	if errors.Is(err, ledger.ErrSegmentUnavailable) {
+		return false
+	}
+	salt := c.service.Signer().FindSalt(&record.Outcome, requireValue(ids, err))
+	if outcome.HashIncluded(salt, slices.Values(ids)) != record.IncludedHash {
+		c.sim.failf(Finality, "%s lists the meters %q for the outcome %+v", c.name, ids, record)
+	}
+	return true
 }

@@ -14,6 +14,9 @@ func drawSegmentPlan(seed uint64) Plan {
 	plan.drawTopology(random)
 	plan.Timing, plan.IntervalCount, plan.SealsHistory = shortTiming, 10+random.IntN(5), true
 	plan.drawEnvironment(random)
+	if drawChance(random, 30) {
+		plan.Changes, plan.IntervalCount = []Change{RotateEpoch, RotateEpoch, RotateEpoch}, 24
+	}
 	plan.EpisodeCount = 1 + random.IntN(2*plan.IntervalCount)
 	plan.Faults = append(drawSubset(random, 20, allFaults), CenterCrash, CenterEmptyDisk, CenterOldDisk, MeterDark)
 	plan.HasUpgrade = drawChance(random, 15)

@@ -27,10 +27,11 @@ const (
 // Segment is an entry of the manifest. Two segments have either the same intervals, or none in common.
 type Segment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Its outcomes have the intervals from <= t < to.
+	// Its outcomes have the intervals from <= t < to. Both are 0 in a segment of rosters.
 	From uint32 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
 	To   uint32 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
-	// It has each such outcome up to this feed sequence that no earlier segment has.
+	// It has each such outcome up to this feed sequence that no earlier segment has. In a segment of
+	// rosters, this is the revision at its proposal.
 	Sequence uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The SHA-256 of its records, which is the name of its file. Empty in the entry of the deleted intervals.
 	Digest []byte `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
@@ -40,8 +41,13 @@ type Segment struct {
 	FeedAfter       uint64 `protobuf:"varint,6,opt,name=feed_after,json=feedAfter,proto3" json:"feed_after,omitempty"`
 	FeedUntil       uint64 `protobuf:"varint,7,opt,name=feed_until,json=feedUntil,proto3" json:"feed_until,omitempty"`
 	LacksMeterLists bool   `protobuf:"varint,8,opt,name=lacks_meter_lists,json=lacksMeterLists,proto3" json:"lacks_meter_lists,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Only while a segment of rosters is proposed, and without their field segment.
+	Rosters []*SealedRoster `protobuf:"bytes,9,rep,name=rosters,proto3" json:"rosters,omitempty"`
+	// Its rosters were in force within the intervals rosters_from <= t < rosters_to.
+	RostersFrom   uint32 `protobuf:"varint,10,opt,name=rosters_from,json=rostersFrom,proto3" json:"rosters_from,omitempty"`
+	RostersTo     uint32 `protobuf:"varint,11,opt,name=rosters_to,json=rostersTo,proto3" json:"rosters_to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Segment) Reset() {
@@ -130,6 +136,191 @@ func (x *Segment) GetLacksMeterLists() bool {
 	return false
 }
 
+func (x *Segment) GetRosters() []*SealedRoster {
+	if x != nil {
+		return x.Rosters
+	}
+	return nil
+}
+
+func (x *Segment) GetRostersFrom() uint32 {
+	if x != nil {
+		return x.RostersFrom
+	}
+	return 0
+}
+
+func (x *Segment) GetRostersTo() uint32 {
+	if x != nil {
+		return x.RostersTo
+	}
+	return 0
+}
+
+// SealedRoster replaces the roster of a past epoch in the database.
+type SealedRoster struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Neighborhood uint32                 `protobuf:"varint,1,opt,name=neighborhood,proto3" json:"neighborhood,omitempty"`
+	Epoch        uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// These are from the roster's header.
+	FirstInterval      uint32 `protobuf:"varint,3,opt,name=first_interval,json=firstInterval,proto3" json:"first_interval,omitempty"`
+	MemberCount        uint32 `protobuf:"varint,4,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	MinIncluded        uint32 `protobuf:"varint,5,opt,name=min_included,json=minIncluded,proto3" json:"min_included,omitempty"`
+	MaxMissingPermille uint32 `protobuf:"varint,6,opt,name=max_missing_permille,json=maxMissingPermille,proto3" json:"max_missing_permille,omitempty"`
+	// The members that the next epoch does not have.
+	Departed []*Meter `protobuf:"bytes,7,rep,name=departed,proto3" json:"departed,omitempty"`
+	// The SHA-256 of the encoded roster, and the digest of the segment that has it.
+	Hash          []byte `protobuf:"bytes,8,opt,name=hash,proto3" json:"hash,omitempty"`
+	Segment       []byte `protobuf:"bytes,9,opt,name=segment,proto3" json:"segment,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SealedRoster) Reset() {
+	*x = SealedRoster{}
+	mi := &file_ledgerpb_segments_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealedRoster) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealedRoster) ProtoMessage() {}
+
+func (x *SealedRoster) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerpb_segments_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealedRoster.ProtoReflect.Descriptor instead.
+func (*SealedRoster) Descriptor() ([]byte, []int) {
+	return file_ledgerpb_segments_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SealedRoster) GetNeighborhood() uint32 {
+	if x != nil {
+		return x.Neighborhood
+	}
+	return 0
+}
+
+func (x *SealedRoster) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *SealedRoster) GetFirstInterval() uint32 {
+	if x != nil {
+		return x.FirstInterval
+	}
+	return 0
+}
+
+func (x *SealedRoster) GetMemberCount() uint32 {
+	if x != nil {
+		return x.MemberCount
+	}
+	return 0
+}
+
+func (x *SealedRoster) GetMinIncluded() uint32 {
+	if x != nil {
+		return x.MinIncluded
+	}
+	return 0
+}
+
+func (x *SealedRoster) GetMaxMissingPermille() uint32 {
+	if x != nil {
+		return x.MaxMissingPermille
+	}
+	return 0
+}
+
+func (x *SealedRoster) GetDeparted() []*Meter {
+	if x != nil {
+		return x.Departed
+	}
+	return nil
+}
+
+func (x *SealedRoster) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+func (x *SealedRoster) GetSegment() []byte {
+	if x != nil {
+		return x.Segment
+	}
+	return nil
+}
+
+type Meter struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Meter) Reset() {
+	*x = Meter{}
+	mi := &file_ledgerpb_segments_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Meter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Meter) ProtoMessage() {}
+
+func (x *Meter) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerpb_segments_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Meter.ProtoReflect.Descriptor instead.
+func (*Meter) Descriptor() ([]byte, []int) {
+	return file_ledgerpb_segments_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Meter) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Meter) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
 // SegmentState is the part of Metadata about segments.
 type SegmentState struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -145,14 +336,15 @@ type SegmentState struct {
 	OutcomesDeletedBefore   uint32 `protobuf:"varint,7,opt,name=outcomes_deleted_before,json=outcomesDeletedBefore,proto3" json:"outcomes_deleted_before,omitempty"`
 	MeterListsDeletedBefore uint32 `protobuf:"varint,8,opt,name=meter_lists_deleted_before,json=meterListsDeletedBefore,proto3" json:"meter_lists_deleted_before,omitempty"`
 	// Absent unless a segment is proposed.
-	Proposal      *SegmentProposal `protobuf:"bytes,9,opt,name=proposal,proto3" json:"proposal,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Proposal         *SegmentProposal `protobuf:"bytes,9,opt,name=proposal,proto3" json:"proposal,omitempty"`
+	HasSealedRosters bool             `protobuf:"varint,10,opt,name=has_sealed_rosters,json=hasSealedRosters,proto3" json:"has_sealed_rosters,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SegmentState) Reset() {
 	*x = SegmentState{}
-	mi := &file_ledgerpb_segments_proto_msgTypes[1]
+	mi := &file_ledgerpb_segments_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -164,7 +356,7 @@ func (x *SegmentState) String() string {
 func (*SegmentState) ProtoMessage() {}
 
 func (x *SegmentState) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_segments_proto_msgTypes[1]
+	mi := &file_ledgerpb_segments_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -177,7 +369,7 @@ func (x *SegmentState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentState.ProtoReflect.Descriptor instead.
 func (*SegmentState) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_segments_proto_rawDescGZIP(), []int{1}
+	return file_ledgerpb_segments_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SegmentState) GetPolicy() *rpc.HistoryPolicy {
@@ -243,6 +435,13 @@ func (x *SegmentState) GetProposal() *SegmentProposal {
 	return nil
 }
 
+func (x *SegmentState) GetHasSealedRosters() bool {
+	if x != nil {
+		return x.HasSealedRosters
+	}
+	return false
+}
+
 // SegmentProposal is the progress of the proposed segment, which has its own record.
 type SegmentProposal struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -255,7 +454,7 @@ type SegmentProposal struct {
 
 func (x *SegmentProposal) Reset() {
 	*x = SegmentProposal{}
-	mi := &file_ledgerpb_segments_proto_msgTypes[2]
+	mi := &file_ledgerpb_segments_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -267,7 +466,7 @@ func (x *SegmentProposal) String() string {
 func (*SegmentProposal) ProtoMessage() {}
 
 func (x *SegmentProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_segments_proto_msgTypes[2]
+	mi := &file_ledgerpb_segments_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -280,7 +479,7 @@ func (x *SegmentProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentProposal.ProtoReflect.Descriptor instead.
 func (*SegmentProposal) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_segments_proto_rawDescGZIP(), []int{2}
+	return file_ledgerpb_segments_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SegmentProposal) GetUnixMs() int64 {
@@ -297,7 +496,7 @@ func (x *SegmentProposal) GetConfirmedNodes() []uint32 {
 	return nil
 }
 
-// SegmentCommand is rejected unless revision is that of SegmentState.
+// SegmentCommand is rejected unless revision is that of SegmentState, or its kind is unseal_roster.
 type SegmentCommand struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Revision uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
@@ -307,6 +506,7 @@ type SegmentCommand struct {
 	//	*SegmentCommand_Confirm
 	//	*SegmentCommand_Commit
 	//	*SegmentCommand_DeleteBefore
+	//	*SegmentCommand_UnsealRoster
 	Kind          isSegmentCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -314,7 +514,7 @@ type SegmentCommand struct {
 
 func (x *SegmentCommand) Reset() {
 	*x = SegmentCommand{}
-	mi := &file_ledgerpb_segments_proto_msgTypes[3]
+	mi := &file_ledgerpb_segments_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -326,7 +526,7 @@ func (x *SegmentCommand) String() string {
 func (*SegmentCommand) ProtoMessage() {}
 
 func (x *SegmentCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_segments_proto_msgTypes[3]
+	mi := &file_ledgerpb_segments_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -339,7 +539,7 @@ func (x *SegmentCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentCommand.ProtoReflect.Descriptor instead.
 func (*SegmentCommand) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_segments_proto_rawDescGZIP(), []int{3}
+	return file_ledgerpb_segments_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SegmentCommand) GetRevision() uint64 {
@@ -392,6 +592,15 @@ func (x *SegmentCommand) GetDeleteBefore() uint32 {
 	return 0
 }
 
+func (x *SegmentCommand) GetUnsealRoster() []byte {
+	if x != nil {
+		if x, ok := x.Kind.(*SegmentCommand_UnsealRoster); ok {
+			return x.UnsealRoster
+		}
+	}
+	return nil
+}
+
 type isSegmentCommand_Kind interface {
 	isSegmentCommand_Kind()
 }
@@ -415,6 +624,11 @@ type SegmentCommand_DeleteBefore struct {
 	DeleteBefore uint32 `protobuf:"varint,5,opt,name=delete_before,json=deleteBefore,proto3,oneof"`
 }
 
+type SegmentCommand_UnsealRoster struct {
+	// Returns the encoded roster of a SealedRoster to the database.
+	UnsealRoster []byte `protobuf:"bytes,6,opt,name=unseal_roster,json=unsealRoster,proto3,oneof"`
+}
+
 func (*SegmentCommand_Propose) isSegmentCommand_Kind() {}
 
 func (*SegmentCommand_Confirm) isSegmentCommand_Kind() {}
@@ -422,6 +636,8 @@ func (*SegmentCommand_Confirm) isSegmentCommand_Kind() {}
 func (*SegmentCommand_Commit) isSegmentCommand_Kind() {}
 
 func (*SegmentCommand_DeleteBefore) isSegmentCommand_Kind() {}
+
+func (*SegmentCommand_UnsealRoster) isSegmentCommand_Kind() {}
 
 // CommitSegment adds the proposed segment to the manifest, and deletes its records from the database.
 type CommitSegment struct {
@@ -434,7 +650,7 @@ type CommitSegment struct {
 
 func (x *CommitSegment) Reset() {
 	*x = CommitSegment{}
-	mi := &file_ledgerpb_segments_proto_msgTypes[4]
+	mi := &file_ledgerpb_segments_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -446,7 +662,7 @@ func (x *CommitSegment) String() string {
 func (*CommitSegment) ProtoMessage() {}
 
 func (x *CommitSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_segments_proto_msgTypes[4]
+	mi := &file_ledgerpb_segments_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -459,7 +675,7 @@ func (x *CommitSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitSegment.ProtoReflect.Descriptor instead.
 func (*CommitSegment) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_segments_proto_rawDescGZIP(), []int{4}
+	return file_ledgerpb_segments_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CommitSegment) GetVoters() []uint32 {
@@ -473,7 +689,7 @@ var File_ledgerpb_segments_proto protoreflect.FileDescriptor
 
 const file_ledgerpb_segments_proto_rawDesc = "" +
 	"\n" +
-	"\x17ledgerpb/segments.proto\x12\x10fogsum.ledger.v1\x1a\x0esegments.proto\"\xe1\x01\n" +
+	"\x17ledgerpb/segments.proto\x12\x10fogsum.ledger.v1\x1a\x0esegments.proto\"\xdd\x02\n" +
 	"\aSegment\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\rR\x02to\x12\x1a\n" +
@@ -484,7 +700,25 @@ const file_ledgerpb_segments_proto_rawDesc = "" +
 	"feed_after\x18\x06 \x01(\x04R\tfeedAfter\x12\x1d\n" +
 	"\n" +
 	"feed_until\x18\a \x01(\x04R\tfeedUntil\x12*\n" +
-	"\x11lacks_meter_lists\x18\b \x01(\bR\x0flacksMeterLists\"\xc1\x03\n" +
+	"\x11lacks_meter_lists\x18\b \x01(\bR\x0flacksMeterLists\x128\n" +
+	"\arosters\x18\t \x03(\v2\x1e.fogsum.ledger.v1.SealedRosterR\arosters\x12!\n" +
+	"\frosters_from\x18\n" +
+	" \x01(\rR\vrostersFrom\x12\x1d\n" +
+	"\n" +
+	"rosters_to\x18\v \x01(\rR\trostersTo\"\xca\x02\n" +
+	"\fSealedRoster\x12\"\n" +
+	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12%\n" +
+	"\x0efirst_interval\x18\x03 \x01(\rR\rfirstInterval\x12!\n" +
+	"\fmember_count\x18\x04 \x01(\rR\vmemberCount\x12!\n" +
+	"\fmin_included\x18\x05 \x01(\rR\vminIncluded\x120\n" +
+	"\x14max_missing_permille\x18\x06 \x01(\rR\x12maxMissingPermille\x123\n" +
+	"\bdeparted\x18\a \x03(\v2\x17.fogsum.ledger.v1.MeterR\bdeparted\x12\x12\n" +
+	"\x04hash\x18\b \x01(\fR\x04hash\x12\x18\n" +
+	"\asegment\x18\t \x01(\fR\asegment\")\n" +
+	"\x05Meter\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\"\xef\x03\n" +
 	"\fSegmentState\x120\n" +
 	"\x06policy\x18\x01 \x01(\v2\x18.fogsum.v1.HistoryPolicyR\x06policy\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12*\n" +
@@ -494,16 +728,19 @@ const file_ledgerpb_segments_proto_rawDesc = "" +
 	"\x14sealed_outcome_count\x18\x06 \x01(\x04R\x12sealedOutcomeCount\x126\n" +
 	"\x17outcomes_deleted_before\x18\a \x01(\rR\x15outcomesDeletedBefore\x12;\n" +
 	"\x1ameter_lists_deleted_before\x18\b \x01(\rR\x17meterListsDeletedBefore\x12=\n" +
-	"\bproposal\x18\t \x01(\v2!.fogsum.ledger.v1.SegmentProposalR\bproposal\"S\n" +
+	"\bproposal\x18\t \x01(\v2!.fogsum.ledger.v1.SegmentProposalR\bproposal\x12,\n" +
+	"\x12has_sealed_rosters\x18\n" +
+	" \x01(\bR\x10hasSealedRosters\"S\n" +
 	"\x0fSegmentProposal\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12'\n" +
-	"\x0fconfirmed_nodes\x18\x02 \x03(\rR\x0econfirmedNodes\"\xe9\x01\n" +
+	"\x0fconfirmed_nodes\x18\x02 \x03(\rR\x0econfirmedNodes\"\x90\x02\n" +
 	"\x0eSegmentCommand\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x125\n" +
 	"\apropose\x18\x02 \x01(\v2\x19.fogsum.ledger.v1.SegmentH\x00R\apropose\x12\x1a\n" +
 	"\aconfirm\x18\x03 \x01(\rH\x00R\aconfirm\x129\n" +
 	"\x06commit\x18\x04 \x01(\v2\x1f.fogsum.ledger.v1.CommitSegmentH\x00R\x06commit\x12%\n" +
-	"\rdelete_before\x18\x05 \x01(\rH\x00R\fdeleteBeforeB\x06\n" +
+	"\rdelete_before\x18\x05 \x01(\rH\x00R\fdeleteBefore\x12%\n" +
+	"\runseal_roster\x18\x06 \x01(\fH\x00R\funsealRosterB\x06\n" +
 	"\x04kind\"'\n" +
 	"\rCommitSegment\x12\x16\n" +
 	"\x06voters\x18\x01 \x03(\rR\x06votersB6Z4fogsum.example/fogsum/internal/protocol/rpc/ledgerpbb\x06proto3"
@@ -520,25 +757,29 @@ func file_ledgerpb_segments_proto_rawDescGZIP() []byte {
 	return file_ledgerpb_segments_proto_rawDescData
 }
 
-var file_ledgerpb_segments_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_ledgerpb_segments_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_ledgerpb_segments_proto_goTypes = []any{
 	(*Segment)(nil),           // 0: fogsum.ledger.v1.Segment
-	(*SegmentState)(nil),      // 1: fogsum.ledger.v1.SegmentState
-	(*SegmentProposal)(nil),   // 2: fogsum.ledger.v1.SegmentProposal
-	(*SegmentCommand)(nil),    // 3: fogsum.ledger.v1.SegmentCommand
-	(*CommitSegment)(nil),     // 4: fogsum.ledger.v1.CommitSegment
-	(*rpc.HistoryPolicy)(nil), // 5: fogsum.v1.HistoryPolicy
+	(*SealedRoster)(nil),      // 1: fogsum.ledger.v1.SealedRoster
+	(*Meter)(nil),             // 2: fogsum.ledger.v1.Meter
+	(*SegmentState)(nil),      // 3: fogsum.ledger.v1.SegmentState
+	(*SegmentProposal)(nil),   // 4: fogsum.ledger.v1.SegmentProposal
+	(*SegmentCommand)(nil),    // 5: fogsum.ledger.v1.SegmentCommand
+	(*CommitSegment)(nil),     // 6: fogsum.ledger.v1.CommitSegment
+	(*rpc.HistoryPolicy)(nil), // 7: fogsum.v1.HistoryPolicy
 }
 var file_ledgerpb_segments_proto_depIdxs = []int32{
-	5, // 0: fogsum.ledger.v1.SegmentState.policy:type_name -> fogsum.v1.HistoryPolicy
-	2, // 1: fogsum.ledger.v1.SegmentState.proposal:type_name -> fogsum.ledger.v1.SegmentProposal
-	0, // 2: fogsum.ledger.v1.SegmentCommand.propose:type_name -> fogsum.ledger.v1.Segment
-	4, // 3: fogsum.ledger.v1.SegmentCommand.commit:type_name -> fogsum.ledger.v1.CommitSegment
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	1, // 0: fogsum.ledger.v1.Segment.rosters:type_name -> fogsum.ledger.v1.SealedRoster
+	2, // 1: fogsum.ledger.v1.SealedRoster.departed:type_name -> fogsum.ledger.v1.Meter
+	7, // 2: fogsum.ledger.v1.SegmentState.policy:type_name -> fogsum.v1.HistoryPolicy
+	4, // 3: fogsum.ledger.v1.SegmentState.proposal:type_name -> fogsum.ledger.v1.SegmentProposal
+	0, // 4: fogsum.ledger.v1.SegmentCommand.propose:type_name -> fogsum.ledger.v1.Segment
+	6, // 5: fogsum.ledger.v1.SegmentCommand.commit:type_name -> fogsum.ledger.v1.CommitSegment
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_ledgerpb_segments_proto_init() }
@@ -546,11 +787,12 @@ func file_ledgerpb_segments_proto_init() {
 	if File_ledgerpb_segments_proto != nil {
 		return
 	}
-	file_ledgerpb_segments_proto_msgTypes[3].OneofWrappers = []any{
+	file_ledgerpb_segments_proto_msgTypes[5].OneofWrappers = []any{
 		(*SegmentCommand_Propose)(nil),
 		(*SegmentCommand_Confirm)(nil),
 		(*SegmentCommand_Commit)(nil),
 		(*SegmentCommand_DeleteBefore)(nil),
+		(*SegmentCommand_UnsealRoster)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -558,7 +800,7 @@ func file_ledgerpb_segments_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerpb_segments_proto_rawDesc), len(file_ledgerpb_segments_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
