@@ -2,7 +2,7 @@
 
 ## Problem
 
-Feeder load balancing needs the load of each phase, and a revenue forecast that of each tariff. On the Swiss homes, the worst phase peaks 8% above a third of the total, so one net number hides what the planner wants to see.
+Feeder load balancing needs the load of each phase, and a revenue forecast that of each tariff. On real homes, the worst phase peaks 8% above a third of the total, so one net number hides what the planner wants to see.
 
 ## Options
 
