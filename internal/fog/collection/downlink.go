@@ -133,6 +133,9 @@ func (h *head) handleDownlinkTimeout(r scheduler.Request) {
 // ForwardShareRequest reports whether the holder's share for interval may still come through a head. The first call
 // queues the result of buildDatagram, if the holder has a route.
 func (meter *Meter) ForwardShareRequest(interval uint32, buildDatagram func() []byte) bool {
+	if m := meter.Epoch.mesh; !meter.route.isCurrent() && interval == m.closedInterval && m.awaitsNames() {
+		return true
+	}
 	h := meter.findForwardingHead()
 	// With one holder for each of many heads, a bundle saves nothing.
 	if h == nil || !h.expectsPolls || interval != h.interval || h.getMesh().IsOverdue(interval) {
@@ -148,6 +151,15 @@ func (meter *Meter) ForwardShareRequest(interval uint32, buildDatagram func() []
 	h.downlink.shares = append(h.downlink.shares, forwardedShare{meter: meter, datagram: datagram, deliveredAt: never})
 	h.expedite()
 	return true
+}
+
+// awaitsNames reports whether a new leader is still learning its routes. That takes a few seconds, and direct share
+// requests, which would precede it, up to a minute.
+func (m *Mesh) awaitsNames() bool {
+	return slices.ContainsFunc(m.tree.heads, func(h *head) bool {
+		isRequested := h.entry.GetState() != scheduler.Idle
+		return h.expectsPolls && h.NeedsNames() && isRequested && h.isPreferred() && h.isActive()
+	})
 }
 
 // requestAddress follows the timeout of a request for interval. A meter with a route is alive, so the leader may have

@@ -198,6 +198,7 @@ func (r *Relay) handlePathAck(host Host, source netip.AddrPort, ack wire.PathAck
 		}
 		if r.finishHandoff(host, end); ack.IsFull && end < r.log.count() {
 			p.refusalCount, p.handoffAt = refusalCount+1, host.GetTime()+drawTicks(host, refusalTicks, 0)
+			r.leaveFullHead()
 		}
 	}
 }

@@ -36,6 +36,8 @@ type Relay struct {
 	// isClustering means that the meter is a child of the border router that takes part in the election of heads, and
 	// isMember that it should not be one.
 	isClustering, isMember bool
+	// hasLeftHead means that it is a head because of the size of its subtree.
+	hasLeftHead bool
 }
 
 // New returns a relay that holds no entries.
@@ -91,12 +93,13 @@ func (r *Relay) selectInterval(host Host, interval uint32) bool {
 }
 
 func (r *Relay) startInterval(host Host, interval uint32) {
+	isLarge := r.hasLeftHead && r.log.count() >= largeSubtreeCount
 	*r = Relay{
 		topology: r.topology, table: r.table, stackParent: r.stackParent, interval: interval,
 		parent: r.parent.getSuccessor(), head: r.head.getSuccessor(host, interval, r.isHead()),
 	}
 	r.followStackParent()
-	r.reviewParent(host)
+	r.reviewParent(host, isLarge)
 	if poll := host.MakeOverduePoll(interval); poll != nil && host.HasUpgradedServers() {
 		r.log.add(wire.Entry{Datagram: poll}, noChild)
 	}

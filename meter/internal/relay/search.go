@@ -19,6 +19,12 @@ const (
 	// at a time, and all children of the border router carry the load in turn.
 	termIntervals, cycleIntervals = 16, 128
 
+	// A member with backlogCount entries that its head has refused for leavingRefusalCount times becomes a head too. It
+	// stays one while it has largeSubtreeCount entries in an interval.
+	backlogCount        = 56
+	leavingRefusalCount = 2
+	largeSubtreeCount   = 150
+
 	// orderedCount is the number of best neighbors that are queried first. The others follow in random order, because
 	// the best ones are near each other and fail together.
 	orderedCount = 2
@@ -65,7 +71,7 @@ func isElected(address netip.Addr, interval uint32) bool {
 }
 
 // reviewParent decides at the start of an interval whether the last one's choice of a parent stays.
-func (r *Relay) reviewParent(host Host) {
+func (r *Relay) reviewParent(host Host, isLarge bool) {
 	if r.table == nil {
 		return
 	}
@@ -75,11 +81,21 @@ func (r *Relay) reviewParent(host Host) {
 	} else {
 		// Servers of an earlier release do not poll, and fetch at most wire.MaxHeldCount reports from a head.
 		r.isClustering = host.HasUpgradedServers() && r.table.IsComplete()
-		r.isMember = r.isClustering && !isElected(own, r.interval)
+		r.hasLeftHead = isLarge
+		r.isMember = r.isClustering && !isLarge && !isElected(own, r.interval)
 		isKept = isKept && r.isMember && isElected(r.parent.address.Addr(), r.interval)
 	}
 	if !isKept {
 		r.setParent(r.stackParent)
+	}
+}
+
+// leaveFullHead follows a refusal. A few large subtrees can choose one head, and exceed wire.MaxEntryCount there.
+func (r *Relay) leaveFullHead() {
+	p := &r.parent
+	if r.isMember && p.refusalCount >= leavingRefusalCount && r.log.count()-p.ackedCount >= backlogCount {
+		r.head.skippedCount, r.isMember, r.hasLeftHead = p.ackedCount, false, true
+		r.setParent(netip.AddrPort{})
 	}
 }
 
