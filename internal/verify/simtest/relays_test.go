@@ -13,6 +13,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/wire"
 	"fogsum.example/fogsum/internal/sim/radio"
+	"fogsum.example/fogsum/internal/sim/reports"
 	"fogsum.example/fogsum/meter"
 )
 
@@ -23,58 +24,94 @@ const (
 	maxAttackTraffic = 4
 )
 
-// relayRun has a sparse mesh, in which the first-hop relay with the most descendants and
-// one relay at the second hop are faulty.
+// relayRun has a sparse mesh, in which the first-hop relay with the most descendants, one relay at the second hop and
+// the largest elected head are faulty.
 type relayRun struct {
 	*simulation
 	faulty []*meterNode
-	// captured has every report that a faulty relay has passed on.
-	captured wire.Bundle
-	// The counts are of datagrams that an attack has changed, and of those of all correct meters.
-	changedCount, correctCount int
-	maxHeldCount               int
+	// captured has every entry that a faulty relay has passed on.
+	captured []wire.Entry
+	// The counts are of datagrams that an attack has changed, and of those of all correct meters and of the fog.
+	changedCount, correctCount, fogCount int
+	// largestHead is the correct meter that has stated maxHeldCount in answer to a poll.
+	largestHead  *meterNode
+	maxHeldCount int
 }
 
-// relayAttack changes the handoffs and the answers of a faulty relay.
+// relayAttack changes the datagrams of a faulty relay.
 type relayAttack struct {
 	name string
-	// changeBundle returns the reports that are sent in place of a copy of the real ones.
-	changeBundle func(r *relayRun, reports wire.Bundle) wire.Bundle
-	changeAnswer func(r *relayRun, m *meterNode, answer *wire.Answer)
-	// start is called once, before the first close.
+	// changeEntries returns the entries that are sent, up or down, in place of a copy of the real ones.
+	changeEntries func(r *relayRun, entries []wire.Entry) []wire.Entry
+	changeAnswer  func(r *relayRun, m *meterNode, answer *wire.Answer)
+	changeAck     func(r *relayRun, ack *wire.PathAck)
+	// start is called once, before the first close, for each faulty relay but the elected head.
 	start func(r *relayRun, m *meterNode)
 }
 
+// setCounts changes the counts of either kind of bundle.
+func setCounts(answer *wire.Answer, heldCount, cursor uint16) {
+	if answer.Fetched != nil {
+		answer.Fetched.HeldCount, answer.Fetched.Cursor = heldCount, cursor
+	} else {
+		answer.HeldCount, answer.Cursor = heldCount, cursor
+	}
+}
+
 var relayAttacks = []relayAttack{
-	{name: "drop", changeBundle: func(*relayRun, wire.Bundle) wire.Bundle { return nil }},
-	{name: "alter", changeBundle: func(r *relayRun, reports wire.Bundle) wire.Bundle {
-		for report := range reports.All() {
-			report[r.random.IntN(len(report))] ^= 1 << r.random.IntN(8)
-		}
-		return reports
+	{name: "drop", changeEntries: func(*relayRun, []wire.Entry) []wire.Entry { return nil }},
+	{name: "drop all but reports", changeEntries: func(_ *relayRun, entries []wire.Entry) []wire.Entry {
+		return slices.DeleteFunc(entries, func(e wire.Entry) bool { return e.GetHeader().Type != wire.TypeReport })
 	}},
-	{name: "swap ciphertexts", changeBundle: func(r *relayRun, reports wire.Bundle) wire.Bundle {
-		for report := range reports.All() {
+	{name: "alter", changeEntries: func(r *relayRun, entries []wire.Entry) []wire.Entry {
+		for _, e := range entries {
+			e.Datagram[r.random.IntN(len(e.Datagram))] ^= 1 << r.random.IntN(8)
+		}
+		return entries
+	}},
+	{name: "swap ciphertexts", changeEntries: func(r *relayRun, entries []wire.Entry) []wire.Entry {
+		for _, e := range entries {
 			const payloadOffset = wire.HeaderSize + 4
-			other := r.captured.Slice(r.random.IntN(r.captured.Count()), 1)
-			copy(wire.StripTag(report)[payloadOffset:], other[payloadOffset:])
+			if other := r.captured[r.random.IntN(len(r.captured))]; !e.IsName() && !other.IsName() {
+				copy(wire.StripTag(e.Datagram)[payloadOffset:], other.Datagram[payloadOffset:])
+			}
 		}
-		return reports
+		return entries
 	}},
-	{name: "replay", changeBundle: func(r *relayRun, _ wire.Bundle) wire.Bundle {
-		return slices.Clone(r.captured.Slice(r.random.IntN(r.captured.Count()), wire.MaxBundleCount))
+	{name: "replay", changeEntries: func(r *relayRun, _ []wire.Entry) []wire.Entry {
+		return r.captured[r.random.IntN(len(r.captured)):]
 	}},
-	{name: "invent", changeBundle: func(r *relayRun, _ wire.Bundle) wire.Bundle { return r.inventReports() }},
+	{name: "invent", changeEntries: func(r *relayRun, _ []wire.Entry) []wire.Entry {
+		return r.inventReports().ListEntries()
+	}},
+	{name: "claim the routes of others", changeEntries: func(r *relayRun, entries []wire.Entry) []wire.Entry {
+		for _, e := range r.inventReports().ListEntries() {
+			entries = append(entries, wire.Entry{Datagram: e.GetName().Datagram})
+		}
+		return entries
+	}},
+	{name: "stay full", changeAck: func(_ *relayRun, ack *wire.PathAck) { ack.End, ack.IsFull = 0, true }},
+	{name: "state random paths", changeAck: func(r *relayRun, ack *wire.PathAck) {
+		ack.State, ack.Path = wire.PathState(r.random.IntN(3)), []uint16{uint16(r.random.Uint32())}
+	}},
 	{name: "hoard", start: func(_ *relayRun, m *meterNode) { m.config.Topology.(*fakeTopology).parent = m },
-		changeAnswer: func(_ *relayRun, _ *meterNode, answer *wire.Answer) { answer.Relayed = nil }},
+		changeAnswer: func(_ *relayRun, _ *meterNode, answer *wire.Answer) {
+			if answer.Relayed = nil; answer.Fetched != nil {
+				answer.Fetched.Entries = nil
+			}
+		}},
 	{name: "overstate the count", changeAnswer: func(r *relayRun, _ *meterNode, answer *wire.Answer) {
-		answer.HeldCount, answer.Cursor, answer.Relayed = 1<<16-1, 0, r.inventReports()
+		if setCounts(answer, 1<<16-1, 0); answer.Fetched != nil {
+			answer.Fetched.Entries = r.inventReports().ListEntries()
+		} else {
+			answer.Relayed = r.inventReports()
+		}
 	}},
 	{name: "understate the count", changeAnswer: func(_ *relayRun, _ *meterNode, answer *wire.Answer) {
-		answer.HeldCount, answer.Cursor = 1, 1<<16-1
+		setCounts(answer, 1, 1<<16-1)
 	}},
 	{name: "name false parents", changeAnswer: func(r *relayRun, _ *meterNode, answer *wire.Answer) {
-		answer.HeldCount, answer.Parent = 0, wire.Header{
+		answer.HeldCount, answer.Fetched, answer.TakesFetches, answer.Parent = 0, nil, false, wire.Header{
 			Type: wire.TypeHandoffAck, Epoch: 1, Slot: uint16(r.random.IntN(2 * relayMeterCount)),
 		}
 	}},
@@ -149,29 +186,38 @@ func (r *relayRun) floodParent(m *meterNode) {
 	}
 }
 
+// applyAttack returns what the faulty relay m sends in place of datagram.
+func (r *relayRun) applyAttack(attack relayAttack, m *meterNode, datagram *meter.Datagram) []byte {
+	untagged := reports.ReplaceEntries(datagram.Data, r.getPayloadSize, func(entries []wire.Entry) []wire.Entry {
+		r.captured = append(r.captured, reports.ListEntries(datagram.Data, r.getPayloadSize)...)
+		if attack.changeEntries == nil {
+			return entries
+		}
+		return attack.changeEntries(r, entries)
+	})
+	isPathAck := wire.IsTreeDatagram(untagged) && wire.GetType(untagged) == wire.TypeHandoffAck
+	if isPathAck && attack.changeAck != nil {
+		ack := requireValue(wire.ParsePathAck(untagged))
+		attack.changeAck(r, &ack)
+		return ack.Encode()
+	} else if datagram.IsLinkLocal {
+		return untagged
+	}
+	if header, body, _ := wire.ParseHeader(untagged); header.Type == wire.TypeAnswer && attack.changeAnswer != nil {
+		answer := r.parseAnswer(header, body)
+		attack.changeAnswer(r, m, &answer)
+		untagged = answer.Append(wire.AppendHeader(nil, header))
+	}
+	return r.appendLinkTag(untagged, m, datagram.Node)
+}
+
 func (r *relayRun) interceptDatagram(attack relayAttack, m *meterNode, datagram *meter.Datagram) {
 	isFaulty, original := slices.Contains(r.faulty, m), datagram.Data
-	changeBundle := func(reports wire.Bundle) wire.Bundle {
-		if r.captured = append(r.captured, reports...); attack.changeBundle == nil || reports.Count() == 0 {
-			return reports
-		}
-		return attack.changeBundle(r, slices.Clone(reports))
-	}
-	if header, body, _ := wire.ParseHeader(original); header.Type == wire.TypeHandoff {
-		if handoff := requireValue(wire.ParseHandoff(body)); isFaulty {
-			handoff.Reports = changeBundle(handoff.Reports)
-			datagram.Data = handoff.Append(wire.AppendHeader(nil, header))
-		} else {
-			r.maxHeldCount = max(r.maxHeldCount, int(handoff.End))
-		}
+	if header, body, _ := wire.Split(original); isFaulty {
+		datagram.Data = r.applyAttack(attack, m, datagram)
 	} else if header.Type == wire.TypeAnswer {
-		if answer := r.parseAnswer(header, wire.StripTag(body)); isFaulty {
-			if answer.Relayed = changeBundle(answer.Relayed); attack.changeAnswer != nil {
-				attack.changeAnswer(r, m, &answer)
-			}
-			datagram.Data = r.appendLinkTag(answer.Append(wire.AppendHeader(nil, header)), m, datagram.Node)
-		} else {
-			r.maxHeldCount = max(r.maxHeldCount, int(answer.HeldCount))
+		if f := r.parseAnswer(header, body).Fetched; f != nil && f.ExpectsPolls && int(f.HeldCount) > r.maxHeldCount {
+			r.largestHead, r.maxHeldCount = m, int(f.HeldCount)
 		}
 	}
 	if !isFaulty {
@@ -181,8 +227,8 @@ func (r *relayRun) interceptDatagram(attack relayAttack, m *meterNode, datagram 
 	}
 }
 
-// runAttack returns the number of datagrams that the correct meters and the fog have sent.
-func runAttack(t *testing.T, attack relayAttack, seed uint64) (meterCount, fogCount int) {
+// runAttack takes the elected head from usual, which is the run without an attack, or nil.
+func runAttack(t *testing.T, attack relayAttack, seed uint64, usual *relayRun) *relayRun {
 	plan := newMultihopPlan(150, relayMeterCount, useRelays)
 	plan.Seed, plan.IntervalCount, plan.Mesh.Multihop.Radius = seed, relayIntervalCount+2, 3.5
 	plan.HasScriptedOutage, plan.SkipsReceiptChecks = true, true
@@ -205,6 +251,9 @@ func runAttack(t *testing.T, attack relayAttack, seed uint64) (meterCount, fogCo
 				attack.start(r, m)
 			}
 		}
+		if usual != nil {
+			r.faulty = append(r.faulty, r.meters[usual.largestHead.index])
+		}
 		r.runUntil(r.getCloseTime(firstInterval+relayIntervalCount) - linkLimitLead)
 	}).Violation; violation != nil {
 		t.Fatal(violation)
@@ -212,10 +261,10 @@ func runAttack(t *testing.T, attack relayAttack, seed uint64) (meterCount, fogCo
 	r.checkOutcomes(t, attack)
 	for class, counted := range r.network.traffic {
 		if !class.isLinkLocal && !class.datagramType.IsFromMeter() {
-			fogCount += counted.offeredCount
+			r.fogCount += counted.offeredCount
 		}
 	}
-	return r.correctCount, fogCount
+	return r
 }
 
 // checkOutcomes relies on the simulation for exactness, and for what acks promise.
@@ -254,11 +303,13 @@ func (r *relayRun) checkOutcomes(t *testing.T, attack relayAttack) {
 
 func TestFaultyRelaysCostOnlyTime(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+uint64(*radioSeedCount); seed++ {
-		usualMeterCount, usualFogCount := runAttack(t, relayAttack{}, seed)
+		usual := runAttack(t, relayAttack{}, seed, nil)
+		usualMeterCount, usualFogCount := usual.correctCount, usual.fogCount
 		for _, attack := range relayAttacks {
 			t.Run(fmt.Sprintf("%s/seed %d", attack.name, seed), func(t *testing.T) {
 				t.Parallel()
-				meterCount, fogCount := runAttack(t, attack, seed)
+				r := runAttack(t, attack, seed, usual)
+				meterCount, fogCount := r.correctCount, r.fogCount
 				t.Logf("correct meters send %d datagrams and the fog %d, against %d and %d",
 					meterCount, fogCount, usualMeterCount, usualFogCount)
 				if meterCount > maxAttackTraffic*usualMeterCount || fogCount > maxAttackTraffic*usualFogCount {
