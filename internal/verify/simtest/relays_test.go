@@ -267,7 +267,7 @@ func runAttack(t *testing.T, attack relayAttack, seed uint64, usual *relayRun) *
 	return r
 }
 
-// checkOutcomes relies on the simulation for exactness, and for what acks promise.
+// checkOutcomes relies on the simulation for exactness, for what acks promise, and for the limit of a relay's RAM.
 func (r *relayRun) checkOutcomes(t *testing.T, attack relayAttack) {
 	if r.changedCount == 0 && attack.name != "" {
 		t.Error("the attack has changed no datagram")
@@ -293,9 +293,6 @@ func (r *relayRun) checkOutcomes(t *testing.T, attack relayAttack) {
 	}
 	if diagnosis := r.history.state.GetGroup(0).State.FindDiagnosis(1); diagnosis != nil {
 		t.Errorf("the neighborhood has the diagnosis %v, expected none", diagnosis)
-	}
-	if r.maxHeldCount*wire.RelayedReportSize > 16_000 {
-		t.Errorf("a correct relay holds %d reports, expected at most 16 KB", r.maxHeldCount)
 	}
 	t.Logf("%d and %d descendants; published after %v; a correct relay holds up to %d reports",
 		len(r.listDescendants(r.faulty[0])), len(r.listDescendants(r.faulty[1])), delays, r.maxHeldCount)

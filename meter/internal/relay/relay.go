@@ -3,11 +3,12 @@
 // until the fog asks. The fog's share requests and acks return along the same path.
 //
 // Invariants:
-//   - Relayed bytes are never changed, decrypted or stored, and take at most maxLogSize.
+//   - Relayed bytes are never changed, decrypted or stored, and those of neighbors take at most maxLogSize.
 //   - Nothing that a neighbor sends settles a report. Only the fog's ack does, whose tag the host checks.
 package relay
 
 import (
+	"fmt"
 	"net/netip"
 	"time"
 
@@ -169,6 +170,25 @@ func (r *Relay) Send(host Host) {
 	r.sendPathUpdates(host)
 	r.sendUnaskedReport(host)
 	r.sendNotice(host)
+}
+
+// CheckInvariants returns an error if the relay holds too much, or an index is beyond its log. r may be nil.
+func (r *Relay) CheckInvariants() error {
+	if r == nil {
+		return nil
+	}
+	const maxOwnSize = 3 * wire.MaxEntrySize // A report, a share response and a poll
+	size := 0
+	for _, e := range r.log.entries {
+		size += len(e.Datagram)
+	}
+	if size != r.log.size || size > maxLogSize+maxOwnSize {
+		return fmt.Errorf("the relay holds %d bytes and counts %d, expected at most %d", size, r.log.size, maxLogSize)
+	}
+	if index := max(r.parent.ackedCount, r.parent.sentCount, r.head.fetchedCount); index > r.log.count() {
+		return fmt.Errorf("the relay has sent %d entries, but holds %d", index, r.log.count())
+	}
+	return nil
 }
 
 // getAge returns the time since the close of the relayed interval.

@@ -126,6 +126,9 @@ func (m *mesh) runFor(duration time.Duration) {
 			if !n.isDark && !n.isFixedOnly {
 				n.Send(n)
 			}
+			if err := n.CheckInvariants(); err != nil {
+				m.Fatal(err)
+			}
 		}
 	}
 }

@@ -278,6 +278,9 @@ func (t *Transmitter) AwaitOutcome(now step.Time, e *membership.Epoch, ack wire.
 
 // CheckInvariants checks the polls and announcements.
 func (t *Transmitter) CheckInvariants() error {
+	if err := t.relay.CheckInvariants(); err != nil {
+		return err
+	}
 	for _, n := range t.directory.Neighborhoods {
 		c := t.getContact(n)
 		if c.poll.state == pollActive && c.poll.timer.AttemptCount >= maxPollCount {
