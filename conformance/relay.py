@@ -19,7 +19,7 @@ TREE_VERSION = 4
 OFFER_FLAG, FULL_FLAG = 0x80, 0x80
 UNKNOWN, ROOTED, STRANDED = range(3)
 HANDOFF = struct.Struct(f">{DATAGRAM_HEADER.size}sIH")
-PACKED_HANDOFF = struct.Struct(">BIHB")
+PACKED_HANDOFF = struct.Struct(">BIH")
 PATH_ACK = struct.Struct(f">BIHB{DATAGRAM_HEADER.size}s")
 HANDOFF_BYTE, HANDOFF_ACK_BYTE = (VERSION << 4 | value for value in (Type.HANDOFF, Type.HANDOFF_ACK))
 PACKED_HANDOFF_BYTE, PATH_ACK_BYTE, FORWARD_BYTE = (
@@ -45,7 +45,7 @@ def get_interval(datagram: bytes) -> int:
 
 class Relay:
     def __init__(self) -> None:
-        self.interval = self.failed_count = 0
+        self.interval = 0
         self.has_own_report = False
         self.log: list[Entry] = []
         self.routes: dict[bytes, Address] = {}
@@ -60,7 +60,7 @@ class Relay:
 
     def select_interval(self, interval: int) -> None:
         if interval != self.interval:
-            self.interval, self.failed_count, self.cursor_offset = interval, 0, None
+            self.interval, self.cursor_offset = interval, None
             self.log, self.routes, self.child_ends, self.has_own_report = [], {}, {}, False
             self.set_parent(self.parent)
 
@@ -86,7 +86,7 @@ class Relay:
         if self.is_packed:
             packed, count = pack_entries([] if self.is_refused else self.log[self.acked_count :])
             self.sent_count = self.acked_count + count
-            return PACKED_HANDOFF.pack(PACKED_HANDOFF_BYTE, self.interval, self.sent_count, self.failed_count) + packed
+            return PACKED_HANDOFF.pack(PACKED_HANDOFF_BYTE, self.interval, self.sent_count) + packed
         end, reports = self.acked_count, b""
         while end < len(self.log) and len(reports) < MAX_BUNDLE_COUNT * RELAYED_REPORT_SIZE:
             reports += self.log[end].datagram if len(self.log[end].datagram) == RELAYED_REPORT_SIZE else b""
@@ -129,7 +129,7 @@ class Relay:
         return []
 
     def handle_packed_handoff(self, source: Address, datagram: bytes, own_header: bytes) -> bytes:
-        _, _, end, failed_count = PACKED_HANDOFF.unpack_from(datagram)
+        _, _, end = PACKED_HANDOFF.unpack_from(datagram)
         entries, child_end = unpack_entries(datagram[PACKED_HANDOFF.size :]), self.child_ends.get(source, 0)
         require(len(entries) <= end, f"the handoff has {len(entries)} entries, and the end {end}")
         has_gap = end - len(entries) > child_end
@@ -137,7 +137,6 @@ class Relay:
         if not has_gap and not is_refused:
             child_end = self.child_ends[source] = max(child_end, end)
             self.routes |= {entry.get_meter(): source for entry in entries if not entry.has_no_route}
-        self.failed_count = max(self.failed_count, failed_count)
         return self.build_path_ack(own_header, min(child_end, end), is_refused)
 
     def handle_path_ack(self, datagram: bytes) -> bool:
@@ -206,6 +205,6 @@ class Relay:
             start += count
         held_count, last = offset + len(entries), len(bundles) - 1
         return [
-            {Flag.FETCHED: struct.pack(">HHBBH", held_count, first, self.failed_count, last - index, len(data)) + data}
+            {Flag.FETCHED: struct.pack(">HHBH", held_count, first, last - index, len(data)) + data}
             for index, (first, data) in enumerate(bundles)
         ]

@@ -204,7 +204,7 @@ func (r *recorder) runPackedRelay(parent, child *device, reports wire.Bundle) {
 		entries = append(entries, wire.Entry{Datagram: report})
 	}
 	for _, end := range []uint16{6, 5} { // The first has a gap.
-		handoff := wire.PackedHandoff{Interval: secondInterval, End: end, FailedCount: 2, Entries: entries}
+		handoff := wire.PackedHandoff{Interval: secondInterval, End: end, Entries: entries}
 		deliver("child", child, handoff.Encode())
 	}
 	for _, fetch := range []wire.Fetch{{}, {NameEnd: 13, Entries: []wire.Entry{makeAck(child)}}} {

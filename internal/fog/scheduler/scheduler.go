@@ -16,8 +16,10 @@ type Class uint8
 
 // The classes. The order of priority is that of the table priorities.
 const (
+	// ClassForwardedShares exchanges share requests and responses with a head, in bundles.
+	ClassForwardedShares Class = iota
 	// ClassHeads requests the bundles of meters that hold other meters' reports.
-	ClassHeads Class = iota
+	ClassHeads
 	// ClassReports is the first request for a current report, and ClassRetries any later one.
 	ClassReports
 	ClassRetries
@@ -61,6 +63,8 @@ var priorities = []struct {
 }{
 	// A holder may need a roster before it can answer. In every step, replayed syncs would starve the share requests.
 	{alternateStepsOfRecovery, []Class{ClassUrgentSetup}},
+	// A bundle brings up to 14 shares in the time of one direct exchange.
+	{everyStep, []Class{ClassForwardedShares}},
 	{everyStep, []Class{ClassCurrentShares}},
 	{everyStep, []Class{ClassHeads, ClassReports}},
 	// The retries of a storm fill the window, and would starve the syncs that the total waits for too.

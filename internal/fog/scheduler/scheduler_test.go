@@ -46,6 +46,7 @@ var classNames = map[scheduler.Class]string{
 	scheduler.ClassBacklog: "backlog", scheduler.ClassProbes: "probes", scheduler.ClassCurrentShares: "shares",
 	scheduler.ClassBacklogShares: "backlog shares", scheduler.ClassStalledShares: "stalled shares",
 	scheduler.ClassUrgentDiagnosis: "urgent diagnosis", scheduler.ClassDiagnosis: "diagnosis",
+	scheduler.ClassForwardedShares: "forwarded shares",
 }
 
 // fakeMeter implements scheduler.Meter. Its requests occupy the window only if cost is not 0.
@@ -83,7 +84,7 @@ func TestClassesAreServedInTheOrderOfPriority(t *testing.T) {
 		isRecovering     bool
 		earlierStepCount int
 		urgentSetupIndex int
-	}{{true, 0, 0}, {false, 0, 3}, {true, 1, 5}} {
+	}{{true, 0, 0}, {false, 0, 4}, {true, 1, 6}} {
 		h := newHarness()
 		for range test.earlierStepCount {
 			h.step(t, 0)
@@ -97,8 +98,8 @@ func TestClassesAreServedInTheOrderOfPriority(t *testing.T) {
 		}
 		h.step(t, 0)
 		expected := slices.Insert([]string{
-			"shares", "heads", "reports", "urgent diagnosis", "retries", "backlog shares", "backlog", "ack",
-			"stalled shares", "probes", "diagnosis", "setup",
+			"forwarded shares", "shares", "heads", "reports", "urgent diagnosis", "retries", "backlog shares",
+			"backlog", "ack", "stalled shares", "probes", "diagnosis", "setup",
 		}, test.urgentSetupIndex, "urgent setup")
 		if !slices.Equal(h.sent, expected) {
 			t.Errorf("%+v: the order is %q, expected %q", test, h.sent, expected)

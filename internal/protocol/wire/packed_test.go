@@ -84,7 +84,7 @@ func TestTreeDatagramsAreUnchanged(t *testing.T) {
 	entries := []Entry{makeEntry(random, TypePoll, AppendRelayedPoll(nil, []uint32{5, 3})).GetName(), {
 		Datagram: drawBytes(random, RelayedReportSize), HasNoRoute: true,
 	}}
-	handoff := PackedHandoff{Interval: 7, End: 9, FailedCount: 3, Entries: entries}
+	handoff := PackedHandoff{Interval: 7, End: 9, Entries: entries}
 	ack := PathAck{
 		Interval: 7, End: 9, State: PathStranded, IsFull: true, Head: Header{Type: TypeHandoffAck},
 		Path: []uint16{1, 2},
@@ -94,7 +94,7 @@ func TestTreeDatagramsAreUnchanged(t *testing.T) {
 	answer := Answer{
 		TakesFetches: true, Reports: []Report{{Payload: []byte{1}}},
 		Fetched: &Fetched{
-			HeldCount: 1, Cursor: 2, FailedCount: 3, RemainingCount: 1, ExpectsPolls: true, Entries: entries,
+			HeldCount: 1, Cursor: 2, RemainingCount: 1, ExpectsPolls: true, Entries: entries,
 		},
 	}
 	check := func(expected any) func(any, error) {

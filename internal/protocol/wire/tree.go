@@ -45,26 +45,23 @@ func (h Header) HasOffer() bool { return h.Slot&offerFlag != 0 }
 type PackedHandoff struct {
 	Interval uint32
 	// End is the sender's index after the last of Entries.
-	End uint16
-	// FailedCount is the largest number of silent neighbors in any search for a parent at or below the sender.
-	FailedCount uint8
-	Entries     []Entry
+	End     uint16
+	Entries []Entry
 }
 
 // Encode returns the whole datagram.
 func (h PackedHandoff) Encode() []byte {
 	datagram := binary.BigEndian.AppendUint32([]byte{treeVersion<<4 | byte(TypeHandoff)}, h.Interval)
-	return appendPacked(append(binary.BigEndian.AppendUint16(datagram, h.End), h.FailedCount), h.Entries)
+	return appendPacked(binary.BigEndian.AppendUint16(datagram, h.End), h.Entries)
 }
 
 // ParsePackedHandoff decodes a tree datagram of TypeHandoff.
 func ParsePackedHandoff(datagram []byte) (h PackedHandoff, err error) {
-	const prefixSize = 1 + handoffPrefixSize + 1
+	const prefixSize = 1 + handoffPrefixSize
 	if err := checkMinimumSize(TypeHandoff, datagram, prefixSize); err != nil {
 		return h, err
 	}
 	h.Interval, h.End = binary.BigEndian.Uint32(datagram[1:]), binary.BigEndian.Uint16(datagram[1+intervalSize:])
-	h.FailedCount = datagram[prefixSize-1]
 	if h.Entries, err = parsePacked(datagram[prefixSize:]); err == nil && len(h.Entries) > int(h.End) {
 		err = fmt.Errorf("handoff has %d entries, expected at most its end, %d", len(h.Entries), h.End)
 	}
@@ -178,8 +175,6 @@ func ParseFetch(body []byte) (f Fetch, err error) {
 type Fetched struct {
 	// HeldCount is the number of entries that the head holds. Entries has those from index Cursor on.
 	HeldCount, Cursor uint16
-	// FailedCount is that of a PackedHandoff.
-	FailedCount uint8
 	// RemainingCount is the number of further Answers to the same Fetch.
 	RemainingCount uint8
 	// ExpectsPolls means that the head has alternate parents, so that its mesh has few heads. It relies on polls, where
@@ -190,7 +185,7 @@ type Fetched struct {
 
 func (f *Fetched) append(dst []byte) []byte {
 	dst = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(dst, f.HeldCount), f.Cursor)
-	dst = append(dst, f.FailedCount, f.RemainingCount|selectFlag(pollsFlag, f.ExpectsPolls), 0, 0)
+	dst = append(dst, f.RemainingCount|selectFlag(pollsFlag, f.ExpectsPolls), 0, 0)
 	start := len(dst)
 	dst = appendPacked(dst, f.Entries)
 	binary.BigEndian.PutUint16(dst[start-2:], uint16(min(len(dst)-start, math.MaxUint16)))
@@ -198,12 +193,12 @@ func (f *Fetched) append(dst []byte) []byte {
 }
 
 func parseFetched(r *fieldReader) (f *Fetched, err error) {
-	prefix := r.take(8)
+	prefix := r.take(7)
 	f = &Fetched{
 		HeldCount: binary.BigEndian.Uint16(prefix), Cursor: binary.BigEndian.Uint16(prefix[2:]),
-		FailedCount: prefix[4], RemainingCount: prefix[5] &^ pollsFlag, ExpectsPolls: prefix[5]&pollsFlag != 0,
+		RemainingCount: prefix[4] &^ pollsFlag, ExpectsPolls: prefix[4]&pollsFlag != 0,
 	}
-	f.Entries, err = parsePacked(r.take(min(int(binary.BigEndian.Uint16(prefix[6:])), len(r.rest)+1)))
+	f.Entries, err = parsePacked(r.take(min(int(binary.BigEndian.Uint16(prefix[5:])), len(r.rest)+1)))
 	return f, err
 }
 

@@ -102,7 +102,6 @@ func (r *Relay) handlePackedHandoff(host Host, source netip.AddrPort, handoff wi
 			sender.end = max(sender.end, handoff.End)
 		}
 		ack.End, ack.IsFull = min(sender.end, handoff.End), isRefused || r.log.isFull(r.countDelivered())
-		r.raiseFailedCount(int(handoff.FailedCount))
 	}
 	host.SendLinkLocal(source, ack.Encode(), 0)
 }

@@ -122,7 +122,7 @@ func (r *Relay) AddToFetchAnswer(host Host, fetch wire.Fetch, answer *wire.Answe
 		count := wire.CountPackable(entries)
 		bundles = append(bundles, &wire.Fetched{
 			HeldCount: uint16(h.cursorOffset + r.log.count()), Cursor: uint16(h.cursorOffset + cursor),
-			FailedCount: r.failedCount, ExpectsPolls: h.isPolled(), Entries: entries[:count],
+			ExpectsPolls: h.isPolled(), Entries: entries[:count],
 		})
 		entries, cursor = entries[count:], cursor+count
 	}

@@ -109,9 +109,7 @@ func (r *Relay) sendHandoff(host Host) {
 			entries = nil
 		}
 		p.sentCount = p.ackedCount + len(entries)
-		datagram = wire.PackedHandoff{
-			Interval: r.interval, End: uint16(p.sentCount), FailedCount: r.failedCount, Entries: entries,
-		}.Encode()
+		datagram = wire.PackedHandoff{Interval: r.interval, End: uint16(p.sentCount), Entries: entries}.Encode()
 	} else {
 		var end int
 		entries, end = r.selectFixedEntries()
@@ -226,15 +224,5 @@ func (r *Relay) finishHandoff(host Host, end int) {
 	}
 	if r.log.count()-end >= wire.MaxBundleCount {
 		p.handoffAt = host.GetTime()
-	}
-}
-
-// raiseFailedCount makes a handoff due if count is the highest so far.
-func (r *Relay) raiseFailedCount(count int) {
-	if count := uint8(min(count, 0xff)); count > r.failedCount {
-		r.failedCount = count
-		if r.parent.isPacked {
-			r.parent.probeAt = 0
-		}
 	}
 }

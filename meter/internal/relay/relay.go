@@ -32,8 +32,6 @@ type Relay struct {
 	search   search
 	children children
 	head     headState
-	// failedCount is that of a wire.PackedHandoff.
-	failedCount uint8
 	// isClustering means that the meter is a child of the border router that takes part in the election of heads, and
 	// isMember that it should not be one.
 	isClustering, isMember bool
@@ -159,6 +157,10 @@ func (r *Relay) Send(host Host) {
 	r.selectInterval(host, closed)
 	if !host.IsEnrolled(r.interval) || isOverdue(host, r.interval) {
 		r.log.evictAll()
+		return
+	}
+	// With an interval below the deadline, the neighbors now turn to the next one. Their silence would start searches.
+	if r.getAge(host) >= timing.Interval-timing.SkewTolerance()-timing.RadioTimeout() {
 		return
 	}
 	r.followStackParent()

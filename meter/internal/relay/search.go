@@ -119,9 +119,6 @@ func (r *Relay) sendQuery(host Host) {
 	if !expireOrArmTimer(host, s.queryAt) {
 		return
 	}
-	if r.stackParent.IsValid() && r.isHead() {
-		r.raiseFailedCount(1 + len(s.silent))
-	}
 	if len(s.candidates) > 0 {
 		candidate := s.candidates[0]
 		if s.candidates, s.queryCount = s.candidates[1:], s.queryCount+1; !slices.Contains(s.silent, candidate) {
