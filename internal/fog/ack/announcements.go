@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"fogsum.example/fogsum/internal/fog/collection"
-	"fogsum.example/fogsum/internal/fog/gateway"
 	"fogsum.example/fogsum/internal/fog/served"
 	"fogsum.example/fogsum/internal/protocol/slotset"
 	"fogsum.example/fogsum/internal/protocol/wire"
@@ -136,14 +135,15 @@ func (a *Sender) TakeNext(m served.Meter) (forwarded collection.ForwardedAck, is
 	return forwarded, forwarded.Datagram != nil
 }
 
-// MakeAddressRequest returns an ack of interval for a head to pass on, which makes m announce its address. It returns
-// nil once the total is decided.
+// MakeAddressRequest returns an ack of interval for a head to pass on, which makes m announce its address, or nil.
 func (a *Sender) MakeAddressRequest(m served.Meter, interval uint32) []byte {
-	if m.Neighborhood.State.IsDecided(interval) {
+	status, isInForce := a.findStatedStatus(m, interval)
+	if !isInForce {
 		return nil
 	}
-	ack := a.completeAck(m, gateway.Path{}, wire.Ack{Interval: interval, Status: wire.StatusPending})
-	return m.MakeDatagram(wire.TypeAck, ack.Append(nil)) // It has a PollDelay, because that path is not the stored one.
+	ack := a.completeAck(m, a.router.SelectPath(m), wire.Ack{Interval: interval, Status: status})
+	ack.PollDelay = 1
+	return m.MakeDatagram(wire.TypeAck, ack.Append(nil))
 }
 
 // takeNext returns the zero value if m is owed no ack. One ack covers consecutive intervals with the same final status.
@@ -169,12 +169,19 @@ func (a *Sender) takeNext(m served.Meter) (ack wire.Ack) {
 
 // SendStatus sends m an ack of interval, whether or not that has an outcome.
 func (a *Sender) SendStatus(m served.Meter, interval uint32) {
+	if status, isInForce := a.findStatedStatus(m, interval); isInForce {
+		a.sendAck(m, a.router.SelectPath(m), wire.Ack{Interval: interval, Status: status})
+	}
+}
+
+// findStatedStatus is FindStatus, but pending while a diagnosis defers the final ack.
+func (a *Sender) findStatedStatus(m served.Meter, interval uint32) (_ wire.Status, isInForce bool) {
 	if !m.IsInForce(interval) {
-		return
+		return 0, false
 	}
 	status, _ := a.FindStatus(m, interval)
 	if a.quarantine.DeferFinalAck(m, interval) {
 		status = wire.StatusPending
 	}
-	a.sendAck(m, a.router.SelectPath(m), wire.Ack{Interval: interval, Status: status})
+	return status, true
 }

@@ -25,8 +25,10 @@ func (meter *Meter) handleTimeout(r scheduler.Request) {
 		c.RecordLostEcho()
 	}
 	meter.resetBurstMisses()
-	if detector.RecordTimeout(); r.Kind == scheduler.KindReports {
-		meter.requestAddress(r.Interval)
+	if detector.RecordTimeout(); !r.Kind.IsEcho() {
+		meter.requestAddress()
+	}
+	if r.Kind == scheduler.KindReports {
 		meter.addToSample(r.Interval, false)
 		meter.addMiss(false)
 	}

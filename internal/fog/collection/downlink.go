@@ -14,6 +14,8 @@ import (
 const (
 	// maxForwardMissCount is the number of timeouts in a row after which a head's meters are served directly.
 	maxForwardMissCount = 2
+	// maxAddressRequestCount bounds those in one poll, because their announcements are not paced.
+	maxAddressRequestCount = 4
 	// A share response is overdue that many ticks, plus that many round trips, after its head got the request.
 	shareTicks, shareRoundTrips = 2, 10
 )
@@ -77,7 +79,7 @@ func (meter *Meter) RecordEntry(origin *Meter, e wire.Entry, isNewShare bool) {
 	// The meter is alive, although the leader could not use its report, as before its offsets.
 	t, isReport := origin.Epoch.FindTotal(interval), wire.GetType(e.Datagram) == wire.TypeReport
 	if isFirst && isReport && t != nil && t.IsRequesting() && t.IsMissing(int(origin.Slot)) {
-		origin.requestAddress(interval)
+		origin.requestAddress()
 		origin.liveness.ResetMisses()
 		origin.schedule(meter.Epoch.mesh.now)
 	}
@@ -162,16 +164,22 @@ func (m *Mesh) awaitsNames() bool {
 	})
 }
 
-// requestAddress follows the timeout of a request for interval. A meter with a route is alive, so the leader may have
-// an old address for it, and asks for an announcement through its head.
-func (meter *Meter) requestAddress(interval uint32) {
+// requestAddress follows a timeout. A meter with a route has been alive, so the leader may have an old address for it,
+// or none, and asks for an announcement through its head. Its acks no longer show that, because they need no address.
+func (meter *Meter) requestAddress() {
 	h := meter.findForwardingHead()
-	if h == nil || meter.GetTimeoutCount() < defaultGatewayAttempts || interval != h.interval {
+	if h == nil || meter.collector != nil && meter.GetTimeoutCount() < defaultGatewayAttempts {
 		return
 	}
-	if datagram := meter.Epoch.source.MakeAddressRequest(meter, interval); datagram != nil {
-		h.downlink.addressRequests = append(h.downlink.addressRequests, wire.Entry{Datagram: datagram})
+	d, datagram := &h.downlink, meter.Epoch.source.MakeAddressRequest(meter, h.interval)
+	switch {
+	case datagram == nil || len(d.addressRequests) >= wire.MaxEntryCount:
+	case h.isNeeded():
+		d.addressRequests = append(d.addressRequests, wire.Entry{Datagram: datagram})
 		h.expedite()
+	default:
+		d.acks = append(d.acks, ForwardedAck{Datagram: datagram, Restore: func() {}})
+		h.meter.collector.QueueAck(&h.entry)
 	}
 }
 
@@ -184,7 +192,7 @@ func (d *downlink) hasShareRequests() bool {
 // takeRequests returns the next bundle of unsent share requests or, without those, of address requests.
 func (d *downlink) takeRequests() (entries []wire.Entry) {
 	if !d.hasShareRequests() {
-		count := wire.CountPackable(d.addressRequests)
+		count := min(len(d.addressRequests), maxAddressRequestCount)
 		entries, d.addressRequests = d.addressRequests[:count], d.addressRequests[count:]
 		return entries
 	}

@@ -34,7 +34,8 @@ func (d *Dispatcher) handleAck(now step.Time, e *membership.Epoch, from source, 
 		return d.Outbox.ReturnToGate(report, out)
 	}
 	// Any other ack is a duplicate or a replay, whose schedule and generation may be outdated.
-	isCurrent := report != nil || ack.Interval+1 >= d.GetOpenInterval(now) && d.Transmitter.AwaitsAck(n)
+	isAwaited := d.Transmitter.AwaitsAck(n) || from.isForwarded && ack.PollDelay > 0
+	isCurrent := report != nil || ack.Interval+1 >= d.GetOpenInterval(now) && isAwaited
 	if err := d.observeLink(now, e, from, ack, isCurrent, out); err != nil {
 		return err
 	}
