@@ -5,8 +5,6 @@ package simtest
 import (
 	"testing"
 	"time"
-
-	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 func TestAddressThatOneEpochHasLostIsTakenFromAnother(t *testing.T) {
@@ -15,15 +13,12 @@ func TestAddressThatOneEpochHasLostIsTakenFromAnother(t *testing.T) {
 }
 
 func TestRelayShowsALostAddressWithinAShortInterval(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "relay-address-stays-lost", "^(freshness|inclusion) ", func() error {
-		return findFirstViolation(listSeeds(20), func(seed uint64) *simulation {
-			s := newRunWithoutEpisodes(9111897, seed)
-			s.HasScriptedOutage = true
-			s.scheduleFault(FogEmptyDisk, 2500*time.Millisecond, 6400*time.Millisecond, 0, 1, 2)
-			s.scheduleFault(FogOldDisk, 12500*time.Millisecond, 18500*time.Millisecond, 0, 1)
-			s.scheduleFault(FogEmptyDisk, 12550*time.Millisecond, s.getHealTime(), 1, 2)
-			return s
-		})
+	runForSeeds(t, "relays", 20, func(t *testing.T, seeded Plan) {
+		s := newRunWithoutEpisodes(9111897, seeded.Seed)
+		s.HasScriptedOutage = true
+		s.scheduleFault(FogEmptyDisk, 2500*time.Millisecond, 6400*time.Millisecond, 0, 1, 2)
+		s.scheduleFault(FogOldDisk, 12500*time.Millisecond, 18500*time.Millisecond, 0, 1)
+		s.scheduleFault(FogEmptyDisk, 12550*time.Millisecond, s.getHealTime(), 1, 2)
+		requireNoViolation(t, s)
 	})
 }
