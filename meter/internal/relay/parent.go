@@ -148,14 +148,27 @@ func (r *Relay) encodeOffer(host Host, end int, reports wire.Bundle) []byte {
 	return wire.Handoff{Interval: r.interval, End: uint16(end), Reports: reports}.Append(wire.AppendHeader(nil, header))
 }
 
-// startRepair follows the timeout of a handoff. A meter that can search for another parent needs the stack's repair
-// only for the fog's direct requests, so one routed datagram is enough.
+// startRepair follows the timeout of a handoff. A meter with a table has probeStackParent instead.
 func (r *Relay) startRepair(host Host) {
-	switch timeoutCount := r.parent.attemptCount - 1; {
-	case r.parent.address != r.stackParent:
-	case r.table == nil && timeoutCount <= routedCount:
+	if r.table == nil && r.parent.attemptCount-1 <= routedCount {
 		r.sendRouted(host)
-	case r.table != nil && timeoutCount == 1:
+	}
+}
+
+// probeStackParent sends one routed datagram in each interval in which the stack's parent takes no handoffs, because
+// only that makes the stack replace a dead one. The fog's direct requests need its route, also those to the meters below
+// that do not relay. The delay keeps the datagrams of a storm from collapsing a slow mesh.
+func (r *Relay) probeStackParent(host Host) {
+	isBypassed := r.parent.address != r.stackParent || !r.parent.isWorking()
+	if r.table == nil || !r.stackParent.IsValid() || !isBypassed || r.stackProbeAt == never {
+		return
+	}
+	if r.stackProbeAt == 0 {
+		burst := host.GetTiming().Burst()
+		r.stackProbeAt = host.GetTime() + 1 + host.DrawJitter(max(burst-r.getAge(host), burst/3))
+	}
+	if expireOrArmTimer(host, r.stackProbeAt) {
+		r.stackProbeAt = never
 		host.SendRouted(wire.Answer{Interval: r.interval}, 0)
 	}
 }

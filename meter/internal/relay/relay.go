@@ -32,6 +32,8 @@ type Relay struct {
 	search   search
 	children children
 	head     headState
+	// stackProbeAt is 0 before probeStackParent has scheduled its datagram, and never after it has sent that.
+	stackProbeAt time.Duration
 	// isClustering means that the meter is a child of the border router that takes part in the election of heads, and
 	// isMember that it should not be one.
 	isClustering, isMember bool
@@ -47,6 +49,9 @@ func New(topology Topology) *Relay {
 
 // HasAlternateParents reports whether the meter can hand its entries to any neighbor. r may be nil.
 func (r *Relay) HasAlternateParents() bool { return r != nil && r.table != nil && r.table.IsComplete() }
+
+// TakesShareRequests reports whether the fog can send them through the tree. r may be nil.
+func (r *Relay) TakesShareRequests(host Host) bool { return r != nil && r.table != nil && host.HasUpgradedServers() }
 
 // WasIsolated reports whether neither a parent nor the fog has taken the reports of interval. Even an outage of
 // the fog isolates only a small part of a mesh. r may be nil.
@@ -164,11 +169,12 @@ func (r *Relay) Send(host Host) {
 		return
 	}
 	r.followStackParent()
-	if r.parent.address.IsValid() { // Otherwise the fog may have the report, and would never end the notices.
+	if r.parent.address.IsValid() || r.isClustering { // The fog would never end the notices of any other head.
 		host.RelayStoredReport(r.interval)
 	}
 	r.sendHandoff(host)
 	r.sendQuery(host)
+	r.probeStackParent(host)
 	r.sendPathUpdates(host)
 	r.sendUnaskedReport(host)
 	r.sendNotice(host)

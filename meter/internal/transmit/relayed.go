@@ -18,7 +18,7 @@ func (m relayedMode) getRestartSpread(t *Transmitter) time.Duration {
 func (relayedMode) deferAnnouncement(t *Transmitter, now step.Time, a *announcement) bool {
 	interval := t.GetOpenInterval(now) - 1
 	e := t.directory.FindEpoch(interval)
-	if a.isRequested || !canRelay(e) || e.IsHolder() {
+	if a.isRequested || !canRelay(e) || needsDirectShareRequest(t, now) {
 		return false
 	}
 	if t.outbox.HasUnencryptedReading() || t.relay.IsAwaitingFetch() {
@@ -28,6 +28,12 @@ func (relayedMode) deferAnnouncement(t *Transmitter, now step.Time, a *announcem
 		return false
 	}
 	return t.link.DeferRouted(now, &a.timer.Due, 0)
+}
+
+// needsDirectShareRequest reports whether the meter is a holder that the fog must reach at its own address. The
+// announcements of all holders would collapse a mesh that has restarted.
+func needsDirectShareRequest(t *Transmitter, now step.Time) bool {
+	return t.directory.FindEpoch(t.GetOpenInterval(now)-1).IsHolder() && !t.relay.TakesShareRequests(relayHost{t: t, now: now})
 }
 
 func (relayedMode) limitAnnouncementBackoff(*Transmitter, step.Time, *announcement) {}
@@ -41,7 +47,7 @@ func (relayedMode) expediteAnnouncement(t *Transmitter, now step.Time, a *announ
 		limit, a.minBackoff = 1, min(a.minBackoff, 2*timing.RadioTimeout())
 	case t.outbox.HasUnencryptedReading():
 		limit = timing.Burst()
-	case t.directory.FindEpoch(t.GetOpenInterval(now) - 1).IsHolder():
+	case needsDirectShareRequest(t, now):
 		limit = timing.Cutoff
 	}
 	if a.timer.Due-now.Monotonic > limit {
