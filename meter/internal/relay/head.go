@@ -12,8 +12,8 @@ import (
 const (
 	// noticeTicks is the least delay of a notice.
 	noticeTicks = 4
-	// lateNoticeTicks replaces it when a seal is near.
-	lateNoticeTicks = 1
+	// lateNoticeTicks replaces it for lateNoticeCount notices when a seal is near. More would collapse a slow mesh.
+	lateNoticeTicks, lateNoticeCount = 1, 2
 	// firstPollTicks is the time after a close by which the fog has begun to poll.
 	firstPollTicks = 6
 )
@@ -186,10 +186,10 @@ func (r *Relay) sendNotice(host Host) {
 	host.ScheduleWakeup(h.noticeAt)
 }
 
-// isUnknownToFog reports whether the meter is an elected head that no poll has reached, from late in the burst on.
+// isUnknownToFog reports whether the meter is a first-hop head that no poll has reached, from late in the burst on.
 // A seal waits only for the heads that the fog knows.
 func (r *Relay) isUnknownToFog(host Host) bool {
-	return r.isClustering && !r.isMember && !r.head.wasAsked && !r.head.isPolled() &&
+	return r.isClustering && !r.head.wasAsked && !r.head.isPolled() && r.head.noticeCount < lateNoticeCount &&
 		r.getAge(host) >= host.GetTiming().Burst()*2/3
 }
 
