@@ -28,6 +28,9 @@ const (
 	// orderedCount is the number of best neighbors that are queried first. The others follow in random order, because
 	// the best ones are near each other and fail together.
 	orderedCount = 2
+	// A member that reaches no elected head tries spareCandidateCount other neighbors, for that interval. As heads of
+	// their own, such members would collapse a slow mesh with their notices.
+	spareCandidateCount = 6
 	// promisingQueryCount is the number of queries after which a meter is stranded.
 	promisingQueryCount = 12
 	// The least delays, in ticks, between two queries, and before the second round of them.
@@ -136,10 +139,16 @@ func (r *Relay) sendQuery(host Host) {
 }
 
 func (r *Relay) listCandidates(host Host) (candidates []netip.AddrPort) {
+	spareCount := 0
 	for _, neighbor := range slices.Concat([]netip.AddrPort{r.stackParent}, r.table.ListNeighbors()) {
 		isEligible := r.stackParent.IsValid() || isElected(neighbor.Addr(), r.interval)
 		if neighbor.IsValid() && isEligible && neighbor != r.parent.address && !slices.Contains(candidates, neighbor) {
 			candidates = append(candidates, neighbor)
+		}
+	}
+	for _, neighbor := range r.table.ListNeighbors() {
+		if !r.stackParent.IsValid() && !isElected(neighbor.Addr(), r.interval) && spareCount < spareCandidateCount {
+			candidates, spareCount = append(candidates, neighbor), spareCount+1
 		}
 	}
 	for index := orderedCount; index < len(candidates) && r.stackParent.IsValid(); index++ {
@@ -156,7 +165,8 @@ func (r *Relay) adoptCandidate(source netip.AddrPort, ack wire.PathAck) bool {
 		return false
 	}
 	isBelowFailed := s.failedParent.IsValid() && slices.Contains(ack.Path, computeID(s.failedParent.Addr()))
-	if isBelowFailed && s.roundCount == 0 || !r.stackParent.IsValid() && len(ack.Path) > 0 {
+	isTooFar := len(ack.Path) > 1 || len(ack.Path) == 1 && isElected(source.Addr(), r.interval)
+	if isBelowFailed && s.roundCount == 0 || !r.stackParent.IsValid() && isTooFar {
 		return false
 	}
 	r.setParent(source)
