@@ -5,6 +5,7 @@ package collection
 import (
 	"fmt"
 
+	"fogsum.example/fogsum/internal/fog/liveness"
 	"fogsum.example/fogsum/internal/fog/scheduler"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
@@ -40,4 +41,13 @@ func (c *Collector) isOffsetsRequestQueued(meter *Meter) bool {
 func (meter *Meter) AwaitOffsets() {
 	meter.liveness.RecordMissingOffsets(meter.Epoch.mesh.now)
 	meter.addMiss(true)
+}
+
+// HandleOffsets follows the upload of the meter's share offsets. Its misses until then show no absence. The report that
+// it sends next gets a timeout to arrive.
+func (meter *Meter) HandleOffsets() {
+	if m := meter.Epoch.mesh; meter.getState() != liveness.Responsive {
+		meter.liveness.ResetMisses()
+		meter.schedule(m.now + m.GetTimeout())
+	}
 }

@@ -76,6 +76,9 @@ func (s *Settler) AcceptOffsets(u served.Uplink) gateway.Disposition {
 	for _, t := range u.Served.Totals {
 		t.HandleOffsets(u.Slot)
 	}
+	if isNew {
+		u.GetState().HandleOffsets()
+	}
 	s.acks.ReplyToOffsets(u)
 	return gateway.SelectDisposition(isNew)
 }

@@ -28,8 +28,8 @@ const (
 	// orderedCount is the number of best neighbors that are queried first. The others follow in random order, because
 	// the best ones are near each other and fail together.
 	orderedCount = 2
-	// A member that reaches no elected head tries spareCandidateCount other neighbors, for that interval. As heads of
-	// their own, such members would collapse a slow mesh with their notices.
+	// A member whose head has failed also tries spareCandidateCount neighbors that are not elected. As heads of their
+	// own, such members would collapse a slow mesh with their notices.
 	spareCandidateCount = 6
 	// promisingQueryCount is the number of queries after which a meter is stranded.
 	promisingQueryCount = 12
@@ -147,7 +147,8 @@ func (r *Relay) listCandidates(host Host) (candidates []netip.AddrPort) {
 		}
 	}
 	for _, neighbor := range r.table.ListNeighbors() {
-		if !r.stackParent.IsValid() && !isElected(neighbor.Addr(), r.interval) && spareCount < spareCandidateCount {
+		hasLostHead := !r.stackParent.IsValid() && r.parent.address.IsValid() && neighbor != r.parent.address
+		if hasLostHead && !isElected(neighbor.Addr(), r.interval) && spareCount < spareCandidateCount {
 			candidates, spareCount = append(candidates, neighbor), spareCount+1
 		}
 	}
