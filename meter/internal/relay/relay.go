@@ -51,7 +51,9 @@ func New(topology Topology) *Relay {
 func (r *Relay) HasAlternateParents() bool { return r != nil && r.table != nil && r.table.IsComplete() }
 
 // TakesShareRequests reports whether the fog can send them through the tree. r may be nil.
-func (r *Relay) TakesShareRequests(host Host) bool { return r != nil && r.table != nil && host.HasUpgradedServers() }
+func (r *Relay) TakesShareRequests(host Host) bool {
+	return r != nil && r.table != nil && host.HasUpgradedServers()
+}
 
 // WasIsolated reports whether neither a parent nor the fog has taken the reports of interval. Even an outage of
 // the fog isolates only a small part of a mesh. r may be nil.
