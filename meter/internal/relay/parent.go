@@ -156,8 +156,8 @@ func (r *Relay) startRepair(host Host) {
 }
 
 // probeStackParent sends one routed datagram in each interval in which the stack's parent takes no handoffs, because
-// only that makes the stack replace a dead one. The fog's direct requests need its route, also those to the meters below
-// that do not relay. The delay keeps the datagrams of a storm from collapsing a slow mesh.
+// only that makes the stack replace a dead one. The fog's direct requests need its route, also those to the meters
+// below that do not relay. The delay keeps the datagrams of a storm from collapsing a slow mesh.
 func (r *Relay) probeStackParent(host Host) {
 	isBypassed := r.parent.address != r.stackParent || !r.parent.isWorking()
 	if r.table == nil || !r.stackParent.IsValid() || !isBypassed || r.stackProbeAt == never {

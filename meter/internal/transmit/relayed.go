@@ -33,7 +33,8 @@ func (relayedMode) deferAnnouncement(t *Transmitter, now step.Time, a *announcem
 // needsDirectShareRequest reports whether the meter is a holder that the fog must reach at its own address. The
 // announcements of all holders would collapse a mesh that has restarted.
 func needsDirectShareRequest(t *Transmitter, now step.Time) bool {
-	return t.directory.FindEpoch(t.GetOpenInterval(now)-1).IsHolder() && !t.relay.TakesShareRequests(relayHost{t: t, now: now})
+	isHolder := t.directory.FindEpoch(t.GetOpenInterval(now) - 1).IsHolder()
+	return isHolder && !t.relay.TakesShareRequests(relayHost{t: t, now: now})
 }
 
 func (relayedMode) limitAnnouncementBackoff(*Transmitter, step.Time, *announcement) {}
