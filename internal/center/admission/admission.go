@@ -2,7 +2,8 @@
 // a bound a Raft heartbeat waits in the run queue behind the requests of the whole fleet, and followers elect
 // another leader. See journal/center-at-scale.md.
 //
-// Each class of work has a first-in, first-out queue, and the waiting classes get equal shares of the workers' time.
+// Each class of work has a first-in, first-out queue. The waiting classes get equal shares of the workers' time,
+// except that Background gets an eighth of one.
 package admission
 
 import (
@@ -33,6 +34,14 @@ const (
 
 // timeSlice is the time after which a loop lets other classes use its worker.
 const timeSlice = 5 * time.Millisecond
+
+// getCostFactor returns the inverse of a class's share of the time.
+func getCostFactor(class Class) time.Duration {
+	if class == Background {
+		return 8
+	}
+	return 1
+}
 
 type queue struct {
 	waiters []chan struct{}
@@ -104,7 +113,7 @@ func (p *Pool) releaseWorker(class Class, elapsed time.Duration) {
 	for candidate := range classCount {
 		q := &p.queues[candidate]
 		if candidate == class {
-			q.usedTime += elapsed
+			q.usedTime += elapsed * getCostFactor(class)
 		}
 		if len(q.waiters) > 0 && p.hasWorker(candidate) && (next == nil || q.usedTime < next.usedTime) {
 			next = q

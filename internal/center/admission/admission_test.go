@@ -48,19 +48,21 @@ func startLoop(callers *sync.WaitGroup, pool *Pool, class Class, count int, cost
 }
 
 func TestClassesShareTimeWhateverTheirCallsCost(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		pool, callers := NewPool(1), &sync.WaitGroup{}
-		pool.RunEach(Total, 1, func(int) { time.Sleep(time.Millisecond) })
-		startLoop(callers, pool, Background, 1000, 20*time.Millisecond)
-		time.Sleep(10 * time.Second) // The idle class gains no claim in this time.
-		var last *time.Duration
-		for range 1000 {
-			last = startLoop(callers, pool, Total, 1, time.Millisecond)
-		}
-		if callers.Wait(); *last < 1900*time.Millisecond || *last > 2100*time.Millisecond {
-			t.Errorf("1 s of work took %v beside another class, expected 2 s", *last)
-		}
-	})
+	for other, expected := range map[Class]time.Duration{Config: 2 * time.Second, Background: 1125 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			pool, callers := NewPool(1), &sync.WaitGroup{}
+			pool.RunEach(Total, 1, func(int) { time.Sleep(time.Millisecond) })
+			startLoop(callers, pool, other, 1000, 20*time.Millisecond)
+			time.Sleep(10 * time.Second) // The idle class gains no claim in this time.
+			var last *time.Duration
+			for range 1000 {
+				last = startLoop(callers, pool, Total, 1, time.Millisecond)
+			}
+			if callers.Wait(); (*last - expected).Abs() > 50*time.Millisecond {
+				t.Errorf("1 s of work took %v beside class %d, expected %v", *last, other, expected)
+			}
+		})
+	}
 }
 
 func TestLongLoopsOfOneClassFinishInOrder(t *testing.T) {
