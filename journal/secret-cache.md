@@ -28,4 +28,5 @@ which the center never has. The cache opens only with the center's agreement key
 the same secrets from the rosters, which the ledger keeps forever. A file is still deleted within a minute after its
 epoch's last interval settles.
 
-A node with an empty disk, and a fleet-wide rotation, still take the whole 110 core-seconds, in the background.
+A fleet-wide rotation still takes the whole 110 core-seconds, in the background. [rosters-on-disk.md](rosters-on-disk.md) continues: a node with an
+empty disk now copies the files, and a file lasts for one more epoch.
