@@ -155,7 +155,13 @@ func (c *cluster) runFogStep(request driverRequest) driverResponse {
 
 // leadMeshes has all fog nodes register at once, lead their meshes, and fetch the resulting assignments.
 func (f *fleet) leadMeshes() {
-	incarnations := f.cluster.runFogStep(driverRequest{Step: stepPoll}).Incarnations
-	f.cluster.runFogStep(driverRequest{Step: stepLead, Incarnations: incarnations})
-	f.cluster.runFogStep(driverRequest{Step: stepPoll})
+	var led map[uint32]uint64
+	for {
+		incarnations := f.cluster.runFogStep(driverRequest{Step: stepPoll}).Incarnations
+		if maps.Equal(incarnations, led) {
+			return
+		}
+		f.cluster.runFogStep(driverRequest{Step: stepLead, Incarnations: incarnations})
+		led = incarnations
+	}
 }

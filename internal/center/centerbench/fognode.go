@@ -114,6 +114,9 @@ func (f *fogNode) handleResponse(id uint64, response *rpc.ExchangeResponse) {
 		f.addCopyPage(page)
 	}
 	accepted := f.client.HandleResponse(id, response)
+	if accepted.IsIncarnationStale {
+		f.operations = f.client.NewOperations()
+	}
 	if accepted.Assignment != nil {
 		f.assignment = accepted.Assignment
 	}

@@ -10,10 +10,12 @@ import (
 	"slices"
 	"time"
 
+	"fogsum.example/fogsum/internal/center/centertest"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/crypto/centerlink"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/fog/centerclient"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/slotset"
@@ -33,35 +35,32 @@ func (f *fogNode) findLedMesh() *rpc.MeshState {
 	return nil
 }
 
+// leadMesh asks until the assignment names the node. A registration that was abandoned during an
+// overload may still be committed, upon which the node registers again.
 func (f *fogNode) leadMesh(incarnations map[uint32]uint64) {
-	f.awaitOperations(func() {
-		if state := f.findLedMesh(); state != nil {
+	for isLeading := false; !isLeading; {
+		f.runStep(func() {
+			state := f.findLedMesh()
+			if isLeading = state == nil || f.isLeader(); isLeading || !f.client.IsRegistered() {
+				return
+			}
 			lead := &rpc.Lead{Mesh: state.Mesh.Number, Fence: state.Fence}
 			for _, node := range state.Mesh.Replicas {
 				lead.Members = append(lead.Members, &rpc.Member{Node: node, Incarnation: incarnations[node]})
 			}
-			// Like a real node, it learns the result from the assignment: a repeated Lead has an outdated fence.
-			f.submitLead(lead)
+			lead.Members[0].Incarnation = f.client.GetIncarnation()
+			f.operations.Request(centerclient.Key{Kind: centerclient.Lead},
+				func() *rpc.Operation { return centertest.NewOperation(0, lead) }, func(*rpc.Result) {})
+		})
+		if !isLeading {
+			f.poll()
 		}
-	})
-	f.waitUntil(func() bool {
-		return f.findLedMesh() == nil || f.isLeader()
-	})
+	}
 }
 
 func (f *fogNode) isLeader() bool {
 	members := f.findLedMesh().Members
 	return len(members) > 0 && members[0].Node == f.number && members[0].Incarnation == f.client.GetIncarnation()
-}
-
-func (f *fogNode) submitLead(lead *rpc.Lead) {
-	f.client.Enqueue(&rpc.Operation{Kind: &rpc.Operation_Lead{Lead: lead}}, func(result *rpc.Result) {
-		if result == nil {
-			f.submitLead(lead)
-		} else if !f.isLeader() {
-			panic(fmt.Sprintf("fog node %d does not lead after %v", f.number, result))
-		}
-	})
 }
 
 // fetchConfigs also backs up the meters' addresses, and sends the inventory of a node that has every copy.
