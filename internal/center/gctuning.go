@@ -12,8 +12,8 @@ import (
 
 const (
 	// The garbage between two collections is targetGarbageBytes, within these percentages of the live heap.
-	minGCPercent, maxGCPercent = 20, 50
-	targetGarbageBytes         = 768 << 20
+	minGCPercent, maxGCPercent = 15, 50
+	targetGarbageBytes         = 640 << 20
 	gcTuningPeriod             = time.Second
 )
 
