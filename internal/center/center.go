@@ -136,7 +136,7 @@ func runService(
 		})
 	})
 	group.Go(func() error { return telemetry.Serve(groupCtx, selectAddress(c.MetricsListen), registry, n.checkReady) })
-	group.Go(func() error { return runPeriodically(groupCtx, keyPreparationPeriod, n.keys.prepareKeys) })
+	group.Go(func() error { return n.keys.run(groupCtx) })
 	group.Go(func() error { return runPeriodically(groupCtx, keyEvictionPeriod, n.keys.evictKeys) })
 	group.Go(func() error { return runPeriodically(groupCtx, cutoffPreparationPeriod, n.prepareForCutoff) })
 	group.Go(func() error { return runPeriodically(groupCtx, expiryPeriod, n.expireIntervals) })

@@ -24,8 +24,9 @@ import (
 )
 
 const (
-	keyPreparationPeriod = 50 * time.Millisecond
-	keyEvictionPeriod    = time.Minute
+	// Readiness waits for a pass, so the period is shorter until then.
+	startupKeyPeriod, keyPreparationPeriod = 25 * time.Millisecond, 500 * time.Millisecond
+	keyEvictionPeriod                      = time.Minute
 	// keyChunkLength is the number of rosters after which their preparation notices a shutdown or a new interval.
 	keyChunkLength = 64
 	// maxPeerAge is the time for which a peer's statement that it has keys counts.
@@ -103,6 +104,18 @@ func (p *keyPreparer) admitFogNode() error {
 
 func (p *keyPreparer) getInterval() uint32 {
 	return p.node.config.Deployment.Timing.IntervalAt(p.node.now())
+}
+
+// run calls prepareKeys until ctx is done, and returns nil.
+func (p *keyPreparer) run(ctx context.Context) error {
+	startupCtx, finishStartup := context.WithCancel(ctx)
+	defer finishStartup()
+	_ = runPeriodically(startupCtx, startupKeyPeriod, func(context.Context) {
+		if p.prepareKeys(ctx); p.hasKeys.Load() {
+			finishStartup()
+		}
+	})
+	return runPeriodically(ctx, keyPreparationPeriod, p.prepareKeys)
 }
 
 // prepareKeys makes one pass if the rosters or the interval have changed. It starts before the node is current,
