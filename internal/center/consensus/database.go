@@ -127,6 +127,15 @@ func (d *database) flushMemTable() error {
 	})
 }
 
+// estimateStateSize returns the bytes that the state machine takes in tables.
+func (d *database) estimateStateSize() (size uint64, err error) {
+	err = d.runOperation(func() (err error) {
+		size, err = d.pebble.EstimateDiskUsage(stateLowerBound, stateUpperBound)
+		return err
+	})
+	return size, err
+}
+
 // supervise converts Pebble's reactions to a failed write into an error. It
 // either panics with an error, or calls Fatalf, which must not return.
 func (d *database) supervise(operation func() error) error {

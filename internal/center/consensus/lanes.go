@@ -30,6 +30,8 @@ const (
 	// roundTripPerLane gives the lanes 200 MB/s together, which is about what a receiver writes.
 	roundTripPerLane = 10 * time.Millisecond
 	maxLaneCount     = 16
+	// minBytesPerLane repays the four round trips that opening one takes.
+	minBytesPerLane = 8 << 20
 )
 
 type (
@@ -43,17 +45,17 @@ type laneWriter struct {
 	chunkCount int
 }
 
-// transferSnapshot sends what write writes, and then the result of getMessage. dial opens a further
-// connection to the peer at connection.
+// transferSnapshot sends what write writes, about size bytes, and then the result of getMessage. dial opens
+// a further connection to the peer at connection.
 func transferSnapshot(
-	ctx context.Context, connection *grpc.ClientConn, dial func() (*grpc.ClientConn, error),
+	ctx context.Context, connection *grpc.ClientConn, dial func() (*grpc.ClientConn, error), size uint64,
 	write func(io.Writer) error, getMessage func() (*rpc.RaftMessage, error),
 ) error {
 	group, ctx := errgroup.WithContext(ctx)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	transfer := rand.Uint64()
-	lanes, err := openLanes(ctx, connection, dial, transfer)
+	lanes, err := openLanes(ctx, connection, dial, transfer, int(min(size/minBytesPerLane, maxLaneCount)))
 	if err != nil {
 		return err
 	}
@@ -79,13 +81,14 @@ func transferSnapshot(
 	return group.Wait()
 }
 
-// openLanes returns lanes that last as long as ctx. A peer of an earlier release gets one.
+// openLanes returns one to maxCount lanes that last as long as ctx. A peer of an earlier release gets one.
 func openLanes(
-	ctx context.Context, connection *grpc.ClientConn, dial func() (*grpc.ClientConn, error), transfer uint64,
+	ctx context.Context, connection *grpc.ClientConn, dial func() (*grpc.ClientConn, error),
+	transfer uint64, maxCount int,
 ) ([]laneSender, error) {
 	laneCount, start := 1, time.Now()
 	if _, err := openLane(ctx, connection, transfer, 0); err == nil { // The receiver ignores this one.
-		laneCount = min(1+int(time.Since(start)/roundTripPerLane), maxLaneCount)
+		laneCount = max(min(1+int(time.Since(start)/roundTripPerLane), maxCount), 1)
 	} else if status.Code(err) != codes.Unimplemented {
 		return nil, err
 	}

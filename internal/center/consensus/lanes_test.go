@@ -71,7 +71,7 @@ func sendTestSnapshot(
 	connection.Connect()
 	time.Sleep(time.Second)
 	start := time.Now()
-	err := transferSnapshot(t.Context(), connection, dial, func(w io.Writer) error {
+	err := transferSnapshot(t.Context(), connection, dial, uint64(len(data)), func(w io.Writer) error {
 		for index, frame := range slices.Collect(slices.Chunk(data, targetFrameBytes)) {
 			if interrupt != nil && index == len(data)/targetFrameBytes/2 {
 				interrupt([]net.Conn{<-sockets, <-sockets})

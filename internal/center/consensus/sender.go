@@ -172,6 +172,10 @@ func (s *sender) startSnapshot(m core.Message) {
 
 func (s *sender) sendSnapshot() error {
 	dial := func() (*grpc.ClientConn, error) { return dialPeer(s.node.config, s.peer, s.address) }
-	return transferSnapshot(s.running, s.connection, dial, s.node.database.newReader().writeStream,
+	size, err := s.node.database.estimateStateSize()
+	if err != nil {
+		return err
+	}
+	return transferSnapshot(s.running, s.connection, dial, size, s.node.database.newReader().writeStream,
 		func() (*rpc.RaftMessage, error) { return encodeMessage(*s.snapshotRequest.Load()) })
 }
