@@ -35,12 +35,13 @@ const (
 // timeSlice is the time after which a loop lets other classes use its worker.
 const timeSlice = 5 * time.Millisecond
 
-// getCostFactor returns the inverse of a class's share of the time.
-func getCostFactor(class Class) time.Duration {
+// computeCost returns what elapsed adds to the usedTime of class.
+func computeCost(class Class, elapsed time.Duration) time.Duration {
+	const backgroundFactor = 8
 	if class == Background {
-		return 8
+		return backgroundFactor * elapsed
 	}
-	return 1
+	return elapsed
 }
 
 type queue struct {
@@ -113,7 +114,7 @@ func (p *Pool) releaseWorker(class Class, elapsed time.Duration) {
 	for candidate := range classCount {
 		q := &p.queues[candidate]
 		if candidate == class {
-			q.usedTime += elapsed * getCostFactor(class)
+			q.usedTime += computeCost(class, elapsed)
 		}
 		if len(q.waiters) > 0 && p.hasWorker(candidate) && (next == nil || q.usedTime < next.usedTime) {
 			next = q
