@@ -79,7 +79,9 @@ func (meter *Meter) RecordEntry(origin *Meter, e wire.Entry, isNewShare bool) {
 	// The meter is alive, although the leader could not use its report, as before its offsets.
 	t, isReport := origin.Epoch.FindTotal(interval), wire.GetType(e.Datagram) == wire.TypeReport
 	if isFirst && isReport && t != nil && t.IsRequesting() && t.IsMissing(int(origin.Slot)) {
-		origin.requestAddress()
+		if origin.collector != nil {
+			origin.requestAddress()
+		}
 		origin.liveness.ResetMisses()
 		origin.schedule(meter.Epoch.mesh.now)
 	}
@@ -87,8 +89,12 @@ func (meter *Meter) RecordEntry(origin *Meter, e wire.Entry, isNewShare bool) {
 
 func (meter *Meter) setRoute(h *head, e wire.Entry) {
 	r := &meter.route
-	r.hasShareRequest = r.hasShareRequest && r.isCurrent()
+	isFirst := !r.isCurrent()
+	r.hasShareRequest = r.hasShareRequest && !isFirst
 	r.head, r.isForwardable = h, !e.HasNoRoute
+	if isFirst && meter.collector == nil { // Without an address it gets no request, and so has no timeout.
+		meter.requestAddress()
+	}
 }
 
 // findForwardingHead returns the head that can pass a datagram on to the meter, or nil.
