@@ -125,8 +125,8 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.subject }} is filling up. Enlarge it, or shorten a retention: see fogsum history status."
       - alert: FogsumSegmentsMissing
-        expr: fogsum_center_missing_segments > 0 and deriv(fogsum_center_missing_segments[30m]) >= 0
-        for: 10m
+        expr: min_over_time(fogsum_center_missing_segments[15m]) > 0 and fogsum_center_missing_segments >= fogsum_center_missing_segments offset 15m
+        for: 1m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} lacks a part of the history, and is not getting it. Run fogsum status."

@@ -31,7 +31,7 @@ tests:
       - {series: 'fogsum_center_finding{instance="leader",kind="low_disk",subject="center-1"}', values: _x121 1x100}
       - {series: 'fogsum_center_missing_segments{instance="leader"}', values: 0x120 1x100}
       # A new node that makes progress is no reason for an alert.
-      - {series: 'fogsum_center_missing_segments{instance="follower"}', values: 300-1x220}
+      - {series: 'fogsum_center_missing_segments{instance="follower"}', values: 0x60 300-1x160}
       - {series: 'fogsum_center_neighborhoods{instance="leader"}', values: 4800x220}
       - {series: 'fogsum_center_unsealed_outcomes{instance="leader"}', values: 1x120 1000000000x100}
       - {series: 'fogsum_center_archive_expected{instance="leader"}', values: 1x220}

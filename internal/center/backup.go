@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
@@ -24,8 +25,13 @@ func (w backupWriter) Write(data []byte) (writtenCount int, err error) {
 	return writtenCount, nil
 }
 
-func (s *adminServer) Backup(_ *rpc.BackupRequest, stream grpc.ServerStreamingServer[rpc.BackupResponse]) error {
+func (s *adminServer) Backup(request *rpc.BackupRequest, stream grpc.ServerStreamingServer[rpc.BackupResponse]) error {
 	return s.serveOperator(stream.Context(), func() error {
+		// A commit may pass between this check and the snapshot, so a proposal counts too.
+		if state := s.getState().GetSegmentState(); !request.CopiesSegments &&
+			(state.SealedBefore > 0 || state.Proposal != nil) {
+			return ledger.Rejectf("a backup by this program would lack the sealed history: upgrade the program")
+		}
 		return s.raft.Backup(stream.Context(), backupWriter{stream})
 	})
 }

@@ -79,7 +79,7 @@ func (s *segmentService) sealHistory(ctx context.Context) error {
 		}
 		steppedRevision, nextStep = state.Revision, time.Now().Add(planningPeriod)
 		err := s.advanceKeeper(ctx)
-		if state.Revision != cleanedRevision && s.waitForBarrier(ctx) == nil {
+		if (state.Revision != cleanedRevision || s.keeper.HasBuilt()) && s.waitForBarrier(ctx) == nil {
 			cleanedRevision, err = state.Revision, errors.Join(err, s.keeper.DeleteUnlisted())
 		}
 		if err != nil && ctx.Err() == nil {

@@ -211,6 +211,10 @@ func (c *cluster) writeBackup(path string) (backup.Result, error) {
 func TestBackupsCarryTheSegments(t *testing.T) {
 	c, expected := newSealedCluster(t)
 	directory, file := filepath.Join(t.TempDir(), "daily"), filepath.Join(t.TempDir(), "center.backup")
+	_, err := schemetest.Must(c.admins[0].Backup(t.Context(), &rpc.BackupRequest{})).Recv()
+	if err == nil || !strings.Contains(err.Error(), "upgrade the program") {
+		t.Errorf("the previous release's request for a backup returned %v, expected a refusal", err)
+	}
 	schemetest.Must(c.writeBackup(directory + "/"))
 	c.publishIntervals(sealedEnd, sealedEnd+4)
 	c.waitForSegments(3, 0, 1, 2)

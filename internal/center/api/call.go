@@ -37,6 +37,8 @@ type call struct {
 	lease      *lease
 	// withIncluded reports whether rows carry included meter lists.
 	withIncluded bool
+	// listsFrom is the first interval whose rows do.
+	listsFrom uint32
 	// withProvisional reports whether a provisional total is withheld, instead of pending.
 	withProvisional bool
 	// hasHeader reports whether status 200 has been sent.

@@ -8,7 +8,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"net/http"
 	"slices"
 	"time"
@@ -63,15 +62,7 @@ func (s *server) serveFeed(c *call) error {
 		cursor.Sequence += uint64(len(outcomes))
 		outcomes = slices.DeleteFunc(outcomes, func(o outcome.Outcome) bool { return o.Status == outcome.Pending })
 	}
-	if c.withIncluded {
-		from, to := uint32(math.MaxUint32), uint32(0)
-		for index := range outcomes {
-			from, to = min(from, outcomes[index].Interval), max(to, outcomes[index].Interval+1)
-		}
-		if err := s.checkHistory(c, from, to); err != nil {
-			return err
-		}
-	}
+	c.listsFrom = head.Retention.MeterListsFrom // A reader cannot skip these rows, so it must get them.
 	return sendPage(c, func(emit func(*client.Total) error) (string, error) {
 		return formatCursor(feedCursorPrefix, cursor), visitFeed(directory, outcomes, s.newTotalVisitor(c, emit))
 	})

@@ -175,6 +175,10 @@ func TestDeletedOrMissingHistoryIsNeverPending(t *testing.T) {
 	for batch, err := range cluster.Client.FollowFeed(t.Context(), client.FeedOptions{}) {
 		apitest.RequireNoError(t, err)
 		checkEqual(t, "the retained feed", totals, batch.Totals)
+		withLists, err := cluster.Client.GetIncluded(t.Context(), batch)
+		apitest.RequireNoError(t, err)
+		checkEqual(t, "the rows whose lists are deleted", totals[:8], withLists[:8])
+		checkEqual(t, "the length of the first kept list's salt", 32, len(withLists[8].IncludedSalt))
 		break
 	}
 }

@@ -25,7 +25,10 @@ import (
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
 
-var proposedSegmentKey = []byte{prefixProposedSegment}
+var (
+	proposedSegmentKey = []byte{prefixProposedSegment}
+	errNoProposal      = Rejectf("no segment is proposed")
+)
 
 func makeSegmentKey(to uint32, sequence uint64) []byte {
 	return binary.BigEndian.AppendUint64(makeKey(prefixSegment, to), sequence)
@@ -147,8 +150,8 @@ type segmentUpdate struct{ *update }
 func (u segmentUpdate) applySegmentCommand(command *ledgerpb.SegmentCommand) error {
 	u.Metadata.Segments = u.GetSegmentState()
 	state := u.Metadata.Segments
-	if encoded := command.GetUnsealRoster(); encoded != nil {
-		return u.unsealRoster(encoded)
+	if kind, isUnseal := command.Kind.(*ledgerpb.SegmentCommand_UnsealRoster); isUnseal {
+		return u.unsealRoster(kind.UnsealRoster)
 	} else if command.Revision != state.Revision {
 		return &Rejection{Message: "the segments have changed since this command was proposed", IsTransient: true}
 	}
@@ -157,16 +160,19 @@ func (u segmentUpdate) applySegmentCommand(command *ledgerpb.SegmentCommand) err
 		return u.proposeSegment(kind.Propose)
 	case *ledgerpb.SegmentCommand_DeleteBefore:
 		return u.deleteOutcomes(kind.DeleteBefore)
+	case *ledgerpb.SegmentCommand_Confirm:
+		if state.Proposal == nil {
+			return errNoProposal
+		}
+		state.Proposal.ConfirmedNodes = mergeSorted(state.Proposal.ConfirmedNodes, []uint32{kind.Confirm})
+		return nil
+	case *ledgerpb.SegmentCommand_Commit:
+		if state.Proposal == nil {
+			return errNoProposal
+		}
+		return u.commitSegment(kind.Commit.GetVoters())
 	}
-	if state.Proposal == nil {
-		return Rejectf("no segment is proposed")
-	} else if commit := command.GetCommit(); commit != nil {
-		return u.commitSegment(commit.Voters)
-	} else if command.Kind == nil {
-		return errUnknownCommand
-	}
-	state.Proposal.ConfirmedNodes = mergeSorted(state.Proposal.ConfirmedNodes, []uint32{command.GetConfirm()})
-	return nil
+	return errUnknownCommand
 }
 
 // withdrawProposal also makes every command that is in flight stale.

@@ -43,6 +43,8 @@ type Keeper struct {
 
 	// divergedRevision is that of a proposal which this node cannot build.
 	divergedRevision uint64
+	// builtDigests has the segments that this node has built as the leader since DeleteUnlisted last ran.
+	builtDigests []segment.Digest
 	// rostersSealedRevision is the latest at which no roster was due.
 	rostersSealedRevision uint64
 }
@@ -142,6 +144,9 @@ func (k *Keeper) planNext(state *ledger.State, role Role, now time.Time) (*ledge
 		return nil, err
 	}
 	built, err := build(state, ledger.AttachSegments(k.Database, k.Store), plan, k.Store, k.Pace)
+	if built != nil {
+		k.builtDigests = append(k.builtDigests, segment.Digest(built.Digest))
+	}
 	if len(built.GetCells())+len(built.GetRosters()) == 0 { // Its outcomes are newer than state.
 		return nil, err
 	}
@@ -212,14 +217,19 @@ func (k *Keeper) ReadInventory() (inventory Inventory, err error) {
 	return inventory, err
 }
 
+// HasBuilt reports whether the node has written a file, which may never be proposed, since DeleteUnlisted last ran.
+func (k *Keeper) HasBuilt() bool { return len(k.builtDigests) > 0 }
+
 // DeleteUnlisted deletes the files of abandoned proposals, and those that the retention has deleted or replaced.
 // It must follow a read barrier, because after a restart the database may lack a proposal that the node has confirmed.
 func (k *Keeper) DeleteUnlisted() error {
-	if k.Ledger.GetState().GetSegmentState().SealedBefore == 0 {
-		return nil // The files may be all that remains of a center that was bootstrapped again by mistake.
-	}
 	// A commit moves a segment in this order too, and only a listed one is fetched.
 	digests, listErr := k.Store.ListDigests()
+	if k.Ledger.GetState().GetSegmentState().SealedBefore == 0 {
+		// The other files may be all that remains of a center that was bootstrapped again by mistake.
+		digests = slices.DeleteFunc(digests, func(d segment.Digest) bool { return !slices.Contains(k.builtDigests, d) })
+	}
+	k.builtDigests = nil
 	proposed, proposedErr := ledger.ReadProposedSegment(k.Database)
 	segments, err := ledger.ListSegments(k.Database)
 	if err = errors.Join(listErr, proposedErr, err); err != nil {

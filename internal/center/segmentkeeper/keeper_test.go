@@ -411,3 +411,18 @@ func TestRecentSummariesFollowLateOutcomes(t *testing.T) {
 	f.runKeepers(voters...)
 	expectCounts(12, 12)
 }
+
+func TestLostProposalsLeaveNoFileAndAnEmptyLedgerDeletesNoOther(t *testing.T) {
+	f := newFixture(1)
+	store := f.keepers[0].Store
+	foreign := schemetest.Must(store.Write(func(add segment.AddFunc) error { return add([]byte{1}, nil) },
+		segment.Unpaced))
+	f.addIntervals(first, first+13)
+	if f.planCommand(0) == nil || !f.keepers[0].HasBuilt() {
+		t.Fatal("the leader has built no segment")
+	}
+	schemetest.Must(0, f.keepers[0].DeleteUnlisted())
+	if digests := schemetest.Must(store.ListDigests()); !slices.Equal(digests, []segment.Digest{foreign}) {
+		t.Errorf("the files are %v, expected only %v", digests, foreign)
+	}
+}

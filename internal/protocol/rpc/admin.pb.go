@@ -2146,9 +2146,11 @@ func (*RemoveCenterNodeResponse) Descriptor() ([]byte, []int) {
 }
 
 type BackupRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The caller also copies the segments that the snapshot lists. Without it, a center that has any refuses.
+	CopiesSegments bool `protobuf:"varint,100,opt,name=copies_segments,json=copiesSegments,proto3" json:"copies_segments,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BackupRequest) Reset() {
@@ -2179,6 +2181,13 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
 	return file_admin_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *BackupRequest) GetCopiesSegments() bool {
+	if x != nil {
+		return x.CopiesSegments
+	}
+	return false
 }
 
 type BackupResponse struct {
@@ -3541,8 +3550,9 @@ const file_admin_proto_rawDesc = "" +
 	"\x17RemoveCenterNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12:\n" +
 	"\x19expected_membership_index\x18\x02 \x01(\x04R\x17expectedMembershipIndex\"\x1a\n" +
-	"\x18RemoveCenterNodeResponse\"\x0f\n" +
-	"\rBackupRequest\"&\n" +
+	"\x18RemoveCenterNodeResponse\"8\n" +
+	"\rBackupRequest\x12'\n" +
+	"\x0fcopies_segments\x18d \x01(\bR\x0ecopiesSegments\"&\n" +
 	"\x0eBackupResponse\x12\x14\n" +
 	"\x05chunk\x18\x01 \x01(\fR\x05chunk\"\x16\n" +
 	"\x14ConfirmBackupRequest\"\x17\n" +

@@ -29,7 +29,7 @@ func ApplyParts(ctx context.Context, node AdminClient, parts ...*rpc.ApplyReques
 
 // DownloadBackup writes a backup of node's ledger to output.
 func DownloadBackup(ctx context.Context, node AdminClient, output io.Writer) error {
-	stream, err := node.Backup(ctx, &rpc.BackupRequest{})
+	stream, err := node.Backup(ctx, &rpc.BackupRequest{CopiesSegments: true})
 	for err == nil {
 		var response *rpc.BackupResponse
 		if response, err = stream.Recv(); errors.Is(err, io.EOF) {
