@@ -284,3 +284,60 @@ func TestSealedRostersSurviveARestoreAndARevocation(t *testing.T) {
 	c.applyChange(signEpoch(2, 810))
 	c.checkAnswers(expected, 0, 1)
 }
+
+func TestRetentionDeletesFilesAndARestoreRepeatsOrUndoesIt(t *testing.T) {
+	c, original := newSealedCluster(t)
+	directory := t.TempDir()
+	stopArchive := c.startArchive(directory)
+	c.waitForArchive()
+	untilIndex := c.waitForStatus(0, func(*rpc.GetStatusResponse) bool { return true }).AppliedIndex
+	oldFiles := listSegmentFiles(c.configs[0].DataDirectory)
+	c.applyChange(&rpc.ApplyRequest{
+		HistoryPolicy: &rpc.HistoryPolicy{SegmentLength: 4, OutcomeRetention: 686, MeterListRetention: 678},
+	})
+	c.publishAtCutoff(790)
+	checkRetention := func(node int) {
+		t.Helper()
+		c.waitForStatus(node, func(s *rpc.GetStatusResponse) bool {
+			return s.History.OutcomesDeletedBefore == 104 && s.History.MeterListsDeletedBefore == 112
+		})
+		c.waitForSegments(4, node)
+		apiClient, query := c.newAPIClient(node), c.newQuery(sealedEnd)
+		query.From = c.Deployment.Timing.StartTime(104)
+		err := apiClient.ExportTotals(t.Context(), query, "jsonl", io.Discard)
+		if refusal, _ := errors.AsType[*client.Error](err); refusal == nil || refusal.Code != "history_deleted" {
+			t.Errorf("a query of deleted lists returned %v, expected history_deleted", err)
+		}
+		expected := slices.Clone(original.Feed[4:])
+		for index := range expected[:8] {
+			expected[index].Included, expected[index].IncludedSalt, expected[index].MissingMeters = nil, "", nil
+		}
+		for batch, err := range apiClient.FollowFeed(t.Context(), client.FeedOptions{Included: true}) {
+			if diff := cmp.Diff(expected, schemetest.Must(batch, err).Totals[:len(expected)]); diff != "" {
+				t.Errorf("the feed of node %d (-expected +actual):\n%s", node, diff)
+			}
+			break
+		}
+	}
+	checkRetention(0)
+	c.waitForStatus(0, func(*rpc.GetStatusResponse) bool {
+		return !slices.ContainsFunc(listSegmentFiles(c.configs[0].DataDirectory),
+			func(path string) bool { return slices.Contains(oldFiles, path) })
+	})
+	c.waitForArchive()
+	stopArchive()
+
+	c.destroyCenter()
+	schemetest.Must(restore.Run(c.configs[0], c.newHost(), directory, restore.Options{KeepsTokens: true}))
+	c.startNodes(0, 1, 2)
+	checkRetention(1)
+
+	c.destroyCenter()
+	schemetest.Must(restore.Run(c.configs[0], c.newHost(), directory, restore.Options{UntilIndex: untilIndex}))
+	c.startNodes(0, 1, 2)
+	schemetest.Must(retryUnavailable(t, func() (*rpc.ApplyResponse, error) {
+		return rpcgrpc.ApplyParts(rpcgrpc.SkipArchive(t.Context()), c.admins[0], newTokenChange(c.token))
+	}))
+	c.waitForSegments(5, 2)
+	c.checkAnswers(original, 2)
+}

@@ -104,8 +104,8 @@ func (b *statusBuilder) checkStorage() {
 		name := pki.Identity{Role: pki.RoleCenter, Node: node.Node}.String()
 		if b.IsDiskLow(node) {
 			b.appendFinding(&rpc.Finding{Kind: "low_disk", Subject: name, Detail: fmt.Sprintf(
-				"The disk of its data directory has %.1f GB free of %.1f GB (%d%%).",
-				float64(node.FreeBytes)/1e9, float64(node.TotalBytes)/1e9, 100*node.FreeBytes/node.TotalBytes)})
+				"The disk of its data directory has %d MB free of %d MB (%d%%).",
+				node.FreeBytes/1e6, node.TotalBytes/1e6, 100*node.FreeBytes/node.TotalBytes)})
 		}
 		if node.MissingSegmentCount > 0 {
 			b.appendFinding(&rpc.Finding{Kind: "missing_segments", Subject: name, Detail: fmt.Sprintf(
