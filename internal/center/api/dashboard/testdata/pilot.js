@@ -88,7 +88,7 @@ describe("pilot", () => {
     await waitForText(page, "#history-readout", /Of 1 total: 1 withheld provisionally\.\sNot final/);
     await page.click(".notice.provisional button");
     await waitForText(page, "#history-readout", "Withheld, provisional.");
-    assert.match(await downloadCSV(page), /,withheld,dropout,.*,false\n$/);
+    assert.match(await downloadCSV(page), /,withheld,dropout,.*,false,false,+\n$/);
     await changeState("publish");
     await waitForText(page, "#history-readout", "(7,777 Wh)");
     await waitForText(page, "#summary", "0 provisional, 0 final");
