@@ -48,6 +48,10 @@ func (t *Total) InheritDelayedReportTime(delayedReportAt time.Duration) {
 // doing that one cutoff after floorMetAt. Each total of a backlog would otherwise start a round for each report, and
 // their echoes would fill the link.
 func (t *Total) recordDelayedReport() {
+	if t.finalRound == noFinalRound { // getIdleTime visits every missing meter, which is too slow for each report.
+		t.delayedReportAt = t.getTime()
+		return
+	}
 	idleAt := t.getIdleTime()
 	needsRound := !t.MeetsFloor() || !t.IsLate() || idleAt < t.floorMetAt+t.Timing.Cutoff
 	if t.delayedReportAt = t.getTime(); needsRound && t.getIdleTime() > idleAt {
