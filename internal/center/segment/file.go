@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"hash"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -56,13 +57,36 @@ func (h *recordHash) addRecord(key, value []byte) {
 
 func (h *recordHash) getDigest() Digest { return Digest(h.hash.Sum(nil)) }
 
+// digestProperty is the table property with the Digest. The checksums of the blocks cannot show that a whole file
+// has another segment's name.
+const digestProperty = "fogsum.digest"
+
+// digestCollector writes digestProperty. Pebble calls the embedded methods only for range keys and suffix rewrites.
+type digestCollector struct {
+	sstable.BlockPropertyCollector
+	records *recordHash
+}
+
+func (digestCollector) Name() string                                   { return digestProperty }
+func (digestCollector) AddPointKey(sstable.InternalKey, []byte) error  { return nil }
+func (digestCollector) FinishDataBlock(buffer []byte) ([]byte, error)  { return buffer, nil }
+func (digestCollector) AddPrevDataBlockToIndexBlock()                  {}
+func (digestCollector) FinishIndexBlock(buffer []byte) ([]byte, error) { return buffer, nil }
+
+func (c digestCollector) FinishTable(buffer []byte) ([]byte, error) {
+	return c.records.hash.Sum(buffer), nil
+}
+
 // writeTable writes the records of build to file, which it syncs and closes.
 func writeTable(file vfs.File, build func(AddFunc) error) (Digest, error) {
+	records := newRecordHash()
 	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), sstable.WriterOptions{
 		TableFormat: sstable.TableFormatPebblev4, DisableValueBlocks: true, Compression: sstable.SnappyCompression,
 		BlockSize: blockBytes, IndexBlockSize: indexBlockBytes,
+		BlockPropertyCollectors: []func() sstable.BlockPropertyCollector{
+			func() sstable.BlockPropertyCollector { return digestCollector{records: records} },
+		},
 	})
-	records := newRecordHash()
 	err := build(func(key, value []byte) error {
 		records.addRecord(key, value)
 		return writer.Set(key, value)
@@ -78,8 +102,8 @@ type table struct {
 	wrapError func(error) error
 }
 
-// openTable closes file if it fails.
-func openTable(file vfs.File, wrapError func(error) error) (*table, error) {
+// openTable closes file if it fails, as it does for a file that was written with another digest than expected.
+func openTable(file vfs.File, expected Digest, wrapError func(error) error) (*table, error) {
 	t := &table{wrapError: wrapError}
 	readable, err := sstable.NewSimpleReadable(file)
 	if err == nil {
@@ -88,7 +112,13 @@ func openTable(file vfs.File, wrapError func(error) error) (*table, error) {
 	if err != nil {
 		return nil, wrapError(errors.Join(err, file.Close()))
 	}
-	if t.iterator, err = t.reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles); err != nil {
+	// Pebble puts the collector's number before the value.
+	if !strings.HasSuffix(t.reader.UserProperties[digestProperty], string(expected[:])) {
+		err = errors.New("it has the content of another file")
+	} else {
+		t.iterator, err = t.reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
+	}
+	if err != nil {
 		return nil, wrapError(errors.Join(err, t.reader.Close()))
 	}
 	return t, nil

@@ -4,7 +4,7 @@
 // Invariants:
 //   - A file gets its name only after it has been synced, read back and compared with that name.
 //   - A damaged file stays until an intact one replaces it, because its other blocks are still readable.
-//   - A read returns the stored records or an error. Every block has a CRC-32C.
+//   - A read returns the stored records or an error. Every block has a CRC-32C, and the file states its digest.
 package segment
 
 import (
@@ -86,7 +86,7 @@ func (s *Store) openTable(digest Digest) (*table, error) {
 	if err != nil {
 		return nil, err
 	}
-	return openTable(file, func(err error) error {
+	return openTable(file, digest, func(err error) error {
 		s.damaged.Store(digest, true)
 		return describeDamage(digest, err)
 	})
@@ -192,7 +192,7 @@ func (s *Store) addFile(pace PaceFunc, write func(vfs.File) (Digest, error)) (di
 	if file, err = s.fs.Open(path); err != nil {
 		return digest, err
 	}
-	written, err := openTable(file, func(err error) error { return describeDamage(digest, err) })
+	written, err := openTable(file, digest, func(err error) error { return describeDamage(digest, err) })
 	if err != nil {
 		return digest, err
 	} else if err := errors.Join(written.verifyRecords(digest, pace), written.Close()); err != nil {

@@ -125,6 +125,34 @@ func TestFetchSkipsDamagedAndForeignFiles(t *testing.T) {
 	}
 }
 
+func TestFileOfAnotherSegmentIsDamaged(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	store := segment.NewStore(fileSystem, "")
+	digest := schemetest.Must(store.Write(addRecords, segment.Unpaced))
+	other := schemetest.Must(store.Write(func(add segment.AddFunc) error { return add(makeRecord(0)) },
+		segment.Unpaced))
+	overwriteFile(fileSystem, store.GetPath(digest), readFile(store, other))
+	if err := readEveryRecord(t, store, digest); !errors.Is(err, segment.ErrDamaged) || store.HasIntact(digest) {
+		t.Fatalf("a read returned %v, expected ErrDamaged and a mark", err)
+	}
+}
+
+func TestFetchAcceptsAFileThatAnOperatorHasReplaced(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	store := segment.NewStore(fileSystem, "")
+	digest := schemetest.Must(store.Write(addRecords, segment.Unpaced))
+	content, sources := readFile(store, digest), []segment.Source{segment.NewStore(fileSystem, "peer").CopyTo}
+	overwriteFile(fileSystem, store.GetPath(digest), content[:len(content)/2])
+	if readEveryRecord(t, store, digest) == nil || store.Fetch(digest, sources, segment.Unpaced) == nil ||
+		store.HasIntact(digest) {
+		t.Fatal("a truncated file was accepted")
+	}
+	overwriteFile(fileSystem, store.GetPath(digest), content)
+	if err := store.Fetch(digest, sources, segment.Unpaced); err != nil || !store.HasIntact(digest) {
+		t.Fatalf("Fetch returned %v, expected nil and an intact file", err)
+	}
+}
+
 // Each operation of the file system fails in turn, and is also the moment of a power loss.
 func TestFileIsWholeOrAbsentAfterAnyFailure(t *testing.T) {
 	digest := schemetest.Must(segment.NewStore(vfs.NewMem(), "").Write(addRecords, segment.Unpaced))

@@ -42,6 +42,7 @@ type writerFunc func(data []byte) (int, error)
 func (f writerFunc) Write(data []byte) (int, error) { return f(data) }
 
 // Fetch stores a segment from the first of sources that supplies it intact, and moves that to the front.
+// If none does, it verifies a damaged file again, because an operator may have replaced that from a backup.
 func (s *Store) Fetch(digest Digest, sources []Source, pace PaceFunc) error {
 	causes := fmt.Errorf("no node has supplied segment %s", digest)
 	for index, source := range sources {
@@ -51,6 +52,9 @@ func (s *Store) Fetch(digest Digest, sources []Source, pace PaceFunc) error {
 			return nil
 		}
 		causes = errors.Join(causes, err)
+	}
+	if s.IsDamaged(digest) && s.Verify(digest, pace) == nil {
+		return nil
 	}
 	return causes
 }
