@@ -301,7 +301,7 @@ func (c *Client) DrainCenterNode(
 			return unmetCondition, err
 		}
 		// A node that no longer answers supplies no segment, so its removal need not wait.
-		status, err := c.FetchStatus(ctx, 0)
+		status, err := c.fetchStorageStatus(ctx)
 		if err != nil || findStorage(status, node) == nil {
 			return "", err
 		}

@@ -26,7 +26,7 @@ func (c *Client) WaitUntilHealthy(ctx context.Context) error {
 		}); unmetCondition != "" {
 			return unmetCondition, nil
 		}
-		status, err := c.FetchStatus(ctx, 0)
+		status, err := c.fetchStorageStatus(ctx)
 		if err != nil {
 			return "", err
 		} else if status.CompleteGroupCount == status.NeighborhoodCount {

@@ -119,11 +119,37 @@ func (c *Client) PlanHistoryPolicy(
 }
 
 func findStorage(status *rpc.GetStatusResponse, node uint32) *rpc.StorageStatus {
-	nodes := status.History.GetNodes()
+	nodes := status.GetHistory().GetNodes()
 	if index := slices.IndexFunc(nodes, func(s *rpc.StorageStatus) bool { return s.Node == node }); index >= 0 {
 		return nodes[index]
 	}
 	return nil
+}
+
+// fetchStorageStatus is FetchStatus with each member's own report of its segments.
+func (c *Client) fetchStorageStatus(ctx context.Context) (*rpc.GetStatusResponse, error) {
+	status, err := c.FetchStatus(ctx, 0)
+	if status.GetHistory().GetSealedOutcomeCount() > 0 {
+		mergeOwnStorage(status, c.probeCenters(ctx, listAddresses(status.CenterNodes), 0, handshakeWait))
+	}
+	return status, err
+}
+
+// mergeOwnStorage replaces the reports in status, because a node's copy of a peer's report may predate the loss of
+// that peer's disk. probes has an element for each member.
+func mergeOwnStorage(status *rpc.GetStatusResponse, probes []centerProbe) {
+	var reports []*rpc.StorageStatus
+	for index, member := range status.CenterNodes {
+		own, cached := probes[index].status, findStorage(status, member.Node)
+		hasAnswered := own != nil && own.Node == member.Node
+		member.Connected = member.Connected || hasAnswered
+		if report := findStorage(own, member.Node); hasAnswered && report != nil {
+			reports = append(reports, report)
+		} else if cached != nil {
+			cached.IsCurrent, reports = false, append(reports, cached)
+		}
+	}
+	status.History.Nodes = reports
 }
 
 // describeCopying names a connected member that has yet to copy segments which another node has, or returns "".
@@ -132,14 +158,20 @@ func describeCopying(status *rpc.GetStatusResponse, leaving *rpc.StorageStatus) 
 	if status.History.GetSealedOutcomeCount() == 0 {
 		return ""
 	}
+	// A failed attempt to fetch a segment does not show that it is lost, because its only holder may have been down.
+	lostCount := uint32(math.MaxUint32)
+	for _, storage := range status.History.Nodes {
+		if storage.IsCurrent || leaving != nil && leaving.Node == storage.Node {
+			lostCount = min(lostCount, storage.MissingSegmentCount)
+		}
+	}
 	for _, member := range status.CenterNodes {
 		storage, name := findStorage(status, member.Node), newCenterIdentity(member.Node)
 		switch missingCount := storage.GetMissingSegmentCount(); {
 		case !member.Connected || leaving != nil && leaving.Node == member.Node:
 		case !storage.GetIsCurrent():
 			return fmt.Sprintf("%s has yet to check its segments", name)
-		case missingCount > storage.UnavailableSegmentCount || leaving != nil &&
-			missingCount > leaving.MissingSegmentCount:
+		case missingCount > min(storage.UnavailableSegmentCount, lostCount):
 			return fmt.Sprintf("%s has yet to copy %d of the history's %d segments", name, missingCount,
 				storage.SegmentCount)
 		}
