@@ -169,18 +169,20 @@ func (s *segmentService) fetchSegments(ctx context.Context, missing []segment.Di
 
 // checkSegments fails unless the node can read the intervals from <= t < to. It tries a damaged file once no
 // better one is to be had, because the damage may lie elsewhere.
-func (s *segmentService) checkSegments(from, to uint32, withRosters bool) error {
+func (s *segmentService) checkSegments(from, to uint32, withRosters bool) (isDamaged bool, err error) {
 	segments, err := ledger.ListNeededSegments(s.raft.Reader(), from, to, withRosters)
 	for _, listed := range segments {
 		digest := segment.Digest(listed.Digest)
-		if !s.segments.HasIntact(digest) && (!s.repair.isUnavailable(digest) || !s.segments.IsDamaged(digest)) {
+		if s.segments.IsDamaged(digest) && s.repair.isUnavailable(digest) {
+			isDamaged = true
+		} else if !s.segments.HasIntact(digest) {
 			timing := s.config.Deployment.Timing
 			first, end := max(listed.From, listed.RostersFrom), max(listed.To, listed.RostersTo)
-			return fmt.Errorf("%w: it lacks segment %s, from %s to %s", ledger.ErrSegmentUnavailable, digest,
+			return false, fmt.Errorf("%w: it lacks segment %s, from %s to %s", ledger.ErrSegmentUnavailable, digest,
 				timing.StartTime(first).Format(time.RFC3339), timing.StartTime(end).Format(time.RFC3339))
 		}
 	}
-	return err
+	return isDamaged, err
 }
 
 // segmentServer serves peers, archives and backups.

@@ -73,8 +73,9 @@ func convertHistoryError(err error) error {
 	return err
 }
 
-func (s *apiStore) CheckHistory(from, to uint32, withLists bool) error {
-	return convertHistoryError(s.history.checkSegments(from, to, withLists))
+func (s *apiStore) CheckHistory(from, to uint32, withLists bool) (isDamaged bool, err error) {
+	isDamaged, err = s.history.checkSegments(from, to, withLists)
+	return isDamaged, convertHistoryError(err)
 }
 
 func (s *apiStore) ListSummaries(from, to uint32) ([]summary.Part, error) {

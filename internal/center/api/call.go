@@ -43,6 +43,9 @@ type call struct {
 	withProvisional bool
 	// hasHeader reports whether status 200 has been sent.
 	hasHeader bool
+	// readsDamagedSegment delays that status until the first write, so that a failure can still name the file.
+	readsDamagedSegment bool
+	contentType         string
 }
 
 func newError(statusCode int, code, format string, arguments ...any) *client.Error {
@@ -76,6 +79,7 @@ func (s *server) reportError(c *call, err error) int {
 		case http.StatusTooManyRequests, http.StatusServiceUnavailable:
 			c.response.Header().Set("Retry-After", "1")
 		}
+		c.response.Header().Del("Content-Disposition")
 		c.writeHeader(refusal.StatusCode, jsonContentType)
 		_ = json.NewEncoder(c.response).Encode(refusal) // A write error has no recipient.
 	}
@@ -92,6 +96,10 @@ func (c *call) writeHeader(statusCode int, contentType string) {
 
 // Write sends part of the body, and holds no worker while it waits for the client.
 func (c *call) Write(data []byte) (int, error) {
+	if !c.hasHeader {
+		c.hasHeader = true
+		c.writeHeader(http.StatusOK, c.contentType)
+	}
 	c.lease.releaseWorker()
 	controller := http.NewResponseController(c.response)
 	deadlineErr := controller.SetWriteDeadline(time.Now().Add(writeTimeout))
@@ -106,10 +114,10 @@ func (c *call) Write(data []byte) (int, error) {
 // sendBody sends status 200 at once, so that the client does not hedge a long
 // query to another node, and then the output of writeBody.
 func (c *call) sendBody(contentType string, writeBody func(io.Writer) error) error {
-	c.hasHeader = true
-	c.writeHeader(http.StatusOK, contentType)
-	if _, err := c.Write(nil); err != nil {
-		return err
+	if c.contentType = contentType; !c.readsDamagedSegment {
+		if _, err := c.Write(nil); err != nil {
+			return err
+		}
 	}
 	buffer := bufferPool.Get().(*bufio.Writer)
 	defer bufferPool.Put(buffer)

@@ -21,7 +21,7 @@ type Retention struct {
 }
 
 // checkHistory fails unless the node can answer c for the intervals from <= t < to.
-func (s *server) checkHistory(c *call, from, to uint32) error {
+func (s *server) checkHistory(c *call, from, to uint32) (err error) {
 	if from >= to {
 		return nil
 	}
@@ -36,5 +36,6 @@ func (s *server) checkHistory(c *call, from, to uint32) error {
 			"the retention has deleted the meter lists before %s, and the request needs them from %s: omit included",
 			formatStart(retention.MeterListsFrom), formatStart(from))
 	}
-	return s.Store.CheckHistory(from, to, c.withIncluded)
+	c.readsDamagedSegment, err = s.Store.CheckHistory(from, to, c.withIncluded)
+	return err
 }

@@ -36,8 +36,8 @@ type Store interface {
 	// most: many neighborhoods for a few intervals, or the reverse.
 	ScanOutcomes(neighborhoods []uint32, from, to uint32, visit func(*outcome.Outcome)) error
 	// CheckHistory fails with ErrHistoryUnavailable if the node is known to lack outcomes with from <= Interval < to,
-	// or with withLists their rosters.
-	CheckHistory(from, to uint32, withLists bool) error
+	// or with withLists their rosters. isDamaged means that a read of them may still fail in that way.
+	CheckHistory(from, to uint32, withLists bool) (isDamaged bool, err error)
 	// ListSummaries returns summaries that have an interval from <= t < to, in ascending order of interval. Two of
 	// them have either the same intervals and no cell in common, or no interval in common.
 	ListSummaries(from, to uint32) ([]summary.Part, error)

@@ -127,7 +127,9 @@ func (s *Store) ScanOutcomes(neighborhoods []uint32, from, to uint32, visit func
 }
 
 // CheckHistory implements api.Store.
-func (s *Store) CheckHistory(_, _ uint32, _ bool) error { return s.GetState().HistoryError }
+func (s *Store) CheckHistory(_, _ uint32, _ bool) (bool, error) {
+	return false, s.GetState().HistoryError
+}
 
 // ListSummaries implements api.Store.
 func (s *Store) ListSummaries(from, to uint32) ([]summary.Part, error) {
