@@ -39,13 +39,17 @@ func TestOperatorWaitsWhileANodeCopiesSegments(t *testing.T) {
 		{"copying", copying, nil, "center-1 has yet to copy 2"},
 		{"with an old ledger", &rpc.StorageStatus{Node: 1}, nil, "center-1 has yet to check"},
 		{"without a report", &rpc.StorageStatus{Node: 5}, nil, "center-1 has yet to check"},
-		{"lacking what no peer has", lost, nil, ""},
+		{"lacking what a peer has yet to supply", lost, nil, "center-1 has yet to copy 2"},
 		{"lacking what only the leaving node has", lost, complete, "center-1 has yet to copy 2"},
 		{"lacking what the leaving node lacks too", lost, lacking, ""},
 		{"leaving itself", copying, copying, ""},
 	} {
+		first := complete
+		if test.leaving == lacking {
+			first = lacking
+		}
 		status := &rpc.GetStatusResponse{
-			History:     &rpc.HistoryStatus{SealedOutcomeCount: 1, Nodes: []*rpc.StorageStatus{complete, test.second}},
+			History:     &rpc.HistoryStatus{SealedOutcomeCount: 1, Nodes: []*rpc.StorageStatus{first, test.second}},
 			CenterNodes: []*rpc.CenterNode{{Node: 0, Connected: true}, {Node: 1, Connected: true}, {Node: 2}},
 		}
 		if actual := describeCopying(status, test.leaving); !strings.HasPrefix(actual, test.expected) ||
