@@ -25,6 +25,8 @@ type radioCase struct {
 	ignoresDarkMeters bool
 	// lateIntervalCount exempts the first intervals from the deadline.
 	lateIntervalCount int
+	// maxMedianDelay bounds the median time from the close to the outcome, unless it is 0.
+	maxMedianDelay time.Duration
 	// maxAddedLatency is not checked if it is 0.
 	maxAddedLatency time.Duration
 	// bestGoodput, if not 0, is the reports per second that the link can deliver on request
@@ -81,6 +83,19 @@ func keepPorts(p *Plan)         { p.KeepsPorts = true }
 func hideAddresses(p *Plan)     { p.HidesAddresses = true }
 func useRelays(p *Plan)         { p.Mesh.Multihop.Relays = true }
 func useMixedRelays(p *Plan)    { p.Mesh.Multihop.Relays, p.Mesh.Multihop.NonRelayFraction = true, 0.2 }
+
+// newTreeCase has relays, which need no longer cutoff than the default. maxMedianSeconds allows for the chance of two
+// seeds, and is below the 105 s of a seal at the last moment.
+func newTreeCase(name string, plan Plan, faults []radioFault, maxMedianSeconds int) radioCase {
+	plan.Mesh.Multihop.Relays, plan.Timing.Cutoff = true, deployment.DefaultTiming().Cutoff
+	maxMedianDelay := time.Duration(maxMedianSeconds) * time.Second
+	return radioCase{name: name, plan: plan, faults: faults, maxMedianDelay: maxMedianDelay}
+}
+
+func (c radioCase) ignoreDarkMeters() radioCase {
+	c.ignoresDarkMeters = true
+	return c
+}
 
 // useQuadrants gives each neighborhood a part of the area, and has readings available within 2 s.
 func useQuadrants(p *Plan) { p.Mesh.Multihop.Interleaved, p.Burst = false, 2*time.Second }
@@ -184,19 +199,20 @@ var radioCases = []radioCase{
 	// At 50 kbit/s the model delivers at best 4.5 requested reports per second, which scales to 3.4 at 37.5 kbit/s.
 	newOverloadCase("multihop-overload", newMultihopPlan(300, 900), 1.0/8, 3.4),
 
-	{name: "relays", plan: newMultihopPlan(150, 2000, useRelays, useQuadrants), faults: storm},
-	{name: "relays-50", plan: newMultihopPlan(50, 500, useRelays, useQuadrants), faults: storm},
-	{name: "relays-150", plan: newMultihopPlan(150, 1000, useRelays), faults: storm},
-	{name: "relays-300", plan: newMultihopPlan(300, 2000, useRelays), faults: storm},
-	{name: "relays-calm", plan: newMultihopPlan(150, 1000, useRelays)},
-	{name: "relays-area", plan: newMultihopPlan(150, 1000, useRelays), faults: areaStorm},
-	{name: "relays-waves", plan: newMultihopPlan(150, 1000, useRelays), faults: stormInBurst, ignoresDarkMeters: true},
-	{name: "relays-first-1000", plan: newMultihopPlan(150, 1000, useRelays, useFirstInterval), faults: storm},
-	{name: "relays-mixed-1000", plan: newMultihopPlan(150, 1000, useMixedRelays), faults: storm},
-	{name: "relays-dark-after-report", plan: newMultihopPlan(150, 1000, useRelays), faults: darkAfterReport},
+	newTreeCase("relays", newMultihopPlan(150, 2000, useQuadrants), storm, 90),
+	newTreeCase("relays-50", newMultihopPlan(50, 500, useQuadrants), storm, 100),
+	newTreeCase("relays-150", newMultihopPlan(150, 1000), storm, 70),
+	newTreeCase("relays-300", newMultihopPlan(300, 2000), storm, 90),
+	newTreeCase("relays-calm", newMultihopPlan(150, 1000), nil, 42),
+	newTreeCase("relays-area", newMultihopPlan(150, 1000), areaStorm, 85),
+	newTreeCase("relays-waves", newMultihopPlan(150, 1000), stormInBurst, 85).ignoreDarkMeters(),
+	newTreeCase("relays-first-1000", newMultihopPlan(150, 1000, useFirstInterval), storm, 70),
+	newTreeCase("relays-mixed-1000", newMultihopPlan(150, 1000, useMixedRelays), storm, 0),
+	newTreeCase("relays-dark-after-report", newMultihopPlan(150, 1000), darkAfterReport, 70),
+	{name: "multihop-waves", plan: newMultihopPlan(150, 400), faults: stormInBurst, ignoresDarkMeters: true},
 	{name: "multihop-dark-after-report", plan: newMultihopPlan(150, 400), faults: darkAfterReport},
-	{name: "relays-mixed", plan: newMultihopPlan(150, 400, useMixedRelays), faults: storm},
-	{name: "relays-first", plan: newMultihopPlan(150, 400, useRelays, useFirstInterval), faults: storm},
+	newTreeCase("relays-mixed", newMultihopPlan(150, 400, useMixedRelays), storm, 0),
+	newTreeCase("relays-first", newMultihopPlan(150, 400, useFirstInterval), storm, 70),
 	{
 		name: "relays-new-limit", plan: newMultihopPlan(150, 1000, useRelays, useQuadrants), faults: storm,
 		hasOwnKeySetup: true,

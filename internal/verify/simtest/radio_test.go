@@ -17,7 +17,7 @@ import (
 
 // defaultCases has one quick case for each kind of link, and for each other kind of fault.
 const defaultCases = "multihop-150|relays-150|channel-halved|cellular|lossy|wide-jitter(-setup)?|" +
-	"relays-addresses|(multihop|relays)-reboot-same-ports|multihop-setup|" +
+	"relays-(calm|area|waves|mixed|first-1000|reboot|addresses)|(multihop|relays)-reboot-same-ports|multihop-setup|" +
 	"multihop-rotation|channel-power-cut|relays-regional|return|nat-multihop-first"
 
 var (
@@ -59,6 +59,9 @@ func (c radioCase) applyFlags(meterCount int) radioCase {
 	if meterCount > 0 {
 		useMeters(meterCount)(&c.plan)
 	}
+	if meterCount > 0 || *radioRate > 0 || *radioCutoff > 0 {
+		c.maxMedianDelay = 0
+	}
 	if *hasSubtotals {
 		useSubtotals(&c.plan)
 	}
@@ -93,6 +96,12 @@ func (c radioCase) runSeeds(t *testing.T) {
 	requiredPercent := c.getRequiredPercent()
 	if passedCount := c.countPassed(current); 100*passedCount < requiredPercent*len(current) {
 		t.Errorf("%d of %d totals pass, expected %d%%", passedCount, len(current), requiredPercent)
+	}
+	if c.maxMedianDelay > 0 && len(current) > 0 {
+		slices.SortFunc(current, func(a, b totalResult) int { return cmp.Compare(a.delay, b.delay) })
+		if median := current[(len(current)-1)/2].delay; median > c.maxMedianDelay {
+			t.Errorf("the median total takes %s, expected at most %s", median, c.maxMedianDelay)
+		}
 	}
 }
 
