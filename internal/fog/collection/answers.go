@@ -29,7 +29,9 @@ func (meter *Meter) handleTimeout(r scheduler.Request) {
 		meter.requestAddress()
 	}
 	if r.Kind == scheduler.KindReports {
-		meter.addToSample(r.Interval, false)
+		if meter.addToSample(r.Interval, false); meter.getState() == liveness.Responsive {
+			meter.addFirstTimeout(r.Interval)
+		}
 		meter.addMiss(false)
 	}
 }

@@ -48,7 +48,7 @@ func (meter *Meter) selectClass(t *TotalLink) scheduler.Class {
 	switch {
 	case hasTimedOut && t.IsOverdue() && !t.MeetsFloor() && !meter.Epoch.isResumed():
 		return scheduler.ClassProbes
-	case meter.Epoch.mesh.IsBacklog(t.Interval) || t.hasNoReading(meter):
+	case meter.Epoch.mesh.IsBacklog(t.Interval) || t.hasNoReading(meter) || t.isProbablyDark():
 		return scheduler.ClassBacklog
 	case isResponsive:
 		return scheduler.ClassReports

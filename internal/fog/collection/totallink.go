@@ -15,6 +15,8 @@ type TotalLink struct {
 	// noReadingSlots holds the meters that have said that they have no report, and recheckedSlots those that have said
 	// so after the burst.
 	noReadingSlots, recheckedSlots slotset.Set
+	// darkCount is the number of meters that have had their first timeout since the last report.
+	darkCount int
 	// arrivalTimes holds the times of the last reports.
 	arrivalTimes []time.Duration
 }
@@ -46,6 +48,7 @@ func (t *TotalLink) HandleReport(slot int, isFirstAttempt, wasBelowFloor bool) (
 	hasReturned := meter.liveness.HasMissedAfterBackoff() && wasBelowFloor
 	m.policy.RecordReport(t, slot)
 	t.addArrival()
+	t.setDarkCount(0)
 	meter.liveness.ResetMisses()
 	if m.reportedAt = m.now; !t.IsOverdue() {
 		m.currentReportedAt = m.now

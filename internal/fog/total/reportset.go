@@ -70,3 +70,6 @@ func (t *Total) excludeReports(slots slotset.Set) {
 		t.applyEvent(eventFloorLost)
 	}
 }
+
+// CountAllowedMissing returns the number of enrolled meters without which the total still meets its floor.
+func (s *reportSet) CountAllowedMissing() int { return s.CountEnrolled() - s.requiredCount }

@@ -9,6 +9,7 @@
 | [capped-backlog-behind-nat](capped-backlog-behind-nat.md) | A backlog beyond the fog's memory was late behind a NAT, and lacked live meters |
 | [dark-meters-block-small-window](dark-meters-block-small-window.md) | Requests to dark meters left a multi-hop mesh idle |
 | [dark-meters-fill-window](dark-meters-fill-window.md) | Requests to dark meters delayed the seal after a failover |
+| [dark-neighbor-delays-requests](dark-neighbor-delays-requests.md) | The requests to a dark neighborhood made a healthy total late |
 | [dead-collector-keeps-acks](dead-collector-keeps-acks.md) | A collector that failed with queued acks blocked them, and the primary's return |
 | [early-answer-counts-as-silence](early-answer-counts-as-silence.md) | An answer before the end of the burst made a live meter count as silent sooner |
 | [echo-timeout-postpones-request](echo-timeout-postpones-request.md) | After a change of gateway, the meters that had missed an echo were asked last |
