@@ -141,14 +141,17 @@ func (r *Relay) awaitsRequest(host Host, sentCount int) bool {
 }
 
 // needsNotice reports whether the meter is a head with reports that the fog may never ask for.
-func (r *Relay) needsNotice() bool {
+func (r *Relay) needsNotice(host Host) bool {
 	h, count := &r.head, r.log.count()
 	switch {
 	case !r.isSettledHead() || r.search.isActive && r.parent.isWorking():
 		return false
 	case h.isPolled():
-		// The fog gives up a head of the last interval whose first answers are lost.
-		return r.log.reportEnd > h.sentCount || r.log.reportEnd > 0 && h.fetchedCount == 0
+		// The fog gives up a head of the last interval whose first answers are lost. And polls that stop early may have
+		// come from a failed leader, whose successor knows neither the head nor its reports.
+		mayBeForgotten := h.noticeCount == 0 && r.getAge(host) < host.GetTiming().Cutoff &&
+			host.GetOwnPayload(r.interval) != nil
+		return r.log.reportEnd > h.sentCount || r.log.reportEnd > 0 && (h.fetchedCount == 0 || mayBeForgotten)
 	case h.awaitsRequest:
 		return false
 	case h.wasAsked:
@@ -165,7 +168,7 @@ func (r *Relay) needsNotice() bool {
 
 func (r *Relay) sendNotice(host Host) {
 	h, now := &r.head, host.GetTime()
-	if !r.needsNotice() {
+	if !r.needsNotice(host) {
 		h.noticeAt = 0
 		return
 	}
@@ -225,6 +228,9 @@ func (r *Relay) sendRouted(host Host) {
 	}
 	if h.routedCount > 0 && !h.wasAsked && !r.stackParent.IsValid() { // The fog may be asking at an old address.
 		answer.Time = host.GetWallTime()
+	}
+	if h.isPolled() { // The preferred replica has stopped polling, and any other passes the notice on.
+		h.routedCount = max(h.routedCount, 1)
 	}
 	host.SendRouted(answer, h.routedCount)
 	h.routedCount++
