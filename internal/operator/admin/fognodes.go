@@ -209,16 +209,31 @@ func (c *Client) describeHandover(
 	ctx context.Context, previousByMesh map[uint32][]uint32,
 ) (unmetCondition string, err error) {
 	after, err := c.FetchMeshes(ctx)
+	if err != nil {
+		return "", err
+	}
+	nodes, err := c.fetchFogNodes(ctx)
 	for _, status := range after.GetMeshes() {
 		previous, isDrained := previousByMesh[status.Mesh.Number]
 		for _, replica := range status.Mesh.Replicas {
 			if status.NeighborhoodCount > 0 && isDrained && !slices.Contains(previous, replica) &&
-				!slices.Contains(status.Members, replica) {
+				!isServing(status, replica, nodes) {
 				return fmt.Sprintf("%s does not serve mesh %q yet", newFogIdentity(replica), status.Mesh.Name), nil
 			}
 		}
 	}
 	return "", err
+}
+
+// isServing reports whether replica has the records of mesh. One that no other replica can reach also becomes a
+// member, by taking over an overdue total, so a leader needs a follower unless no other replica runs.
+func isServing(mesh *rpc.MeshStatus, replica uint32, nodes []*rpc.FogNodeStatus) bool {
+	isRunningPeer := func(status *rpc.FogNodeStatus) bool {
+		node := status.Node.Node
+		return node != replica && slices.Contains(mesh.Mesh.Replicas, node) && status.Incarnation != 0 && !status.Silent
+	}
+	return slices.Contains(mesh.Members, replica) &&
+		(len(mesh.Members) > 1 || !slices.ContainsFunc(nodes, isRunningPeer))
 }
 
 // WriteWarnings writes each of warnings on its own line.

@@ -9,6 +9,7 @@
 | [drain-counts-dead-node](drain-counts-dead-node.md) | `node drain` counted a voter without power as connected, and destroyed the quorum |
 | [drain-keeps-only-dead-replica](drain-keeps-only-dead-replica.md) | `node drain` left a mesh with only a dead replica that its meters knew |
 | [drain-repeated-skips-handover](drain-repeated-skips-handover.md) | A repeated `node drain` did not wait for the new replica |
+| [drain-accepts-isolated-leader](drain-accepts-isolated-leader.md) | A drain finished although no peer could reach the replacement |
 | [learners-block-readiness](learners-block-readiness.md) | Center nodes that were added and not started kept every restarted voter unready |
 | [odd-cluster-cold-start](odd-cluster-cold-start.md) | After a cold start, 3 or 5 center nodes need every voter (K15, open) |
 | [paused-center-delays-commands](paused-center-delays-commands.md) | A paused center node delayed each operator command by 30 s |
