@@ -43,6 +43,17 @@ func IsDirectory(path string) bool {
 	return err == nil
 }
 
+// CheckLatest fails if path is a directory whose latest backup is incomplete. Its complete one may be of any age,
+// because a segment that is lost for good makes every later backup incomplete.
+func CheckLatest(path string) error {
+	completePath := filepath.Join(path, SnapshotName)
+	if _, err := os.Stat(completePath + incompleteSuffix); err != nil {
+		return nil // Open reports an unreadable path.
+	}
+	return fmt.Errorf("the latest backup in %s lacks a part of the history: pass %s to restore it, or %s for the "+
+		"last complete one, which lacks everything since", path, completePath+incompleteSuffix, completePath)
+}
+
 // Reader is an open backup.
 type Reader struct {
 	Snapshot io.Reader

@@ -65,6 +65,8 @@ func Run(c *config.Center, h host.Host, sourcePath string, options Options) (*Re
 	info, err := os.Stat(sourcePath)
 	if err != nil {
 		return nil, err
+	} else if err := backup.CheckLatest(sourcePath); err != nil {
+		return nil, err
 	}
 	j, isArchive := job{c, h, options}, info.IsDir() && !backup.IsDirectory(sourcePath)
 	switch {
