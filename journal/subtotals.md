@@ -54,6 +54,9 @@ A labelled recovery needs 48 responses of up to 96 bytes, in place of 44 of 32. 
 
 The differences are noise, so the reserve stays as it is.
 
+With 400 seeds and the later collection, `channel` passes 1,576 of 1,600 without subtotals and 1,560 with them. Below 56 reporting holders (52 without labels), the leader also asks the dark ones, which happens in about 7% of the storms.
+I lowered that bound to 52, to keep those requests out of the window. It passed 1,550, so the bound stays too.
+
 ## Not done
 
 - A neighborhood with more than three tariff classes could fold the small ones into one label. The utility can do that in its export.
