@@ -56,6 +56,30 @@ The rules work only together: deferred retries without divided replicas are wors
 - A mesh of 40 or 50 holders on 50 kbit/s is full of polls, and not of reports. With late holders and deferred retries, 1 of 36 and then 2 of 72 outages had a late total, because the shares met all the polls. Neither rule applies there now, and 0 of 96 fail.
 - Discarding the rate of every key setup would let one slow answer on a fast link turn its demand into its capacity. Only a link that is assumed to be slow discards it.
 
+## A lasting overload
+
+700 meters on one border router need over 100 s, so a spread of 60 s collapsed the mesh in every interval. Once two intervals in a row have shown that, the spread now follows the measured round beyond the deadline.
+One interval is not enough: after a single overload, the next totals would be late on a link that has recovered.
+
+| Spread, over 9 intervals of 15 minutes after the first | Median (s) | Slowest (s) | Live meters included |
+| --- | --- | --- | --- |
+| At most 60 s | 544 | 627 | 100% |
+| 1.5 rounds, with the seal's waits by the present estimate | 245 | 790 | 99.79% |
+| 1.5 rounds, with waits by the spread that was assigned | 171 | 703 | 100% |
+| **2 rounds** | 190 | 442 | 100% |
+
+With 1.5 rounds a quarter of the intervals collapsed, because the measured rate includes requested exchanges, of which the mesh carries 10 per second.
+On a single channel at 2 times its capacity (500 meters, 15 kbit/s), 4/3 rounds leave the median at 315 s, and lower the slowest from over 1,000 to 458 s. Its seal waits for the slow retries of the last meters.
+
+Two steps left out meters, and were corrected. A meter whose send time was after the deadline took its first attempt for an overdue retry, which waited for the timer of an older report.
+And the longer wait for attempts made a late total count the burst of its own interval as the meters' next reading, which left out 3% of them.
+
+The table is from a version that also extended the spread in a link's first interval. The rate early in a burst is too low, and meters that lost their final ack kept the long delay that it gave them, so 7 of 876 missed their next total.
+The spread now grows only after an overdue report in the second interval.
+
+**Still open.** The first two intervals of such a mesh collapse, and take about 585 s. With intervals of 300 s it never recovers, because the meters that have had no ack overload the mesh again at each close.
+A backoff of two thirds of an interval after an unanswered report did not end that. A meter could instead spread its first attempt over the whole interval, but one that was merely dark would then miss its total.
+
 ## Costs
 
 - On a full link a complete total is published at about 90 s, because its holders return only from 76 s on. A total with a dark meter takes about 110 s.

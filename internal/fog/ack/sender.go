@@ -5,6 +5,7 @@
 package ack
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -118,15 +119,12 @@ func (a *Sender) getPollDelay(m served.Meter, ack wire.Ack) (delay time.Duration
 		return 0
 	}
 	for alias := range m.IterateActiveAliases {
-		if a.quarantine.NeedsPolls(alias) || alias.GetState().IsNeededForDrain() {
-			return a.mesh.Timing.KeepalivePeriod()
-		} else if !slices.Contains(alias.Epoch.Roster.Committee, alias.Slot) {
-			continue
-		} else if isEarly {
+		isHolder := slices.Contains(alias.Epoch.Roster.Committee, alias.Slot)
+		if a.quarantine.NeedsPolls(alias) || isHolder && isEarly {
 			return a.mesh.Timing.KeepalivePeriod()
 		}
-		if holderDelay := alias.GetState().GetHolderDelay(); holderDelay > 0 && (delay == 0 || holderDelay < delay) {
-			delay = holderDelay
+		if delay = selectEarlierDelay(delay, alias.GetState().GetDrainDelay()); isHolder {
+			delay = selectEarlierDelay(delay, alias.GetState().GetHolderDelay())
 		}
 	}
 	if delay == 0 && ack.Status == wire.StatusReceipt && ack.EarlierCount == 0 {
@@ -134,3 +132,6 @@ func (a *Sender) getPollDelay(m served.Meter, ack wire.Ack) (delay time.Duration
 	}
 	return delay
 }
+
+// selectEarlierDelay takes a delay of 0 as none.
+func selectEarlierDelay(a, b time.Duration) time.Duration { return min(cmp.Or(a, b), cmp.Or(b, a)) }

@@ -19,10 +19,11 @@ func (meter *Meter) handleTimeout(r scheduler.Request) {
 	if isLiveHolder || r.Kind != scheduler.KindEcho && isRecentlyActive {
 		c.RecordLoss()
 	}
-	// Behind a NAT echoes are the only requests until the seal, and the rate sets the backoff of every meter. Only a
-	// KindEcho follows a datagram of its meter. The others may be lost with their bindings, on an idle link.
-	if m.policy.NeedsBinding() && r.Kind == scheduler.KindEcho && m.now-c.lastReceivedAt < c.GetTimeout() {
-		c.RecordLostEcho()
+	// Behind a NAT few requests measure the link, and the rate sets the backoff of every meter. These follow a datagram
+	// of their meter. Other echoes may be lost with their bindings, on an idle link.
+	followsDatagram := r.Kind == scheduler.KindEcho || !r.Kind.IsEcho() && isRecentlyActive && c.HasQueuedInInterval()
+	if m.policy.NeedsBinding() && followsDatagram && m.now-c.lastReceivedAt < c.GetTimeout() {
+		c.RecordLossUnderLoad()
 	}
 	meter.resetBurstMisses()
 	if detector.RecordTimeout(); !r.Kind.IsEcho() {

@@ -90,13 +90,14 @@ func (meter *Meter) IsLinkFull() bool {
 	return meter.collector != nil && meter.Epoch.mesh.policy.IsFull(meter.collector.getLoad())
 }
 
-// GetBacklogStartTime returns the time from which backlog totals may request shares. The limit of half an interval
-// keeps a mesh that is always collecting from starving them.
+// GetBacklogStartTime returns the time from which backlog totals may request reports and shares. The limit of half an
+// interval keeps a mesh that is always collecting from starving them.
 func (m *Mesh) GetBacklogStartTime() time.Duration {
 	if !m.policy.DefersBacklog() || !m.isCollecting() {
 		return minTime
 	}
-	return m.GetCloseTime(m.closedInterval) + min(m.Timing.RetryLimit(), m.Timing.Interval/2)
+	delay := min(max(m.Timing.RetryLimit(), m.policy.GetSpreadEnd()), m.Timing.Interval/2)
+	return m.GetCloseTime(m.closedInterval) + delay
 }
 
 // HandleManifestRequest records whether the reply to the meter is a manifest, which ends its pause.

@@ -34,8 +34,12 @@ func (t *TotalLink) isReceiving() bool {
 // its reports from meters that no request may reach: behind a NAT, or after several have moved.
 func (t *TotalLink) IsOverloaded() bool {
 	m := t.epoch.mesh
-	isDelivering := t.isReceiving() && m.policy.MayMissRequests(t.GetCloseTime()) || t.awaitsAnnouncements()
-	return t.hasUnaskedMeters() || t.hasNeverAskedMeters() ||
+	if end := m.policy.GetSpreadEnd(); end > m.Timing.SpreadLimit() && m.now < t.GetCloseTime()+2*end {
+		return true // Some meters have a send time that is too late for the deadline.
+	}
+	isDelivering := t.isReceiving() && m.policy.MayMissRequests(t.GetCloseTime()) ||
+		t.awaitsAnnouncements() || t.awaitsLiveMeters()
+	return t.hasUnaskedMeters() || t.hasNeverAskedMeters() || t.mayHaveCollapsedRouter() ||
 		isDelivering && slices.ContainsFunc(t.epoch.collectors, (*Collector).HasQueued)
 }
 
@@ -78,4 +82,27 @@ func (t *TotalLink) hasNeverAskedMeters() bool {
 		}
 	}
 	return count >= t.getOverloadCount()
+}
+
+// awaitsLiveMeters reports whether, behind a NAT, over 0.5% of the total's meters have sent something since the close,
+// but not their report. After an outage they must first confirm their roster.
+func (t *TotalLink) awaitsLiveMeters() bool {
+	liveCount := 0
+	for _, lastReceivedAt := range t.IterateAwaited {
+		if lastReceivedAt > t.GetCloseTime() {
+			liveCount++
+		}
+	}
+	return t.epoch.mesh.policy.NeedsBinding() && 200*liveCount > t.CountEnrolled()
+}
+
+// mayHaveCollapsedRouter reports whether over 0.5% of the total's meters are missing on a full link behind a NAT, while
+// another total is below its floor and still gets reports. The NAT hides which meters share that one's border router.
+func (t *TotalLink) mayHaveCollapsedRouter() bool {
+	m := t.epoch.mesh
+	isFull := slices.ContainsFunc(t.epoch.collectors, func(c *Collector) bool { return m.policy.IsFull(c.getLoad()) })
+	return isFull && 200*t.CountMissing() > t.CountEnrolled() && slices.ContainsFunc(m.epochs, func(e *Epoch) bool {
+		other := e.FindTotal(t.Interval)
+		return other != nil && !other.MeetsFloor() && m.now-other.GetDelayedReportTime() < m.Timing.MaxBackoff()
+	})
 }

@@ -71,6 +71,8 @@ func (t *TotalLink) estimateSealTime(c *Collector) time.Duration {
 	switch limit := t.GetCloseTime() + m.Timing.RetryLimit() + 2*m.Timing.RadioTimeout(); {
 	case t.IsSealed():
 		return m.now
+	case m.policy.GetSpreadEnd() > m.Timing.SpreadLimit() && m.now < t.GetCloseTime()+m.policy.GetSpreadEnd():
+		return t.GetCloseTime() + m.policy.GetSpreadEnd() + m.Timing.KeepalivePeriod()*3/2
 	case m.now < limit && t.CountMissing() > 0 && c.defersHolders():
 		return t.GetCloseTime() + m.Timing.Deadline*4/5 // Most of the deferred retries are over by then.
 	case m.now < limit || !t.IsLate():
@@ -128,8 +130,25 @@ func (m *Mesh) countMissing(interval uint32) (count int) {
 	return count
 }
 
-// IsNeededForDrain reports whether the meter should keep its binding open, because it will be asked for a later part.
-func (meter *Meter) IsNeededForDrain() bool {
+// GetDrainDelay returns the time after which the meter should poll to be asked for its backlog, or 0. On a link near
+// its capacity those polls follow the current totals, and take a third of the link.
+func (meter *Meter) GetDrainDelay() time.Duration {
+	m := meter.Epoch.mesh
+	switch {
+	case !meter.isNeededForDrain():
+		return 0
+	case !m.policy.DefersBacklog() || meter.collector == nil:
+		return m.Timing.KeepalivePeriod()
+	}
+	startAt := m.now + m.Timing.KeepalivePeriod()
+	if backlogAt := m.GetBacklogStartTime(); m.now < backlogAt {
+		startAt = max(startAt, backlogAt+m.Timing.Deadline-m.Timing.RetryLimit())
+	}
+	period := min(3*meter.collector.GetRoundTime(), m.Timing.Interval/2)
+	return startAt - m.now + time.Duration(m.random.Int64N(int64(period)))
+}
+
+func (meter *Meter) isNeededForDrain() bool {
 	e, m, slot := meter.Epoch, meter.Epoch.mesh, int(meter.Slot)
 	isDraining := m.now < e.resumedUntil+m.Timing.Cutoff || !m.IsOverdue(m.closedInterval)
 	hasUnfetchedReport, hasRecoverableTotal := false, false

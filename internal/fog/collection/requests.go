@@ -18,6 +18,8 @@ func (meter *Meter) findMissingTotal() (found *TotalLink, foundIndex int) {
 	for index, t := range e.iterateByUrgency {
 		switch {
 		case !t.IsRequesting() || !t.IsMissing(slot) || isOffline && !t.needsOfflineRequest(meter):
+		case e.mesh.IsBacklog(t.Interval) && e.mesh.now < e.mesh.GetBacklogStartTime():
+			return found, foundIndex
 		case found != nil && e.mesh.IsBacklog(t.Interval) && found.hasBurstEnded() &&
 			!found.recheckedSlots.Contains(slot):
 			// A long backlog would otherwise delay that request until found had been sealed without the reading.

@@ -117,3 +117,26 @@ type futureEpochSource struct{ collection.Source }
 func (futureEpochSource) IsInForce(uint32) bool { return false }
 
 func (futureEpochSource) GetAddress(int) netip.AddrPort { return netip.MustParseAddrPort("10.0.0.1:1") }
+
+func TestOnlyALastingOverloadSpreadsReportsBeyondTheLimit(t *testing.T) {
+	for previousRate, isLasting := range map[float32]bool{5: false, 1: true} {
+		s := &script{harness: newHarness(t), interval: firstInterval}
+		s.hasNAT = true
+		s.startLeader(&rpc.LeaderStatus{Collectors: []*rpc.CollectorState{{
+			Prefix: schemetest.Must(netip.Prefix{}.MarshalBinary()),
+			Rate:   previousRate, PeakRate: 1, IsCongested: true, IsRateLimit: true, HasCollected: true,
+		}}})
+		isExtended := func() (found bool) {
+			for slot := range meterCount {
+				found = found || s.getSendDelay(slot) > timing.SpreadLimit()
+			}
+			return found
+		}
+		if isExtended() {
+			t.Errorf("after a rate of %g the spread is extended before any report is overdue", previousRate)
+		}
+		if s.runCommands("skip 130s", "report 50"); isExtended() != isLasting {
+			t.Errorf("after a rate of %g isExtended is %t, expected %t", previousRate, !isLasting, isLasting)
+		}
+	}
+}

@@ -28,7 +28,7 @@ type Rate struct {
 	// slowCount is the number of answers of this interval that showed a queue, from firstSlowAt on.
 	slowCount   int
 	firstSlowAt time.Duration
-	// lossScore rises with each lost echo of this interval, and falls with each answer in time.
+	// lossScore rises with each HandleLossUnderLoad of this interval, and falls with each answer in time.
 	lossScore int
 }
 
@@ -54,16 +54,7 @@ func (r *Rate) addSlowAnswer(now, samplePeriod time.Duration) {
 	r.IsCongested = r.IsCongested || r.slowCount >= minSlowCount && now-r.firstSlowAt >= samplePeriod
 }
 
-// AddLostEcho records that an echo has timed out although the link carried other datagrams. A full queue can drop
-// nearly all of the answers that would show its delay. Random loss below a half does not raise lossScore for long.
-func (r *Rate) AddLostEcho() {
-	const maxLossScore = 6
-	if r.lossScore++; r.lossScore >= maxLossScore {
-		r.IsCongested, r.WasCongested = true, true
-	}
-}
-
-// setCapacity records that the link has carried rate while its queue stood.
+// setCapacity records that the link has carried rate while it was full.
 func (r *Rate) setCapacity(rate float64) {
 	r.Peak, r.IsCongested, r.WasCongested = max(r.Peak, rate), true, true
 }

@@ -48,6 +48,23 @@ func (w *Window[Owner]) detectStandingQueue(now, sample time.Duration) {
 	}
 	q.count = 0
 	w.Rate.setCapacity(q.carriedCost / duration.Seconds())
+	w.limitToHeldCost()
+}
+
+// HandleLossUnderLoad records that a live meter has not answered although the link carried other datagrams. A full
+// queue can drop nearly all of the answers that would show its delay. Random loss below a half does not raise lossScore
+// for long.
+func (w *Window[Owner]) HandleLossUnderLoad() {
+	const maxLossScore = 6
+	if w.Rate.lossScore++; w.Rate.lossScore >= maxLossScore {
+		w.Rate.setCapacity(0)
+		w.limitToHeldCost()
+	}
+}
+
+// limitToHeldCost follows evidence that the link is full.
+func (w *Window[Owner]) limitToHeldCost() {
+	q := &w.standing
 	heldCost := max(w.Rate.Peak*w.Smoothed.Seconds(), minSize)
 	if q.hasOverflowed = q.hasOverflowed || w.Size > overflowFactor*heldCost; q.hasOverflowed {
 		w.Size = min(w.Size, heldCost)

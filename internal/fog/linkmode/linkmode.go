@@ -41,7 +41,7 @@ type Mode interface {
 	GetPollTime(load Load) time.Duration
 	// GetShareRate returns the share exchanges per second that the link is expected to carry, or 0.
 	GetShareRate(load Load) float64
-	// DefersBacklog reports whether the shares of backlog totals must wait for the current reports.
+	// DefersBacklog reports whether the requests and polls for backlog totals must wait for the current reports.
 	DefersBacklog() bool
 	// GetMonitoredPeriod returns the end of the period in which a pause of activity calls for an echo, and the time of
 	// the last activity that counts. isMonitored is false if pauses are normal.
@@ -132,6 +132,11 @@ type Policy struct {
 	Mode
 	Retries Retries
 
+	// assignedSpread is the longest spread in the acks of this interval, and previousSpread that of the previous one.
+	assignedSpread, previousSpread time.Duration
+	// hasOverdueReport means that a report of the last closed interval has arrived after its deadline, behind a NAT.
+	hasOverdueReport bool
+
 	mesh   Mesh
 	timing deployment.Timing
 }
@@ -175,7 +180,7 @@ func (p *Policy) computeRoundTime(load Load, limit time.Duration) time.Duration 
 
 // GetSpreadEnd returns the time after a close by which every meter has sent once.
 func (p *Policy) GetSpreadEnd() time.Duration {
-	end := p.timing.Burst()
+	end := max(p.timing.Burst(), p.previousSpread)
 	for index := range p.mesh.CountCollectors() {
 		end = max(end, p.GetSpread(p.mesh.GetLoad(index)))
 	}

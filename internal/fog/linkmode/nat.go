@@ -60,10 +60,21 @@ func (n NAT) getInitialRoundTime(meterCount int) time.Duration {
 	return min(time.Duration(meterCount)*timing.Tick()/rate, timing.Deadline/3)
 }
 
-// GetSpread implements Mode. It leaves time for retries whatever the rate: a spread that missed the deadline could not
-// show that the capacity has returned.
+// GetSpread implements Mode. It leaves time for retries before the deadline, unless a report has missed that,
+// and the rates of two intervals in a row show why. A single overload says too little of the next interval.
 func (n NAT) GetSpread(load Load) time.Duration {
-	return min(headroom*n.p.GetRoundTime(load), n.p.timing.SpreadLimit())
+	timing, spread := n.p.timing, headroom*n.GetRoundTime(load)
+	load.Rate = max(load.Rate, load.PreviousRate)
+	isLate := n.p.hasOverdueReport || n.p.previousSpread > timing.SpreadLimit()
+	switch roundTime := n.GetRoundTime(load); {
+	case !isLate || !load.HasCollected || roundTime <= timing.SpreadLimit():
+		return min(spread, timing.SpreadLimit())
+	case n.isMultihop(): // Rate is mostly that of requests, of which a mesh carries more than of unpaced reports.
+		spread = 2 * roundTime
+	default:
+		spread = roundTime * 4 / 3
+	}
+	return max(min(spread, timing.Interval*2/3), timing.SpreadLimit())
 }
 
 // IsFull implements Mode. It is the meters' own test of the round time in their acks.
@@ -86,10 +97,14 @@ func (n NAT) mayBeFull() bool {
 
 // GetRetryStart implements Mode.
 func (n NAT) GetRetryStart() time.Duration {
-	if timing := n.p.timing; n.mayBeFull() {
+	switch timing, spreadEnd := n.p.timing, n.p.GetSpreadEnd(); {
+	case spreadEnd > timing.SpreadLimit(): // The last meters are overdue, so their second retry waits for over a round.
+		return 2 * spreadEnd
+	case n.mayBeFull():
 		return timing.GetDeferredRetry(timing.SpreadLimit())
+	default:
+		return spreadEnd
 	}
-	return n.p.GetSpreadEnd()
 }
 
 // GetSendDelay implements Mode.
@@ -98,7 +113,9 @@ func (n NAT) GetSendDelay(load Load, rank uint32) time.Duration {
 	// of all in turn. Multiples of the golden ratio distribute every range evenly.
 	const goldenRatio = 0x9e3779b9
 	fraction := float64(rank*goldenRatio) / (1 << 32)
-	delay := computeLevelDelay(fraction, float64(n.GetSpread(load)), float64(n.p.timing.Burst()))
+	spread := n.GetSpread(load)
+	n.p.assignedSpread = max(n.p.assignedSpread, spread)
+	delay := computeLevelDelay(fraction, float64(spread), float64(n.p.timing.Burst()))
 	return max(time.Duration(delay), n.p.timing.Tick())
 }
 
@@ -195,7 +212,7 @@ func (n NAT) GetRetryEnd(t Total) time.Duration {
 	if p.Retries.period.second == 0 { // No second meter confirms period. This is the most that a correct one states.
 		period = min(period, max((since-t.GetCloseTime())*5/8, 3*p.timing.MaxBackoff()))
 	}
-	return p.getLateRetryEnd(t, since, period)
+	return max(p.getLateRetryEnd(t, since, period), t.GetCloseTime()+p.getAttemptsEnd())
 }
 
 // GetBurstEnd implements Mode.

@@ -43,6 +43,7 @@ func (p *Policy) NewEpoch(replicas Replicas) *Epoch {
 // RecordReport implements Mode. A report that is older than another from slot shows no return.
 func (n NAT) RecordReport(t Total, slot int) {
 	e, interval := t.GetEpoch(), t.GetInterval()
+	n.p.hasOverdueReport = n.p.hasOverdueReport || t.IsOverdue() && !n.p.mesh.IsBacklog(interval)
 	if newest := e.newestIntervals[slot]; interval > newest {
 		if e.newestIntervals[slot] = interval; t.IsOverdue() || interval > newest+1 {
 			e.returnedAt = n.p.mesh.GetTime()

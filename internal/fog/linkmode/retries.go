@@ -76,6 +76,7 @@ func (r *Retries) HaveMoved(meterCount int, since time.Duration) bool {
 
 // StartInterval discards the stated delays, unless a late total may still wait for retries with them.
 func (p *Policy) StartInterval() {
+	p.previousSpread, p.assignedSpread, p.hasOverdueReport = p.assignedSpread, 0, false
 	r := &p.Retries
 	if period := r.GetStatedPeriod(); p.mesh.GetTime()-r.arrivedAt >= period || period > p.timing.Interval {
 		r.period = retryPeriod{}
@@ -125,6 +126,6 @@ func (p *Policy) getLateRetryEnd(t Total, since, period time.Duration) time.Dura
 	// The wait goes on while reports keep arriving, but each meter sends at the latest with its next reading.
 	retryEnd = max(retryEnd, p.Retries.arrivedAt+period/retryGapDivisor)
 	attemptsEnd := p.getAttemptsEnd()
-	nextCloseAt := p.mesh.GetCloseTime(p.mesh.GetIntervalAt(since - attemptsEnd))
+	nextCloseAt := p.mesh.GetCloseTime(p.mesh.GetIntervalAt(since - min(attemptsEnd, p.timing.Deadline)))
 	return min(retryEnd, max(nextCloseAt+attemptsEnd, since+p.timing.Cutoff))
 }

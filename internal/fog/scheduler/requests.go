@@ -96,8 +96,8 @@ func (l *Link) CountDatagram(size int) { l.window.CountTraffic(l.scheduler.now, 
 // RecordLoss follows the timeout of a meter that is known to be alive, and shrinks the window.
 func (l *Link) RecordLoss() { l.window.HandleLoss() }
 
-// RecordLostEcho follows the timeout of an echo while other datagrams arrived. Many of those count as congestion.
-func (l *Link) RecordLostEcho() { l.window.Rate.AddLostEcho() }
+// RecordLossUnderLoad follows the timeout of a live meter while other datagrams arrived. Many count as congestion.
+func (l *Link) RecordLossUnderLoad() { l.window.HandleLossUnderLoad() }
 
 // ShrinkToProvenSize undoes the growth that no answer has confirmed, on a link that has queued. Requests to absent
 // meters let the window grow far beyond the number of shares that the link carries.

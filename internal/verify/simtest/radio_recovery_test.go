@@ -51,6 +51,17 @@ func activateFirmware(s *simulation, closeTime time.Duration) {
 	s.scheduleAt(closeTime+40*time.Second, func() { s.findFogLeader().crashFor(time.Minute) })
 }
 
+// startCenterOutage stops every center node before the second close, until a random time after the seventh.
+func startCenterOutage(s *simulation, _ time.Duration) {
+	s.scheduleAt(s.getCloseTime(firstInterval+1)-time.Minute, func() {
+		duration := time.Minute + 5*s.Timing.Interval + drawDuration(s.random, s.Timing.Interval)
+		s.counts["outage_end_ms"] = int((s.now + duration).Milliseconds())
+		for _, c := range s.centers {
+			c.crashFor(duration)
+		}
+	})
+}
+
 // recoveryCases may miss the deadline, which TestRadio reports. TestOverloadedMeshesRecover requires less of them.
 var recoveryCases = []radioCase{
 	{name: "nat-mesh", plan: newNATMeshPlan(), faults: []radioFault{startSmallStorm}, hasOwnKeySetup: true},
@@ -61,6 +72,10 @@ var recoveryCases = []radioCase{
 		hasOwnKeySetup: true,
 	},
 	{name: "nat-multihop-overload", plan: newMultihopPlan(150, 700, useNAT, useRealIntervals(2))},
+	{
+		name: "nat-cell-backlog", plan: newMeshPlan(125, useCongestedCell, useMeters(1500), useIntervalCount(10)),
+		faults: []radioFault{startCenterOutage}, lateIntervalCount: 7,
+	},
 	{name: "activation", plan: newActivationPlan(), faults: []radioFault{activateFirmware}, hasOwnKeySetup: true},
 	{
 		name: "activation-multihop", plan: newMultihopPlan(150, 400, keepPorts, hideAddresses),

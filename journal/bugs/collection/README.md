@@ -4,6 +4,7 @@
 | --- | --- |
 | [backlog-behind-late-reports](backlog-behind-late-reports.md) | Withheld totals waited until a meter had sent every newer report |
 | [backlog-cpu-collapse](backlog-cpu-collapse.md) | The drain of a backlog took quadratic time |
+| [backlog-delays-current-totals-behind-a-nat](backlog-delays-current-totals-behind-a-nat.md) | A backlog behind a NAT delayed the current totals, and kept live meters out of them |
 | [backlog-window-never-grows](backlog-window-never-grows.md) | A backlog drained at whatever window it began with |
 | [burst-collapses-mesh](burst-collapses-mesh.md) | The unasked reports collapsed a multi-hop mesh in every interval |
 | [capped-backlog-behind-nat](capped-backlog-behind-nat.md) | A backlog beyond the fog's memory was late behind a NAT, and lacked live meters |

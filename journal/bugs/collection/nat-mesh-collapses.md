@@ -30,7 +30,9 @@ The figures of the single changes are from 10 to 16 seeds, on the way to the fin
 - The first version of the holders' delay dropped its bound of twice the total's age. Early in the burst the measured rate is nearly 0, so those holders stayed away until 101 s on any link that had queued once. A run with real processes on an overloaded host showed it: two totals of a fast link took 59 and 62 s, not 48. Virtual time has no such stalls.
 - With longer backoffs, the period that a meter states covered only two attempts, and the late totals of `channel-overload-nat` included 99.93% of their meters instead of 99.98%. It now covers three, and they include all. Their goodput falls from 40 to 35% of the best, and was 24% before.
 
-## What is left
+## What was left
+
+[A timetable](../../load-behind-a-nat.md) has since removed most of this.
 
 A total that is late behind a NAT, and lacks a dark meter, waits for three more attempts of every meter, which usually means until the next burst.
 At twice the capacity, every interval collapses and recovers: 700 meters on one border router take about 600 s, where the link would need 130 s. With shorter intervals than that, the backlog does not drain.

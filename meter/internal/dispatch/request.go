@@ -16,7 +16,9 @@ func (d *Dispatcher) handleReportRequest(
 	now step.Time, n *membership.Neighborhood, replica int, header wire.Header, fetch *wire.Fetch, out *step.Output,
 ) error {
 	request := fetch.ReportRequest
-	n.SetLeader(replica)
+	if n.Mode != membership.NAT || d.Link.GetCongestedTime() == 0 { // Otherwise an ack has assigned the replica.
+		n.SetLeader(replica)
+	}
 	d.Rosters.GetSyncer(n).ObserveRequest(now, header.Epoch, request)
 	if err := d.Transmitter.ConfirmAddress(n); err != nil {
 		return err

@@ -166,6 +166,12 @@ func (l *Link) IsOverdue(now step.Time, interval uint32) bool {
 	return now.Wall.Sub(timing.CloseTime(interval)) >= timing.Deadline
 }
 
+// HasMissedSendTime is IsOverdue, except that an overloaded link's SendDelay may reach beyond the deadline.
+func (l *Link) HasMissedSendTime(now step.Time, interval uint32) bool {
+	timing := l.GetTiming()
+	return now.Wall.Sub(timing.CloseTime(interval)) >= max(timing.Deadline, l.schedule.SendDelay+timing.Burst())
+}
+
 // IsUrgent reports whether a quick retry can help interval to meet its deadline.
 func (l *Link) IsUrgent(now step.Time, interval uint32) bool {
 	return !l.IsOverdue(now, interval) && !l.IsFuture(now, interval)

@@ -11,9 +11,11 @@ type natMode struct{}
 
 func (natMode) getFallbackSpread(*Link) time.Duration { return 0 }
 
-// getRetryWindow has no ackTime, because the fog has no acks to send before the meter polls.
+// getRetryWindow has no ackTime, because the fog has no acks to send before the meter polls. On an overloaded link it
+// follows the first attempts.
 func (natMode) getRetryWindow(l *Link) retryWindow {
-	return retryWindow{length: l.GetTiming().MaxBackoff() + l.schedule.RoundTime*3/2}
+	timing, spread := l.GetTiming(), l.schedule.RoundTime*3/2
+	return retryWindow{delay: max(spread+timing.Burst()-timing.Deadline, 0), length: timing.MaxBackoff() + spread}
 }
 
 // isAwaited reports whether a late total waits for the retries of interval. None does if the meter has stopped
@@ -33,10 +35,10 @@ func (natMode) getOverdueDelay(l *Link, now step.Time, interval uint32, age time
 	case !isAwaited(l, now, interval):
 	case isKnownFast(l):
 		return delay
-	case l.GetCongestedTime() > 0: // The capacity may have fallen further.
+	case l.isMeasured: // The capacity may have fallen further.
 		return max(delay, age/4)
 	}
-	return age / 2 // No total waits, or RoundTime is from key setup, and says nothing of a collection.
+	return age / 2 // No total waits, or RoundTime is only assumed.
 }
 
 // scheduleOverdueRetry groups the attempts of an awaited report. After an outage all meters have then had several
@@ -71,4 +73,8 @@ func (natMode) limitBackoff(l *Link, now step.Time, timer *step.RetryTimer, inte
 	l.Timers.ScheduleWakeup(timer.Due)
 }
 
-func (natMode) deferRouted(*Link, step.Time, *time.Duration, time.Duration) bool { return false }
+// deferRouted leaves a full link to the current reports, unless the idle period is too short for the others.
+func (natMode) deferRouted(l *Link, now step.Time, due *time.Duration, _ time.Duration) bool {
+	timing := l.GetTiming()
+	return l.GetCongestedTime() > 0 && timing.Interval >= 2*timing.Deadline && !l.ExpireOrArmIdle(now, due, 0)
+}

@@ -45,6 +45,7 @@ func (directMode) defersOutcomePolls(t *Transmitter) bool {
 
 // handleRequestedReport cancels the first attempt: the fog asks again if the answer is lost.
 func (directMode) handleRequestedReport(t *Transmitter, now step.Time, report *outbox.Report) {
+	report.Apply(outbox.Transmission)
 	report.Due = t.link.DrawRetryTime(now, report.Interval)
 }
 

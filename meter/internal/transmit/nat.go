@@ -39,7 +39,16 @@ func (natMode) needsOwnAttempts(t *Transmitter, now step.Time, interval uint32) 
 
 func (natMode) defersOutcomePolls(*Transmitter) bool { return false }
 
-func (natMode) handleRequestedReport(*Transmitter, step.Time, *outbox.Report) {}
+// handleRequestedReport keeps the first attempt of an urgent report. Only that restarts the retries, and the binding
+// may expire before the fog repeats its request.
+func (natMode) handleRequestedReport(t *Transmitter, now step.Time, report *outbox.Report) {
+	if report.GetStage() != outbox.Encrypted || !t.link.IsUrgent(now, report.Interval) {
+		report.Apply(outbox.Transmission)
+		return
+	}
+	report.Due = max(report.Due, now.Monotonic+t.link.DrawBackoff(1))
+	t.Timers.ScheduleWakeup(report.Due)
+}
 
 // listDestinations copies two retries before the deadline of interval to the preferred replica, because the followers
 // may be unable to pass them on. It does not on a slow link. On a full one the replicas take equal turns, because a

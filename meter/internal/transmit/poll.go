@@ -29,6 +29,8 @@ type poll struct {
 	state pollState
 	// checkedThrough is the last interval for which the meter has decided whether to poll. It is 0 after a start.
 	checkedThrough uint32
+	// ackExpectedUntil is two timeouts after the last attempt.
+	ackExpectedUntil time.Duration
 }
 
 // enter is the only function that changes p.state. due is the time of the first attempt.
@@ -70,6 +72,7 @@ func (t *Transmitter) SendPolls(now step.Time, n *membership.Neighborhood, out *
 	}
 	interval := max(t.GetOpenInterval(now), 2) - 1
 	replica := t.link.StartAttempt(now, &p.timer, n)
+	p.ackExpectedUntil = now.Monotonic + 2*t.link.GetRetryTimeout()
 	for _, destination := range getMode(n.Mode).listDestinations(t, now, c, p.timer, replica, interval) {
 		t.sendPoll(e, destination, interval, out)
 	}

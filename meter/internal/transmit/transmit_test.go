@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/protocol/wire"
+	"fogsum.example/fogsum/meter/internal/link"
 	"fogsum.example/fogsum/meter/internal/metertest"
 	"fogsum.example/fogsum/meter/internal/transmit"
 )
@@ -82,4 +83,29 @@ func TestRefusedReportFollowsItsOffsets(t *testing.T) {
 	metertest.CheckEqual(t, "datagrams", []wire.Type{wire.TypeOffsets}, f.TakeTypes())
 	metertest.Must(0, f.Transmitter.HandleOffsetsStored(e))
 	metertest.CheckEqual(t, "attempts in the next second", 1, countReports(f, time.Second))
+}
+
+// An ack of an older report has postponed the retries, and the answer is lost.
+func TestRequestBehindANATDoesNotReplaceTheFirstAttempt(t *testing.T) {
+	f := metertest.New(metertest.Options{HasNAT: true})
+	metertest.Must(0, f.Link.SetSchedule(link.Schedule{RoundTime: 2 * time.Minute, SendDelay: 20 * time.Second}))
+	report := f.RecordAtClose(first)
+	f.Transmitter.PostponeRetries(f.Now, false)
+	f.Transmitter.HandleRequestedReport(f.Now, report)
+	metertest.CheckEqual(t, "attempts", 1, countReports(f, 30*time.Second))
+}
+
+func TestPendingAckOfAnEarlierPollDoesNotEndTheRetriesBehindANAT(t *testing.T) {
+	f := metertest.New(metertest.Options{HasNAT: true})
+	metertest.Must(0, f.Link.SetSchedule(link.Schedule{RoundTime: time.Second, SendDelay: time.Second}))
+	f.RecordAtClose(first)
+	ack := wire.Ack{Interval: first, Status: wire.StatusPending, PollDelay: 1}
+	f.Transmitter.SchedulePoll(f.Now, f.GetEpoch(), 0, ack, time.Nanosecond, &f.Out)
+	f.Advance(time.Millisecond)
+	f.Transmitter.SendPolls(f.Now, f.GetNeighborhood(), &f.Out)
+	metertest.CheckEqual(t, "first attempts", 1, countReports(f, 2*time.Second))
+	f.Transmitter.AwaitOutcome(f.Now, f.GetEpoch(), ack)
+	metertest.CheckEqual(t, "retries after the first ack", 1, countReports(f, 5*time.Second))
+	f.Transmitter.AwaitOutcome(f.Now, f.GetEpoch(), ack)
+	metertest.CheckEqual(t, "attempts after the second ack", 0, countReports(f, time.Minute))
 }

@@ -148,7 +148,7 @@ func (t *Transmitter) SendReports(now step.Time, out *step.Output) {
 		}
 		switch {
 		case report.GetStage() == outbox.AwaitingRoster || !t.Timers.ExpireOrArm(now, report.Due):
-		case report.GetStage() == outbox.Encrypted && !t.link.IsOverdue(now, report.Interval):
+		case report.GetStage() == outbox.Encrypted && !t.link.HasMissedSendTime(now, report.Interval):
 			report.Apply(outbox.Transmission)
 			t.getCurrentMode().sendFirstAttempt(t, now, report, out)
 		case retried == nil || report.Due < retried.Due || t.IsFuture(now, retried.Interval):
@@ -213,7 +213,6 @@ func (t *Transmitter) sendOwnAnswer(report *outbox.Report, replica int, answer w
 
 // HandleRequestedReport follows an answer that carries report.
 func (t *Transmitter) HandleRequestedReport(now step.Time, report *outbox.Report) {
-	report.Apply(outbox.Transmission)
 	t.getCurrentMode().handleRequestedReport(t, now, report)
 }
 
@@ -266,8 +265,12 @@ func (t *Transmitter) AwaitOutcome(now step.Time, e *membership.Epoch, ack wire.
 		if report.GetEpoch() != e || report.Interval != ack.Interval && !isCovered {
 			continue
 		}
-		if isUnsent && t.getCurrentMode().needsOwnAttempts(t, now, report.Interval) {
-			continue // The ack has answered a poll, and the NAT's binding may expire before the fog asks.
+		// The ack may have answered a poll from before the first attempt. The NAT's binding may then expire before the
+		// fog asks for the report.
+		mayAnswerPoll := isUnsent ||
+			ack.Status == wire.StatusPending && now.Monotonic < t.getContact(e.Neighborhood).poll.ackExpectedUntil
+		if mayAnswerPoll && t.getCurrentMode().needsOwnAttempts(t, now, report.Interval) {
+			continue
 		}
 		report.Apply(outbox.Acknowledgment)
 		if report.Due = nextContactAt; !t.link.IsOverdue(now, report.Interval) {
