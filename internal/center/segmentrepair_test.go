@@ -1,6 +1,9 @@
 package center
 
 import (
+	"bytes"
+	"context"
+	"encoding/hex"
 	"errors"
 	"io"
 	"net/http"
@@ -11,6 +14,9 @@ import (
 
 	"fogsum.example/fogsum/client"
 	"fogsum.example/fogsum/internal/center/backup"
+	"fogsum.example/fogsum/internal/center/centertest"
+	"fogsum.example/fogsum/internal/center/consensus"
+	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/center/restore"
 	"fogsum.example/fogsum/internal/center/segment"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
@@ -18,10 +24,8 @@ import (
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
-func TestSegmentThatIsDamagedEverywhereIsNamedAndCopiedToOneNode(t *testing.T) {
-	c, expected := newSealedCluster(t)
-	path := listSegmentFiles(c.configs[0].DataDirectory)[0]
-	name, original := filepath.Base(path), schemetest.Must(os.ReadFile(path))
+// damageEverywhere returns once each node has found the damage in the segment name, and has asked its peers.
+func (c *cluster) damageEverywhere(name string) {
 	for node, nodeConfig := range c.configs {
 		c.stops[node]()
 		damageSegment(filepath.Join(nodeConfig.DataDirectory, segment.DirectoryName, name))
@@ -30,11 +34,22 @@ func TestSegmentThatIsDamagedEverywhereIsNamedAndCopiedToOneNode(t *testing.T) {
 	for node := range clusterSize {
 		c.waitForStorage(node, func(s *rpc.StorageStatus) bool { return s.UnavailableSegmentCount == 1 })
 	}
-	err := c.newAPIClient(0).ExportTotals(t.Context(), c.newQuery(sealedEnd), "jsonl", io.Discard)
+}
+
+func checkRefusal(t *testing.T, err error, segmentName string) {
+	t.Helper()
 	if refusal, _ := errors.AsType[*client.Error](err); refusal == nil ||
-		refusal.StatusCode != http.StatusServiceUnavailable || !strings.Contains(refusal.Message, name) {
-		t.Errorf("a query returned %v, expected status 503 and the name %s", err, name)
+		refusal.StatusCode != http.StatusServiceUnavailable || !strings.Contains(refusal.Message, segmentName) {
+		t.Errorf("a request returned %v, expected status 503 and the name %s", err, segmentName)
 	}
+}
+
+func TestSegmentThatIsDamagedEverywhereIsNamedAndCopiedToOneNode(t *testing.T) {
+	c, expected := newSealedCluster(t)
+	path := listSegmentFiles(c.configs[0].DataDirectory)[0]
+	name, original := filepath.Base(path), schemetest.Must(os.ReadFile(path))
+	c.damageEverywhere(name)
+	checkRefusal(t, c.newAPIClient(0).ExportTotals(t.Context(), c.newQuery(sealedEnd), "jsonl", io.Discard), name)
 	schemetest.Must(0, atomicfile.Write(path, original, 0o600))
 	c.waitForSegments(2, 0, 1, 2)
 	c.checkAnswers(expected, 0, 1, 2)
@@ -65,4 +80,48 @@ func TestRestoreDoesNotSkipALaterIncompleteBackup(t *testing.T) {
 		t.Errorf("the latest interval is %d and the warnings are %q, expected %d and one",
 			latest, result.Warnings, sealedEnd+3)
 	}
+}
+
+// findRosterSegment returns the file name of a committed segment of rosters, or "".
+func (c *cluster) findRosterSegment() (name string) {
+	directory := c.tb.TempDir()
+	schemetest.Must(c.writeBackup(directory))
+	snapshot := bytes.NewReader(schemetest.Must(os.ReadFile(filepath.Join(directory, backup.SnapshotName))))
+	schemetest.Must(consensus.ScanBackup(snapshot, func(key, value []byte) error {
+		listed, err := ledger.ParseManifestRecord(key, value)
+		if listed != nil && ledger.IsRosterSegment(listed) {
+			name = hex.EncodeToString(listed.Digest)
+		}
+		return err
+	}))
+	return name
+}
+
+func TestMeterListsNameADamagedSegmentOfRosters(t *testing.T) {
+	t.Parallel()
+	c := newPublishingCluster(t)
+	for epoch := uint16(2); epoch <= 4; epoch++ {
+		spec := centertest.NewSpec(0, 10)
+		spec.Epoch, spec.Version, spec.FirstInterval = epoch, epoch, 98+4*uint32(epoch)
+		c.applyChange(&rpc.ApplyRequest{Rosters: [][]byte{c.SignRoster(spec)}})
+	}
+	c.publishIntervals(101, sealedEnd)
+	c.applyChange(&rpc.ApplyRequest{HistoryPolicy: &rpc.HistoryPolicy{SegmentLength: 196}})
+	c.publishAtCutoff(783)
+	c.publishAtCutoff(802)
+	var name string
+	c.waitForStorage(0, func(s *rpc.StorageStatus) bool { return s.SegmentCount >= 3 })
+	c.waitForStatus(0, func(*rpc.GetStatusResponse) bool {
+		name = c.findRosterSegment()
+		return name != ""
+	})
+	c.damageEverywhere(name)
+	checkRefusal(t, c.newAPIClient(0).ExportTotals(t.Context(), c.newQuery(sealedEnd), "jsonl", io.Discard), name)
+	ctx, cancel := context.WithCancelCause(t.Context())
+	defer cancel(nil)
+	for _, err := range c.newAPIClient(0).FollowFeed(ctx, client.FeedOptions{Included: true, OnRetry: cancel}) {
+		cancel(err) // The cause stays that of OnRetry, if that was called.
+		break
+	}
+	checkRefusal(t, context.Cause(ctx), name)
 }

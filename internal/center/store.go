@@ -87,23 +87,26 @@ func (s *apiStore) ListSummaries(from, to uint32) ([]summary.Part, error) {
 }
 
 func (s *apiStore) DescribePending(neighborhood, interval uint32) (outcome.Reason, uint32, error) {
-	return s.service.DescribePending(s.getReader(), neighborhood, interval, s.now())
+	reason, enrolledCount, err := s.service.DescribePending(s.getReader(), neighborhood, interval, s.now())
+	return reason, enrolledCount, convertHistoryError(err)
 }
 
 func (s *apiStore) ReadProvisional(neighborhood, interval uint32) (*outcome.Outcome, error) {
 	record, err := s.service.ReadProvisional(s.getReader(), neighborhood, interval, s.now())
 	if record == nil {
-		return nil, err
+		return nil, convertHistoryError(err)
 	}
 	return &record.Outcome, nil
 }
 
 func (s *apiStore) ListIncluded(neighborhood, interval uint32) ([]string, error) {
-	return s.service.ListIncluded(s.getReader(), neighborhood, interval)
+	meterIDs, err := s.service.ListIncluded(s.getReader(), neighborhood, interval)
+	return meterIDs, convertHistoryError(err)
 }
 
 func (s *apiStore) ListMissing(neighborhood, interval uint32) ([]string, error) {
-	return s.service.ListMissing(s.getReader(), neighborhood, interval, s.now())
+	meterIDs, err := s.service.ListMissing(s.getReader(), neighborhood, interval, s.now())
+	return meterIDs, convertHistoryError(err)
 }
 
 func (s *apiStore) FindHeldRange() (from, to uint32) { return s.getState().FindHeldRange() }

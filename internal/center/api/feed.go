@@ -63,6 +63,13 @@ func (s *server) serveFeed(c *call) error {
 		outcomes = slices.DeleteFunc(outcomes, func(o outcome.Outcome) bool { return o.Status == outcome.Pending })
 	}
 	c.listsFrom = head.Retention.MeterListsFrom // A reader cannot skip these rows, so it must get them.
+	if c.withIncluded && len(outcomes) > 0 {
+		// A late total widens the range beyond what the page needs, so a missing segment is no reason to refuse.
+		compareIntervals := func(a, b outcome.Outcome) int { return cmp.Compare(a.Interval, b.Interval) }
+		isDamaged, err := s.Store.CheckHistory(slices.MinFunc(outcomes, compareIntervals).Interval,
+			slices.MaxFunc(outcomes, compareIntervals).Interval+1, true)
+		c.readsDamagedSegment = isDamaged || err != nil
+	}
 	return sendPage(c, func(emit func(*client.Total) error) (string, error) {
 		return formatCursor(feedCursorPrefix, cursor), visitFeed(directory, outcomes, s.newTotalVisitor(c, emit))
 	})
