@@ -70,10 +70,7 @@ The number of meters is only a proxy for the length of the paths, and is fitted 
 
 ## The next bottlenecks
 
-- **Shares.** They are single multi-hop exchanges, at 9 to 12 per second. Six totals need 25 to 30 s, and the seal cannot precede the repair of the routes.
-- **Acks.** They take about two minutes for 3,000 meters. Meters that retried from 190 s on collapsed the mesh until after the next deadline, so a relay now waits longer.
-  Acks could travel down the tree in bundles, if relays remembered which child gave them each report.
-- **The limit of 16 KB.** From about 3,000 meters on, subtrees exceed 280 reports, and the children of a full relay become heads two hops away.
+They were single share exchanges, two minutes of acks for 3,000 meters, and the limit of 16 KB. [relay-tree.md](relay-tree.md) removes them, and replaces several rules above for meters with a neighbor table.
 
 ## Why relays do not add ciphertexts
 

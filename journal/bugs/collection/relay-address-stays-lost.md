@@ -9,4 +9,5 @@
 - **An attempt at the first.** Fitting the allowance into the interval made the three seeds pass, and changes nothing at the default timing. But 1,000 relays with intervals of 130 s then retried before their acks:
   `TestAcksOfAWithheldTotalDoNotDelayItsRecovery` took 49 and 58 s, for a limit of 45 s. Before its first ack a relay cannot tell the two meshes apart, so we undid it.
 - **Fix of the first.** It needed no retry at all. The report has come through a head, so the leader sends an ack back along that path, and that makes the meter announce its address ([relay-tree.md](../../relay-tree.md)).
+- **A gap in that fix.** A meter without any address gets no request, so no timeout triggered it. The first route of each interval now does.
 - **Tests,** in `internal/verify/simtest`. `TestAddressThatOneEpochHasLostIsTakenFromAnother` fails without the fix, and `TestRelayShowsALostAddressWithinAShortInterval` has 20 seeds of the first cause.

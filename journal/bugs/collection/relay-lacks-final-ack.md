@@ -7,9 +7,10 @@ but the leader acted on that only for a report that the total lacks.
 
 **Fix.** The leader also queues the ack again if the total includes the report. It waits in the queue of acks, so it takes no airtime from the collection.
 
-**What remains.** `previous` names one report, so a newer one of a withheld total hides an older one until the meter's own retry. With only this change on `20d2da5b`, seed 14022694 passes,
-and seeds 14069729 and 14059027, which have the same symptom, still fail. They are not traced.
+**A second cause.** Seeds 23021341, 23033527, 23042823 and 23084529 had the same symptom. Each meter had missed its ack, no request named that report, and its own retry was intervals away.
+A relay now adds a poll for an older unacked report to its next handoff, and the leader answers it like a routed one.
 
 **Cost.** One ack for each one that was lost.
 
-**Test.** `TestRequestForALaterReportRepairsALostFinalAck` in `internal/verify/simtest` replaces the fixed seed, whose random stream no longer has the case.
+**Tests.** `TestRequestForALaterReportRepairsALostFinalAck` in `internal/verify/simtest` replaces the fixed seed, whose random stream no longer has the case.
+`TestPollThroughTheTreeRepairsALostFinalAck` has the second cause.
