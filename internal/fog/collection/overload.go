@@ -73,11 +73,13 @@ func (t *TotalLink) hasUnaskedMeters() bool {
 }
 
 // hasNeverAskedMeters reports whether over 2% of the total's meters still wait for their first request, as after a
-// collapse of the link, which brings no reports.
+// collapse of the link, which brings no reports. Heads that answer and are drained show that it has not collapsed. A
+// new leader then needs its time for them, and would miss the deadline if it also had to ask every dark meter.
 func (t *TotalLink) hasNeverAskedMeters() bool {
 	count := 0
 	for meter := range t.iterateMissing {
-		if meter.isQueued() && meter.liveness.GetLastResultTime() < t.GetCloseTime() && !t.isChecked(meter) {
+		isNeverAsked := meter.isQueued() && meter.liveness.GetLastResultTime() < t.GetCloseTime()
+		if isNeverAsked && !t.isChecked(meter) && (t.usesTree(meter) || !meter.collector.hasDrainedHeads()) {
 			count++
 		}
 	}

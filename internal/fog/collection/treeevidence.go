@@ -163,6 +163,13 @@ func (c *Collector) isDrained() bool {
 	})
 }
 
+// hasDrainedHeads is isDrained, but false if no head of c answers.
+func (c *Collector) hasDrainedHeads() bool {
+	return c.isDrained() && slices.ContainsFunc(c.mesh.tree.heads, func(h *head) bool {
+		return h.meter.collector == c && h.isActive() && h.hasAnswered && !h.isSilent()
+	})
+}
+
 // GetRepairEnd implements total.Link. A mesh with alternate parents needs no longer cutoff, not even for its other
 // meters.
 func (t *TotalLink) GetRepairEnd() time.Duration {
