@@ -106,7 +106,7 @@ func (r *Relay) AddToFetchAnswer(host Host, fetch wire.Fetch, answer *wire.Answe
 		return nil
 	}
 	h := &r.head
-	if r.HasAlternateParents() {
+	if r.HasAlternateParents() && host.HasUpgradedServers() { // Before an election the heads are too many to poll.
 		h.polledName = host.MakeHeader(r.interval, wire.TypeFetch)
 		h.pollDelay = time.Duration(fetch.PollDelay) * host.GetTiming().Tick()
 		h.pollDueAt, h.noticeAt = host.GetTime()+2*h.pollDelay, 0

@@ -38,6 +38,7 @@ type node struct {
 	number, parent int
 	neighbors      []int
 	isDark         bool
+	hasOldServers  bool
 	// isFixedOnly makes it ack like a relay of the last release. It passes nothing on.
 	isFixedOnly bool
 	own         []byte
@@ -75,7 +76,7 @@ func (n *node) GetTime() time.Duration               { return n.now + time.Hour 
 func (n *node) GetWallTime() time.Time               { return timing.CloseTime(firstInterval).Add(n.now) }
 func (n *node) GetTiming() deployment.Timing         { return timing }
 func (n *node) HasNAT() bool                         { return false }
-func (n *node) HasUpgradedServers() bool             { return true }
+func (n *node) HasUpgradedServers() bool             { return !n.hasOldServers }
 func (n *node) GetRoundTime() (time.Duration, bool)  { return time.Second, true }
 func (n *node) ScheduleWakeup(time.Duration)         {}
 func (n *node) IsEnrolled(uint32) bool               { return true }
@@ -318,5 +319,15 @@ func TestHeadSendsANoticeOnlyOnceThePollsHaveStopped(t *testing.T) {
 	}
 	if m.runFor(20 * time.Second); len(head.routed) == 0 || head.routed[0].HeldCount != 2 {
 		t.Errorf("the head sent %+v, expected a notice of 2 entries", head.routed)
+	}
+}
+
+func TestHeadExpectsNoPollsBeforeHeadsAreElected(t *testing.T) {
+	m := newMesh(t, borderRouter)
+	head := m.nodes[0]
+	head.hasOldServers = true
+	m.addReports(wire.RelayedReportSize)
+	if _, last := head.fetch(); last == nil || last.ExpectsPolls {
+		t.Fatalf("the last bundle is %+v, expected one without ExpectsPolls", last)
 	}
 }
