@@ -26,7 +26,9 @@ var groupKinds = map[string]summary.GroupKind{
 
 // summarizedRange is what the summaries of the same intervals have for the groups of a query.
 type summarizedRange struct {
-	series []groupSeries
+	// The series have the intervals from <= t < to.
+	from, to uint32
+	series   []groupSeries
 	// withheld ascends. It is empty if the query lists no gaps.
 	withheld []summary.Gap
 	// holes are the parts of the spans that no summary has: pending totals, and those that have arrived since.
@@ -61,7 +63,7 @@ func (r *rollupScan) addRange(from, to uint32) error {
 		}
 		summarized, err := r.readSummaries(parts[:count])
 		if from, parts = first, parts[count:]; summarized != nil {
-			from, err = end, r.addSummarized(summarized, cells.From, first, end)
+			from, err = end, r.addSummarized(summarized, first, end)
 		}
 		if err != nil {
 			return err
@@ -72,7 +74,8 @@ func (r *rollupScan) addRange(from, to uint32) error {
 
 // readSummaries returns nil if the counts of parts, which have the same intervals, contradict the spans.
 func (r *rollupScan) readSummaries(parts []summary.Part) (*summarizedRange, error) {
-	summarized, cells := &summarizedRange{}, parts[0].Cells
+	cells := parts[0].Cells
+	summarized := &summarizedRange{from: cells.From, to: cells.To}
 	for index, part := range parts {
 		if err := r.readPart(part, summarized); err != nil {
 			return nil, err
@@ -91,11 +94,7 @@ func (r *rollupScan) readSummaries(parts []summary.Part) (*summarizedRange, erro
 	}
 	for _, series := range summarized.series {
 		if series.Kind == partition.None {
-			sums, err := series.ReadNext(cells.To - cells.From) // The loop has a copy of the iterator.
-			if err != nil {
-				return nil, err
-			}
-			series.group.uncoveredCount -= sums[summary.PublishedCount] + sums[summary.WithheldCount]
+			series.group.uncoveredCount -= series.Total[summary.PublishedCount] + series.Total[summary.WithheldCount]
 		}
 	}
 	isUncovered := func(g *group) bool { return g.uncoveredCount != 0 }
@@ -146,11 +145,11 @@ func (r *rollupScan) readPart(part summary.Part, summarized *summarizedRange) (e
 	return nil
 }
 
-// addSummarized adds the intervals from <= t < to of s, whose series begin with the interval start.
-func (r *rollupScan) addSummarized(s *summarizedRange, start, from, to uint32) error {
+// addSummarized adds the intervals from <= t < to of s.
+func (r *rollupScan) addSummarized(s *summarizedRange, from, to uint32) error {
 	s.withheld = slices.DeleteFunc(s.withheld, func(gap summary.Gap) bool { return gap.Interval < from })
 	for index := range s.series {
-		if _, err := s.series[index].ReadNext(from - start); err != nil {
+		if _, err := s.series[index].ReadNext(from - s.from); err != nil {
 			return err
 		}
 	}
@@ -165,17 +164,27 @@ func (r *rollupScan) addSummarized(s *summarizedRange, start, from, to uint32) e
 				return err
 			}
 		}
-		for index := range s.series {
-			series := &s.series[index]
-			sums, err := series.ReadNext(end - from)
-			if err != nil {
-				return err
-			}
-			r.sums.addSums(series.group, series.Label, &sums)
+		if err := r.addSeries(s, end-from); err != nil {
+			return err
 		}
 		if err := r.addExceptions(s, from, end); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// addSeries adds the next intervalCount intervals of each series to the current period.
+func (r *rollupScan) addSeries(s *summarizedRange, intervalCount uint32) (err error) {
+	for index := range s.series {
+		series := &s.series[index]
+		sums := series.Total
+		if intervalCount < s.to-s.from {
+			if sums, err = series.ReadNext(intervalCount); err != nil {
+				return err
+			}
+		}
+		r.sums.addSums(series.group, series.Label, &sums)
 	}
 	return nil
 }

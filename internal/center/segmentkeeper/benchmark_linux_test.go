@@ -173,7 +173,7 @@ func measureDirectory(path string) (size int64) {
 }
 
 // BenchmarkFleetDay stores a day of 48,000 neighborhoods at 5 minutes in one node (13.8 million outcomes, 5 GB of disk,
-// about 5 minutes), and seals it. It then serves a year of roll-ups over HTTPS, with that segment for each day.
+// about 12 minutes), and seals it. It then serves a year of roll-ups over HTTPS, with that segment for each day.
 func BenchmarkFleetDay(b *testing.B) {
 	b.Chdir(b.TempDir())
 	fleet := centertest.NewFleet()
@@ -265,6 +265,9 @@ func (d *fleetDay) measureYear(digest segment.Digest, recent []summary.Part) {
 		for _, isCold = range []bool{false, true} {
 			label := fmt.Sprintf("a year by %s, of %s %v, without gaps: %t, cold: %t",
 				query.Period, query.GroupBy, query.Feeders, query.OmitMissing, isCold)
+			if isCold && query.Feeders == nil && (query.GroupBy == "feeder" || !query.OmitMissing) {
+				continue // The processor limits these.
+			}
 			d.measure(label, 3, func(int) {
 				var output bytes.Buffer
 				apitest.RequireNoError(d.b, cluster.Client.ExportRollups(context.Background(), query, "csv", &output))

@@ -302,7 +302,7 @@ func TestNothingIsSealedBeforeTheFinalization(t *testing.T) {
 func TestDigestIsStable(t *testing.T) {
 	f := newFixture(1)
 	f.addIntervals(first, first+13)
-	const expected = "fdd54844dcf7e8cba66f4b7f416d3c5c7fb616f1a7087f094515e12cbe635824"
+	const expected = "6c5f29b62190538b239d48049562008d87a6664de9be3d7421136a86f207c051"
 	if actual := fmt.Sprintf("%x", f.planCommand(0).GetSegment().GetPropose().Digest); actual != expected {
 		t.Errorf("the digest is %s, expected %s", actual, expected)
 	}

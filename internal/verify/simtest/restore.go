@@ -106,8 +106,12 @@ func (rec *recovery) takeSnapshots() {
 		func(c *centerNode) bool { return c.disk.IsEmpty() }) {
 		r.phase = recoveryUnarchived
 	}
+	snapshotPercent := 10
+	if s.SealsHistory {
+		snapshotPercent = 2 // A replay should often include the commit of a segment.
+	}
 	isDue := r.phase == recoveryUnarchived || r.phase == recoveryArchived &&
-		(r.snapshot == nil || drawChance(s.random, 10))
+		(r.snapshot == nil || drawChance(s.random, snapshotPercent))
 	for _, c := range s.centers {
 		if isDue && c.isRunning && c.raft.GetStatus().Applied >= s.history.lastIndex && rec.archiveSegments(c) {
 			r.snapshot, r.snapshotIndex = c.raft.CopyState()

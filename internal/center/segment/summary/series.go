@@ -64,11 +64,43 @@ func Split(row *outcome.Outcome, add func(Label, Sums)) {
 
 var errMalformed = errors.New("a stored summary is malformed, or has a field of a later release")
 
-// seriesWriter encodes the Sums of consecutive intervals. Each is a bit mask of the fields that differ from those of
-// the previous interval, as a uvarint, and then their differences as varints.
+// appendDifference appends a bit mask of the fields in which sums differs from previous, as a uvarint, and
+// then their differences as varints.
+func appendDifference(dst []byte, previous, sums *Sums) []byte {
+	var mask uint64
+	for field := range sums {
+		if sums[field] != previous[field] {
+			mask |= 1 << field
+		}
+	}
+	for dst = binary.AppendUvarint(dst, mask); mask != 0; mask &= mask - 1 {
+		field := bits.TrailingZeros64(mask)
+		dst = binary.AppendVarint(dst, sums[field]-previous[field])
+	}
+	return dst
+}
+
+// addDifference adds the result of appendDifference at the start of encoded to sums, and returns the rest.
+func addDifference(sums *Sums, encoded []byte) (rest []byte, err error) {
+	mask, size := binary.Uvarint(encoded)
+	if size <= 0 || mask >= 1<<fieldCount {
+		return nil, errMalformed
+	}
+	for rest = encoded[size:]; mask != 0; mask &= mask - 1 {
+		difference, size := binary.Varint(rest)
+		if size <= 0 {
+			return nil, errMalformed
+		}
+		sums[bits.TrailingZeros64(mask)] += difference
+		rest = rest[size:]
+	}
+	return rest, nil
+}
+
+// seriesWriter encodes the total of a series, and then the Sums of each interval as their difference from the previous.
 type seriesWriter struct {
-	encoded  []byte
-	previous Sums
+	encoded         []byte
+	previous, total Sums
 	// window has the intervals from offset on, which are not yet encoded.
 	window [WindowLength]Sums
 	offset uint32
@@ -77,27 +109,25 @@ type seriesWriter struct {
 // advance encodes the intervals below the window that has offset.
 func (w *seriesWriter) advance(offset uint32) {
 	for ; offset >= w.offset+WindowLength; w.offset += WindowLength {
-		for _, sums := range w.window {
-			var mask uint64
-			for field := range sums {
-				if sums[field] != w.previous[field] {
-					mask |= 1 << field
-				}
-			}
-			w.encoded = binary.AppendUvarint(w.encoded, mask)
-			for ; mask != 0; mask &= mask - 1 {
-				field := bits.TrailingZeros64(mask)
-				w.encoded = binary.AppendVarint(w.encoded, sums[field]-w.previous[field])
-			}
-			w.previous = sums
+		for index := range w.window {
+			w.encoded, w.previous = appendDifference(w.encoded, &w.previous, &w.window[index]), w.window[index]
+			w.total.Add(&w.previous)
 		}
 		clear(w.window[:])
 	}
 }
 
+// finish returns the series of length intervals.
+func (w *seriesWriter) finish(length uint32) []byte {
+	w.advance(length)
+	return append(appendDifference(nil, &Sums{}, &w.total), w.encoded...)
+}
+
 // Series iterates over the Sums of each interval of a summary.
 type Series struct {
 	Label
+	// Total is the sum of all intervals. Most days of a long period need only that.
+	Total   Sums
 	encoded []byte
 	current Sums
 }
@@ -105,17 +135,8 @@ type Series struct {
 // ReadNext returns the sum of the next intervalCount intervals.
 func (s *Series) ReadNext(intervalCount uint32) (total Sums, err error) {
 	for range intervalCount {
-		mask, size := binary.Uvarint(s.encoded)
-		if size <= 0 || mask >= 1<<fieldCount {
-			return total, errMalformed
-		}
-		for s.encoded = s.encoded[size:]; mask != 0; mask &= mask - 1 {
-			difference, size := binary.Varint(s.encoded)
-			if size <= 0 {
-				return total, errMalformed
-			}
-			s.current[bits.TrailingZeros64(mask)] += difference
-			s.encoded = s.encoded[size:]
+		if s.encoded, err = addDifference(&s.current, s.encoded); err != nil {
+			return total, err
 		}
 		total.Add(&s.current)
 	}

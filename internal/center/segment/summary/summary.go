@@ -143,10 +143,8 @@ func (b *Builder) WriteRecords(add func(key, value []byte) error) error {
 		g := b.groups[group]
 		g.labelled[Label{}] = &g.all
 		for _, label := range slices.SortedFunc(maps.Keys(g.labelled), Label.Compare) {
-			series := g.labelled[label]
-			series.advance(b.to - b.from)
 			key := append(append(group.makeKey(), byte(label.Kind)), label.Name...)
-			if err := add(key, series.encoded); err != nil {
+			if err := add(key, g.labelled[label].finish(b.to-b.from)); err != nil {
 				return err
 			}
 		}
@@ -194,9 +192,11 @@ func ReadWithheld(records keyvalue.Reader, group Group, from uint32) (gaps []Gap
 // the summary has no such outcome.
 func ReadSeries(records keyvalue.Reader, group Group, kind partition.Kind) (series []Series, err error) {
 	lower := append(group.makeKey(), byte(kind))
-	err = records.Scan(lower, append(group.makeKey(), byte(kind)+1), func(key, value []byte) bool {
-		series = append(series, Series{Label: Label{kind, string(key[len(lower):])}, encoded: bytes.Clone(value)})
-		return true
+	scanErr := records.Scan(lower, append(group.makeKey(), byte(kind)+1), func(key, value []byte) bool {
+		next := Series{Label: Label{kind, string(key[len(lower):])}}
+		next.encoded, err = addDifference(&next.Total, bytes.Clone(value))
+		series = append(series, next)
+		return err == nil
 	})
-	return series, err
+	return series, cmp.Or(scanErr, err)
 }
