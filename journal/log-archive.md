@@ -104,4 +104,4 @@ In the real-process drill, with 6 s intervals, current totals resumed 8 s after 
 
 - `restore-holds-future-intervals`. Clocks that are far ahead at the first command hold every interval until their time. Lowering a hold later would be unsafe if the *later* clocks are the wrong ones.
 - An old majority that no archive reaches still serves fog nodes that never saw its successor. Its input equals that of a cold start.
-- A snapshot has all of history, so the archive's size and a restore's time grow with it until history moves into segments. [The layout](../docs/restore.md#the-archives-layout) reserves their place.
+- A snapshot had all of history. That has since moved into [segments](history-segments.md).
