@@ -41,8 +41,10 @@ func TestRelaysWithShortIntervalsRecoverFromAnOutage(t *testing.T) {
 func TestRelaysWithAnIntervalBelowTheDeadlineRecoverFromAnOutage(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "relays-keep-backlog", "is not published", func() error {
-		if m, _ := newRelayOutageCase(100 * time.Second).measureSeed(0); len(m.failures) > 0 {
-			return errors.New(strings.Join(m.failures, "; "))
+		for seed := range uint64(8) { // About half of the seeds fail.
+			if m, _ := newRelayOutageCase(100 * time.Second).measureSeed(seed); len(m.failures) > 0 {
+				return errors.New(strings.Join(m.failures, "; "))
+			}
 		}
 		return nil
 	})

@@ -17,7 +17,7 @@ Totals published of 20, in each of two seeds, with a deadline of 120 s:
 | 100 s | 0 | 10 |
 
 An interval below the deadline leaves this mesh too little time for its backlog. That is `relays-keep-backlog`, for which `TestRelaysWithAnIntervalBelowTheDeadlineRecoverFromAnOutage` is expected to fail.
-The two fixes of [short-interval-seals-early](short-interval-seals-early.md) do not end it.
+The two fixes of [short-interval-seals-early](short-interval-seals-early.md) do not end it. With the [relay tree](../../relay-tree.md), 5 of 8 seeds still fail.
 
 Of the 1,500 seeds with relays from 12000000 on, 5 fail before and 5 now, 4 of them the same. In the new one, 12006712, a meter restarts under a wrong clock and drops two readings, which an earlier contact had let it encrypt.
 
