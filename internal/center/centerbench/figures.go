@@ -15,6 +15,9 @@ type figures struct {
 	CPUPerTotalMicroseconds int64   `json:"cpu_per_total_us"`
 	FailedExchangeCount     int     `json:"failed_exchange_count"`
 	UnreachableCount        int     `json:"unreachable_fog_node_count"`
+	BurstElectionCount      uint64  `json:"burst_election_count"`
+	// BurstResidentBytes is the highest of any center node at the end of those bursts.
+	BurstResidentBytes int64 `json:"burst_rss_bytes"`
 	// ElectionCount is the number of new terms from the start of the fog nodes to the end of those bursts.
 	ElectionCount                uint64  `json:"election_count"`
 	LeaderKilledLastTotalSeconds float64 `json:"leader_killed_last_total_s,omitempty"`
@@ -26,6 +29,7 @@ type figures struct {
 func (f *figures) addBurst(r burstResult) {
 	f.LastTotalSeconds = max(f.LastTotalSeconds, roundSeconds(r.maximum))
 	f.CPUPerTotalMicroseconds = max(f.CPUPerTotalMicroseconds, r.cpuPerTotal.Microseconds())
+	f.BurstElectionCount += r.electionCount
 	f.FailedExchangeCount += r.FailedExchangeCount
 	f.UnreachableCount = max(f.UnreachableCount, r.UnreachableCount)
 }

@@ -138,6 +138,9 @@ func (f *fleet) measureBursts(ctx context.Context) {
 	for range *burstCount {
 		result := f.runBurst(ctx, f.cluster.nodes[0], nil)
 		f.figures.addBurst(result)
+		for _, n := range f.cluster.nodes {
+			f.figures.BurstResidentBytes = max(f.figures.BurstResidentBytes, n.readStatusBytes("VmRSS"))
+		}
 		if fmt.Println("burst:", result); *usesArchive {
 			fmt.Println("the archive has it after:", f.cluster.waitForArchive(ctx))
 		}
