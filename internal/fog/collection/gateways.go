@@ -13,6 +13,9 @@ type collectorGateway struct {
 	index uint8
 	// activeAt is the time of the last answer or change of index.
 	activeAt time.Duration
+	// bypassCount is the number of answers through other replicas since the last one through this, at confirmedAt.
+	bypassCount int
+	confirmedAt time.Duration
 }
 
 // rotateGateway selects the next replica, unless the current one has had less than two timeouts.
@@ -62,9 +65,23 @@ func (meter *Meter) confirmGateway(gatewayIndex uint8) {
 	if c.IsDown() && gatewayIndex-c.gateway.index < uint8(c.mesh.ReplicaCount/2) {
 		c.gateway.index = gatewayIndex
 	}
+	c.followAnswers(gatewayIndex)
 	meter.gatewayIndex, meter.hasOwnGateway = gatewayIndex, gatewayIndex != c.gateway.index
 	meter.liveness.ResetTimeouts()
 	c.gateway.activeAt = c.mesh.now
+}
+
+// followAnswers replaces a gateway that brings no answer while the retries through another do. Those answers keep the
+// link from counting as down, and each meter would lose its first requests.
+// See journal/bugs/collection/retries-hide-failed-gateway.md.
+func (c *Collector) followAnswers(gatewayIndex uint8) {
+	const maxBypassCount = 4
+	g, now, count := &c.gateway, c.mesh.now, max(c.mesh.ReplicaCount, 1)
+	if int(gatewayIndex)%count == int(g.index)%count {
+		g.bypassCount, g.confirmedAt = 0, now
+	} else if g.bypassCount++; g.bypassCount >= maxBypassCount && now >= g.confirmedAt+c.GetTimeout() {
+		g.index, g.bypassCount, g.confirmedAt = gatewayIndex, 0, now
+	}
 }
 
 func (m *Mesh) resetGateways() {

@@ -42,6 +42,7 @@
 | [relays-repeat-requested-reports](relays-repeat-requested-reports.md) | After an outage, relays sent each report twice, and the next totals were late |
 | [requests-starve-sync-replies](requests-starve-sync-replies.md) | Requests to meters without a roster starved the replies that bring it |
 | [restart-collapses-mesh](restart-collapses-mesh.md) | A mesh that restarted during a collection never recovered |
+| [retries-hide-failed-gateway](retries-hide-failed-gateway.md) | A leader that was cut off from its meters stayed their first gateway |
 | [retry-period-forgotten-at-close](retry-period-forgotten-at-close.md) | Behind a NAT, a close ended a late total's wait for retries |
 | [roster-change-collapses-mesh](roster-change-collapses-mesh.md) | A roster change that meters had not fetched by the close collapsed a multi-hop mesh |
 | [rotation-stalls-congested-link](rotation-stalls-congested-link.md) | A rotation stalled a congested link |
