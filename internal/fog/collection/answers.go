@@ -34,6 +34,9 @@ func (meter *Meter) handleTimeout(r scheduler.Request) {
 			meter.addFirstTimeout(r.Interval)
 		}
 		meter.addMiss(false)
+	} else if r.Kind == scheduler.KindExchange && meter.GetTimeoutCount() >= defaultGatewayAttempts {
+		// A restart may have lost the forwarded request, and changed the address. The tree is rebuilt within seconds.
+		meter.route.hasShareRequest = false
 	}
 }
 

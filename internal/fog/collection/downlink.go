@@ -26,7 +26,7 @@ type route struct {
 	head *head
 	// isForwardable means that every relay on the path takes a wire.Forward.
 	isForwardable bool
-	// hasShareRequest means that the meter's one forwarded request has been queued.
+	// hasShareRequest means that a forwarded request has been queued. Another follows only direct timeouts.
 	hasShareRequest bool
 	// isAckQueued means that the meter is in some downlink.ackMeters.
 	isAckQueued bool
