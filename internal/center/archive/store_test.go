@@ -35,12 +35,12 @@ func makeBatch(firstIndex uint64, count int) *rpc.LogBatch {
 	return batch
 }
 
-// writeEmptySnapshot writes a backup without records.
-func writeEmptySnapshot(cluster, index uint64) func(io.Writer) error {
+// writeSnapshot writes a backup with the encoded records of recordFrames.
+func writeSnapshot(cluster, index uint64, recordFrames ...[]byte) func(io.Writer) error {
 	checkpoint := schemetest.Must(proto.Marshal(
 		&rpc.RaftCheckpoint{Index: index, Membership: &rpc.RaftMembership{Cluster: cluster}}))
 	content, checksum := []byte("fogsum center state\n\x01"), uint32(0)
-	for _, payload := range [][]byte{checkpoint, nil} {
+	for _, payload := range slices.Concat([][]byte{checkpoint}, recordFrames, [][]byte{nil}) {
 		length := binary.BigEndian.AppendUint32(nil, uint32(len(payload)))
 		checksum = crc32.Update(checksum, castagnoliTable, slices.Concat(length, payload))
 		content = slices.Concat(content, length, binary.BigEndian.AppendUint32(nil, checksum), payload)
@@ -80,7 +80,7 @@ func TestEveryReportedIndexIsRestorable(t *testing.T) {
 				centerIndex += 3
 				schemetest.Must(0, s.appendBatch(makeBatch(centerIndex+1, 0)))
 			case choice < 5:
-				schemetest.Must(s.addSnapshot(writeEmptySnapshot(cluster, centerIndex), fetchNothing, snapshotCount))
+				schemetest.Must(s.addSnapshot(writeSnapshot(cluster, centerIndex), fetchNothing, snapshotCount))
 			case choice < 9: // A crash interrupts the next frame.
 				if writer := s.tail.writer; writer != nil {
 					schemetest.Must(writer.file.Write([]byte{0, 0, 0, 9, 0, 0, 0, 0, 1}[:random.IntN(10)]))
@@ -123,7 +123,7 @@ func newFilledStore(t *testing.T) (*store, string) {
 			schemetest.Must(0, s.tail.closeWriter())
 		}
 	}
-	schemetest.Must(s.addSnapshot(writeEmptySnapshot(1, 5), fetchNothing, 1))
+	schemetest.Must(s.addSnapshot(writeSnapshot(1, 5), fetchNothing, 1))
 	return s, path
 }
 
@@ -156,7 +156,7 @@ func TestMissingLogFileNeedsANewSnapshot(t *testing.T) {
 		t.Fatalf("the archive reports %d and continues after %d, expected 0 and 11", reported, s.tail.lastIndex)
 	}
 	schemetest.Must(0, s.appendBatch(makeBatch(12, 3)))
-	schemetest.Must(s.addSnapshot(writeEmptySnapshot(1, 12), fetchNothing, 1))
+	schemetest.Must(s.addSnapshot(writeSnapshot(1, 12), fetchNothing, 1))
 	if lastIndex, err := replayLatest(t, path); lastIndex != 14 || err != nil ||
 		len(s.tail.generation.logIndexes) != 1 {
 		t.Errorf("the log ends at %d with %v, in the files %v; expected 14 in one", lastIndex, err,
