@@ -9,6 +9,9 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 | --- | --- |
 | [closed-loop-collection](closed-loop-collection.md) | The fog paces its requests by a congestion window for each collector, and has no link settings. |
 | [unasked-reports](unasked-reports.md) | A meter sends each report once unasked, at a time that the fog assigns. |
+| [seal-on-evidence](seal-on-evidence.md) | A relayed total is sealed on the evidence of its heads, and missing meters are asked where that is incomplete. |
+| [relay-tree](relay-tree.md) | Alternate parents, elected heads, and shares and acks in bundles. |
+| [load-behind-a-nat](load-behind-a-nat.md) | On a full link behind a NAT, each kind of traffic keeps to its own period. |
 | [relays](relays.md) | Meters bundle reports along the mesh, and a relay needs no trust. |
 | [meters-behind-a-nat](meters-behind-a-nat.md) | Behind a NAT, retries shrink toward the seal, and holders stay away until then. |
 | [nat-failover](nat-failover.md) | Holders behind a NAT also keep a binding to the leader's successor. |
@@ -44,6 +47,7 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 | [range-proof](range-proof.md) | A range proof on demand, not rotating exclusion, finds a reading out of range. |
 | [fog-storage](fog-storage.md) | Reports go to an append-only log instead of Pebble. |
 | [fog-cpu](fog-cpu.md) | Wake-ups cost more than cryptography, so the fog batches. |
+| [backhaul](backhaul.md) | Envelopes share one DEFLATE stream, and ciphertexts travel beside it. |
 | [placement](placement.md) | Replicas are chosen per substation, largest first. |
 | [transport](transport.md) | Timeouts between nodes follow the measured round trip. |
 
@@ -53,6 +57,11 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 | --- | --- |
 | [rolling-upgrades](rolling-upgrades.md) | A replicated cluster version gates each new command and format, until the operator finalizes. |
 | [log-archive](log-archive.md) | An archive pulls the center's log, operators' changes wait for it, and its counter orders restores. |
+| [answered-sets](answered-sets.md) | Before it freezes a held interval, a leader asks the holders which set they answered for. |
+| [center-at-scale](center-at-scale.md) | Indexes and admission control keep 48,000 simultaneous totals from causing an election. |
+| [rosters-on-disk](rosters-on-disk.md) | Memory holds only what decryption needs, and a new node copies the secrets from a peer. |
+| [history-segments](history-segments.md) | Settled days leave the snapshot for immutable segments. |
+| [history-rollups](history-rollups.md) | Each segment has the sums that roll-ups need, in any time zone. |
 | [site-withdrawals](site-withdrawals.md) | An update always sets an entry, and only `withdraw` deletes one. |
 | [center-consensus](center-consensus.md) | The ledger is Raft over Pebble. |
 | [restart-gate](restart-gate.md) | A restarted node learns from its peers what its disk may have lost, before it votes. |
@@ -74,7 +83,8 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 | --- | --- |
 | [masking](masking.md) | A committee removes the sum of the included meters' masks. |
 | [pairwise-masks](pairwise-masks.md) | Pairwise masks are rejected, because a late report reveals its reading. |
-| [threshold](threshold.md) | The threshold is 43 of 64 holders. |
+| [threshold](threshold.md) | The threshold is 43 of 64 holders, and 47 with subtotals, for which it has a proof. |
+| [subtotals](subtotals.md) | Each meter has one label, and holders fall back to the total. |
 | [public-key-elgamal](public-key-elgamal.md) | A ciphertext is one point instead of two. |
 | [combining](combining.md) | Lagrange coefficients are short integers over one denominator. |
 | [decryption](decryption.md) | Baby-step giant-step runs outward from a hint. |
@@ -107,6 +117,8 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 
 | Entry | Decision |
 | --- | --- |
+| [meter-components](meter-components.md) | The meter is packages that each own one state. |
+| [periods-in-time](periods-in-time.md) | The retention and other periods are durations for intervals of 5 to 15 minutes. |
 | [meter-clocks](meter-clocks.md) | A meter verifies a label against the center's time, or holds the reading. It never relabels one. |
 | [meter-clock-steps](meter-clock-steps.md) | A meter syncs after each start. Its clock monitor is superseded by live sources. |
 | [meter-flash-wear](meter-flash-wear.md) | A commit no longer rewrites the whole state. |
