@@ -176,10 +176,10 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [Meter input](bugs/meter-input/README.md) | 54 |
 | [The meter process and its storage](bugs/meter/README.md) | 8 |
 | [Clocks](bugs/clocks/README.md) | 21 |
-| [Collection, sealing and the radio](bugs/collection/README.md) | 55 |
+| [Collection, sealing and the radio](bugs/collection/README.md) | 62 |
 | [Fog leadership, replication and storage](bugs/fog-replication/README.md) | 46 |
 | [Diagnosis](bugs/diagnosis/README.md) | 18 |
-| [Center administration and upgrades](bugs/center/README.md) | 22 |
+| [Center administration and upgrades](bugs/center/README.md) | 24 |
 | [Backup and restore](bugs/restore/README.md) | 39 |
 | [Feeder and name changes](bugs/sites/README.md) | 4 |
 | [The API and its clients](bugs/api/README.md) | 17 |
