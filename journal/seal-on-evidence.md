@@ -46,6 +46,7 @@ These rows have 16 to 50 seeds of `relays-150`, on early versions of the tree.
 | A silent relayed link sends an echo to the last sender. | With all heads in the dark area, the link counted as down, and one seed had no total after 300 s. |
 | A head whose polls stop notifies the next replica. | A head that only the failed leader knew cost 5 meters in 100 seeds of `relays-first-1000`, and now none. |
 | Holders announce no address after a restart. | Their 128 announcements collapsed the mesh. With the stored reports of restarted heads, `activation-relays` went from 88% to 100% of 60 seeds. |
+| A share request is forwarded again after two direct timeouts. | Without those announcements, a restart during the recovery left half of the holders at unknown ports: `relays-reboot` passed 92% of 50 seeds, then all of them, and 98.5% of 100 fresh ones. |
 | A member whose head fails joins any first-hop neighbor. | Sixty single heads kept 50 kbit/s collapsed: 95% of 80 seeds passed, and then 100%. Doing so without a failure made the attacks of `TestFaultyRelaysCostOnlyTime` cost six times the usual traffic, so it is limited to failures, with 98.5%. |
 
 I expected a local storm to need a witness: the number of parents that a meter had tried, passed up to the heads. A uniform storm already gave 5 to 9, and a local one 11 to 15, but no live meter was lost without it. It was removed from the datagrams.
