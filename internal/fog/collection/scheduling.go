@@ -6,7 +6,6 @@ import (
 	"math"
 	"time"
 
-	"fogsum.example/fogsum/internal/fog/linkmode"
 	"fogsum.example/fogsum/internal/fog/liveness"
 	"fogsum.example/fogsum/internal/fog/scheduler"
 	"fogsum.example/fogsum/internal/protocol/wire"
@@ -67,11 +66,7 @@ func (meter *Meter) StartExchange(requestSize, answerSize int) (sequence uint32)
 	cost := math.Round(scheduler.GetDatagramCost(requestSize) + scheduler.GetDatagramCost(answerSize))
 	request := scheduler.Request{Kind: scheduler.KindExchange}
 	meter.exchangeSequence = meter.startRequest(request, meter.collector.DiscountUrgent(cost))
-	// The holders' polls go on, and a few of the border routers behind the NAT get all of these requests. They take
-	// half of the rate, unless that is less than one border router carries, for which the window suffices.
-	if c := meter.collector; meter.IsLinkFull() {
-		c.LimitRate(cost * min(2, c.GetRate()*c.mesh.Timing.Tick().Seconds()/linkmode.MeshReportsPerTick))
-	}
+	meter.collector.Pace(cost, meter.Epoch.mesh.policy.GetExchangeRateLimit(meter.collector.getLoad()))
 	return meter.exchangeSequence
 }
 

@@ -159,7 +159,14 @@ func (w *Window[Owner]) SendOneWay(now time.Duration, cost float64) (needsReques
 // LimitRate holds the next datagram until a link whose capacity is known has carried cost. Acks need that, because
 // a short queue drops them before their few echoes show any delay.
 func (w *Window[Owner]) LimitRate(now time.Duration, cost float64) {
-	if rate := w.Rate.Get(); w.Rate.IsLimit() && rate > 0 {
+	if w.Rate.IsLimit() {
+		w.Pace(now, cost, w.Rate.Get())
+	}
+}
+
+// Pace holds the next datagram until cost has passed at rate, unless that is 0.
+func (w *Window[Owner]) Pace(now time.Duration, cost, rate float64) {
+	if rate > 0 {
 		seconds := cost/rate - cost/w.Size*w.Base.Seconds() // SendOneWay has charged the rest.
 		w.pacedAt = max(w.pacedAt, now) + time.Duration(max(seconds, 0)*float64(time.Second))
 	}

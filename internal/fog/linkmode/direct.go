@@ -115,6 +115,9 @@ func (d Direct) GetShareRate(load Load) float64 {
 	return load.Rate
 }
 
+// GetExchangeRateLimit implements Mode.
+func (Direct) GetExchangeRateLimit(Load) float64 { return 0 }
+
 // DefersBacklog implements Mode. The window gives the current reports priority anyway.
 func (Direct) DefersBacklog() bool { return false }
 

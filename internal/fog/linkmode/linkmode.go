@@ -41,6 +41,8 @@ type Mode interface {
 	GetPollTime(load Load) time.Duration
 	// GetShareRate returns the share exchanges per second that the link is expected to carry, or 0.
 	GetShareRate(load Load) float64
+	// GetExchangeRateLimit returns the most share exchanges per second, or 0 if only the window limits them.
+	GetExchangeRateLimit(load Load) float64
 	// DefersBacklog reports whether the requests and polls for backlog totals must wait for the current reports.
 	DefersBacklog() bool
 	// GetMonitoredPeriod returns the end of the period in which a pause of activity calls for an echo, and the time of

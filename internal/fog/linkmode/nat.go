@@ -16,8 +16,8 @@ type NAT struct {
 }
 
 const (
-	// MeshReportsPerTick is the unpaced load that one border router of 150 kbit/s carries.
-	MeshReportsPerTick = 7
+	// meshReportsPerTick is the unpaced load that one border router of 150 kbit/s carries.
+	meshReportsPerTick = 7
 	// cellReportsPerTick is that of a cell of 250 kbit/s.
 	cellReportsPerTick = 150
 )
@@ -55,7 +55,7 @@ func (n NAT) isMultihop() bool { return n.p.timing.Cutoff > n.p.timing.Deadline/
 func (n NAT) getInitialRoundTime(meterCount int) time.Duration {
 	timing, rate := n.p.timing, time.Duration(cellReportsPerTick)
 	if n.isMultihop() {
-		rate = MeshReportsPerTick
+		rate = meshReportsPerTick
 	}
 	return min(time.Duration(meterCount)*timing.Tick()/rate, timing.Deadline/3)
 }
@@ -174,6 +174,16 @@ func (p *Policy) GetMaxPollDelay(load Load) time.Duration {
 
 // GetShareRate implements Mode.
 func (NAT) GetShareRate(load Load) float64 { return load.Rate }
+
+// GetExchangeRateLimit implements Mode. On a full mesh the holders' polls go on, and a few of its border routers get
+// all requests of a total. Those take half of the rate, unless that is less than one border router carries.
+func (n NAT) GetExchangeRateLimit(load Load) float64 {
+	if !n.isMultihop() || !n.IsFull(load) {
+		return 0
+	}
+	rate := min(load.Rate, float64(load.MeterCount)/n.GetRoundTime(load).Seconds()) // load.Rate may be from key setup.
+	return max(rate/2, meshReportsPerTick/n.p.timing.Tick().Seconds())
+}
 
 // DefersBacklog implements Mode. On a link near its capacity, share requests and the holders' polls on top of the
 // current reports would collapse it.

@@ -118,3 +118,6 @@ func (l *Link) AddOneWay(entry *Entry, size int) {
 // LimitRate holds the next datagram until a link that has queued has carried cost. A short queue drops the end of a
 // burst of one-way datagrams before their few echoes show any delay.
 func (l *Link) LimitRate(cost float64) { l.window.LimitRate(l.scheduler.now, cost) }
+
+// Pace is LimitRate for a given rate, also on a link that has never queued.
+func (l *Link) Pace(cost, rate float64) { l.window.Pace(l.scheduler.now, cost, rate) }
