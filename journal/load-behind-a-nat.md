@@ -46,11 +46,28 @@ Totals that pass, in the storm interval and in the first. The runs start from a 
 
 The rules work only together: deferred retries without divided replicas are worse than neither, because all the meters after a failure then retry within 24 s.
 
+## Result
+
+Fresh seeds, each with its own key setup:
+
+| Case, seeds | Totals that pass | Slowest (s) | Live meters included |
+| --- | --- | --- | --- |
+| `nat-mesh`, 80: first interval, and storm | 97.1%, 90.8% | 134, 136 | 100%, 99.97% |
+| `nat-multihop-first`, 60 | 96.7% | One collapsed | 99.96% |
+| The cell's scenario file in its first interval, 10 | 96.7% | 129 | At least 99.97% in the 7 seeds without a late total |
+| `nat-cell-backlog`, 16: the totals after the outage | 100% | 110 | 100% |
+
+Nearly all the misses are late by a few seconds: the totals of a mesh are sealed together at 103 s, and their shares then take 15 to 20 s. A seal at 100 s passed no more, and left out three times as many meters.
+
+On real processes, with earlier versions of these rules, 4 of 7 runs of the mesh's scenario had every total on time, and 2 had one late total. In the other, some border routers collapsed in the first interval, for a reason that was not found; the host was overloaded.
+A total there was sealed without 6% of its meters, so a total is now postponed while another of its mesh is below its floor and still gets reports. No test covers that rule.
+
 ## What failed
 
 - A spread of 54 s collapsed in 4 of 20 storms. One of 64 s left out more than twice as many meters, whose routes were repaired after the seal.
 - A first retry after 3/5 of the remaining time delayed the last reports, and passed 75% of the storm totals where no change passed 85%.
 - Share requests in turn for each total, or in a shuffled order of the holders, gained nothing. Pacing at two thirds of the rate passed 85%, and at half 95 to 98%.
+- Pacing the shares of a cell made its last totals up to a second late in 5 of 12 seeds, against 3 of 10 without. Only a mesh is paced.
 - The wrong guess was that 300 meters are at the mesh's limit. Without retries and polls on top, it carried 30 reports per second with a round trip of 300 ms.
 - The fog cannot find a mesh's capacity by probing: at 83% of the load that collapses it, the round trip was still below its target. A mesh with a raised cutoff therefore keeps the assumed rate.
 - A mesh of 40 or 50 holders on 50 kbit/s is full of polls, and not of reports. With late holders and deferred retries, 1 of 36 and then 2 of 72 outages had a late total, because the shares met all the polls. Neither rule applies there now, and 0 of 96 fail.

@@ -27,5 +27,7 @@ The current totals take longer because the link is now known to be full, so some
 - The jitter was first taken from the smoothed deviation. That shrinks during a run of similar samples, so an idle link with 1 s of jitter counted as congested within 100,000 samples. The mean difference of consecutive samples does not.
 - A cut at every standing queue, with growth of an eighth, left a deep queue with 26% random loss at 20 to 70% of its goodput. Random loss shrinks the window nearly as fast.
 - With the true rate the last seal time is earlier, and totals that met their floor just before it were sealed without 40 of 2,000 meters. [That](seal-at-the-end-of-an-outage.md) is a second bug, which the fifth real run had too: it published those totals at 115 s.
+- With the true round time, meters defer a sync for a new generation over six rounds, and drew that delay again whenever it missed an idle period. In `links/channel-rotation.yaml`, whose idle periods last 37 s, a third of the meters then lacked their new epoch after five intervals, and 1 of 12 seeds had a late total.
+  Each missed period now halves the spread, and 24 of 24 seeds pass.
 
 **Tests.** `TestWindowFindsAQueueThatIsShorterThanTheRoundTrip` and `TestJitterIsNoStandingQueue` in `internal/fog/congestion`.

@@ -111,7 +111,12 @@ func (s *Syncer) checkTimer(now step.Time) (isDue, isUrgent bool) {
 	timer := &s.session.timer
 	if s.canDefer() { // The syncs of a mesh start at a rate that the link can carry.
 		spread := min(roundsPerSync*s.Link.GetSchedule().RoundTime, maxDeadlines*s.Link.GetTiming().Deadline)
-		if timer.IsUrgent = false; !s.Link.ExpireOrArmIdle(now, &timer.Due, spread) {
+		// The change may be a new epoch, so each missed idle period halves the spread.
+		wasDue := timer.Due <= now.Monotonic
+		if timer.IsUrgent = false; !s.Link.ExpireOrArmIdle(now, &timer.Due, spread>>s.session.deferralCount) {
+			if wasDue {
+				s.session.deferralCount++
+			}
 			return false, false
 		}
 	} else {

@@ -106,6 +106,8 @@ type session struct {
 	keyless *keyring.Candidate
 	// lateKeyEpoch is the epoch of phaseEarlyLateKeys and phaseLateKeys.
 	lateKeyEpoch *membership.Epoch
+	// deferralCount is the number of times that timer has been moved to a later idle period.
+	deferralCount uint
 }
 
 // carriedOver is the part of a session that the next one inherits.
