@@ -28,6 +28,7 @@ var (
 		},
 	}
 
+	punctuationPattern = regexp.MustCompile(`[\pP\pZ\s+|]`)
 	// phasePattern matches a phase in upper case and without punctuation, with an optional neutral.
 	phasePattern = regexp.MustCompile(`^(?:PHASE|FASE|PH|Φ|Ø)?(.+?)N?(?:PHASE)?$`)
 	// polyphasePattern matches several phases, or their number.
@@ -68,7 +69,7 @@ func (l *Labels) mergeRepeated(other Labels) {
 // simplifyPhase returns the name of a single phase without its decoration, Polyphase, or "".
 func simplifyPhase(text string) string {
 	text = strings.TrimSuffix(strings.ToUpper(text), ".0")
-	text = strings.NewReplacer(" ", "", "-", "", "_", "", ".", "", ",", "", "/", "", "+", "").Replace(text)
+	text = punctuationPattern.ReplaceAllString(text, "")
 	switch match := phasePattern.FindStringSubmatch(text); {
 	case polyphasePattern.MatchString(text):
 		return Polyphase
