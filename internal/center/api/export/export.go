@@ -67,9 +67,7 @@ var formats = []Format{
 	},
 	{
 		Name: "parquet", Extension: ".parquet", ContentType: "application/vnd.apache.parquet", HoldsIncluded: true,
-		NewTotalWriter: func(w io.Writer, _ Options) Writer[client.Total] {
-			return newParquetWriter(w, func(total *client.Total) int { return len(total.Included) })
-		},
+		NewTotalWriter: newParquetTotalWriter,
 		NewRollupWriter: func(w io.Writer) Writer[client.Rollup] {
 			return newParquetWriter(w, func(rollup *client.Rollup) int { return len(rollup.Missing) })
 		},

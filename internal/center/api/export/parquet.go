@@ -27,7 +27,7 @@ type parquetWriter[Row any] struct {
 	batch                                      [1]Row
 }
 
-func newParquetWriter[Row any](output io.Writer, countListValues func(*Row) int) Writer[Row] {
+func newParquetWriter[Row any](output io.Writer, countListValues func(*Row) int) *parquetWriter[Row] {
 	return &parquetWriter[Row]{
 		writer: parquet.NewGenericWriter[Row](output, parquet.Compression(&parquet.Zstd),
 			parquet.PageBufferSize(pageSize)),

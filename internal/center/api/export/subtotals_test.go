@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"fogsum.example/fogsum/client"
 	"fogsum.example/fogsum/internal/center/api/apitest"
@@ -38,6 +39,38 @@ func TestDuckDBReadsSubtotals(t *testing.T) {
 			queryDuckDB(t, writeFile(t, "totals."+format, exportTotals(t, c, format, client.Query{})),
 				"SELECT total_wh, subtotals_by, subtotals_reason, "+columns+
 					" FROM export ORDER BY neighborhood, interval"))
+	}
+}
+
+// The verify command of the release before subtotals refuses a file that has their columns, even empty ones.
+func TestParquetHasSubtotalColumnsOnlyIfARowHasSubtotals(t *testing.T) {
+	c := startSplit(t)
+	for name, test := range map[string]struct {
+		query               client.Query
+		expectedColumnCount string
+		expectedReport      export.Report
+	}{
+		"no row": {client.Query{From: firstStart.Add(-time.Hour), To: firstStart}, "0", export.Report{}},
+		"no subtotals": {
+			client.Query{From: firstStart, To: firstStart.Add(time.Second), Neighborhoods: []string{"n1"}},
+			"0", export.Report{PublishedCount: 1},
+		},
+		"subtotals in the last row": {
+			client.Query{From: firstStart, Neighborhoods: []string{"n1"}},
+			"4", export.Report{PublishedCount: 2, SubtotalsCount: 1},
+		},
+	} {
+		var content strings.Builder
+		if err := c.ExportTotals(t.Context(), test.query, "parquet", &content); err != nil {
+			t.Fatal(err)
+		}
+		if test.expectedReport.PublishedCount > 0 {
+			checkReport(t, "parquet", content.String(), test.expectedReport)
+		}
+		checkText(t, name, fmt.Sprintf("%s|%d", test.expectedColumnCount, test.expectedReport.PublishedCount),
+			queryDuckDB(t, writeFile(t, "totals.parquet", content.String()),
+				"SELECT count(*), (SELECT count(total_wh) FROM export) FROM (DESCRIBE export) "+
+					"WHERE column_name LIKE 'subtotal%'"))
 	}
 }
 
