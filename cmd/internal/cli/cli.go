@@ -34,13 +34,6 @@ func Confirmf(command *cobra.Command, err error, format string, arguments ...any
 	return err
 }
 
-// AddOutputFlag gives command the required flag --output, a file for content.
-func AddOutputFlag(command *cobra.Command, content string) *string {
-	path := command.Flags().StringP("output", "o", "", "`file` for "+content)
-	cobra.CheckErr(command.MarkFlagRequired("output"))
-	return path
-}
-
 // AddConfirmation gives command a --yes flag. The result fails unless that flag
 // is set or the user answers the question with yes.
 func AddConfirmation(command *cobra.Command) func(question string) error {
