@@ -2,6 +2,7 @@ package center
 
 import (
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -23,7 +24,7 @@ import (
 )
 
 // writeSignedFile writes the first rosters of the neighborhoods 0 to 2, each in a record. edit gets the last.
-func (c *cluster) writeSignedFile(edit func(*enrollmentpb.SignedRoster)) string {
+func (c *cluster) writeSignedFile(effectiveInterval uint32, edit func(*enrollmentpb.SignedRoster)) string {
 	store, placement := recordfile.NewStore(""), &rpc.ApplyRequest{FogNodes: centertest.NewFogNodes(3)}
 	putMessage := func(key uint32, message *enrollmentpb.SignedRosters) {
 		schemetest.Must(key, enrollmentpb.PutMessage(store, uint64(key), message))
@@ -37,7 +38,7 @@ func (c *cluster) writeSignedFile(edit func(*enrollmentpb.SignedRoster)) string 
 		putMessage(1+number, &enrollmentpb.SignedRosters{Rosters: []*enrollmentpb.SignedRoster{signed}})
 	}
 	putMessage(enrollmentpb.HeadKey, &enrollmentpb.SignedRosters{
-		Placement: schemetest.Must(enrollmentpb.Encode(placement)),
+		Placement: schemetest.Must(enrollmentpb.Encode(placement)), EffectiveInterval: effectiveInterval,
 	})
 	path := filepath.Join(c.tb.TempDir(), "signed")
 	schemetest.Must(store.WriteFile(path, enrollmentpb.GetFirstLine[*enrollmentpb.SignedRosters]()))
@@ -55,7 +56,10 @@ func TestSignedFileIsCheckedWholeAndAppliedInParts(t *testing.T) {
 	}, time.Minute)
 	defer client.Close()
 
-	intactPath := c.writeSignedFile(func(*enrollmentpb.SignedRoster) {})
+	const past, future = 0, math.MaxUint32 // The client compares them with the system clock.
+	// Only the center verifies a roster against its signature.
+	alterRoster := func(s *enrollmentpb.SignedRoster) { s.Roster[len(s.Roster)-1] = 'x' }
+	intactPath := c.writeSignedFile(future, func(*enrollmentpb.SignedRoster) {})
 	damaged := schemetest.Must(os.ReadFile(intactPath))
 	damaged[strings.LastIndex(string(damaged), "n2-m9")]++
 	schemetest.Must(0, os.WriteFile(intactPath+".damaged", damaged, 0o600))
@@ -64,16 +68,16 @@ func TestSignedFileIsCheckedWholeAndAppliedInParts(t *testing.T) {
 		expectedCount  int
 	}{
 		{intactPath + ".damaged", "checksum does not match", 0},
-		{c.writeSignedFile(func(s *enrollmentpb.SignedRoster) { s.BaseVersion = 7 }), "planned against version 7", 0},
 		{
-			// Only the center verifies a roster against its signature.
-			c.writeSignedFile(func(s *enrollmentpb.SignedRoster) { s.Roster[len(s.Roster)-1] = 'x' }),
-			"The center has 2 rosters of the file", 2,
+			c.writeSignedFile(future, func(s *enrollmentpb.SignedRoster) { s.BaseVersion = 7 }),
+			"planned against version 7", 0,
 		},
+		{c.writeSignedFile(future, alterRoster), "The center has 2 rosters of the file; the same command applies", 2},
+		{c.writeSignedFile(past, alterRoster), "roster supersede\nThe center has 2 rosters of the file\n", 2},
 		{intactPath, "{1 2} <nil>", 3},
 		{intactPath, "{0 3} <nil>", 3},
 	} {
-		actual := fmt.Sprint(enrollment.Apply(t.Context(), client, test.path))
+		actual := fmt.Sprintln(enrollment.Apply(t.Context(), client, test.path))
 		var numbers []uint32
 		schemetest.Must(0, client.ScanRosters(t.Context(), nil, rpc.RosterSelection_ROSTER_SELECTION_LATEST_HEADER,
 			func(schedule roster.Schedule) { numbers = append(numbers, schedule.GetLatest().Neighborhood) }))

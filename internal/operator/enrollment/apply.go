@@ -65,6 +65,14 @@ func (f *SignedFile) ReadPart(index int) (*enrollmentpb.SignedRosters, error) {
 // ApplyResult counts the rosters of a file that the center did not hold yet, and the others.
 type ApplyResult struct{ NewCount, PresentCount int }
 
+// describeProgress returns the last line of the error of a partial Apply, which ends with suffix, or "".
+func (r ApplyResult) describeProgress(suffix string) string {
+	if r.NewCount+r.PresentCount == 0 {
+		return ""
+	}
+	return fmt.Sprintf("\nThe center has %d rosters of the file%s", r.NewCount+r.PresentCount, suffix)
+}
+
 // Apply commits the signed file at path. It applies nothing unless the whole file is intact and follows the center's
 // rosters. After any other error, the center may have the rosters of some of its neighborhoods.
 func Apply(ctx context.Context, client *admin.Client, path string) (result ApplyResult, err error) {
@@ -83,16 +91,16 @@ func Apply(ctx context.Context, client *admin.Client, path string) (result Apply
 	for index := range file.CountParts() {
 		signed, request, err := buildPartRequest(topology, file, index)
 		if err == nil && len(request.Rosters) > 0 {
-			err = applyRequest(ctx, client, signed, request)
+			err = client.Apply(ctx, request)
+			if leadErr := checkPartLead(client, signed); err != nil && leadErr != nil {
+				return result, fmt.Errorf("%w\n%w%s", err, leadErr, result.describeProgress(""))
+			}
 		}
 		if err == nil && len(request.FogNodes)+len(request.Meshes) > 0 && index+1 < file.CountParts() {
 			topology, err = client.FetchTopology(ctx)
 		}
-		if err != nil && result.NewCount > 0 {
-			return result, fmt.Errorf("%w\nThe center has %d rosters of the file; the same command applies the rest",
-				err, result.NewCount+result.PresentCount)
-		} else if err != nil {
-			return result, err
+		if err != nil {
+			return result, fmt.Errorf("%w%s", err, result.describeProgress("; the same command applies the rest"))
 		}
 		result.NewCount += len(request.Rosters)
 		result.PresentCount += len(signed.Rosters) - len(request.Rosters)
@@ -133,17 +141,14 @@ func checkFile(ctx context.Context, client *admin.Client, topology admin.Topolog
 	return cmp.Or(checkReopenings(ctx, client, topology, headers), client.CheckCenterKeys(ctx, headers))
 }
 
-func applyRequest(
-	ctx context.Context, client *admin.Client, signed *enrollmentpb.SignedRosters, request *rpc.ApplyRequest,
-) error {
-	err := client.Apply(ctx, request)
-	leadErr := CheckLead(client.Deployment.Timing, signed.EffectiveInterval, time.Now())
-	if err != nil && leadErr != nil {
-		remedy := "run fogsum roster supersede"
-		if signed.Rosters[0].IsReset {
-			remedy = "plan the reset again"
-		}
-		return fmt.Errorf("%w\n%w; %s", err, leadErr, remedy)
+// checkPartLead fails, with the remedy, if it is too late for the file of signed, which has a roster.
+func checkPartLead(client *admin.Client, signed *enrollmentpb.SignedRosters) error {
+	err := CheckLead(client.Deployment.Timing, signed.EffectiveInterval, time.Now())
+	switch {
+	case err == nil:
+		return nil
+	case signed.Rosters[0].IsReset:
+		return fmt.Errorf("%w; plan the reset again", err)
 	}
-	return err
+	return fmt.Errorf("%w; run fogsum roster supersede", err)
 }
