@@ -74,7 +74,7 @@ func TestHeadFetchesEveryReport(t *testing.T) {
 		random, h := rand.New(rand.NewPCG(seed, 1)), &linkmode.Head{}
 		isFetched := make([]bool, 2+random.IntN(100))
 		var inFlight []linkmode.Bundle
-		for isFirst := true; isFirst || h.HasEntries(); isFirst = false {
+		for hasAnswered := false; !hasAnswered || h.HasEntries(); {
 			cursor := int(h.GetCursor())
 			end := min(cursor+h.StartRequest(random.IntN(2) == 0)*wire.MaxBundleCount, len(isFetched))
 			for start := cursor; start < end; start += wire.MaxBundleCount {
@@ -84,10 +84,8 @@ func TestHeadFetchesEveryReport(t *testing.T) {
 				})
 			}
 			bundle := inFlight[random.IntN(len(inFlight))]
-			if isFirst {
-				bundle = inFlight[0]
-			}
-			h.HandleBundle(bundle)
+			isAccepted, _ := h.HandleBundle(bundle)
+			hasAnswered = hasAnswered || isAccepted
 			for index := range bundle.Count {
 				isFetched[bundle.Cursor+index] = true
 			}

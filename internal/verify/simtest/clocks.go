@@ -5,6 +5,9 @@ package simtest
 import (
 	"cmp"
 	"time"
+
+	"fogsum.example/fogsum/internal/protocol/clusterversion"
+	"fogsum.example/fogsum/internal/protocol/deployment"
 )
 
 const maxClockStep = 50 * 365 * 24 * time.Hour
@@ -54,7 +57,12 @@ func (pc *promiseChecker) getEarliestDecisionTime(t *total) time.Duration {
 	closeTime := s.getCloseTime(t.interval)
 	switch {
 	case t.isExpired() || !t.isFrozen:
-		return s.getCloseTime(t.interval + s.history.state.CountRetainedIntervals(s.Timing))
+		// The ledger's own count would excuse a wrong one.
+		retainedCount := uint32(deployment.DefaultRetainedIntervals)
+		if s.history.state.HasVersion(clusterversion.V5) {
+			retainedCount = s.Timing.CountRetainedIntervals()
+		}
+		return s.getCloseTime(t.interval + retainedCount)
 	case len(t.meters) < len(s.history.listEnrolledMeters(t.totalID)):
 		return closeTime + s.Timing.Cutoff
 	}

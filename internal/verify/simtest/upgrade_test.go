@@ -64,8 +64,7 @@ func TestCenterLearnsTheCapabilitiesOfEveryMeter(t *testing.T) {
 			requireAllPublished(t, s)
 			c := s.centers[0]
 			classes := requireValue(c.service.ListCapabilities(c.raft.Reader(), ""))
-			if len(classes) != 1 ||
-				!wire.Capabilities(classes[0].Capabilities).Has(wire.CapabilityBase|wire.CapabilitySubtotals) {
+			if len(classes) != 1 || classes[0].Capabilities != uint32(wire.CapabilityBase|wire.CapabilitySubtotals) {
 				t.Errorf("the center has %v, expected the same capabilities for every meter", classes)
 			}
 		})
