@@ -77,6 +77,14 @@ func Open(path string, now time.Time) (*Authority, error) {
 }
 
 func (a *Authority) loadFiles() (err error) {
+	// A commit that was killed leaves its temporary file, which is large and may have signatures that must not leave.
+	names, err := fs.Glob(os.DirFS(a.path), "."+archiveName+"[0-9]*")
+	for _, name := range names {
+		err = errors.Join(err, os.Remove(filepath.Join(a.path, name)))
+	}
+	if err != nil {
+		return err
+	}
 	if a.archive, err = openArchive(filepath.Join(a.path, archiveName), a.path); err != nil {
 		return err
 	}
@@ -88,7 +96,7 @@ func (a *Authority) loadFiles() (err error) {
 
 // Close releases the directory.
 func (a *Authority) Close() (err error) {
-	if a.store != nil {
+	if a.archive != nil && a.store != nil {
 		err = a.store.Close()
 	}
 	return errors.Join(err, a.lock.Close())

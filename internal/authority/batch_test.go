@@ -2,7 +2,10 @@ package authority_test
 
 import (
 	"bytes"
+	"errors"
 	"flag"
+	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,6 +13,7 @@ import (
 
 	"fogsum.example/fogsum/internal/authority"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/platform/atomicfile"
 	"fogsum.example/fogsum/internal/protocol/recordfile"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
@@ -84,4 +88,16 @@ func TestDamageAnywhereInTheArchivePreventsASignature(t *testing.T) {
 			t.Fatalf("the archive with damage at byte %d was replaced", offset)
 		}
 	}
+}
+
+func TestOpenRemovesTheFileOfAKilledCommit(t *testing.T) {
+	f := newEmptyFixture(t)
+	f.requireSuccess(atomicfile.Stream(filepath.Join(f.authorityPath, "archive"), 0o644, func(output io.Writer) error {
+		pending := schemetest.Must(filepath.Glob(filepath.Join(f.authorityPath, ".*")))
+		f.requireSuccess(f.useAuthority(func(*authority.Authority) error { return nil }))
+		if _, err := os.Stat(pending[0]); !errors.Is(err, fs.ErrNotExist) {
+			t.Errorf("%s is still there (error: %v)", pending[0], err)
+		}
+		return os.WriteFile(pending[0], nil, 0o644) // The rename needs it.
+	}))
 }

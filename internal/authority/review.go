@@ -164,7 +164,7 @@ func (r *Review) reviewBatches() error {
 			maps.Copy(failures, local)
 			continue
 		}
-		// Only rosters that may be committed are ever signed.
+		// Nothing is signed once a rule has refused, and no signature leaves r.archive before its commit.
 		if r.summary.addBatch(b); err == nil && cmp.Or(r.signerErr, r.CheckRules()) == nil {
 			err = b.signRosters()
 		}
