@@ -35,3 +35,6 @@ If the named set lacks a report, the total waits for that meter, and keeps askin
 
 A held total takes one more exchange with its holders. A holder stores the enrolled slots that its set lacks, in the coding of the request: no record for a complete set, and about
 35 bytes for 50 of 500, so at most 24 KB for 672 intervals. The record is separate from the answer, which earlier firmware therefore still reads.
+
+The exchange may cost deadlines on the slowest meshes. Of 2,000 seeds of `TestRestoreSeeds` from 10000 on, 2 had a late total before the change and 4 after it, all on 50 kbit/s meshes with 10 s intervals.
+We did not trace them. None lost a total, although the checker's exception for a second frozen set is gone. One question for all the held intervals of a holder would save most of the exchanges.
