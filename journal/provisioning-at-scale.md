@@ -55,8 +55,15 @@ On 2.4 million meters and 3 cores, one run each:
 
 I had expected the rotations to dominate a plan. After the first row it is the CSV reader, at 0.75 µs a row on one core.
 
+## At full size
+
+[The figures](../docs/performance.md#provisioning) are from one fleet and two days. Memory meets its target of 4 GB. The times miss theirs of a minute, at 63 to 71 s, but the run had the lowest priority on a machine with
+a load of over 120 on 32 cores. On eight free cores the profiles suggest about 40 s for each, which we did not measure. The slowest write during an apply took 149 ms on one day and 511 ms on the other, against a target of 250 ms for a total. We did not trace that one.
+
+The benchmark's first day renewed 70% of the fleet. I had taken the first routine epochs to be 30 days away, but they begin after 10.
+
 ## What is left
 
-- Signing a day is bound by two scalar multiplications and a signature check for each renewed meter. The subgroup check of a key that stays, a quarter of that, repeats an earlier one.
+- Signing a day is bound by two scalar multiplications and a signature check for each renewed meter. The subgroup check of a key that stays, a fifth of the whole, repeats an earlier one.
 - The code grew. Without tests, the authority and the planner had 4,974 lines with subtotals, and have 6,339, against 5,797 at `20d2da5b`. Streaming deleted nothing, because the rules are the same and batches are new.
 - A reset after forged rosters links every past move, and a connected group must fit in memory.
