@@ -92,7 +92,7 @@ func TestDamageAnywhereInTheArchivePreventsASignature(t *testing.T) {
 
 func TestOpenRemovesTheFileOfAKilledCommit(t *testing.T) {
 	f := newEmptyFixture(t)
-	f.requireSuccess(atomicfile.Stream(filepath.Join(f.authorityPath, "archive"), 0o644, func(output io.Writer) error {
+	f.requireSuccess(atomicfile.Stream(filepath.Join(f.authorityPath, "archive"), 0o644, func(io.Writer) error {
 		pending := schemetest.Must(filepath.Glob(filepath.Join(f.authorityPath, ".*")))
 		f.requireSuccess(f.useAuthority(func(*authority.Authority) error { return nil }))
 		if _, err := os.Stat(pending[0]); !errors.Is(err, fs.ErrNotExist) {
