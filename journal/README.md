@@ -101,6 +101,7 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 | --- | --- |
 | [roster-chain](roster-chain.md) | A proposal names the center's roster, and a missed file is superseded. |
 | [roster-chain-review](roster-chain-review.md) | An independent review found ten defects in the chain. A backfill's members must not follow the operator's claim. |
+| [provisioning-at-scale](provisioning-at-scale.md) | Files are stored by neighborhood, and planned, signed and applied in batches. |
 | [roster-sync](roster-sync.md) | The day's changes come from a full export, and a doubtful row retires nobody. |
 | [separated-trust](separated-trust.md) | The operator proposes rosters, and an offline authority signs them. |
 | [authority-refusals](authority-refusals.md) | The authority refuses by default the rosters that would isolate a home. |
