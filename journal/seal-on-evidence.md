@@ -26,6 +26,8 @@ The constants were tuned on seeds from 1000, except the wait for `relays-mixed`.
 | `relays-50` | 97.0%, 114 / 117, 13 | 98.5%, 67 / 106, 0 |
 | `relays-mixed` | 100%, 113 / 115, 1 | 100%, 91 / 108, 0 |
 
+Of the 4,174 plans of `TestSeeds` with relays and no NAT among 30,000 from 23000000, 11 failed before, 4 of them by omitting a meter. At `995c3bce` five are late, all on 50 kbit/s, and none omits a meter.
+
 ## What was tried
 
 These rows have 16 to 50 seeds of `relays-150`, on early versions of the tree.
