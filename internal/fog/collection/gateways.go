@@ -65,22 +65,27 @@ func (meter *Meter) confirmGateway(gatewayIndex uint8) {
 	if c.IsDown() && gatewayIndex-c.gateway.index < uint8(c.mesh.ReplicaCount/2) {
 		c.gateway.index = gatewayIndex
 	}
-	c.followAnswers(gatewayIndex)
+	meter.followAnswer(gatewayIndex)
 	meter.gatewayIndex, meter.hasOwnGateway = gatewayIndex, gatewayIndex != c.gateway.index
 	meter.liveness.ResetTimeouts()
 	c.gateway.activeAt = c.mesh.now
 }
 
-// followAnswers replaces a gateway that brings no answer while the retries through another do. Those answers keep the
-// link from counting as down, and each meter would lose its first requests.
-// See journal/bugs/collection/retries-hide-failed-gateway.md.
-func (c *Collector) followAnswers(gatewayIndex uint8) {
+// followAnswer replaces a gateway that brings no answer while the retries through another do. Those answers keep the
+// link from counting as down, and each meter would lose its first requests. A meter that returns after many timeouts,
+// or already has its own gateway, shows nothing. See journal/bugs/collection/retries-hide-failed-gateway.md.
+func (meter *Meter) followAnswer(gatewayIndex uint8) {
 	const maxBypassCount = 4
+	c := meter.collector
 	g, now, count := &c.gateway, c.mesh.now, max(c.mesh.ReplicaCount, 1)
-	if int(gatewayIndex)%count == int(g.index)%count {
+	switch {
+	case int(gatewayIndex)%count == int(g.index)%count:
 		g.bypassCount, g.confirmedAt = 0, now
-	} else if g.bypassCount++; g.bypassCount >= maxBypassCount && now >= g.confirmedAt+c.GetTimeout() {
-		g.index, g.bypassCount, g.confirmedAt = gatewayIndex, 0, now
+	case meter.hasOwnGateway || meter.isUnresponsive():
+	default:
+		if g.bypassCount++; g.bypassCount >= maxBypassCount && now >= g.confirmedAt+2*c.GetTimeout() {
+			g.index, g.bypassCount, g.confirmedAt = gatewayIndex, 0, now
+		}
 	}
 }
 

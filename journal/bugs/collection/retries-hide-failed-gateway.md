@@ -4,7 +4,8 @@
 
 **Cause.** A collector changes its gateway when the link is down. But a meter's third request goes through another replica, and its answer shows that the link works. So every meter, and every holder, lost its first two requests, and had only two or four left.
 
-**Fix.** After four answers through other replicas, and none through the collector's gateway for a timeout, the last of those replicas becomes the gateway. A wrong change only adds a hop between replicas, so it resets no misses.
+**Fix.** After four answers through other replicas, and none through the collector's gateway for two timeouts, the last of those replicas becomes the gateway. That resets no misses, because the change may be wrong.
+With one timeout, loss alone caused a change in `TestDarkMetersRejoinWithoutDelayingATotal`, whose total then took 71 s instead of 43.
 
-**Result,** in 16 seeds from 2000. `channel` has no late total, where it had 2. `wide-jitter` has 3 short totals and 22 omitted meters, where it had 8 and 49. The rest is open: the misses before the change still count.
+**Result,** in 16 seeds from 2000. `channel` has no late total, where it had 2. `wide-jitter` has 1 short total and 14 omitted meters, where it had 8 and 49. The rest is open: the misses before the change still count.
 Skipping the failed gateway in a meter's own rotation changed nothing, because the collector had not noticed the failure.
