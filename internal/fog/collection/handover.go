@@ -133,6 +133,11 @@ func (e *Epoch) inheritHeads(heads *rpc.Heads) {
 		if slices.Contains(heads.FetchSlots, entry[0]) {
 			h.StartFetches()
 		}
+		// Such heads are many, and send a notice if they get more. Their names can wait until the link is idle.
+		if h.hasAnswered && !h.expectsPolls && !h.HasEntries() && meter.IsReachable() {
+			h.drainedAt = m.now
+			h.scheduleNext()
+		}
 	}
 	m.tree.isKnown = len(m.tree.heads) > 0
 	m.scheduleHeads()
