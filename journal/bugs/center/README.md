@@ -6,6 +6,7 @@
 | [concurrent-center-changes](concurrent-center-changes.md) | Overlapping changes of center nodes left a wrong list in every `config.yaml` |
 | [concurrent-fog-replacements](concurrent-fog-replacements.md) | Overlapping `node replace` commands chose the same fog number |
 | [concurrent-mesh-changes](concurrent-mesh-changes.md) | Of two concurrent `mesh set` commands, one confirmed change could be lost |
+| [damaged-segment-has-no-error](damaged-segment-has-no-error.md) | A query of a segment that was damaged on every node got no error message |
 | [drain-counts-dead-node](drain-counts-dead-node.md) | `node drain` counted a voter without power as connected, and destroyed the quorum |
 | [drain-keeps-only-dead-replica](drain-keeps-only-dead-replica.md) | `node drain` left a mesh with only a dead replica that its meters knew |
 | [drain-repeated-skips-handover](drain-repeated-skips-handover.md) | A repeated `node drain` did not wait for the new replica |
@@ -18,11 +19,15 @@
 | [readded-fog-node-never-registers](readded-fog-node-never-registers.md) | A running fog node that was added again after a restore never registered |
 | [reelected-leader-sends-snapshot](reelected-leader-sends-snapshot.md) | A re-elected leader sent a full snapshot to a healthy follower |
 | [replaced-centers-strand-fog](replaced-centers-strand-fog.md) | Replacing every center node cut the running fog nodes off |
+| [replaced-segment-stays-damaged](replaced-segment-stays-damaged.md) | A file from a backup did not repair a segment that was damaged on every node |
+| [restore-skips-incomplete-backup](restore-skips-incomplete-backup.md) | A restore from a directory silently ignored its later, incomplete backups |
 | [revocation-after-interrupted-rotation](revocation-after-interrupted-rotation.md) | After an interrupted `rotate-keys`, `revoke-keys` revoked the keys in use |
 | [roster-stops-every-center-node](roster-stops-every-center-node.md) | One `roster apply` stopped every center node for good |
 | [secret-cache-stale-center-key](secret-cache-stale-center-key.md) | The secret cache returned secrets of the previous center key |
+| [segment-under-another-name](segment-under-another-name.md) | A valid segment under another's name made published totals pending |
 | [stopped-fog-misses-new-centers](stopped-fog-misses-new-centers.md) | A fog node that missed the replacement of every center node stayed cut off |
 | [timing-edit-diverges-replicas](timing-edit-diverges-replicas.md) | An edited `timing.cutoff` gave one total two final outcomes |
 | [two-learners-cannot-be-drained](two-learners-cannot-be-drained.md) | Two added center nodes that never started blocked each other's `node drain` |
 | [upgrade-v1-dead-primary](upgrade-v1-dead-primary.md) | The upgrade from format 1 cut off a neighborhood whose primary was dead |
 | [upgrade-v1-neighborhood-never-rotates](upgrade-v1-neighborhood-never-rotates.md) | After the upgrade from format 1, a neighborhood with dark meters never got its new epoch |
+| [wait-trusts-old-segment-report](wait-trusts-old-segment-report.md) | `status --wait` returned while an erased center node lacked most segments |
