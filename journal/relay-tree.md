@@ -47,7 +47,8 @@ The parts share one format, so we measured each by removing it alone. The runs h
 - **A link's first interval.** With 500 meters at 50 kbit/s its total takes 73 s, and took 66, with a maximum of 108 against 74 s. The leader must first find the heads.
   In that interval of `substation-cost.yaml`, with two interleaved collectors, only 95% of the meters had their ack 25 s after the outcome.
 - **Meshes without neighbor tables, near capacity, are worse than before.** With 2,000 meters 95% of the storm totals pass, and with 500 at 50 kbit/s 62%. The previous release passed all (16 and 24 to 30 seeds).
-  It was 78% and 54% while a new leader fetched the names of every head first. On the slow link the last report comes about 25 s later, and we did not find the cause.
+  It was 78% and 54% while a new leader fetched the names of every head first. With 300 meters on the slow link 40% pass, against 83%.
+  One timeline of that case shows the unasked reports of heads that have had no request collapse the link from 35 s on. The previous release does the same, but has asked more heads by then.
   Requests of the old kind for such heads gave 92% and 88%, but left out more meters at 2,000 and lost the forwarded acks. Smaller bundles and other reservations gained nothing.
 - **Not traced.** With a cutoff of 45 s, one run of `links/relays.yaml` in seven took 102 s on an overloaded host, where two repetitions of its seed took 48 and 54 s. In one batch at 4,000 meters the acks' p99 was 172 s.
 

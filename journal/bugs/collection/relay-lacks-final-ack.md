@@ -9,6 +9,7 @@ but the leader acted on that only for a report that the total lacks.
 
 **A second cause.** Seeds 23021341, 23033527, 23042823 and 23084529 had the same symptom. Each meter had missed its ack, no request named that report, and its own retry was intervals away.
 A relay now adds a poll for an older unacked report to its next handoff, and the leader answers it like a routed one.
+Three of the seeds pass. 23042823 now fails for another reason, which is not fixed: a total lacks a restarted meter, probably because a new leader with an old disk has its old port.
 
 **Cost.** One ack for each one that was lost.
 
