@@ -87,11 +87,25 @@ func TestTotalThatNeedsSuspectsWaitsForTheirTests(t *testing.T) {
 	})
 }
 
+// The meter on probation joins only with a passed test, so the burst ends before delayTests loses the responses.
 func TestSuspectWithASlowTestJoinsItsTotal(t *testing.T) {
 	runFaultScript(t, 100, func(f *faultScript) {
 		f.delayTests(f.nonHolders[1:7])
 		f.runUntilClose(2)
 		f.expectPublished(0, 1)
+	}, func(p *Plan) { p.Burst = 15 * time.Second })
+}
+
+func TestSlowTestsLeaveOutAtMostTheMeterOnProbation(t *testing.T) {
+	runFaultScript(t, 100, func(f *faultScript) {
+		f.delayTests(f.nonHolders[1:7])
+		f.runUntilClose(2)
+		missingCount := 1
+		if id := (totalID{0, firstInterval + 1}); f.history.isSettled(id) &&
+			f.history.totals[id].record.Slots.Contains(f.nonHolders[0]) {
+			missingCount = 0
+		}
+		f.expectPublished(missingCount, 1)
 	})
 }
 

@@ -37,3 +37,9 @@ Waiting gains one meter in each, and breaks the promise of freshness, which the 
 
 A test before the close would add the missing input, but not in these runs: the suspects return just as the next interval closes. In the scripted test the holders' answers are lost until the deadline,
 so no design has a verdict in time. What is left to gain is time. The tests take about 15 s and start once the total meets its floor, so a faster collection should be measured against this case.
+
+## A test that depended on its seed
+
+`TestSuspectWithASlowTestJoinsItsTotal` failed after an unrelated change of the random streams, and in 8 of 16 seeds before the changes to the seal too. It also expected the meter on probation, which needs a passed test.
+The script loses the holders' responses from 20 s after the close, and readings arrive over 30 s. In all 16 seeds that meter was included exactly if it had reported before then.
+The test now has a burst of 15 s and the same assertion. `TestSlowTestsLeaveOutAtMostTheMeterOnProbation` keeps the old workload, and requires every other live meter.
