@@ -37,7 +37,7 @@ The client was wrong twice at first: it made zones with offsets in seconds, whic
 
 After the first fixes, the runs of the upgrade, the damage, the erasures and the retention were repeated, and the random faults ran after the last one. No check failed.
 A reset that revoked sealed rosters left the earlier totals and lists as they were, also after an empty disk and a restore. The 11 intervals between the reset and its first epoch got no total, as the manual allows.
-A restore from an old backup, seconds after several other restores, was refused with the documented `--after-history`.
+A restore from an old backup, seconds after several other restores, was refused, and succeeded with the `--after-history` that the error named. That backup was about 1,150 intervals old, more than the 672 for which fog nodes keep copies, and 616 totals stayed held.
 
 Not tested: a full disk, a power loss, admission control under overload, and a snapshot that is large enough for several connections.
 
