@@ -61,3 +61,32 @@ These are runs in virtual time, which has no cost of CPU and no pause of the hos
 The tight `fog-*` cases were weaknesses of the product. The [history check](independent-check-growth.md#finds) lists them. With both fixes, the worst of 12 seeds adds 0.4 s in the two disk files, and 2.2 s in the two asymmetric ones.
 
 On two cores, twelve of about 90 clusters run at once, for about 8 minutes each. The scenarios alone would then take an hour. That is an estimate.
+
+## The changes after `5ce07f3b`
+
+A model that wrote none of them read every changed or deleted test, test script and checker, with the simulators' link models. No existing scenario file changed.
+
+| Change | What was lost | Now |
+| --- | --- | --- |
+| `TestHeadFetchesEveryReport` always delivered the requested bundle first | A later bundle could no longer overtake the first answer. | Any bundle may come first, and the fetch continues until one is accepted. All 200 seeds pass. |
+| The simulation took the earliest legal expiry from the ledger's own count | A wrong count excused itself. | It derives the count from the timing and the cluster version. |
+| `TestCenterLearnsTheCapabilitiesOfEveryMeter` accepted any superset of the bits | A stray bit, such as the flag of a stored value, would have passed. | It compares for equality. |
+
+| As strict as before | How it was checked |
+| --- | --- |
+| The privacy mutations | Each old pattern was compared with its successor. No rule or attack is gone, and each pattern, not only each rule, must match. All 112 subtests pass: an attack succeeds without its rules, and fails while one remains. |
+| The relayed radio cases | Their cutoff fell from 70 to 45 s. The burst is still 30 s, so the same meters count as live, and the deadline, the faults and the required share are unchanged. The bounds on the median are additional. Only two new cases ignore meters that go dark. |
+| The link models | No rate, loss, delay or queue changed. The neighbor table is a new input, and draws no random number. |
+| `sim/checker` and `verify/audit` | They add subtotals, and the earliest expiry is later at 5 minutes. Both keep their own constants. |
+| A relay's 16 KB | The simulation's literal bound became an invariant with the product's constant. `meter/relay_test.go` and the Python test keep the literal. |
+| Two bounds in `spread_test.go`, 6 to 7 and 1.8 to 2.15 | The spread is shorter by design, and the bounds keep their ratio to the mean: 1.42 to 1.40, and 1.15 to 1.13. |
+| Two deleted test files of the center | `admission` and `TestSummaryHasTheEnrollmentOfItsRoster` have their cases. |
+| Datagram type 13 left the invalid ones | It is a fetch now. Type 0 is the only invalid one left, and is tested. |
+
+Weaker, and accepted:
+
+- Two expected failures match more. `nat-multihop-overload` also accepts "totals fail", and `relays-keep-backlog` needs one failure in 8 seeds, not that of seed 0. Both still fail CI once the bug is gone.
+- Which meters cannot relay follows from their numbers, and no longer from the seed. Their positions still vary with it.
+- `TestPollCarriesEachNewAssignmentWithoutALogEntry` exempts the first exchange of an interval, which has a log entry by design.
+- `TestMinorityWithAWrongClockDoesNotOutrunTheMajority` needs a poll after the clock's step before it reads the earliest change. Its expected values are the same.
+- The authority's benchmark is deleted. `provisionbench` measures the commands instead.

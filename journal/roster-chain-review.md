@@ -73,3 +73,33 @@ Three of these seven runs were on the code with all ten fixes, and four lacked t
 - Holders count in a destination only in groups that reach the limit. The exception `closure` or `holders` for a move into many neighborhoods still exposes the source's committee.
   So does a merge that `20d2da5b` signed, until that committee's erasure.
 - Without a copy of the archive, the planner does not check `roster supersede`. One waiting change that the authority refuses then fails the proposal, until it is omitted or withdrawn.
+
+## Files by neighborhood, and an apply in parts
+
+Another model, which wrote none of it, read the record files, the review in batches and `roster apply` against the chain's rules. It then ran the commands with 3 center nodes, 3 fog nodes,
+4 neighborhoods of 7 meters and intervals of 6 s. Its build of `roster apply` sent each record as a change of its own and paused after it, so that a kill fell between two parts.
+
+| | Defect | Fix and test |
+| --- | --- | --- |
+| 1 | **`authority sign --output DIRECTORY/archive` replaced the archive with the signed rosters, and reported success.** Nothing checked what `--output` replaces. | The flag refuses an archive or a PEM file, in `sign`, `request-certificate` and the planner. `TestOutputReplacesNeitherAnArchiveNorAKey` |
+| 2 | When the rest of a file was too late, the error advised `roster supersede`, and also said that the same command applies the rest. | It names one remedy. `TestSignedFileIsCheckedWholeAndAppliedInParts` |
+| 3 | After a first file that was half applied and then too late, `roster supersede --all` proposed 1 of 4 neighborhoods, because `fogsum init` keeps no queue. | `roster sync` and then `supersede` restored the other 3. The manual now says so, and the error does not. |
+| 4 | A killed `sign` left its temporary archive, which has uncommitted signatures, in 8 of 150 kills. | Found twice, independently. `TestOpenRemovesTheFileOfAKilledCommit` |
+
+For 1, a rule that an output may only replace a file of its own kind was rejected: one damaged proposal would then stop the daily renewal.
+
+| Trial | Result |
+| --- | --- |
+| An archive and a signed file of `20d2da5b`, then a registration and three signings | The file applies, and the archive converts. The release then refuses that archive by its first line. |
+| A signed file that is empty, cut in half, one byte short, doubled, or has an added newline, CRLF, two records exchanged, one overwritten or one removed; a proposal, an archive or a directory in its place | All 12 fail with the path and the cause, and the center gets nothing. |
+| `sign` killed 10 to 80 ms after its start, 150 times, on an archive of the release | 54 left the old archive, 8 the new one without an output, and 88 both. Signing again always succeeded, the log had one signature, and an earlier output was identical. |
+| `apply` killed after one part, and repeated in time: a move between the first and the last neighborhood, a first file, a reset | Both sides of the move were in one part, and the rest was applied. |
+| `apply` killed, and repeated too late for its last part | `supersede` covered that neighborhood alone. The late file then added nothing. |
+| The totals during the moves, the superseding and the reset | All 180 were published with every meter, and equal the sums of the meters' files. No meter is in two totals of one interval. |
+
+What remains:
+
+- The authority links the sides of a move by the meter's key. By reading, an ID that changes both its neighborhood and its key is a retirement and an addition, which can be in two parts.
+  Those are two devices, so none reports twice.
+- A repeated reset counts its rosters as applied again, although the center stores nothing.
+- No trial had a file large enough for parts of the real size, or killed a center node during an apply.
