@@ -143,6 +143,7 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 | [reproduction-scripts](reproduction-scripts.md) | Go tests replace the scripts that CI never ran. |
 | [independent-check-meters](independent-check-meters.md) | An independent check found eight defects in the label gate and meter input. |
 | [independent-check-restore-and-upgrade](independent-check-restore-and-upgrade.md) | Random runs lost nothing, and directed cases found lost totals and commands. |
+| [independent-check-history](independent-check-history.md) | An independent check found five defects in history segments, one of which could lose history. |
 | [independent-check-growth](independent-check-growth.md) | The history check after the restructuring of the fog found no wrong total. |
 | [simulator](simulator.md) | Simulated meters share event loops and sockets. |
 | [deterministic-simulation](deterministic-simulation.md) | Seeded runs use the real state machines and real cryptography. |
@@ -180,7 +181,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [Collection, sealing and the radio](bugs/collection/README.md) | 62 |
 | [Fog leadership, replication and storage](bugs/fog-replication/README.md) | 46 |
 | [Diagnosis](bugs/diagnosis/README.md) | 18 |
-| [Center administration and upgrades](bugs/center/README.md) | 24 |
+| [Center administration and upgrades](bugs/center/README.md) | 29 |
 | [Backup and restore](bugs/restore/README.md) | 39 |
 | [Feeder and name changes](bugs/sites/README.md) | 4 |
 | [The API and its clients](bugs/api/README.md) | 17 |
