@@ -71,6 +71,7 @@ A model that wrote none of them read every changed or deleted test, test script 
 | `TestHeadFetchesEveryReport` always delivered the requested bundle first | A later bundle could no longer overtake the first answer. | Any bundle may come first, and the fetch continues until one is accepted. All 200 seeds pass. |
 | The simulation took the earliest legal expiry from the ledger's own count | A wrong count excused itself. | It derives the count from the timing and the cluster version. |
 | `TestCenterLearnsTheCapabilitiesOfEveryMeter` accepted any superset of the bits | A stray bit, such as the flag of a stored value, would have passed. | It compares for equality. |
+| The expected failure `nat-multihop-overload` also accepted "totals fail" | That message also covers totals that omit meters. | It has its old pattern, which a total after 514 s matches. |
 
 | As strict as before | How it was checked |
 | --- | --- |
@@ -81,11 +82,13 @@ A model that wrote none of them read every changed or deleted test, test script 
 | A relay's 16 KB | The simulation's literal bound became an invariant with the product's constant. `meter/relay_test.go` and the Python test keep the literal. |
 | Two bounds in `spread_test.go`, 6 to 7 and 1.8 to 2.15 | The spread is shorter by design, and the bounds keep their ratio to the mean: 1.42 to 1.40, and 1.15 to 1.13. |
 | Two deleted test files of the center | `admission` and `TestSummaryHasTheEnrollmentOfItsRoster` have their cases. |
+| `TestSuspectWithASlowTestJoinsItsTotal` has a burst of 15 s, not 30 | The old test was [wrong](bugs/diagnosis/untested-suspects-omitted.md): it fails 9 of 16 seeds at `5ce07f3b` too. Its assertion is the same. A second test keeps the 30 s, and excuses only the meter on probation, by its slot. Both pass 16 of 16 seeds. |
+| The dashboard's CSV patterns, and the capabilities in the rolling upgrade | They follow the new columns and the new bit, and are still anchored. The pilot's now requires `final` and `closing` to be false, and the subtotals to be empty. |
 | Datagram type 13 left the invalid ones | It is a fetch now. Type 0 is the only invalid one left, and is tested. |
 
 Weaker, and accepted:
 
-- Two expected failures match more. `nat-multihop-overload` also accepts "totals fail", and `relays-keep-backlog` needs one failure in 8 seeds, not that of seed 0. Both still fail CI once the bug is gone.
+- The expected failure `relays-keep-backlog` needs one failure in 8 seeds, not that of seed 0. It still fails CI once the bug is gone.
 - Which meters cannot relay follows from their numbers, and no longer from the seed. Their positions still vary with it.
 - `TestPollCarriesEachNewAssignmentWithoutALogEntry` exempts the first exchange of an interval, which has a log entry by design.
 - `TestMinorityWithAWrongClockDoesNotOutrunTheMajority` needs a poll after the clock's step before it reads the earliest change. Its expected values are the same.

@@ -15,7 +15,7 @@ func TestKnownFailingRadioCases(t *testing.T) {
 		"multihop-dark-after-report": "totals fail|is published after",
 		"multihop-hidden-addresses":  "totals fail|is published after|is not published",
 		"multihop-overload":          "the goodput is",
-		"nat-multihop-overload":      "totals fail|is published after",
+		"nat-multihop-overload":      "is published after",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
