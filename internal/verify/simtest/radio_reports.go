@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"fogsum.example/fogsum/internal/crypto/scheme/schemes"
+	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/wire"
 	"fogsum.example/fogsum/internal/sim/reports"
@@ -81,9 +82,12 @@ func (s *simulation) isForged(m *meterNode, entry []byte) bool {
 	if entry == nil || !s.hasFaultyParticipant() {
 		return false
 	}
+	return !wire.Verify(entry, new(s.deriveRelayKey(m)))
+}
+
+func (s *simulation) deriveRelayKey(m *meterNode) keys.Symmetric {
 	meshKey := requireValue(roster.ParseRoute(m.config.Route)).MeshKey
-	key := wire.DeriveRelayKey(requireValue(m.key.Agree(meshKey)), s.deployment.ID, m.key.Public(), meshKey)
-	return !wire.Verify(entry, &key)
+	return wire.DeriveRelayKey(requireValue(m.key.Agree(meshKey)), s.deployment.ID, m.key.Public(), meshKey)
 }
 
 // recordArrivals notes the reports in a datagram that has reached a running fog node.

@@ -245,21 +245,27 @@ func (r *scenarioRun) startSenderFault(fault *scheduledFault, m *meterNode) {
 	})
 }
 
-// interceptMeters applies senderFaults to every later datagram. It does not support relays.
+// damageDatagram applies action to the values of m in datagram, relayed or not.
+func (r *scenarioRun) damageDatagram(m *meterNode, datagram *meter.Datagram, action scenario.Action) {
+	damagedType, relayKey := wire.TypeShareResponse, r.deriveRelayKey(m)
+	if action == scenario.CorruptReports {
+		damagedType = wire.TypeReport
+	}
+	damaged, isChanged := reports.DamageOwnValues(datagram.Data, damagedType, &relayKey, r.getPayloadSize)
+	if isChanged && datagram.IsLinkLocal {
+		datagram.Data = damaged
+	} else if isChanged {
+		datagram.Data = r.appendLinkTag(damaged, m, datagram.Node)
+	}
+}
+
+// interceptMeters applies senderFaults to every later datagram.
 func (r *scenarioRun) interceptMeters() {
-	var action scenario.Action
-	rewriteBodies(r.simulation, func(header wire.Header, body []byte) {
-		if action == scenario.CorruptReports && header.Type == wire.TypeReport {
-			reports.DamageValue(requireValue(wire.ParseReport(body)).Payload)
-		} else if action == scenario.WrongHolders && header.Type == wire.TypeShareResponse {
-			reports.DamageValue(requireValue(wire.ParseShareResponse(body)).Value)
-		}
-	})
-	damageDatagram, isCopy := r.network.interceptDatagram, false
+	isCopy := false
 	r.network.interceptDatagram = func(m *meterNode, datagram *meter.Datagram) {
 		for _, fault := range r.senderFaults[m] {
-			if action = fault.Action; action != scenario.MetersRepeat {
-				damageDatagram(m, datagram)
+			if fault.Action != scenario.MetersRepeat {
+				r.damageDatagram(m, datagram, fault.Action)
 			} else if !isCopy {
 				isCopy = true
 				for range fault.Copies - 1 {
