@@ -5,7 +5,7 @@ Subtotals, the relay tree and the seal on evidence were tested together at `ea82
 ## Real processes on a relayed mesh
 
 Each run of `fogsum sim run` had 600 labelled meters on one 150 kbit/s mesh, 3 fog nodes, and two intervals of 130 s with the default cutoff and deadline.
-For the first three, a separate script summed `meters.jsonl` by label over each included list, and compared the lists with the acks.
+For all but the fourth, a separate script summed `meters.jsonl` by label over each included list, and compared the lists with the acks.
 
 | Faults | Result |
 | --- | --- |
@@ -13,7 +13,8 @@ For the first three, a separate script summed `meters.jsonl` by label over each 
 | The fog's and the center's leaders are killed at 33 and 36 s. Then every meter restarts at 20 s, and every center node at 40 s. | Exact and complete, after 37 and 63 s. One ack of 1,200 had not arrived when the run ended. |
 | A quarter is off until after the next close, and the leader then loses its disk. | Withheld, and then published late with all meters and exact subtotals. |
 | A fifth cannot relay, and the others know only a secondary parent. 15% restart after their report. Then 9% are dark, two holders are wrong, and the leader pauses. | **The mesh collapsed.** The first total took 369 s, and the second was pending when the run ended. See below. |
-| The last row's faults with full neighbor tables, all meters relaying, and an interval of 200 s | Both totals were published on time. |
+| The last row's faults with full neighbor tables, all meters relaying, and an interval of 200 s | Exact, after 45 and 51 s. The second lacks only the dark meters, and its subtotals are withheld. |
+| The collapsed mesh and its faults, with a cutoff of 70 s and an interval of 240 s | Exact and complete, after 65 and 111 s. |
 
 No acked reading was missing from a total. A lost ack is fetched by the meter's next handoff, which the second run did not have.
 
@@ -62,7 +63,7 @@ So such a mesh carries little more than one without relays, whose limit is 500 m
 The first row is a regression within the target of 95%. In seed 771012 the leader sends less than half as many requests as before while the mesh is congested, perhaps because a head takes the whole window.
 Later notices were rejected: they left out more live meters (10 against 3 in the first row, and 6 against 2 in the last), and did not end the collapse below.
 
-With an interval of 130 s the backlog feeds the next collapse. `20d2da5b` had published neither total of the same faults 175 s after the second close. In virtual time all totals of eight intervals are published in the end, the slowest after 643 s. With the default interval the same faults passed, in one seed.
+With an interval of 130 s the backlog feeds the next collapse. `20d2da5b` collapsed under the same faults too, without subtotals and wrong holders, but in its one run had published both totals 237 s after the second close. In virtual time all totals of eight intervals are published in the end, the slowest after 643 s. With the default interval the same faults passed, in one seed.
 `go test ./internal/verify/simtest -run TestScenarioFile -scenario FILE` shows it in seconds:
 
 ```yaml
