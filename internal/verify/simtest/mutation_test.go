@@ -147,9 +147,9 @@ var mutations = []mutation{
 		PrivacyFloor,
 	},
 	{
-		"clip_negative_totals", "center/service/prepare.go",
-		"outcome.Published, totalWh",
-		"outcome.Published, max(totalWh, 0)",
+		"clip_negative_totals", "center/service/subtotals.go",
+		"o.TotalWh += sumWh",
+		"o.TotalWh += max(sumWh, 0)",
 		Exactness,
 	},
 	{
