@@ -144,6 +144,7 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 | [independent-check-meters](independent-check-meters.md) | An independent check found eight defects in the label gate and meter input. |
 | [independent-check-restore-and-upgrade](independent-check-restore-and-upgrade.md) | Random runs lost nothing, and directed cases found lost totals and commands. |
 | [independent-check-history](independent-check-history.md) | An independent check found five defects in history segments, one of which could lose history. |
+| [independent-check-subtotals](independent-check-subtotals.md) | Subtotals on relayed meshes were exact under faults, and a mixed mesh without neighbor tables collapses. |
 | [independent-check-growth](independent-check-growth.md) | The history check after the restructuring of the fog found no wrong total. |
 | [simulator](simulator.md) | Simulated meters share event loops and sockets. |
 | [deterministic-simulation](deterministic-simulation.md) | Seeded runs use the real state machines and real cryptography. |

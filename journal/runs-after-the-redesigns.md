@@ -24,8 +24,10 @@ That is not traced. It now stores the meters' capabilities, which is the first t
 | `997b51f9` | 15,000 from 21000000 | 1 | 4 | 1 | 0 |
 | `d2eb71f1` | 30,000 from 22000000 | 0 | 2 | 4 | 0 |
 | `5ce07f3b` | 100,000 from 23000000 | 1 | 21 | 17 | 0 |
+| `183c28a5`, with the relay tree | 6,000 from 24000000 | 0 | 0 | 0 | 0 |
+| `58088554` | 14,000 from 25000000 | 0 | 6 | 0 | 0 |
 
-The lost totals have the pattern of [`stale-change-loses-total`](bugs/roster-delivery/stale-change-loses-total.md). In the last run, four more seeds with relays lack a final ack, and 32 of the 43 are on 50 kbit/s.
+The lost totals have the pattern of [`stale-change-loses-total`](bugs/roster-delivery/stale-change-loses-total.md). The six late seeds at `58088554` are all on 50 kbit/s: 25000587, 25003253, 25003353, 25003844, 25005971 and 25010706. At `5ce07f3b`, four more seeds with relays lack a final ack, and 32 of the 43 are on 50 kbit/s.
 The other eleven of the first two runs were not traced. Ten are on 50 kbit/s, and the other, seed 21008607, has relays on 150 kbit/s.
 Nine of them fail in interval 1000007, which suggests one cause, and is the place to start.
 
