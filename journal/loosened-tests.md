@@ -84,6 +84,8 @@ A model that wrote none of them read every changed or deleted test, test script 
 | Two deleted test files of the center | `admission` and `TestSummaryHasTheEnrollmentOfItsRoster` have their cases. |
 | `TestSuspectWithASlowTestJoinsItsTotal` has a burst of 15 s, not 30 | The old test was [wrong](bugs/diagnosis/untested-suspects-omitted.md): it fails 9 of 16 seeds at `5ce07f3b` too. Its assertion is the same. A second test keeps the 30 s, and excuses only the meter on probation, by its slot. Both pass 16 of 16 seeds. |
 | The dashboard's CSV patterns, and the capabilities in the rolling upgrade | They follow the new columns and the new bit, and are still anchored. The pilot's now requires `final` and `closing` to be false, and the subtotals to be empty. |
+| The mutation `clip_negative_totals` moved to `subtotals.go` | Without labels there is one sum, so it clips the same value. Each of the simulation's 23 patterns occurs exactly once in its file. |
+| Scenarios in virtual time damage values with the fleet's function | By reading, it damages the same reports and shares, and also those in answers and bundles. |
 | Datagram type 13 left the invalid ones | It is a fetch now. Type 0 is the only invalid one left, and is tested. |
 
 Weaker, and accepted:
