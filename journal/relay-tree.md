@@ -46,11 +46,48 @@ The parts share one format, so we measured each by removing it alone. The runs h
 - **Airtime.** Handoffs took 55% more on real processes (3,785 against 2,446 s in `substation-cost.yaml`), and 81% more in `links/relays.yaml`. They are link-local. The routed traffic of that scenario fell by 61%.
 - **A link's first interval.** With 500 meters at 50 kbit/s its total takes 73 s, and took 66, with a maximum of 108 against 74 s. The leader must first find the heads.
   In that interval of `substation-cost.yaml`, with two interleaved collectors, only 95% of the meters had their ack 25 s after the outcome.
-- **Meshes without neighbor tables, near capacity, are worse than before.** With 2,000 meters 95% of the storm totals pass, and with 500 at 50 kbit/s 62%. The previous release passed all (16 and 24 to 30 seeds).
-  It was 78% and 54% while a new leader fetched the names of every head first. With 300 meters on the slow link 40% pass, against 83%.
-  One timeline of that case shows the unasked reports of heads that have had no request collapse the link from 35 s on. The previous release does the same, but has asked more heads by then.
-  Requests of the old kind for such heads gave 92% and 88%, but left out more meters at 2,000 and lost the forwarded acks. Smaller bundles and other reservations gained nothing.
+- **Late totals on a full, slow mesh without neighbor tables.** With 500 meters at 50 kbit/s 86% of the storm totals meet the deadline, where the previous release met it in all. [The next section](#meshes-without-neighbor-tables) has the causes.
 - **Not traced.** With a cutoff of 45 s, one run of `links/relays.yaml` in seven took 102 s on an overloaded host, where two repetitions of its seed took 48 and 54 s. In one batch at 4,000 meters the acks' p99 was 172 s.
+
+## Meshes without neighbor tables
+
+The first version of the tree made these worse than the release `20d2da5b`, and left out live meters. The table has the storm totals of `-neighbors none -cutoff 70s`, with seeds from 50000 that no tuning had used.
+Each cell has the share that passes, and the share of the live meters that is included or the number omitted.
+
+| Case | Seeds | `20d2da5b` | First version | Now |
+| --- | --- | --- | --- | --- |
+| `relays-50 -meters 300` | 96 | 72.9%, 99.90% included | 56.2%, 18 omitted | 96.9%, 0 omitted |
+| `relays-50` | 96 | 100%, 99.99% included | 65.6%, 16 omitted | 86.5%, 0 omitted |
+| `relays-150 -meters 2000` | 16 | 98.4%, 100.00% included | 100%, 0 omitted | 98.4%, 0 omitted |
+
+There were three causes. The release has all of them, but it has more time left to ask every missing meter, which hides the last two.
+
+| Cause | Change |
+| --- | --- |
+| A head that has had no request sent its report after 0.8 round times. In a storm the timeouts of the dark heads prolong the first round beyond that, and the reports of the remaining heads collide. Fetches of names are short, so they probably raise the measured rate and shorten the stated round time too. | Without alternate parents it waits 1.5 round times, still at most until the cutoff. The seal waits accordingly. |
+| A head that is drained within the burst sends no notice, because it expects a second request. A new leader did not know of that request, and took the head for drained. | The heartbeat lists such heads. A new leader also asks a head whose own report it lacks. |
+| A notice often collides with another head's answer. Its backoff reached 32 to 64 s, so three losses left out the subtree that had joined the head. | The period stays at 8 to 16 s until the retry limit. |
+
+These are the steps on tuning seeds of `relays-50`. A difference of five points is within the noise.
+
+| Variant | Seeds | Passing, 300 and 500 meters | Omitted at 500 |
+| --- | --- | --- | --- |
+| First version | 48 | 50%, 81% | 11 |
+| Requests of the old kind | 96 | 58%, 88% | 10 |
+| The same, with the release's echoes, reservations, handoff delays and retirement of heads | 96 | 66%, 86% | 42 |
+| Unasked reports spread over half a round time | 48 | 40%, 90% | 11 |
+| Unasked reports after 1.2 round times | 48 | 88%, 92% | 5 |
+| After 1.5 round times, and up to 25 s after the cutoff | 96 | 100%, 88% | 16 |
+| After 1.5 round times, with the owed requests inherited | 144 | not run, 91% | 11 |
+| The same, with requests of the old kind | 144 | not run, 96% | 7 |
+| With fetches again, and a request to a head whose own report is missing | 144 | not run, 91% | 12 |
+| The same, and drained heads never lift the seal's wait for unasked meters | 144 | not run, 73% | 3 |
+| **The same, with the bounded backoff of notices instead of that wait** | 144 | not run, 91% | 1 |
+
+Requests of the old kind were not adopted. They gain about five points at 500 meters, but passed 96% against 100% at 2,000 meters (24 seeds), and they carry neither acks nor larger reports.
+
+At 500 meters the wait is already at its limit, the cutoff. In the late totals that we examined, the first round had not ended by then and the link collapsed, or all live reports had arrived, but undrained heads made the seal wait for unasked meters.
+The release has no such wait. We did not find why its first round is about 6% faster even with requests of the same kind.
 
 ## Why large meshes collapsed
 

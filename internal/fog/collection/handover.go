@@ -54,6 +54,9 @@ func (e *Epoch) addHeads(status *rpc.LeaderStatus) {
 		if h.expectsPolls {
 			heads.PolledSlots = append(heads.PolledSlots, slot)
 		}
+		if h.awaitsSecondFetch() {
+			heads.PendingSlots = append(heads.PendingSlots, slot)
+		}
 	}
 	if heads.Entries != nil {
 		status.Heads = append(status.Heads, heads)
@@ -133,8 +136,11 @@ func (e *Epoch) inheritHeads(heads *rpc.Heads) {
 		if slices.Contains(heads.FetchSlots, entry[0]) {
 			h.StartFetches()
 		}
+		// A missing own report shows that the previous leader has not replicated what it fetched.
+		needsRequest := h.HasEntries() || slices.Contains(heads.PendingSlots, entry[0]) ||
+			!meter.hasAlternateParents() && meter.lacksEntry(wire.TypeReport)
 		// Such heads are many, and send a notice if they get more. Their names can wait until the link is idle.
-		if h.hasAnswered && !h.expectsPolls && !h.HasEntries() && meter.IsReachable() {
+		if h.hasAnswered && !h.expectsPolls && !needsRequest && meter.IsReachable() {
 			h.drainedAt = m.now
 			h.scheduleNext()
 		}

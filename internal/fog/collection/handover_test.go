@@ -67,3 +67,26 @@ func TestStoredReportsDoNotDelayTheSealBehindANAT(t *testing.T) {
 	}
 	s.runCommands("replay 0-15", "expect seal 95 50s 53s")
 }
+
+// A head that was drained within the burst sends no notice before its second request.
+func TestSuccessorSendsThePendingRequestsToHeads(t *testing.T) {
+	const pendingSlot, drainedSlot = 20, 30
+	s := &script{harness: newHarness(t), interval: firstInterval}
+	s.startLeader(nil)
+	status := s.getStatus()
+	status.Heads = []*rpc.Heads{{
+		Interval: firstInterval, Entries: []uint32{pendingSlot, 3, 3, drainedSlot, 3, 3},
+		PendingSlots: []uint32{pendingSlot},
+	}}
+	for slot := range meterCount - 1 {
+		s.reports[firstInterval].Add(slot)
+	}
+	s.now += timing.Burst() + 10*time.Second
+	s.startLeader(status)
+	s.startLeader(s.getStatus()) // The first successor fails before it has sent a request.
+	s.runUntil(s.now+time.Second, func() bool { return false })
+	if pending, drained := s.meters[pendingSlot].requestCount, s.meters[drainedSlot].requestCount; pending != 1 ||
+		drained != 0 {
+		t.Errorf("the pending head got %d requests and the drained one %d, expected 1 and 0", pending, drained)
+	}
+}

@@ -110,9 +110,14 @@ func (t Timing) RadioTimeout() time.Duration { return min(t.Cutoff/15, 3*t.Tick(
 func (t Timing) Burst() time.Duration { return min(t.Cutoff*2/3, 30*t.Tick()) }
 
 // HeadTimeout returns the period after a close in which the heads that no request has reached send their own reports.
-// On a link with roundTime, the fog has asked most heads by its start.
-func (t Timing) HeadTimeout(roundTime time.Duration) (start, end time.Duration) {
-	start = min(max(roundTime*4/5, t.Burst()+t.RadioTimeout()), t.Cutoff)
+// On a link with roundTime, the fog has asked most heads by its start. hasManyHeads means that every child of the
+// border router is a head. The timeouts of absent ones then prolong the round, and the others' reports would collide.
+func (t Timing) HeadTimeout(roundTime time.Duration, hasManyHeads bool) (start, end time.Duration) {
+	requestTime := roundTime * 4 / 5
+	if hasManyHeads {
+		requestTime = roundTime * 3 / 2
+	}
+	start = min(max(requestTime, t.Burst()+t.RadioTimeout()), t.Cutoff)
 	return start, min(start+max(roundTime/TimeoutsPerRound, t.RadioTimeout()), t.RetryLimit())
 }
 

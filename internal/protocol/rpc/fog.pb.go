@@ -507,8 +507,10 @@ type Heads struct {
 	// For each head: its slot, the number of reports fetched from it, and the number that it holds.
 	Entries []uint32 `protobuf:"varint,4,rep,packed,name=entries,proto3" json:"entries,omitempty"`
 	// The slots of those that take a fetch, and of those that also expect polls.
-	FetchSlots    []uint32 `protobuf:"varint,5,rep,packed,name=fetch_slots,json=fetchSlots,proto3" json:"fetch_slots,omitempty"`
-	PolledSlots   []uint32 `protobuf:"varint,6,rep,packed,name=polled_slots,json=polledSlots,proto3" json:"polled_slots,omitempty"`
+	FetchSlots  []uint32 `protobuf:"varint,5,rep,packed,name=fetch_slots,json=fetchSlots,proto3" json:"fetch_slots,omitempty"`
+	PolledSlots []uint32 `protobuf:"varint,6,rep,packed,name=polled_slots,json=polledSlots,proto3" json:"polled_slots,omitempty"`
+	// The heads without alternate parents that are owed another request, and send no notice until it arrives.
+	PendingSlots  []uint32 `protobuf:"varint,7,rep,packed,name=pending_slots,json=pendingSlots,proto3" json:"pending_slots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -581,6 +583,13 @@ func (x *Heads) GetFetchSlots() []uint32 {
 func (x *Heads) GetPolledSlots() []uint32 {
 	if x != nil {
 		return x.PolledSlots
+	}
+	return nil
+}
+
+func (x *Heads) GetPendingSlots() []uint32 {
+	if x != nil {
+		return x.PendingSlots
 	}
 	return nil
 }
@@ -1394,7 +1403,7 @@ const file_fog_proto_rawDesc = "" +
 	"\fidle_mean_us\x18\n" +
 	" \x01(\rR\n" +
 	"idleMeanUs\x12#\n" +
-	"\rhas_collected\x18\x0f \x01(\bR\fhasCollected\"\xbb\x01\n" +
+	"\rhas_collected\x18\x0f \x01(\bR\fhasCollected\"\xe0\x01\n" +
 	"\x05Heads\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1a\n" +
@@ -1402,7 +1411,8 @@ const file_fog_proto_rawDesc = "" +
 	"\aentries\x18\x04 \x03(\rR\aentries\x12\x1f\n" +
 	"\vfetch_slots\x18\x05 \x03(\rR\n" +
 	"fetchSlots\x12!\n" +
-	"\fpolled_slots\x18\x06 \x03(\rR\vpolledSlots\"\xb8\x01\n" +
+	"\fpolled_slots\x18\x06 \x03(\rR\vpolledSlots\x12#\n" +
+	"\rpending_slots\x18\a \x03(\rR\fpendingSlots\"\xb8\x01\n" +
 	"\aAbsence\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12\x1a\n" +
 	"\binterval\x18\x02 \x01(\rR\binterval\x12\x14\n" +

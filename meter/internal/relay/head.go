@@ -177,7 +177,7 @@ func (r *Relay) sendNotice(host Host) {
 		h.noticeAt, h.noticeCount = 0, h.noticeCount+1
 	}
 	if h.noticeAt == 0 {
-		h.noticeAt = now + drawTicks(host, noticeTicks, h.noticeCount)
+		h.noticeAt = now + drawTicks(host, noticeTicks, r.getNoticeDoublingCount(host))
 		if h.isPolled() && h.noticeCount == 0 {
 			h.noticeAt = max(h.noticeAt, h.pollDueAt+drawTicks(host, noticeTicks, 0)+host.DrawJitter(2*h.pollDelay))
 		} else if r.isUnknownToFog(host) {
@@ -187,6 +187,15 @@ func (r *Relay) sendNotice(host Host) {
 		}
 	}
 	host.ScheduleWakeup(h.noticeAt)
+}
+
+// getNoticeDoublingCount limits the backoff of a head that the fog takes for drained, while a seal may still follow.
+// Notices often collide with the answers of other heads, and without a neighbor table no poll replaces them.
+func (r *Relay) getNoticeDoublingCount(host Host) int {
+	if r.table == nil && r.head.wasAsked && r.getAge(host) < host.GetTiming().RetryLimit() {
+		return min(r.head.noticeCount, 1)
+	}
+	return r.head.noticeCount
 }
 
 // isUnknownToFog reports whether the meter is a first-hop head that no poll has reached, from late in the burst on.
@@ -209,7 +218,8 @@ func (r *Relay) sendUnaskedReport(host Host) {
 		if !isMeasured { // Key setup does not show how long the bundles take.
 			roundTime = max(roundTime, timing.Cutoff)
 		}
-		start, end := timing.HeadTimeout(roundTime)
+		// The seal of an older fog node does not wait for the later period.
+		start, end := timing.HeadTimeout(roundTime, !r.HasAlternateParents() && host.HasUpgradedServers())
 		h.unaskedAt = getCloseTime(host, r.interval) + start + host.DrawJitter(end-start)
 	}
 	if expireOrArmTimer(host, h.unaskedAt) {

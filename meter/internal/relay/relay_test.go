@@ -39,6 +39,7 @@ type node struct {
 	neighbors      []int
 	isDark         bool
 	hasOldServers  bool
+	roundTime      time.Duration
 	// isFixedOnly makes it ack like a relay of the last release. It passes nothing on.
 	isFixedOnly bool
 	own         []byte
@@ -52,7 +53,7 @@ type node struct {
 func newMesh(t *testing.T, parents ...int) *mesh {
 	m := &mesh{T: t, interval: firstInterval, random: rand.New(rand.NewPCG(1, 1))}
 	for number, parent := range parents {
-		n := &node{mesh: m, number: number, parent: parent}
+		n := &node{mesh: m, number: number, parent: parent, roundTime: time.Second}
 		for other := range parents {
 			if other != number {
 				n.neighbors = append(n.neighbors, other)
@@ -77,7 +78,7 @@ func (n *node) GetWallTime() time.Time               { return timing.CloseTime(f
 func (n *node) GetTiming() deployment.Timing         { return timing }
 func (n *node) HasNAT() bool                         { return false }
 func (n *node) HasUpgradedServers() bool             { return !n.hasOldServers }
-func (n *node) GetRoundTime() (time.Duration, bool)  { return time.Second, true }
+func (n *node) GetRoundTime() (time.Duration, bool)  { return n.roundTime, true }
 func (n *node) ScheduleWakeup(time.Duration)         {}
 func (n *node) IsEnrolled(uint32) bool               { return true }
 func (n *node) CanRelay(uint32) bool                 { return true }
@@ -329,5 +330,37 @@ func TestHeadExpectsNoPollsBeforeHeadsAreElected(t *testing.T) {
 	m.addReports(wire.RelayedReportSize)
 	if _, last := head.fetch(); last == nil || last.ExpectsPolls {
 		t.Fatalf("the last bundle is %+v, expected one without ExpectsPolls", last)
+	}
+}
+
+// parentOnly hides the relay.NeighborTable of a node.
+type parentOnly struct{ relay.Topology }
+
+func TestHeadWithoutATableRepeatsItsNoticeUntilTheRetryLimit(t *testing.T) {
+	m := newMesh(t, borderRouter, 0)
+	head := m.nodes[0]
+	head.Relay = relay.New(parentOnly{head})
+	m.runFor(timing.Burst())
+	head.fetch()
+	m.addReports(wire.RelayedReportSize)
+	for maxPeriod := 17 * timing.Tick(); m.now+maxPeriod <= timing.RetryLimit(); head.routed = nil {
+		if m.runFor(maxPeriod); len(head.routed) == 0 {
+			t.Fatalf("the head sent no notice in the %s before %s, expected one", maxPeriod, m.now)
+		}
+	}
+}
+
+func TestUnaskedHeadWithoutATableWaitsLongerOnlyWithUpgradedServers(t *testing.T) {
+	for _, hasOldServers := range []bool{false, true} {
+		m := newMesh(t, borderRouter)
+		head := m.nodes[0]
+		head.Relay, head.hasOldServers, head.roundTime = relay.New(parentOnly{head}), hasOldServers, timing.Burst()
+		m.addReports(wire.RelayedReportSize)
+		if m.runFor(timing.Cutoff - time.Second); (len(head.routed) > 0) != hasOldServers {
+			t.Errorf("with hasOldServers=%t the head sent %+v before the cutoff", hasOldServers, head.routed)
+		}
+		if m.runFor(10 * time.Second); len(head.routed) == 0 {
+			t.Errorf("with hasOldServers=%t the head sent no report by %s, expected one", hasOldServers, m.now)
+		}
 	}
 }
