@@ -187,4 +187,4 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [Feeder and name changes](bugs/sites/README.md) | 4 |
 | [The API and its clients](bugs/api/README.md) | 17 |
 | [Exports and `verify`](bugs/export/README.md) | 28 |
-| [Tests and the simulator](bugs/tests/README.md) | 9 |
+| [Tests and the simulator](bugs/tests/README.md) | 10 |

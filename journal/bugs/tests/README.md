@@ -5,6 +5,7 @@
 | [builds-delay-real-time-tests](builds-delay-real-time-tests.md) | Builds ran beside the tests with real-time deadlines |
 | [checkers-miss-omitted-meters](checkers-miss-omitted-meters.md) | The checkers accepted totals that kept omitting healthy meters |
 | [outage-test-ends-before-meter-event](outage-test-ends-before-meter-event.md) | The outage test resumed the fog nodes before a meter had noticed |
+| [race-detector-crashes-in-a-bubble](race-detector-crashes-in-a-bubble.md) | The race detector crashed in the tests of snapshot lanes |
 | [remaining-seeds](remaining-seeds.md) | 40 of 100,000 random seeds still fail |
 | [simulated-confirmation-ends-early](simulated-confirmation-ends-early.md) | Simulated meters had a confirmed roster for one interval too few |
 | [simulated-meters-lose-confirmation](simulated-meters-lose-confirmation.md) | Simulated meters had no confirmed roster at their first close |

@@ -88,9 +88,10 @@ func (n *Network) forwardSegments(destination, source net.Conn, limiter *rate.Li
 		if err != nil {
 			return
 		}
-		arrival := time.After(time.Duration(n.roundTrip.Load()) / 2)
+		// Concurrent receives from expired timers in one bubble crash the race detector (Go issue 78156).
+		arrival := time.Now().Add(time.Duration(n.roundTrip.Load()) / 2)
 		deliveries <- func() {
-			<-arrival
+			time.Sleep(time.Until(arrival))
 			for packet := range slices.Chunk(segment[:size], packetSize) {
 				time.Sleep(limiter.ReserveN(time.Now(), len(packet)).Delay())
 				if _, err := destination.Write(packet); err != nil {
