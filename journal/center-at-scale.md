@@ -49,6 +49,25 @@ The garbage of the configs is the likely cause of the memory.
 
 A second fault of the benchmark showed at that size. An abandoned registration can be committed after its successor, upon which a real fog node registers again. The benchmark's nodes waited forever, and now do the same.
 
+## At full size on 32 cores
+
+[The manual](../docs/performance.md#the-center-at-24-million-meters) has the ranges of two runs. We had expected 2.5 s and 6 minutes from the figures above, and were wrong on both.
+
+| Run | Last total, s | With the leader killed, s | Fog nodes without the center in those three |
+| --- | --- | --- | --- |
+| 1 | 5.2, 5.0, 4.8 | 6.0, 7.0, 11.6 | 503, 7,115, 9,649 |
+| 2 | 4.0, 3.7, 4.2 | 7.8, 6.2, 8.0 | 8,902, 11,095, 11,861 |
+
+A total took twice the CPU that it takes at a quarter of the size. No profile was taken. The likely cause is the smaller allowance for garbage, which puts about five collections into each burst, and the pads and configs
+allocate heavily too. So the next experiments are `GOGC=50`, to price the memory, and less garbage in `AuthorizeSet`, a fifth of a burst's allocations being HMAC states. The median total is close to the last, so the publishes also wait behind all freezes.
+A timeout of 680 s ended both runs in their last restart, before they printed their memory and their elections outside the bursts.
+
+## The saturation scenario
+
+[An earlier comparison](runs-after-the-redesigns.md) found 21 to 44% more center CPU than at `20d2da5b`, and suspected the capabilities. Runs with `--profile` on the same 32 cores gave 8.9, 4.8 and 5.6 s for `20d2da5b`,
+5.4 and 7.4 s now, and 5.2 s in one run that stored no capabilities. The ranges overlap, and the apply loop takes under 0.2 s in all. The slowest run of each commit has 1.1 to 1.2 s of Pebble's flush and compaction, and the fastest has none.
+So most of the difference is whether the writes of the key setup are compacted inside the measured time. Capabilities add to those writes, and these runs are too few to say how much.
+
 ## Admission
 
 | Option | Why, or why not |
