@@ -60,6 +60,7 @@ A second fault of the benchmark showed at that size. An abandoned registration c
 
 A total took twice the CPU that it takes at a quarter of the size. No profile was taken. The likely cause is the smaller allowance for garbage, which puts about five collections into each burst, and the pads and configs
 allocate heavily too. So the next experiments are `GOGC=50`, to price the memory, and less garbage in `AuthorizeSet`, a fifth of a burst's allocations being HMAC states. The median total is close to the last, so the publishes also wait behind all freezes.
+Also unchecked: the first polls of an interval are [log entries](bugs/roster-delivery/stale-change-loses-total.md), so they wait behind a burst that begins with its interval.
 A timeout of 680 s ended both runs in their last restart, before they printed their memory and their elections outside the bursts.
 
 ## The saturation scenario

@@ -49,3 +49,8 @@ Not tested: a full disk, a power loss, admission control under overload, and a s
 
 Two suspicions were wrong. A late segment cannot make the retention delete newer feed entries, because it never has any.
 A summary of recent intervals cannot straddle a segment's end, because both are multiples of 4 intervals.
+
+## A later find
+
+`TestRetentionDeletesFilesAndARestoreRepeatsOrUndoesIt` failed once under the race detector, because `GetStatus` returned the retention's error. By reading, an empty node had installed a snapshot between the status's state and
+its read of the latest records, which then lay before the retention. The status now does without records that are deleted or unavailable. The race has no test of its own.

@@ -2,6 +2,7 @@ package service
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -81,8 +82,10 @@ func (s *Service) GetStatus(
 	for range state.FogNodes() {
 		b.response.FogNodeCount++
 	}
+	// reader may be far newer than state, as on an empty node that has just installed a snapshot. The status must also
+	// be available while it reports a missing segment.
 	recentRecords, err := readRecentRecords(reader, state)
-	if err != nil {
+	if ignoreUnavailable(err) != nil && !errors.Is(err, ledger.ErrDeleted) {
 		return nil, err
 	}
 	for number, group := range state.Groups() {
