@@ -52,5 +52,5 @@ A summary of recent intervals cannot straddle a segment's end, because both are 
 
 ## A later find
 
-`TestRetentionDeletesFilesAndARestoreRepeatsOrUndoesIt` failed once under the race detector, because `GetStatus` returned the retention's error. By reading, an empty node had installed a snapshot between the status's state and
-its read of the latest records, which then lay before the retention. The status now does without records that are deleted or unavailable. The race has no test of its own.
+`TestRetentionDeletesFilesAndARestoreRepeatsOrUndoesIt` failed once under the race detector, because `GetStatus` returned the retention's error. An empty node had installed a snapshot between the status's state and
+its read of the latest records, which then lay before the retention. The status now does without records that are deleted or unavailable. The retention test of `segmentkeeper` scripts that order, and fails without the fix.

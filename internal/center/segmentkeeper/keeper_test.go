@@ -15,6 +15,7 @@ import (
 
 	"fogsum.example/fogsum/internal/center/centertest"
 	"fogsum.example/fogsum/internal/center/keyvalue"
+	"fogsum.example/fogsum/internal/center/keyvalue/keyvaluetest"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/center/segment"
 	"fogsum.example/fogsum/internal/center/segmentkeeper"
@@ -359,6 +360,10 @@ func TestRetention(t *testing.T) {
 	expectBounds("with every total settled", first+60, first+80)
 
 	reader, feedAfter := f.getReader(1), f.getSegmentState().FeedDeletedUntil
+	// An empty node can install a snapshot between the status's state and its reads.
+	if _, err := centertest.NewCenter(keyvaluetest.NewMemoryStore()).GetStatus(reader, 0, f.Now); err != nil {
+		t.Errorf("the status of an empty node failed: %v", err)
+	}
 	for _, o := range f.feed {
 		record, err := ledger.ReadRecord(reader, o.Neighborhood, o.Interval)
 		if o.Interval < first+60 {
