@@ -36,6 +36,12 @@ Level 1 keeps no history across small flushes.
 | Before | 1.24 | 791 µs | 68 MB |
 | Compression alone | 0.48 | 793 µs | 74 MB |
 
+With the [relay tree](relay-tree.md) too, three runs gave 0.42 to 0.43 MB and 254 to 259 µs, against 1.23 to 1.26 MB and 830 to 849 µs for `20d2da5b` beside them. The target of 0.4 MB is missed.
+The rest is heartbeats with their framing, and the center, which we did not measure apart. The slowest total took 38, 39 and 55 s, and the last is not traced.
+
+Most of the CPU gain is the tree's, which needs fewer datagrams and so fewer wake-ups. A profile then showed 17% in `getIdleTime`, which visited every missing meter for each report, and now runs only during a final round.
+The prototypes' raw system calls and coarser pacing were not needed for the target of 400 µs, and were not tried.
+
 ## Cost
 
 Each outgoing stream has a compressor of about 1 MB. Compressing and inflating take 18 µs for a heartbeat and 0.7 µs for a report, on each stream (`go test -bench . ./internal/fog/compression`).
