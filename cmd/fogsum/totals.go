@@ -70,10 +70,10 @@ and lists what each sum lacks.`,
 
 func (f *totalsFlags) exportTotals(command *cobra.Command) (err error) {
 	query := f.query
-	if query.From, err = f.parseTime("--from", f.from); err != nil {
+	if query.From, err = parseTimeFlag("--from", f.from, query.TimeZone); err != nil {
 		return err
 	}
-	if query.To, err = f.parseTime("--to", f.to); err != nil {
+	if query.To, err = parseTimeFlag("--to", f.to, query.TimeZone); err != nil {
 		return err
 	}
 	c, err := f.newClient()
@@ -103,10 +103,10 @@ func (f *totalsFlags) exportTotals(command *cobra.Command) (err error) {
 	return atomicfile.Stream(f.outputPath, permissions, write)
 }
 
-func (f *totalsFlags) parseTime(flagName, text string) (instant time.Time, err error) {
-	location, err := time.LoadLocation(f.query.TimeZone)
+func parseTimeFlag(flagName, text, timeZone string) (instant time.Time, err error) {
+	location, err := loadTimeZone(timeZone)
 	if err != nil {
-		return instant, fmt.Errorf("--time-zone is %q, expected an IANA name such as Europe/Zurich", f.query.TimeZone)
+		return instant, err
 	}
 	if text == "" {
 		return instant, nil

@@ -26,6 +26,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Neighborhood {{ $labels.neighborhood }} has no valid roster. Run fogsum roster renew."
+      - alert: FogsumFeederOverloaded
+        expr: max by (subject) (fogsum_center_finding{kind="feeder_overload"} and on (instance) fogsum_center_is_leader == 1) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The load of {{ $labels.subject }} exceeds its rating. Run fogsum feeder load."
       - alert: FogsumGroupDegraded
         expr: max by (neighborhood, subject, reason) (fogsum_center_finding{kind="degraded_group"} and on (instance) fogsum_center_is_leader == 1) > 0
         for: 10m

@@ -22,6 +22,7 @@ tests:
       - {series: 'fogsum_center_finding{instance="leader",kind="below_floor"}', values: _x121 1x100}
       - {series: 'fogsum_center_finding{instance="leader",kind="withheld",neighborhood="elm",reason="dropout"}', values: _x121 1x100}
       - {series: 'fogsum_center_finding{instance="leader",kind="slow_mesh"}', values: _x121 1x100}
+      - {series: 'fogsum_center_finding{instance="leader",kind="feeder_overload",subject="feeder f7"}', values: _x121 1x100}
       - {series: 'fogsum_center_clock_skew_seconds{instance="leader",skewed_node="fog-3"}', values: _x121 -60x100}
       # The last backup is 26 hours old after 130 minutes. The export moves to another center node, and then stops.
       - {series: 'fogsum_center_last_backup_timestamp_seconds{instance="leader"}', values: -85800x60 _x160}
@@ -46,9 +47,14 @@ tests:
     promql_expr_test:
       - {eval_time: 119m, expr: ALERTS, exp_samples: []}
       # Every rule but FogsumCenterHasNoLeader.
-      - {eval_time: 195m, expr: 'count(ALERTS{alertstate="firing"})', exp_samples: [{value: 29}]}
+      - {eval_time: 195m, expr: 'count(ALERTS{alertstate="firing"})', exp_samples: [{value: 30}]}
       - {eval_time: 210m, expr: 'count(ALERTS{alertstate="firing",alertname="FogsumCenterHasNoLeader"})', exp_samples: [{value: 1}]}
     alert_rule_test:
+      - eval_time: 195m
+        alertname: FogsumFeederOverloaded
+        exp_alerts:
+          - exp_labels: {severity: critical, subject: feeder f7}
+            exp_annotations: {summary: The load of feeder f7 exceeds its rating. Run fogsum feeder load.}
       - eval_time: 195m
         alertname: FogsumTotalsWithheld
         exp_alerts:

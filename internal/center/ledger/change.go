@@ -35,6 +35,9 @@ func (u *update) applyChange(change *rpc.ApplyRequest, findEarliestChange func(*
 	if err := applyEach(change.SiteWithdrawals, u.withdrawSiteChange); err != nil {
 		return err
 	}
+	if err := changeFeeders(u, change.FeederChanges); err != nil {
+		return err
+	}
 	if err := u.putRosters(change.Rosters, func(next, following *roster.Roster) error {
 		return u.putRoster(next, following, findEarliestChange)
 	}); err != nil {

@@ -21,6 +21,7 @@ const (
 	prefixGroup     = 0x15 // neighborhood: ledgerpb.Group
 	prefixMesh      = 0x16 // mesh: ledgerpb.Mesh
 	prefixCount     = 0x18 // neighborhood, interval: ledgerpb.Count
+	prefixFeeders   = 0x1d // rpc.ListFeedersResponse
 	prefixRoster    = 0x20 // neighborhood, epoch: the epoch's latest signed roster
 	prefixSignature = 0x21 // neighborhood, version: the signature of that roster
 	prefixNextKey   = 0x22 // neighborhood, slot: the signed epoch key last uploaded for a next epoch

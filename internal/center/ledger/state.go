@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fogsum.example/fogsum/internal/center/keyvalue"
+	"fogsum.example/fogsum/internal/center/site"
 	"fogsum.example/fogsum/internal/protocol/clusterversion"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
@@ -25,6 +26,8 @@ type State struct {
 	Metadata *ledgerpb.Metadata
 	// Tokens is sorted by name.
 	Tokens []*rpc.Token
+	// Feeders has those with a rating or a former name.
+	Feeders site.Feeders
 
 	fogNodes *btreemap.BTreeMap[uint32, *ledgerpb.FogNode]
 	groups   *btreemap.BTreeMap[uint32, *Group]
@@ -59,6 +62,7 @@ func (s *State) clone() *State {
 	return &State{
 		Metadata:     proto.CloneOf(s.Metadata),
 		Tokens:       s.Tokens,
+		Feeders:      s.Feeders,
 		fogNodes:     s.fogNodes.Clone(),
 		groups:       s.groups.Clone(),
 		groupsByNode: s.groupsByNode.clone(),
@@ -128,6 +132,9 @@ func loadState(reader keyvalue.Reader) (*State, error) {
 		return nil, err
 	}
 	state.Tokens = tokens.Tokens
+	if err := state.loadFeeders(reader); err != nil {
+		return nil, err
+	}
 	if err := scanRange(reader, makeKey(prefixFogNode), makeKey(prefixFogNode+1), state.loadFogNode); err != nil {
 		return nil, err
 	}

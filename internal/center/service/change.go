@@ -34,6 +34,11 @@ func (s *Service) ApplyChange(
 			return 0, err
 		}
 	}
+	if len(change.FeederChanges) > 0 {
+		if err := s.ledger.GetState().RequireVersion(clusterversion.V5, "a feeder's rating or rename"); err != nil {
+			return 0, err
+		}
+	}
 	if err := s.verifyRosters(change.Rosters); err != nil {
 		return 0, err
 	}

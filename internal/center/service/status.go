@@ -31,6 +31,7 @@ var findingRemedies = map[string]string{
 	"no_leader":          remedies[outcome.ReasonNoLeader],
 	"degraded_group":     "Start or reconnect the absent replicas, or replace them (fogsum node replace).",
 	"slow_mesh":          slowMeshRemedy,
+	"feeder_overload":    feederOverloadRemedy,
 	"fog_node_down":      "Start the node, and check that it reaches the center.",
 	"below_floor":        belowFloorRemedy,
 	"withheld":           "Run fogsum explain for the interval.",
@@ -88,6 +89,7 @@ func (s *Service) GetStatus(
 	if ignoreUnavailable(err) != nil && !errors.Is(err, ledger.ErrDeleted) {
 		return nil, err
 	}
+	b.checkFeeders(recentRecords)
 	for number, group := range state.Groups() {
 		// A closed neighborhood needs no attention once all its intervals have outcomes.
 		closing := group.GetClosingInterval()

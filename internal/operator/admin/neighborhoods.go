@@ -117,6 +117,9 @@ func (c *Client) ChangeSite(
 	if err := topology.checkNameUnused(status, change.Name); err != nil {
 		return nil, err
 	}
+	if change.Feeder, err = resolveFeederName(ctx, c, change.Feeder); err != nil {
+		return nil, err
+	}
 	switch known := topology.findFeeder(change.Feeder); known {
 	case change.Feeder:
 	case "":

@@ -94,6 +94,8 @@ type ApplyRequest struct {
 	Meshes []*Mesh `protobuf:"bytes,8,rep,name=meshes,proto3" json:"meshes,omitempty"`
 	// Applied after neighborhoods.
 	SiteChanges []*SiteChange `protobuf:"bytes,30,rep,name=site_changes,json=siteChanges,proto3" json:"site_changes,omitempty"`
+	// Needs cluster version 5.
+	FeederChanges []*FeederChange `protobuf:"bytes,130,rep,name=feeder_changes,json=feederChanges,proto3" json:"feeder_changes,omitempty"`
 	// Applied after site_changes. Needs cluster version 5.
 	SiteWithdrawals []*SiteWithdrawal `protobuf:"bytes,90,rep,name=site_withdrawals,json=siteWithdrawals,proto3" json:"site_withdrawals,omitempty"`
 	// The numbers of neighborhoods whose restore_hold finding ends. The intervals stay held.
@@ -191,6 +193,13 @@ func (x *ApplyRequest) GetMeshes() []*Mesh {
 func (x *ApplyRequest) GetSiteChanges() []*SiteChange {
 	if x != nil {
 		return x.SiteChanges
+	}
+	return nil
+}
+
+func (x *ApplyRequest) GetFeederChanges() []*FeederChange {
+	if x != nil {
+		return x.FeederChanges
 	}
 	return nil
 }
@@ -3395,7 +3404,7 @@ var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
 	"\n" +
-	"\vadmin.proto\x12\tfogsum.v1\x1a\fcenter.proto\x1a\x0esegments.proto\"\xf2\x05\n" +
+	"\vadmin.proto\x12\tfogsum.v1\x1a\fcenter.proto\x1a\rfeeders.proto\x1a\x0esegments.proto\"\xb3\x06\n" +
 	"\fApplyRequest\x12/\n" +
 	"\tfog_nodes\x18\x01 \x03(\v2\x12.fogsum.v1.FogNodeR\bfogNodes\x12=\n" +
 	"\rneighborhoods\x18\x02 \x03(\v2\x17.fogsum.v1.NeighborhoodR\rneighborhoods\x12\x18\n" +
@@ -3404,7 +3413,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x06tokens\x18\x06 \x03(\v2\x10.fogsum.v1.TokenR\x06tokens\x12.\n" +
 	"\x13revoked_token_names\x18\a \x03(\tR\x11revokedTokenNames\x12'\n" +
 	"\x06meshes\x18\b \x03(\v2\x0f.fogsum.v1.MeshR\x06meshes\x128\n" +
-	"\fsite_changes\x18\x1e \x03(\v2\x15.fogsum.v1.SiteChangeR\vsiteChanges\x12D\n" +
+	"\fsite_changes\x18\x1e \x03(\v2\x15.fogsum.v1.SiteChangeR\vsiteChanges\x12?\n" +
+	"\x0efeeder_changes\x18\x82\x01 \x03(\v2\x17.fogsum.v1.FeederChangeR\rfeederChanges\x12D\n" +
 	"\x10site_withdrawals\x18Z \x03(\v2\x19.fogsum.v1.SiteWithdrawalR\x0fsiteWithdrawals\x12'\n" +
 	"\x0fdismissed_holds\x182 \x03(\rR\x0edismissedHolds\x127\n" +
 	"\x15expected_change_count\x18< \x01(\x04H\x00R\x13expectedChangeCount\x88\x01\x01\x12$\n" +
@@ -3736,11 +3746,12 @@ var file_admin_proto_goTypes = []any{
 	(*EnrollmentPeriod)(nil),          // 46: fogsum.v1.EnrollmentPeriod
 	nil,                               // 47: fogsum.v1.GetStatusResponse.FindingCountsEntry
 	(*Mesh)(nil),                      // 48: fogsum.v1.Mesh
-	(*HistoryPolicy)(nil),             // 49: fogsum.v1.HistoryPolicy
-	(*Radio)(nil),                     // 50: fogsum.v1.Radio
-	(*StoreEpochKey)(nil),             // 51: fogsum.v1.StoreEpochKey
-	(*HistoryStatus)(nil),             // 52: fogsum.v1.HistoryStatus
-	(*GroupState)(nil),                // 53: fogsum.v1.GroupState
+	(*FeederChange)(nil),              // 49: fogsum.v1.FeederChange
+	(*HistoryPolicy)(nil),             // 50: fogsum.v1.HistoryPolicy
+	(*Radio)(nil),                     // 51: fogsum.v1.Radio
+	(*StoreEpochKey)(nil),             // 52: fogsum.v1.StoreEpochKey
+	(*HistoryStatus)(nil),             // 53: fogsum.v1.HistoryStatus
+	(*GroupState)(nil),                // 54: fogsum.v1.GroupState
 }
 var file_admin_proto_depIdxs = []int32{
 	9,  // 0: fogsum.v1.ApplyRequest.fog_nodes:type_name -> fogsum.v1.FogNode
@@ -3748,45 +3759,46 @@ var file_admin_proto_depIdxs = []int32{
 	11, // 2: fogsum.v1.ApplyRequest.tokens:type_name -> fogsum.v1.Token
 	48, // 3: fogsum.v1.ApplyRequest.meshes:type_name -> fogsum.v1.Mesh
 	6,  // 4: fogsum.v1.ApplyRequest.site_changes:type_name -> fogsum.v1.SiteChange
-	7,  // 5: fogsum.v1.ApplyRequest.site_withdrawals:type_name -> fogsum.v1.SiteWithdrawal
-	2,  // 6: fogsum.v1.ApplyRequest.standby:type_name -> fogsum.v1.AddressList
-	49, // 7: fogsum.v1.ApplyRequest.history_policy:type_name -> fogsum.v1.HistoryPolicy
-	50, // 8: fogsum.v1.FogNode.radio:type_name -> fogsum.v1.Radio
-	12, // 9: fogsum.v1.ListFogNodesRequest.page:type_name -> fogsum.v1.Page
-	15, // 10: fogsum.v1.ListFogNodesResponse.nodes:type_name -> fogsum.v1.FogNodeStatus
-	12, // 11: fogsum.v1.ListFogNodesResponse.next_page:type_name -> fogsum.v1.Page
-	9,  // 12: fogsum.v1.FogNodeStatus.node:type_name -> fogsum.v1.FogNode
-	12, // 13: fogsum.v1.ListMeshesRequest.page:type_name -> fogsum.v1.Page
-	18, // 14: fogsum.v1.ListMeshesResponse.meshes:type_name -> fogsum.v1.MeshStatus
-	12, // 15: fogsum.v1.ListMeshesResponse.next_page:type_name -> fogsum.v1.Page
-	48, // 16: fogsum.v1.MeshStatus.mesh:type_name -> fogsum.v1.Mesh
-	19, // 17: fogsum.v1.MeshStatus.collectors:type_name -> fogsum.v1.CollectorStatus
-	12, // 18: fogsum.v1.ListNeighborhoodsRequest.page:type_name -> fogsum.v1.Page
-	22, // 19: fogsum.v1.ListNeighborhoodsResponse.neighborhoods:type_name -> fogsum.v1.NeighborhoodStatus
-	12, // 20: fogsum.v1.ListNeighborhoodsResponse.next_page:type_name -> fogsum.v1.Page
-	10, // 21: fogsum.v1.NeighborhoodStatus.neighborhood:type_name -> fogsum.v1.Neighborhood
-	6,  // 22: fogsum.v1.NeighborhoodStatus.site_changes:type_name -> fogsum.v1.SiteChange
-	0,  // 23: fogsum.v1.ListRostersRequest.selection:type_name -> fogsum.v1.RosterSelection
-	51, // 24: fogsum.v1.ListEpochKeysResponse.keys:type_name -> fogsum.v1.StoreEpochKey
-	11, // 25: fogsum.v1.ListTokensResponse.tokens:type_name -> fogsum.v1.Token
-	12, // 26: fogsum.v1.GetStatusRequest.finding_page:type_name -> fogsum.v1.Page
-	39, // 27: fogsum.v1.GetStatusResponse.center_nodes:type_name -> fogsum.v1.CenterNode
-	3,  // 28: fogsum.v1.GetStatusResponse.recovery:type_name -> fogsum.v1.Recovery
-	52, // 29: fogsum.v1.GetStatusResponse.history:type_name -> fogsum.v1.HistoryStatus
-	47, // 30: fogsum.v1.GetStatusResponse.finding_counts:type_name -> fogsum.v1.GetStatusResponse.FindingCountsEntry
-	40, // 31: fogsum.v1.GetStatusResponse.findings:type_name -> fogsum.v1.Finding
-	12, // 32: fogsum.v1.GetStatusResponse.next_finding_page:type_name -> fogsum.v1.Page
-	19, // 33: fogsum.v1.GetStatusResponse.collectors:type_name -> fogsum.v1.CollectorStatus
-	53, // 34: fogsum.v1.ExplainResponse.state:type_name -> fogsum.v1.GroupState
-	18, // 35: fogsum.v1.ExplainResponse.mesh:type_name -> fogsum.v1.MeshStatus
-	40, // 36: fogsum.v1.ExplainResponse.quarantine:type_name -> fogsum.v1.Finding
-	46, // 37: fogsum.v1.FindMeterResponse.enrollments:type_name -> fogsum.v1.EnrollmentPeriod
-	45, // 38: fogsum.v1.FindMeterResponse.recent_totals:type_name -> fogsum.v1.MeterTotal
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	49, // 5: fogsum.v1.ApplyRequest.feeder_changes:type_name -> fogsum.v1.FeederChange
+	7,  // 6: fogsum.v1.ApplyRequest.site_withdrawals:type_name -> fogsum.v1.SiteWithdrawal
+	2,  // 7: fogsum.v1.ApplyRequest.standby:type_name -> fogsum.v1.AddressList
+	50, // 8: fogsum.v1.ApplyRequest.history_policy:type_name -> fogsum.v1.HistoryPolicy
+	51, // 9: fogsum.v1.FogNode.radio:type_name -> fogsum.v1.Radio
+	12, // 10: fogsum.v1.ListFogNodesRequest.page:type_name -> fogsum.v1.Page
+	15, // 11: fogsum.v1.ListFogNodesResponse.nodes:type_name -> fogsum.v1.FogNodeStatus
+	12, // 12: fogsum.v1.ListFogNodesResponse.next_page:type_name -> fogsum.v1.Page
+	9,  // 13: fogsum.v1.FogNodeStatus.node:type_name -> fogsum.v1.FogNode
+	12, // 14: fogsum.v1.ListMeshesRequest.page:type_name -> fogsum.v1.Page
+	18, // 15: fogsum.v1.ListMeshesResponse.meshes:type_name -> fogsum.v1.MeshStatus
+	12, // 16: fogsum.v1.ListMeshesResponse.next_page:type_name -> fogsum.v1.Page
+	48, // 17: fogsum.v1.MeshStatus.mesh:type_name -> fogsum.v1.Mesh
+	19, // 18: fogsum.v1.MeshStatus.collectors:type_name -> fogsum.v1.CollectorStatus
+	12, // 19: fogsum.v1.ListNeighborhoodsRequest.page:type_name -> fogsum.v1.Page
+	22, // 20: fogsum.v1.ListNeighborhoodsResponse.neighborhoods:type_name -> fogsum.v1.NeighborhoodStatus
+	12, // 21: fogsum.v1.ListNeighborhoodsResponse.next_page:type_name -> fogsum.v1.Page
+	10, // 22: fogsum.v1.NeighborhoodStatus.neighborhood:type_name -> fogsum.v1.Neighborhood
+	6,  // 23: fogsum.v1.NeighborhoodStatus.site_changes:type_name -> fogsum.v1.SiteChange
+	0,  // 24: fogsum.v1.ListRostersRequest.selection:type_name -> fogsum.v1.RosterSelection
+	52, // 25: fogsum.v1.ListEpochKeysResponse.keys:type_name -> fogsum.v1.StoreEpochKey
+	11, // 26: fogsum.v1.ListTokensResponse.tokens:type_name -> fogsum.v1.Token
+	12, // 27: fogsum.v1.GetStatusRequest.finding_page:type_name -> fogsum.v1.Page
+	39, // 28: fogsum.v1.GetStatusResponse.center_nodes:type_name -> fogsum.v1.CenterNode
+	3,  // 29: fogsum.v1.GetStatusResponse.recovery:type_name -> fogsum.v1.Recovery
+	53, // 30: fogsum.v1.GetStatusResponse.history:type_name -> fogsum.v1.HistoryStatus
+	47, // 31: fogsum.v1.GetStatusResponse.finding_counts:type_name -> fogsum.v1.GetStatusResponse.FindingCountsEntry
+	40, // 32: fogsum.v1.GetStatusResponse.findings:type_name -> fogsum.v1.Finding
+	12, // 33: fogsum.v1.GetStatusResponse.next_finding_page:type_name -> fogsum.v1.Page
+	19, // 34: fogsum.v1.GetStatusResponse.collectors:type_name -> fogsum.v1.CollectorStatus
+	54, // 35: fogsum.v1.ExplainResponse.state:type_name -> fogsum.v1.GroupState
+	18, // 36: fogsum.v1.ExplainResponse.mesh:type_name -> fogsum.v1.MeshStatus
+	40, // 37: fogsum.v1.ExplainResponse.quarantine:type_name -> fogsum.v1.Finding
+	46, // 38: fogsum.v1.FindMeterResponse.enrollments:type_name -> fogsum.v1.EnrollmentPeriod
+	45, // 39: fogsum.v1.FindMeterResponse.recent_totals:type_name -> fogsum.v1.MeterTotal
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -3795,6 +3807,7 @@ func file_admin_proto_init() {
 		return
 	}
 	file_center_proto_init()
+	file_feeders_proto_init()
 	file_segments_proto_init()
 	file_admin_proto_msgTypes[0].OneofWrappers = []any{}
 	file_admin_proto_msgTypes[37].OneofWrappers = []any{}

@@ -25,15 +25,15 @@ var File_rpcgrpc_admin_proto protoreflect.FileDescriptor
 
 const file_rpcgrpc_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x13rpcgrpc/admin.proto\x12\tfogsum.v1\x1a\vadmin.proto\x1a\x0eversions.proto2\xd5\n" +
-	"\n" +
+	"\x13rpcgrpc/admin.proto\x12\tfogsum.v1\x1a\vadmin.proto\x1a\rfeeders.proto\x1a\x0eversions.proto2\xa3\v\n" +
 	"\x05Admin\x12L\n" +
 	"\vGetRevision\x12\x1d.fogsum.v1.GetRevisionRequest\x1a\x1e.fogsum.v1.GetRevisionResponse\x12B\n" +
 	"\vApplyStream\x12\x17.fogsum.v1.ApplyRequest\x1a\x18.fogsum.v1.ApplyResponse(\x01\x12O\n" +
 	"\fListFogNodes\x12\x1e.fogsum.v1.ListFogNodesRequest\x1a\x1f.fogsum.v1.ListFogNodesResponse\x12I\n" +
 	"\n" +
 	"ListMeshes\x12\x1c.fogsum.v1.ListMeshesRequest\x1a\x1d.fogsum.v1.ListMeshesResponse\x12^\n" +
-	"\x11ListNeighborhoods\x12#.fogsum.v1.ListNeighborhoodsRequest\x1a$.fogsum.v1.ListNeighborhoodsResponse\x12N\n" +
+	"\x11ListNeighborhoods\x12#.fogsum.v1.ListNeighborhoodsRequest\x1a$.fogsum.v1.ListNeighborhoodsResponse\x12L\n" +
+	"\vListFeeders\x12\x1d.fogsum.v1.ListFeedersRequest\x1a\x1e.fogsum.v1.ListFeedersResponse\x12N\n" +
 	"\vListRosters\x12\x1d.fogsum.v1.ListRostersRequest\x1a\x1e.fogsum.v1.ListRostersResponse0\x01\x12T\n" +
 	"\rListEpochKeys\x12\x1f.fogsum.v1.ListEpochKeysRequest\x1a .fogsum.v1.ListEpochKeysResponse0\x01\x12I\n" +
 	"\n" +
@@ -54,35 +54,37 @@ var file_rpcgrpc_admin_proto_goTypes = []any{
 	(*rpc.ListFogNodesRequest)(nil),       // 2: fogsum.v1.ListFogNodesRequest
 	(*rpc.ListMeshesRequest)(nil),         // 3: fogsum.v1.ListMeshesRequest
 	(*rpc.ListNeighborhoodsRequest)(nil),  // 4: fogsum.v1.ListNeighborhoodsRequest
-	(*rpc.ListRostersRequest)(nil),        // 5: fogsum.v1.ListRostersRequest
-	(*rpc.ListEpochKeysRequest)(nil),      // 6: fogsum.v1.ListEpochKeysRequest
-	(*rpc.ListTokensRequest)(nil),         // 7: fogsum.v1.ListTokensRequest
-	(*rpc.AddCenterNodeRequest)(nil),      // 8: fogsum.v1.AddCenterNodeRequest
-	(*rpc.RemoveCenterNodeRequest)(nil),   // 9: fogsum.v1.RemoveCenterNodeRequest
-	(*rpc.FinalizeUpgradeRequest)(nil),    // 10: fogsum.v1.FinalizeUpgradeRequest
-	(*rpc.ListCapabilitiesRequest)(nil),   // 11: fogsum.v1.ListCapabilitiesRequest
-	(*rpc.BackupRequest)(nil),             // 12: fogsum.v1.BackupRequest
-	(*rpc.ConfirmBackupRequest)(nil),      // 13: fogsum.v1.ConfirmBackupRequest
-	(*rpc.GetStatusRequest)(nil),          // 14: fogsum.v1.GetStatusRequest
-	(*rpc.ExplainRequest)(nil),            // 15: fogsum.v1.ExplainRequest
-	(*rpc.FindMeterRequest)(nil),          // 16: fogsum.v1.FindMeterRequest
-	(*rpc.GetRevisionResponse)(nil),       // 17: fogsum.v1.GetRevisionResponse
-	(*rpc.ApplyResponse)(nil),             // 18: fogsum.v1.ApplyResponse
-	(*rpc.ListFogNodesResponse)(nil),      // 19: fogsum.v1.ListFogNodesResponse
-	(*rpc.ListMeshesResponse)(nil),        // 20: fogsum.v1.ListMeshesResponse
-	(*rpc.ListNeighborhoodsResponse)(nil), // 21: fogsum.v1.ListNeighborhoodsResponse
-	(*rpc.ListRostersResponse)(nil),       // 22: fogsum.v1.ListRostersResponse
-	(*rpc.ListEpochKeysResponse)(nil),     // 23: fogsum.v1.ListEpochKeysResponse
-	(*rpc.ListTokensResponse)(nil),        // 24: fogsum.v1.ListTokensResponse
-	(*rpc.AddCenterNodeResponse)(nil),     // 25: fogsum.v1.AddCenterNodeResponse
-	(*rpc.RemoveCenterNodeResponse)(nil),  // 26: fogsum.v1.RemoveCenterNodeResponse
-	(*rpc.FinalizeUpgradeResponse)(nil),   // 27: fogsum.v1.FinalizeUpgradeResponse
-	(*rpc.ListCapabilitiesResponse)(nil),  // 28: fogsum.v1.ListCapabilitiesResponse
-	(*rpc.BackupResponse)(nil),            // 29: fogsum.v1.BackupResponse
-	(*rpc.ConfirmBackupResponse)(nil),     // 30: fogsum.v1.ConfirmBackupResponse
-	(*rpc.GetStatusResponse)(nil),         // 31: fogsum.v1.GetStatusResponse
-	(*rpc.ExplainResponse)(nil),           // 32: fogsum.v1.ExplainResponse
-	(*rpc.FindMeterResponse)(nil),         // 33: fogsum.v1.FindMeterResponse
+	(*rpc.ListFeedersRequest)(nil),        // 5: fogsum.v1.ListFeedersRequest
+	(*rpc.ListRostersRequest)(nil),        // 6: fogsum.v1.ListRostersRequest
+	(*rpc.ListEpochKeysRequest)(nil),      // 7: fogsum.v1.ListEpochKeysRequest
+	(*rpc.ListTokensRequest)(nil),         // 8: fogsum.v1.ListTokensRequest
+	(*rpc.AddCenterNodeRequest)(nil),      // 9: fogsum.v1.AddCenterNodeRequest
+	(*rpc.RemoveCenterNodeRequest)(nil),   // 10: fogsum.v1.RemoveCenterNodeRequest
+	(*rpc.FinalizeUpgradeRequest)(nil),    // 11: fogsum.v1.FinalizeUpgradeRequest
+	(*rpc.ListCapabilitiesRequest)(nil),   // 12: fogsum.v1.ListCapabilitiesRequest
+	(*rpc.BackupRequest)(nil),             // 13: fogsum.v1.BackupRequest
+	(*rpc.ConfirmBackupRequest)(nil),      // 14: fogsum.v1.ConfirmBackupRequest
+	(*rpc.GetStatusRequest)(nil),          // 15: fogsum.v1.GetStatusRequest
+	(*rpc.ExplainRequest)(nil),            // 16: fogsum.v1.ExplainRequest
+	(*rpc.FindMeterRequest)(nil),          // 17: fogsum.v1.FindMeterRequest
+	(*rpc.GetRevisionResponse)(nil),       // 18: fogsum.v1.GetRevisionResponse
+	(*rpc.ApplyResponse)(nil),             // 19: fogsum.v1.ApplyResponse
+	(*rpc.ListFogNodesResponse)(nil),      // 20: fogsum.v1.ListFogNodesResponse
+	(*rpc.ListMeshesResponse)(nil),        // 21: fogsum.v1.ListMeshesResponse
+	(*rpc.ListNeighborhoodsResponse)(nil), // 22: fogsum.v1.ListNeighborhoodsResponse
+	(*rpc.ListFeedersResponse)(nil),       // 23: fogsum.v1.ListFeedersResponse
+	(*rpc.ListRostersResponse)(nil),       // 24: fogsum.v1.ListRostersResponse
+	(*rpc.ListEpochKeysResponse)(nil),     // 25: fogsum.v1.ListEpochKeysResponse
+	(*rpc.ListTokensResponse)(nil),        // 26: fogsum.v1.ListTokensResponse
+	(*rpc.AddCenterNodeResponse)(nil),     // 27: fogsum.v1.AddCenterNodeResponse
+	(*rpc.RemoveCenterNodeResponse)(nil),  // 28: fogsum.v1.RemoveCenterNodeResponse
+	(*rpc.FinalizeUpgradeResponse)(nil),   // 29: fogsum.v1.FinalizeUpgradeResponse
+	(*rpc.ListCapabilitiesResponse)(nil),  // 30: fogsum.v1.ListCapabilitiesResponse
+	(*rpc.BackupResponse)(nil),            // 31: fogsum.v1.BackupResponse
+	(*rpc.ConfirmBackupResponse)(nil),     // 32: fogsum.v1.ConfirmBackupResponse
+	(*rpc.GetStatusResponse)(nil),         // 33: fogsum.v1.GetStatusResponse
+	(*rpc.ExplainResponse)(nil),           // 34: fogsum.v1.ExplainResponse
+	(*rpc.FindMeterResponse)(nil),         // 35: fogsum.v1.FindMeterResponse
 }
 var file_rpcgrpc_admin_proto_depIdxs = []int32{
 	0,  // 0: fogsum.v1.Admin.GetRevision:input_type -> fogsum.v1.GetRevisionRequest
@@ -90,37 +92,39 @@ var file_rpcgrpc_admin_proto_depIdxs = []int32{
 	2,  // 2: fogsum.v1.Admin.ListFogNodes:input_type -> fogsum.v1.ListFogNodesRequest
 	3,  // 3: fogsum.v1.Admin.ListMeshes:input_type -> fogsum.v1.ListMeshesRequest
 	4,  // 4: fogsum.v1.Admin.ListNeighborhoods:input_type -> fogsum.v1.ListNeighborhoodsRequest
-	5,  // 5: fogsum.v1.Admin.ListRosters:input_type -> fogsum.v1.ListRostersRequest
-	6,  // 6: fogsum.v1.Admin.ListEpochKeys:input_type -> fogsum.v1.ListEpochKeysRequest
-	7,  // 7: fogsum.v1.Admin.ListTokens:input_type -> fogsum.v1.ListTokensRequest
-	8,  // 8: fogsum.v1.Admin.AddCenterNode:input_type -> fogsum.v1.AddCenterNodeRequest
-	9,  // 9: fogsum.v1.Admin.RemoveCenterNode:input_type -> fogsum.v1.RemoveCenterNodeRequest
-	10, // 10: fogsum.v1.Admin.FinalizeUpgrade:input_type -> fogsum.v1.FinalizeUpgradeRequest
-	11, // 11: fogsum.v1.Admin.ListCapabilities:input_type -> fogsum.v1.ListCapabilitiesRequest
-	12, // 12: fogsum.v1.Admin.Backup:input_type -> fogsum.v1.BackupRequest
-	13, // 13: fogsum.v1.Admin.ConfirmBackup:input_type -> fogsum.v1.ConfirmBackupRequest
-	14, // 14: fogsum.v1.Admin.GetStatus:input_type -> fogsum.v1.GetStatusRequest
-	15, // 15: fogsum.v1.Admin.Explain:input_type -> fogsum.v1.ExplainRequest
-	16, // 16: fogsum.v1.Admin.FindMeter:input_type -> fogsum.v1.FindMeterRequest
-	17, // 17: fogsum.v1.Admin.GetRevision:output_type -> fogsum.v1.GetRevisionResponse
-	18, // 18: fogsum.v1.Admin.ApplyStream:output_type -> fogsum.v1.ApplyResponse
-	19, // 19: fogsum.v1.Admin.ListFogNodes:output_type -> fogsum.v1.ListFogNodesResponse
-	20, // 20: fogsum.v1.Admin.ListMeshes:output_type -> fogsum.v1.ListMeshesResponse
-	21, // 21: fogsum.v1.Admin.ListNeighborhoods:output_type -> fogsum.v1.ListNeighborhoodsResponse
-	22, // 22: fogsum.v1.Admin.ListRosters:output_type -> fogsum.v1.ListRostersResponse
-	23, // 23: fogsum.v1.Admin.ListEpochKeys:output_type -> fogsum.v1.ListEpochKeysResponse
-	24, // 24: fogsum.v1.Admin.ListTokens:output_type -> fogsum.v1.ListTokensResponse
-	25, // 25: fogsum.v1.Admin.AddCenterNode:output_type -> fogsum.v1.AddCenterNodeResponse
-	26, // 26: fogsum.v1.Admin.RemoveCenterNode:output_type -> fogsum.v1.RemoveCenterNodeResponse
-	27, // 27: fogsum.v1.Admin.FinalizeUpgrade:output_type -> fogsum.v1.FinalizeUpgradeResponse
-	28, // 28: fogsum.v1.Admin.ListCapabilities:output_type -> fogsum.v1.ListCapabilitiesResponse
-	29, // 29: fogsum.v1.Admin.Backup:output_type -> fogsum.v1.BackupResponse
-	30, // 30: fogsum.v1.Admin.ConfirmBackup:output_type -> fogsum.v1.ConfirmBackupResponse
-	31, // 31: fogsum.v1.Admin.GetStatus:output_type -> fogsum.v1.GetStatusResponse
-	32, // 32: fogsum.v1.Admin.Explain:output_type -> fogsum.v1.ExplainResponse
-	33, // 33: fogsum.v1.Admin.FindMeter:output_type -> fogsum.v1.FindMeterResponse
-	17, // [17:34] is the sub-list for method output_type
-	0,  // [0:17] is the sub-list for method input_type
+	5,  // 5: fogsum.v1.Admin.ListFeeders:input_type -> fogsum.v1.ListFeedersRequest
+	6,  // 6: fogsum.v1.Admin.ListRosters:input_type -> fogsum.v1.ListRostersRequest
+	7,  // 7: fogsum.v1.Admin.ListEpochKeys:input_type -> fogsum.v1.ListEpochKeysRequest
+	8,  // 8: fogsum.v1.Admin.ListTokens:input_type -> fogsum.v1.ListTokensRequest
+	9,  // 9: fogsum.v1.Admin.AddCenterNode:input_type -> fogsum.v1.AddCenterNodeRequest
+	10, // 10: fogsum.v1.Admin.RemoveCenterNode:input_type -> fogsum.v1.RemoveCenterNodeRequest
+	11, // 11: fogsum.v1.Admin.FinalizeUpgrade:input_type -> fogsum.v1.FinalizeUpgradeRequest
+	12, // 12: fogsum.v1.Admin.ListCapabilities:input_type -> fogsum.v1.ListCapabilitiesRequest
+	13, // 13: fogsum.v1.Admin.Backup:input_type -> fogsum.v1.BackupRequest
+	14, // 14: fogsum.v1.Admin.ConfirmBackup:input_type -> fogsum.v1.ConfirmBackupRequest
+	15, // 15: fogsum.v1.Admin.GetStatus:input_type -> fogsum.v1.GetStatusRequest
+	16, // 16: fogsum.v1.Admin.Explain:input_type -> fogsum.v1.ExplainRequest
+	17, // 17: fogsum.v1.Admin.FindMeter:input_type -> fogsum.v1.FindMeterRequest
+	18, // 18: fogsum.v1.Admin.GetRevision:output_type -> fogsum.v1.GetRevisionResponse
+	19, // 19: fogsum.v1.Admin.ApplyStream:output_type -> fogsum.v1.ApplyResponse
+	20, // 20: fogsum.v1.Admin.ListFogNodes:output_type -> fogsum.v1.ListFogNodesResponse
+	21, // 21: fogsum.v1.Admin.ListMeshes:output_type -> fogsum.v1.ListMeshesResponse
+	22, // 22: fogsum.v1.Admin.ListNeighborhoods:output_type -> fogsum.v1.ListNeighborhoodsResponse
+	23, // 23: fogsum.v1.Admin.ListFeeders:output_type -> fogsum.v1.ListFeedersResponse
+	24, // 24: fogsum.v1.Admin.ListRosters:output_type -> fogsum.v1.ListRostersResponse
+	25, // 25: fogsum.v1.Admin.ListEpochKeys:output_type -> fogsum.v1.ListEpochKeysResponse
+	26, // 26: fogsum.v1.Admin.ListTokens:output_type -> fogsum.v1.ListTokensResponse
+	27, // 27: fogsum.v1.Admin.AddCenterNode:output_type -> fogsum.v1.AddCenterNodeResponse
+	28, // 28: fogsum.v1.Admin.RemoveCenterNode:output_type -> fogsum.v1.RemoveCenterNodeResponse
+	29, // 29: fogsum.v1.Admin.FinalizeUpgrade:output_type -> fogsum.v1.FinalizeUpgradeResponse
+	30, // 30: fogsum.v1.Admin.ListCapabilities:output_type -> fogsum.v1.ListCapabilitiesResponse
+	31, // 31: fogsum.v1.Admin.Backup:output_type -> fogsum.v1.BackupResponse
+	32, // 32: fogsum.v1.Admin.ConfirmBackup:output_type -> fogsum.v1.ConfirmBackupResponse
+	33, // 33: fogsum.v1.Admin.GetStatus:output_type -> fogsum.v1.GetStatusResponse
+	34, // 34: fogsum.v1.Admin.Explain:output_type -> fogsum.v1.ExplainResponse
+	35, // 35: fogsum.v1.Admin.FindMeter:output_type -> fogsum.v1.FindMeterResponse
+	18, // [18:36] is the sub-list for method output_type
+	0,  // [0:18] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

@@ -25,6 +25,7 @@ const (
 	Admin_ListFogNodes_FullMethodName      = "/fogsum.v1.Admin/ListFogNodes"
 	Admin_ListMeshes_FullMethodName        = "/fogsum.v1.Admin/ListMeshes"
 	Admin_ListNeighborhoods_FullMethodName = "/fogsum.v1.Admin/ListNeighborhoods"
+	Admin_ListFeeders_FullMethodName       = "/fogsum.v1.Admin/ListFeeders"
 	Admin_ListRosters_FullMethodName       = "/fogsum.v1.Admin/ListRosters"
 	Admin_ListEpochKeys_FullMethodName     = "/fogsum.v1.Admin/ListEpochKeys"
 	Admin_ListTokens_FullMethodName        = "/fogsum.v1.Admin/ListTokens"
@@ -50,6 +51,7 @@ type AdminClient interface {
 	ListFogNodes(ctx context.Context, in *rpc.ListFogNodesRequest, opts ...grpc.CallOption) (*rpc.ListFogNodesResponse, error)
 	ListMeshes(ctx context.Context, in *rpc.ListMeshesRequest, opts ...grpc.CallOption) (*rpc.ListMeshesResponse, error)
 	ListNeighborhoods(ctx context.Context, in *rpc.ListNeighborhoodsRequest, opts ...grpc.CallOption) (*rpc.ListNeighborhoodsResponse, error)
+	ListFeeders(ctx context.Context, in *rpc.ListFeedersRequest, opts ...grpc.CallOption) (*rpc.ListFeedersResponse, error)
 	// ListRosters sends the rosters of each neighborhood's unsettled and future intervals, ascending.
 	ListRosters(ctx context.Context, in *rpc.ListRostersRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[rpc.ListRostersResponse], error)
 	// ListEpochKeys sends the keys that meters have uploaded for their next epoch.
@@ -126,6 +128,16 @@ func (c *adminClient) ListNeighborhoods(ctx context.Context, in *rpc.ListNeighbo
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(rpc.ListNeighborhoodsResponse)
 	err := c.cc.Invoke(ctx, Admin_ListNeighborhoods_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) ListFeeders(ctx context.Context, in *rpc.ListFeedersRequest, opts ...grpc.CallOption) (*rpc.ListFeedersResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(rpc.ListFeedersResponse)
+	err := c.cc.Invoke(ctx, Admin_ListFeeders_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -290,6 +302,7 @@ type AdminServer interface {
 	ListFogNodes(context.Context, *rpc.ListFogNodesRequest) (*rpc.ListFogNodesResponse, error)
 	ListMeshes(context.Context, *rpc.ListMeshesRequest) (*rpc.ListMeshesResponse, error)
 	ListNeighborhoods(context.Context, *rpc.ListNeighborhoodsRequest) (*rpc.ListNeighborhoodsResponse, error)
+	ListFeeders(context.Context, *rpc.ListFeedersRequest) (*rpc.ListFeedersResponse, error)
 	// ListRosters sends the rosters of each neighborhood's unsettled and future intervals, ascending.
 	ListRosters(*rpc.ListRostersRequest, grpc.ServerStreamingServer[rpc.ListRostersResponse]) error
 	// ListEpochKeys sends the keys that meters have uploaded for their next epoch.
@@ -333,6 +346,9 @@ func (UnimplementedAdminServer) ListMeshes(context.Context, *rpc.ListMeshesReque
 }
 func (UnimplementedAdminServer) ListNeighborhoods(context.Context, *rpc.ListNeighborhoodsRequest) (*rpc.ListNeighborhoodsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListNeighborhoods not implemented")
+}
+func (UnimplementedAdminServer) ListFeeders(context.Context, *rpc.ListFeedersRequest) (*rpc.ListFeedersResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListFeeders not implemented")
 }
 func (UnimplementedAdminServer) ListRosters(*rpc.ListRostersRequest, grpc.ServerStreamingServer[rpc.ListRostersResponse]) error {
 	return status.Error(codes.Unimplemented, "method ListRosters not implemented")
@@ -466,6 +482,24 @@ func _Admin_ListNeighborhoods_Handler(srv interface{}, ctx context.Context, dec 
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).ListNeighborhoods(ctx, req.(*rpc.ListNeighborhoodsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_ListFeeders_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(rpc.ListFeedersRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ListFeeders(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ListFeeders_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ListFeeders(ctx, req.(*rpc.ListFeedersRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -687,6 +721,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListNeighborhoods",
 			Handler:    _Admin_ListNeighborhoods_Handler,
+		},
+		{
+			MethodName: "ListFeeders",
+			Handler:    _Admin_ListFeeders_Handler,
 		},
 		{
 			MethodName: "ListTokens",
