@@ -46,6 +46,7 @@ func (s *Settler) updateEpochTotals(e *served.Epoch) (active []*total.Total) {
 	n := e.Neighborhood
 	for _, old := range e.Totals {
 		if n.State.IsSettled(old.Interval) {
+			old.LogTimeline()
 			e.RecordCompletion(old.Interval)
 			s.acks.Announce(e, old.Interval, old.GetReported())
 		}

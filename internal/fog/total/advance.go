@@ -49,6 +49,7 @@ type Result struct {
 
 // Advance makes the transitions that are due.
 func (t *Total) Advance(p Prerequisites) (result Result) {
+	t.timeline.countWait(t.reason, t.getTime())
 	t.wakeAt = wakeup.Never
 	t.waitUntil(t.getDeadline())
 	switch {
@@ -69,6 +70,7 @@ func (t *Total) Advance(p Prerequisites) (result Result) {
 
 // AdvanceAttempt is Advance for a recovering total whose timed-out share requests are not to be repeated yet.
 func (t *Total) AdvanceAttempt() Result {
+	t.timeline.countWait(t.reason, t.getTime())
 	t.wakeAt = wakeup.Never
 	result := t.advanceAttempt()
 	result.WakeAt, result.Awaited = t.wakeAt, t.listAwaitedInputs(result.Action)
@@ -146,6 +148,7 @@ func (t *Total) advanceSeal() {
 			t.startFinalRound(finalRound{startedAt: o.Now})
 			t.Link.RequestFinalRound(o.IdleAt < o.LastSealAt) // A seal at o.LastSealAt needs no answer from the link.
 		case Seal:
+			t.timeline.sealReason = decision.Reason
 			t.applyEvent(eventSealDecided)
 			return
 		case Wait:

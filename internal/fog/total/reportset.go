@@ -55,6 +55,7 @@ func (t *Total) IsMissing(slot int) bool {
 func (t *Total) includeReport(slot int) {
 	t.markDue()
 	t.reported.Add(slot)
+	t.timeline.lastReportAt = t.getTime()
 	if t.reportedCount++; t.reportedCount == t.requiredCount {
 		t.floorMetAt = t.getTime()
 	}

@@ -84,6 +84,7 @@ func (t *Total) applyEvent(e event) {
 		return
 	}
 	t.markDue()
+	t.timeline.enteredAt[next] = t.getTime()
 	switch t.state = next; next {
 	case Requesting:
 		if t.finalRound != noFinalRound { // It was inherited, or preceded a seal or a suspension, and still counts.

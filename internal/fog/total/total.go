@@ -52,6 +52,7 @@ type Total struct {
 	// wakeAt collects the deadlines of one call of Advance.
 	wakeAt   time.Duration
 	schedule schedule
+	timeline timeline
 	// IsAdmitted means that the total, if it is sealed and backlog, has its turn at the center. The caller of Advance
 	// sets it.
 	IsAdmitted bool
@@ -74,6 +75,7 @@ func New(config Config) *Total {
 		Config: config, reportSet: newReportSet(enrolled, r.Limits.CountRequired(enrolled.Count())),
 		finalRound: noFinalRound, count: count{status: countNone},
 	}
+	t.timeline = timeline{openedAt: config.Conditions.GetTime(), countedUntil: config.Conditions.GetTime()}
 	t.reportStore = reportStore{Config: &t.Config}
 	t.deadlines = deadlines{Config: &t.Config, floorMetAt: wakeup.Never, delayedReportAt: minTime}
 	if t.getTime() >= t.GetCloseTime()+t.Timing.Cutoff {

@@ -1,10 +1,13 @@
 package total_test
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -203,4 +206,28 @@ func TestOnlyATotalWithACauseIsDue(t *testing.T) {
 	requireDue("a report", 0, second)
 	first.HandleCount(0)
 	requireDue("a count", 0, first)
+}
+
+func TestTimelineDividesTheTimeOfATotalAmongItsWaits(t *testing.T) {
+	link := &fakeLink{now: time.Second}
+	subject := newTotal(link)
+	var log bytes.Buffer
+	subject.Neighborhood.Logger = slog.New(slog.NewTextHandler(&log, nil))
+	subject.Advance(total.Prerequisites{MergeAt: 3 * time.Second})
+	link.now = 3 * time.Second
+	subject.Advance(total.Prerequisites{})
+	link.now = 4 * time.Second
+	for slot := range meterCount {
+		if _, err := subject.AddReport(total.Arrival{Slot: slot, Payload: []byte{1}}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	subject.Advance(total.Prerequisites{HasCurrentConfig: true})
+	link.now = 9 * time.Second
+	subject.LogTimeline()
+	expected := "missing_count=0 seal_reason=complete end_ms.opened=1000 end_ms.last_report=4000 end_ms.sealed=4000 " +
+		"end_ms.settled=9000 wait_ms.merge=2000 wait_ms.burst=1000 wait_ms.center=5000\n"
+	if !strings.HasSuffix(log.String(), expected) {
+		t.Errorf("the log is %q, expected the suffix %q", log.String(), expected)
+	}
 }
