@@ -9,6 +9,7 @@ import (
 	"fogsum.example/fogsum/cmd/internal/cli"
 	"fogsum.example/fogsum/internal/sim"
 	"fogsum.example/fogsum/internal/sim/checker"
+	"fogsum.example/fogsum/internal/sim/phases"
 	"fogsum.example/fogsum/internal/sim/record"
 	"fogsum.example/fogsum/internal/sim/scenario"
 	"fogsum.example/fogsum/internal/sim/simnode"
@@ -17,7 +18,7 @@ import (
 func init() {
 	command := cli.NewParentCommand("sim",
 		"Run simulated meters and faults against a real cluster, and check the record")
-	command.AddCommand(newSimRunCommand(), newSimCheckCommand(), &cobra.Command{
+	command.AddCommand(newSimRunCommand(), newSimCheckCommand(), newSimPhasesCommand(), &cobra.Command{
 		Use: "node", Short: "Run one node under the simulator's control", Hidden: true, Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return simnode.Run(command.Context(), command.InOrStdin(), slog.Default())
@@ -120,4 +121,19 @@ func newSimCheckCommand() *cobra.Command {
 		"faults injected outside the simulator, in the format of faults.jsonl")
 	command.Flags().StringVar(&summaryPath, "summary", "", "file to which to write the summary as JSON")
 	return command
+}
+
+func newSimPhasesCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "phases DIR...",
+		Short: "Show where the time of a run went, from its record or the records of all its hosts",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, directories []string) error {
+			run, err := phases.Load(directories)
+			if err != nil {
+				return err
+			}
+			return run.Print(command.OutOrStdout())
+		},
+	}
 }

@@ -28,7 +28,8 @@ func listOwnedPaths(directory string) (paths []string) {
 	names := []string{clusterName, logsName, recordName, record.TopologyFile, record.SummaryFile, record.UsageFile}
 	for _, name := range []string{
 		record.MetersFile, record.TotalsFile, record.FaultsFile, record.MeterFaultsFile, record.ResultsFile,
-		record.SamplesFile, record.OtherTotalsFile, record.ProvisionalFile,
+		record.SamplesFile, record.OtherTotalsFile, record.ProvisionalFile, record.HostSamplesFile,
+		record.TimelinesFile,
 	} {
 		names = append(names, name, name+record.CompressedSuffix)
 	}

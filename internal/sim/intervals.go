@@ -33,22 +33,17 @@ func (r *run) runIntervals(ctx context.Context) (usage record.Usage, err error) 
 	}
 	r.printProgress("key setup is complete; interval 0 closes at %s (Unix ms %d)",
 		r.firstClose.Format(time.TimeOnly), r.firstClose.UnixMilli())
-	stopSampling := func() {}
-	if r.SamplePeriod > 0 {
-		samples, createErr := record.NewWriter[record.Sample](r.OutputDirectory, record.SamplesFile, false)
-		if createErr != nil {
-			return usage, createErr
-		}
-		defer func() { err = errors.Join(err, samples.Close()) }()
-		stopSampling = runPeriodically(ctx, r.SamplePeriod, func() { samples.Write(r.launcher.TakeSamples()...) })
+	stopSampling, err := r.startSampling(ctx)
+	if err != nil {
+		return usage, err
 	}
 	if len(r.neighborhoods) > 0 {
-		usage, err = r.runMeterHost(ctx, lastEvent, latestEnd)
+		usage, err = r.runMeterHost(ctx, lastEvent, latestEnd, stopSampling)
 	} else {
 		usage, err = r.runNodeHost(ctx, latestEnd)
 	}
-	stopSampling() // A node that is shutting down would have a sample without memory.
-	if err = errors.Join(err, r.faults.close(), context.Cause(ctx)); err != nil {
+	// A node that is shutting down would have a sample without memory.
+	if err = errors.Join(err, stopSampling(), r.faults.close(), context.Cause(ctx)); err != nil {
 		return usage, err
 	}
 	usage.UnexpectedExits = r.launcher.MeasureUsage().UnexpectedExits
@@ -69,7 +64,9 @@ func (r *run) runNodeHost(ctx context.Context, latestEnd time.Time) (record.Usag
 	return usage, r.measureAckUsage(&usage, func() error { return <-finished })
 }
 
-func (r *run) runMeterHost(ctx context.Context, lastEvent, latestEnd time.Time) (usage record.Usage, err error) {
+func (r *run) runMeterHost(
+	ctx context.Context, lastEvent, latestEnd time.Time, stopSampling func() error,
+) (usage record.Usage, err error) {
 	o, err := newObserver(r)
 	if err != nil {
 		return usage, err
@@ -94,7 +91,8 @@ func (r *run) runMeterHost(ctx context.Context, lastEvent, latestEnd time.Time) 
 		err = r.measureAckUsage(&usage, func() error { return r.waitForAcks(ctx, o) })
 	}
 	stopObserver()
-	if err = errors.Join(err, r.faults.close(), context.Cause(ctx)); err != nil {
+	// A sample of a closed fleet would never finish.
+	if err = errors.Join(err, stopSampling(), r.faults.close(), context.Cause(ctx)); err != nil {
 		return usage, err
 	}
 	r.printIntervalProgress(o)

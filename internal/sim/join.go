@@ -15,6 +15,7 @@ import (
 	"fogsum.example/fogsum/internal/platform/yamlfile"
 	"fogsum.example/fogsum/internal/sim/coordination"
 	"fogsum.example/fogsum/internal/sim/launcher"
+	"fogsum.example/fogsum/internal/sim/record"
 	"fogsum.example/fogsum/internal/sim/scenario"
 	"fogsum.example/fogsum/internal/sim/simnode"
 )
@@ -162,6 +163,7 @@ func (r *run) buildNodeConfig(node scenario.Node, localNodeCount int) (launcher.
 		c.Parameters.ConfigPath = r.cluster.GetFogConfigPath(uint32(node.Index))
 		err = yamlfile.Read(c.Parameters.ConfigPath, &fogFile)
 		c.MaxProcs = r.FogMaxProcs
+		c.Parameters.TimelinesPath = filepath.Join(r.OutputDirectory, record.TimelinesFile)
 	}
 	c.DataDirectory = filepath.Join(filepath.Dir(c.Parameters.ConfigPath),
 		cmp.Or(centerFile.DataDirectory, fogFile.DataDirectory))

@@ -46,6 +46,9 @@ type Report struct {
 	Summary record.Summary
 	// Results is ordered by record, then neighborhood, then interval.
 	Results []record.Result
+	// Topology has the neighborhoods, and Faults the node faults, of all records.
+	Topology record.Topology
+	Faults   []record.Fault
 }
 
 // run is the union of the records of one run.
@@ -80,7 +83,9 @@ func Check(directories []string, externalFaults []record.Fault) (*Report, error)
 	if err != nil {
 		return nil, err
 	}
-	return &Report{Summary: summarize(&merged, history), Results: merged.results}, nil
+	return &Report{
+		Summary: summarize(&merged, history), Results: merged.results, Topology: merged.topology, Faults: merged.faults,
+	}, nil
 }
 
 func (r *run) addRecord(directory string) error {

@@ -288,8 +288,17 @@ func (f *Fleet) StartReadings(clockOffset time.Duration) {
 // MeasureUsage returns the simulator's lag and the traffic on the meter link so far. Call it before Close.
 func (f *Fleet) MeasureUsage() (usage record.Usage) {
 	f.visitShards(func(s *shard) { usage.Merge(s.usage) })
-	f.visitCollectors(func(c *collector) { usage.Airtime.Merge(c.airtime.buildRecord(c.GetStats())) })
+	_, usage.Airtime = f.MeasureAirtime()
 	return usage
+}
+
+// MeasureAirtime returns the number of collectors, and their airtime since key setup.
+func (f *Fleet) MeasureAirtime() (collectorCount int, airtime record.Airtime) {
+	f.visitCollectors(func(c *collector) {
+		collectorCount++
+		airtime.Merge(c.airtime.buildRecord(c.GetStats()))
+	})
+	return collectorCount, airtime
 }
 
 // Close stops the meters, and records their unacked readings. It may be called more than once.

@@ -21,6 +21,8 @@ const (
 	ResultsFile     = "results.jsonl"
 	UsageFile       = "usage.json"
 	SamplesFile     = "samples.jsonl"
+	HostSamplesFile = "host_samples.jsonl"
+	TimelinesFile   = "timelines.jsonl"
 )
 
 // The values of Total.Status. A center reports StatusPending in a record only

@@ -32,6 +32,8 @@ type Parameters struct {
 	Bootstrap bool
 	// ProfilePrefix is the start of the paths of the CPU and heap profiles.
 	ProfilePrefix string
+	// TimelinesPath, unless empty, is the file to which a fog node appends a record.Timeline for each settled total.
+	TimelinesPath string
 	// BackhaulRoundTrip delays the connections of a fog node.
 	BackhaulRoundTrip time.Duration
 	// SiteRoundTrips delays the connections of a center node, by dialed address.
@@ -189,6 +191,14 @@ func runNode(ctx context.Context, parameters Parameters, h host.Host, logger *sl
 			return err
 		}
 		replaceHosts(parameters.ListenHost, &c.MeterListen, &c.RPCListen, &c.MetricsListen)
+		if parameters.TimelinesPath != "" {
+			timelines, err := os.OpenFile(parameters.TimelinesPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+			if err != nil {
+				return err
+			}
+			defer timelines.Close()
+			logger = slog.New(slog.NewMultiHandler(logger.Handler(), newTimelineHandler(timelines, c.Node)))
+		}
 		fog.TuneRuntime()
 		return fog.Run(ctx, c, h, logger)
 	}
