@@ -9,7 +9,7 @@ import (
 
 // Errors with which Meter.Record refuses a reading. The meter is unchanged.
 var (
-	// ErrOutOfRange means that the reading's magnitude exceeds Config.MaxReadingWh.
+	// ErrOutOfRange means that the magnitude of Wh or Varh exceeds Config.MaxReadingWh.
 	ErrOutOfRange = intake.ErrOutOfRange
 	// ErrConflict means that another value was recorded for the interval.
 	ErrConflict = intake.ErrConflict
@@ -24,6 +24,10 @@ var (
 	// the meter can no longer tell whether it has been used, or that it closed over 7 days ago.
 	ErrEvicted = history.ErrEvicted
 )
+
+// ErrNoReactive is the Err of the EventDropped for a reading without Varh, in a neighborhood with reactive energy.
+// The meter counts as missing in that total.
+var ErrNoReactive = intake.ErrNoReactive
 
 // Errors that concern the meter's state.
 var (

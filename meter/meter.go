@@ -101,9 +101,12 @@ type Config struct {
 	// ReportSpread is the period after the close over which the meters of a mesh spread their
 	// first attempts, until a fog node has assigned one. With 0, Record sends at once until then.
 	ReportSpread time.Duration
-	// MaxReadingWh bounds the magnitude of a reading, so that a cumulative register or
+	// MaxReadingWh bounds the magnitude of Wh and Varh, so that a cumulative register or
 	// a wrong unit cannot enter a total. Zero selects DefaultMaxReadingWh.
 	MaxReadingWh int64
+	// MeasuresReactive states to the center that the readings have Varh. The planner gives a neighborhood
+	// reactive energy only if its meters state that.
+	MeasuresReactive bool
 	// Timeline is the timer on which readings are stamped. Firmware must give one that runs without power.
 	Timeline Timeline
 	// Topology is optional. With it, the meter relays its neighbors' reports. It should be a NeighborTable.
@@ -132,8 +135,8 @@ func New(config Config) (*Meter, error) {
 	started, err := machine.New(machine.Config{
 		Deployment: config.Deployment, Route: config.Route, Storage: config.Storage,
 		Random: selectRandom(config.Random), ReportSpread: config.ReportSpread,
-		MaxReadingWh: cmp.Or(config.MaxReadingWh, DefaultMaxReadingWh),
-		Timeline:     gate.Timeline(config.Timeline), Topology: config.Topology, Cache: config.Cache, Hook: config.Hook,
+		MaxReadingWh: cmp.Or(config.MaxReadingWh, DefaultMaxReadingWh), MeasuresReactive: config.MeasuresReactive,
+		Timeline: gate.Timeline(config.Timeline), Topology: config.Topology, Cache: config.Cache, Hook: config.Hook,
 	})
 	if err != nil {
 		return nil, err

@@ -45,8 +45,9 @@ const (
 	// EventTooLate means that the interval was frozen without the reading.
 	EventTooLate = step.EventTooLate
 	// EventDropped means that the meter has stopped trying to deliver the
-	// reading: it was not enrolled for the interval, the reading was evicted, or
-	// it was held and a later reading has the same interval.
+	// reading: it was not enrolled for the interval, the reading was evicted, it lacks
+	// the reactive energy that its roster requires, or it was held and a later reading has the same
+	// interval.
 	EventDropped = step.EventDropped
 	// EventSetUp means that IsSetUp is true, after a start or a new roster.
 	EventSetUp = step.EventSetUp

@@ -23,6 +23,10 @@ type Reading struct {
 	// accumulator that is reset at each close. Otherwise a clock that is stepped
 	// back makes two totals differ by one home only.
 	Wh int64
+	// Varh is net reactive energy over the same time as Wh, and is positive for an inductive load. Leave it nil if it
+	// was not measured, and never substitute zero: if all other meters did, the total would be one home's. A
+	// neighborhood with reactive energy takes no reading without it, and any other neighborhood never gets it.
+	Varh *int64
 	// Duration is the time over which Wh accumulated, measured on a monotonic
 	// timer that time synchronization cannot influence. An interval in which that
 	// timer restarts, as ReadRawTimer does at a reboot, has no reading.

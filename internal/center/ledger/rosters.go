@@ -22,7 +22,7 @@ func (u *update) putRoster(next, following *roster.Roster, findEarliestChange fu
 		return err
 	}
 	if next.Format == roster.ExtendedFormat {
-		if err := u.RequireVersion(clusterversion.V5, "a roster with subtotals"); err != nil {
+		if err := u.RequireVersion(clusterversion.V5, "a roster with subtotals or reactive energy"); err != nil {
 			return err
 		}
 	}

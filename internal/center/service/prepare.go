@@ -201,10 +201,11 @@ func (s *Service) decryptFrozen(
 	enrolled := r.Enrolled(settle.Interval)
 	record.EnrolledCount = uint32(enrolled.Count())
 	split := r.SplitByLabel(r.LabelIndexes, record.Slots, enrolled)
-	switch sumsWh, err := parts.Decrypt(k.decrypter, settle.Interval, record.Slots, split.Included, request.Unmasked,
+	switch sums, err := parts.Decrypt(k.decrypter, settle.Interval, record.Slots, split.Included, request.Unmasked,
 		group.LastTotalWh); {
 	case err == nil:
-		setPublished(&record.Outcome, r.Partition, split, sumsWh)
+		setPublished(&record.Outcome, r.Partition, split, sums.Wh)
+		record.Reactive = outcome.Reactive{IsPresent: r.HasReactive, TotalVarh: sums.Varh}
 	case !errors.Is(err, scheme.ErrUndecodable):
 		return err
 	case request.Conclusive:

@@ -34,6 +34,8 @@ type Params struct {
 	Committee []keys.Public
 	// PaillierKey is the center's modulus.
 	PaillierKey []byte
+	// HasReactive adds the quantity Reactive to every report. It needs the scheme ElGamal.
+	HasReactive bool
 	// Accelerator is nil outside the simulators.
 	Accelerator Accelerator
 }
@@ -64,9 +66,9 @@ type CenterSecrets struct {
 type Sizes struct {
 	// Offsets is the length of a meter's per-epoch share offsets. It is 0 if
 	// the scheme sends none, or sends them in every report.
-	Offsets  int
-	Report   int
-	Response int
+	Offsets int
+	// Report covers every quantity, and Response is the length of one value of a holder.
+	Report, Response int
 }
 
 // Response is the answer of the holder with committee index Holder.
@@ -75,19 +77,33 @@ type Response struct {
 	Value  []byte
 }
 
+// Quantity is what one value of a reading measures.
+type Quantity uint8
+
+// The quantities, in their order in a report. The values enter hashes, so they never change.
+const (
+	// Active is net active energy in Wh.
+	Active Quantity = iota
+	// Reactive is net reactive energy in varh. It has the same bound.
+	Reactive
+)
+
 // Epoch is a scheme instantiated with Params. It holds public precomputation
 // only, is cheap to construct, and is safe for concurrent use, so the simulated
 // meters of a neighborhood may share one.
 type Epoch interface {
 	Sizes() Sizes
+	// GetReactiveEpoch returns nil without Params.HasReactive. Otherwise its result is this epoch, except that Respond,
+	// Unmask and FindFaultyHolders handle the quantity Reactive instead of Active.
+	GetReactiveEpoch() Epoch
 
 	// SetUpMeter runs a meter's key agreement with the committee. It returns
 	// the secret state for Encrypt, and the public per-epoch share offsets.
 	// Both are deterministic.
 	SetUpMeter(secrets MeterSecrets) (state, offsets []byte, err error)
-	// Encrypt returns the report payload for a reading. Two different payloads
-	// for one interval reveal the difference of their readings.
-	Encrypt(random io.Reader, state []byte, interval uint32, wh int64) ([]byte, error)
+	// Encrypt returns the report payload for a reading, which has exactly one value for each quantity of the epoch.
+	// Two different payloads for one interval reveal the difference of their readings.
+	Encrypt(random io.Reader, state []byte, interval uint32, values ...int64) ([]byte, error)
 
 	// SetUpHolder runs the key agreement of the holder with committee index
 	// holder with every member, by slot. It returns the secret state for
@@ -111,10 +127,10 @@ type Epoch interface {
 	// responses, for e up to 3, and otherwise returns ErrInconsistent.
 	FindFaultyHolders(interval uint32, aggregate []byte, responses []Response) ([]int, error)
 
-	// NewProver returns the range proof of the meter with the epoch key key, for its report of wh.
+	// NewProver returns the range proof of the meter with the epoch key key, for the value of input.Quantity in its report.
 	// It is deterministic, so the meter stores nothing between the two rounds of a test.
-	NewProver(key *keys.Private, input DiagnosticInput, wh int64) *rangeproof.Prover
-	// EncryptDiagnostic encrypts the blinding of prover, in the format of a report. With the
+	NewProver(key *keys.Private, input DiagnosticInput, value int64) *rangeproof.Prover
+	// EncryptDiagnostic encrypts the blinding of prover, like input.Quantity in a report. With the
 	// opening, that yields the meter's report for input.Interval, so call it only for a
 	// report that the meter has already produced from state.
 	EncryptDiagnostic(random io.Reader, state []byte, input DiagnosticInput, prover *rangeproof.Prover) ([]byte, error)
@@ -141,6 +157,8 @@ type Decrypter interface {
 	// hintWh is an estimate of the total, and affects only the running time.
 	// Any other error means that the decrypter lacks an included slot.
 	Decrypt(interval uint32, included slotset.Set, unmasked []byte, hintWh int64) (int64, error)
+	// GetReactiveDecrypter returns the decrypter for the results of Epoch.GetReactiveEpoch, or nil.
+	GetReactiveDecrypter() Decrypter
 	// GetUnmaskedSize returns the length in bytes of the result of Epoch.Unmask.
 	GetUnmaskedSize() int
 	// CheckDiagnostic reports whether unmasked, from Diagnostic.Unmask for slots, decrypts to the

@@ -16,17 +16,33 @@ func (p *Params) Validate() error {
 	if p.Threshold <= size/2 || p.Threshold > size {
 		return fmt.Errorf("threshold is %d, expected %d to %d", p.Threshold, size/2+1, size)
 	}
+	if p.HasReactive && p.Scheme != ElGamal {
+		return fmt.Errorf("scheme is %s, expected %s for reactive energy", p.Scheme, ElGamal)
+	}
 	return nil
+}
+
+// CountQuantities returns the number of values in a report.
+func (p *Params) CountQuantities() int {
+	if p.HasReactive {
+		return 2
+	}
+	return 1
 }
 
 // OffsetCount returns the number of share offsets for each mask.
 func (p *Params) OffsetCount() int { return len(p.Committee) - p.Threshold }
 
-// CheckReading returns an error if wh is outside ±MaxReadingWh. The error omits
-// the reading, because callers may log it.
-func CheckReading(wh int64) error {
-	if wh < -MaxReadingWh || wh > MaxReadingWh {
-		return fmt.Errorf("reading is outside the range of ±%d Wh", MaxReadingWh)
+// CheckReading returns an error unless values has one value within ±MaxReadingWh for each quantity. The error omits
+// the values, because callers may log it.
+func (p *Params) CheckReading(values []int64) error {
+	if len(values) != p.CountQuantities() {
+		return fmt.Errorf("reading has %d values, expected %d", len(values), p.CountQuantities())
+	}
+	for _, value := range values {
+		if value < -MaxReadingWh || value > MaxReadingWh {
+			return fmt.Errorf("reading is outside the range of ±%d Wh or varh", MaxReadingWh)
+		}
 	}
 	return nil
 }

@@ -66,15 +66,24 @@ func (s *Session) startPass(slots slotset.Set, interval uint32) {
 		p.untested[slot] = &sample{subject: s.findSubject(slot, interval)}
 	}
 	sizes, excluded, input := s.config.Scheme.Sizes(), s.ListExcluded(), p.challenge.ComputeInput()
+	size := sizes.Report + s.countProofs()*rangeproof.CommitmentSize
 	e := p.newProofExchange(len(p.untested), p.addCommitment, p.requestOpenings)
 	s.startQuery(slots, e, func(slot int) (wire.DiagnosisRequest, int) {
 		request := wire.DiagnosisRequest{Query: wire.QueryDiagnostic, Interval: interval, NonceHash: input.NonceHash}
 		if excluded.Contains(slot) {
 			request.Query = wire.QueryDiagnosticAndOffsets
-			return request, sizes.Report + rangeproof.CommitmentSize + sizes.Offsets
+			return request, size + sizes.Offsets
 		}
-		return request, sizes.Report + rangeproof.CommitmentSize
+		return request, size
 	})
+}
+
+// countProofs returns the number of range proofs of one report, which is that of its quantities.
+func (s *Session) countProofs() int {
+	if s.config.Scheme.GetReactiveEpoch() != nil {
+		return 2
+	}
+	return 1
 }
 
 // newProofExchange returns an exchange that records why a meter has not answered.
@@ -100,8 +109,8 @@ func (p *pass) isReleased(slot int) bool {
 
 func (p *pass) addCommitment(slot int, payload []byte) {
 	size, m := p.config.Scheme.Sizes().Report, p.untested[slot]
-	m.diagnostic, m.commitment = payload[:size], payload[size:][:rangeproof.CommitmentSize]
-	if m.offsets = payload[size+rangeproof.CommitmentSize:]; len(m.offsets) == 0 {
+	m.diagnostic, m.commitment = payload[:size], payload[size:][:p.countProofs()*rangeproof.CommitmentSize]
+	if m.offsets = payload[size+len(m.commitment):]; len(m.offsets) == 0 {
 		m.offsets = p.SelectOffsets(slot, m.Offsets)
 	}
 	aggregator := p.config.Scheme.NewAggregator()
@@ -114,13 +123,13 @@ func (p *pass) requestOpenings(commitments replies) {
 	maps.DeleteFunc(commitments, func(slot int, _ []byte) bool { return p.untested[slot] == nil })
 	e := p.newProofExchange(len(commitments), p.addOpening, p.startSearch)
 	p.startQuery(commitments.listSlots(), e, func(int) (wire.DiagnosisRequest, int) {
-		return newRequest(wire.QueryOpening, p.challenge), rangeproof.OpeningSize
+		return newRequest(wire.QueryOpening, p.challenge), p.countProofs() * rangeproof.OpeningSize
 	})
 }
 
 func (p *pass) addOpening(slot int, opening []byte) {
 	m := p.untested[slot]
-	if m.opened = rangeproof.Verify(m.commitment, opening, p.challenge.ComputeFactor()); m.opened == nil {
+	if m.opened = p.challenge.VerifyProofs(m.commitment, opening); m.opened == nil {
 		p.recordResult(slotset.New(slot), false)
 	}
 }

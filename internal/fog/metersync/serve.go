@@ -12,6 +12,7 @@ import (
 	"fogsum.example/fogsum/internal/fog/replica"
 	"fogsum.example/fogsum/internal/fog/rostercache"
 	"fogsum.example/fogsum/internal/protocol/clusterversion"
+	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rostersync"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/wire"
@@ -126,9 +127,9 @@ func storeCapabilities(u gateway.Uplink, send Sender) Sender {
 	n := u.Neighborhood
 	stated, _ := u.Header.GetCapabilities()
 	key := u.GetKey()
-	// Firmware that states nothing cannot install a roster with labels, and so uploads no key. The planner must
+	// Firmware that states nothing cannot install a roster of that format, and so uploads no key. The planner must
 	// distinguish it from a meter that has never been in contact.
-	isLockedOut := stated == 0 && u.Epoch.Roster.LabelCount > 0
+	isLockedOut := stated == 0 && u.Epoch.Roster.Format == roster.ExtendedFormat
 	if isLockedOut {
 		stated = wire.CapabilityBase
 	}

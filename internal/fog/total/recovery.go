@@ -53,8 +53,8 @@ func newRecovery(t *Total, frozen *rpc.Frozen) *Recovery {
 	}
 	config := t.makeRecoveryConfig(included)
 	config.Aggregate = frozen.Aggregate
-	if r.LabelCount > 0 {
-		config.Epoch = parts.Epoch{Epoch: config.Epoch, PartCount: r.LabelCount}
+	if r.LabelCount > 0 || r.HasReactive {
+		config.Epoch = parts.Epoch{Epoch: config.Epoch, PartCount: max(r.LabelCount, 1)}
 	}
 	request := wire.ShareRequest{Interval: t.Interval, RosterVersion: uint16(frozen.RosterVersion), Included: included}
 	for slot := range included.All() {

@@ -21,9 +21,14 @@ const (
 	sectionsVersion = 2
 )
 
-const subtotalsSection = 1 << 0
+// The section flags.
+const (
+	subtotalsSection = 1 << iota
+	reactiveSection
+	knownSections = subtotalsSection | reactiveSection
+)
 
-// EncodedSize is the length in bytes of the stored form of an outcome without subtotals.
+// EncodedSize is the length in bytes of the stored form of an outcome without sections.
 const EncodedSize = 3 + 4 + 4 + 8 + 8 + sha256.Size + ed25519.SignatureSize
 
 // Outcome is a published or withheld total. It is comparable. The API
@@ -45,6 +50,7 @@ type Outcome struct {
 	SettledUnixMs int64
 	Signature     [ed25519.SignatureSize]byte
 	Subtotals     Subtotals
+	Reactive      Reactive
 }
 
 // IncludedCount returns the number of readings in TotalWh.
@@ -69,6 +75,8 @@ func (o *Outcome) Validate() error {
 		return fmt.Errorf("reason %q does not apply to status %s", o.Reason, o.Status)
 	case o.Status == Withheld && o.TotalWh != 0:
 		return fmt.Errorf("total_wh is %d, expected none for status withheld", o.TotalWh)
+	case o.Status == Withheld && o.Reactive.IsPresent:
+		return fmt.Errorf("total_varh is %d, expected none for status withheld", o.Reactive.TotalVarh)
 	case o.Subtotals.IsPresent():
 		return o.validateSubtotals()
 	}
@@ -78,11 +86,20 @@ func (o *Outcome) Validate() error {
 // Append appends the stored form of o to dst. It omits Neighborhood and
 // Interval, which belong in the record's key.
 func (o *Outcome) Append(dst []byte) []byte {
-	if !o.Subtotals.IsPresent() {
+	if !o.Subtotals.IsPresent() && !o.Reactive.IsPresent {
 		return o.appendPlainFields(append(dst, plainVersion))
 	}
-	dst = append(o.appendPlainFields(append(dst, sectionsVersion)), subtotalsSection)
-	return append(o.Subtotals.appendResult(dst), o.Subtotals.Signature[:]...)
+	dst = append(o.appendPlainFields(append(dst, sectionsVersion)), 0)
+	flagsIndex := len(dst) - 1
+	if o.Subtotals.IsPresent() {
+		dst[flagsIndex] |= subtotalsSection
+		dst = append(o.Subtotals.appendResult(dst), o.Subtotals.Signature[:]...)
+	}
+	if o.Reactive.IsPresent {
+		dst[flagsIndex] |= reactiveSection
+		dst = append(o.Reactive.appendResult(dst), o.Reactive.Signature[:]...)
+	}
+	return dst
 }
 
 func (o *Outcome) appendPlainFields(dst []byte) []byte {
@@ -127,12 +144,24 @@ func (o *Outcome) Cut(neighborhood, interval uint32, data []byte) (rest []byte, 
 	case data[0] == plainVersion:
 	case data[0] != sectionsVersion:
 		return nil, fmt.Errorf("stored outcome has version %d, expected at most %d", data[0], sectionsVersion)
-	case len(rest) == 0 || rest[0] != subtotalsSection:
-		return nil, fmt.Errorf("stored outcome has the section flags %.1x, expected %02x", rest, subtotalsSection)
 	default:
-		if rest, err = o.Subtotals.cut(rest[1:]); err != nil {
+		if rest, err = o.cutSections(rest); err != nil {
 			return nil, err
 		}
 	}
 	return rest, o.Validate()
+}
+
+// cutSections decodes the section flags and the sections at the start of data, and returns the rest.
+func (o *Outcome) cutSections(data []byte) (rest []byte, err error) {
+	if len(data) == 0 || data[0] == 0 || data[0]&^knownSections != 0 {
+		return nil, fmt.Errorf("stored outcome has the section flags %.1x, expected 01 to %02x", data, knownSections)
+	}
+	if rest = data[1:]; data[0]&subtotalsSection != 0 {
+		rest, err = o.Subtotals.cut(rest)
+	}
+	if err == nil && data[0]&reactiveSection != 0 {
+		rest, err = o.Reactive.cut(rest)
+	}
+	return rest, err
 }

@@ -14,10 +14,11 @@ import (
 )
 
 // The labels version the encodings, and separate them from other uses of the
-// center's signing key. docs/api.md specifies the first three.
+// center's signing key. docs/api.md specifies the first four.
 const (
 	signatureLabel = "fogsum/v1/outcome"
 	subtotalsLabel = "fogsum/v1/outcome-subtotals"
+	reactiveLabel  = "fogsum/v1/outcome-reactive"
 	includedLabel  = "fogsum/v1/outcome-included"
 	saltLabel      = "fogsum/v1/outcome-salt"
 )
@@ -66,6 +67,9 @@ func (s Signer) Sign(o *Outcome, neighborhoodID string, includedIDs iter.Seq[str
 	if o.Subtotals.IsPresent() {
 		copy(o.Subtotals.Signature[:], ed25519.Sign(s.Key, o.encodeSubtotalsMessage(s.Deployment, neighborhoodID)))
 	}
+	if o.Reactive.IsPresent {
+		copy(o.Reactive.Signature[:], ed25519.Sign(s.Key, o.encodeReactiveMessage(s.Deployment, neighborhoodID)))
+	}
 }
 
 // DeriveSalt returns the salt of one outcome's included list.
@@ -92,8 +96,8 @@ func HashIncluded(salt Salt, meterIDs iter.Seq[string]) [sha256.Size]byte {
 	return [sha256.Size]byte(digest.Sum(chunk[:0]))
 }
 
-// Verify returns nil if the center of d signed o, and any subtotals, for neighborhoodID. It does not
-// use o.Neighborhood, which exports omit.
+// Verify returns nil if the center of d signed o, and any subtotals and reactive energy, for neighborhoodID.
+// It does not use o.Neighborhood, which exports omit.
 func (o *Outcome) Verify(d *deployment.Deployment, neighborhoodID string) error {
 	if err := o.Validate(); err != nil {
 		return err
@@ -101,18 +105,26 @@ func (o *Outcome) Verify(d *deployment.Deployment, neighborhoodID string) error 
 	message := o.encodeMessage(signatureLabel, d, neighborhoodID)
 	for _, key := range d.ListCenterSigningKeys(d.Timing.StartTime(o.Interval)) {
 		if ed25519.Verify(key, message, o.Signature[:]) {
-			return o.verifySubtotals(key, d, neighborhoodID)
+			return o.verifySections(key, d, neighborhoodID)
 		}
 	}
 	return ErrSignature
 }
 
-func (o *Outcome) verifySubtotals(key ed25519.PublicKey, d *deployment.Deployment, neighborhoodID string) error {
+func (o *Outcome) verifySections(key ed25519.PublicKey, d *deployment.Deployment, neighborhoodID string) error {
 	if o.Subtotals.IsPresent() &&
 		!ed25519.Verify(key, o.encodeSubtotalsMessage(d, neighborhoodID), o.Subtotals.Signature[:]) {
 		return fmt.Errorf("subtotals: %w", ErrSignature)
 	}
+	if o.Reactive.IsPresent &&
+		!ed25519.Verify(key, o.encodeReactiveMessage(d, neighborhoodID), o.Reactive.Signature[:]) {
+		return fmt.Errorf("reactive energy: %w", ErrSignature)
+	}
 	return nil
+}
+
+func (o *Outcome) encodeReactiveMessage(d *deployment.Deployment, neighborhoodID string) []byte {
+	return o.Reactive.appendResult(o.encodeMessage(reactiveLabel, d, neighborhoodID))
 }
 
 func (o *Outcome) encodeSubtotalsMessage(d *deployment.Deployment, neighborhoodID string) []byte {

@@ -30,6 +30,8 @@ type Spec struct {
 	// IsPreview skips the subgroup check of the long-term keys, which is most of the cost. Never sign such a roster.
 	IsPreview bool
 	Labels    Labels
+	// HasReactive needs scheme.ElGamal.
+	HasReactive bool
 }
 
 // New returns the unsigned first version of an epoch. It reads the committee
@@ -48,6 +50,7 @@ func New(spec Spec, random io.Reader) (_ *Roster, err error) {
 			MemberCount:        len(spec.Members),
 			InitialMemberCount: len(spec.Members),
 			Limits:             cmp.Or(spec.Limits, DefaultLimits()),
+			HasReactive:        spec.HasReactive,
 		},
 		NeighborhoodID: spec.NeighborhoodID,
 		Members:        enrollMembers(spec.Members, spec.FirstInterval),
@@ -58,7 +61,7 @@ func New(spec Spec, random io.Reader) (_ *Roster, err error) {
 	if r.Partition, r.LabelIndexes, err = spec.Labels.buildPartition(r.Members); err != nil {
 		return nil, r.wrapError(err)
 	}
-	if r.LabelCount = r.Partition.CountLabels(); r.LabelCount > 0 {
+	if r.LabelCount = r.Partition.CountLabels(); r.needsExtension() {
 		r.Format = ExtendedFormat
 	}
 	r.Committee = selectCommittee(r.Seed, r.Members, spec.Newcomers)

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// ExtendedFormat is the first byte of a header or roster with labels. It needs cluster version 5, and
-	// wire.CapabilitySubtotals in every meter. Its header also has a byte of option flags, none of which is defined.
+	// ExtendedFormat is the first byte of a header or roster with labels or reactive energy. It needs cluster
+	// version 5, and every meter needs the wire.Capabilities of the features that the header uses.
 	ExtendedFormat = 4
 	// CurrentFormat is that of every other new one.
 	CurrentFormat = 3
@@ -49,8 +49,10 @@ type Header struct {
 	// InitialMemberCount is the MemberCount of the epoch's first version.
 	InitialMemberCount int
 	Limits             Limits
-	// LabelCount is the number of subtotals: 2 or 3 in ExtendedFormat, and otherwise 0.
+	// LabelCount is the number of subtotals: 0, 2 or 3.
 	LabelCount int
+	// HasReactive adds reactive energy to every report of the epoch. It needs scheme.ElGamal.
+	HasReactive bool
 	// CommitteeHash commits to the holders' keys: see VerifyCommittee.
 	CommitteeHash Hash
 	// MembersRoot commits to each slot's keys and enrollment period: see VerifyMember.
@@ -108,8 +110,12 @@ func (h *Header) BuildSchemeParams(d *deployment.Deployment, committee []keys.Pu
 		Threshold:   h.Threshold,
 		Committee:   committee,
 		PaillierKey: []byte(h.GetCenterKeys(d).Paillier),
+		HasReactive: h.HasReactive,
 	}
 }
+
+// needsExtension reports whether h uses a feature of ExtendedFormat.
+func (h *Header) needsExtension() bool { return h.LabelCount > 0 || h.HasReactive }
 
 func (h *Header) computeThreshold() int {
 	if h.LabelCount > 0 {
@@ -136,9 +142,13 @@ func (h *Header) validateFields() error {
 		return fmt.Errorf("expiry interval %d is not after first interval %d", h.ExpiryInterval, h.FirstInterval)
 	case h.ExpiryInterval <= h.IssuedInterval:
 		return fmt.Errorf("expiry interval %d is not after issued interval %d", h.ExpiryInterval, h.IssuedInterval)
-	case h.Format == ExtendedFormat && (h.LabelCount < 2 || h.LabelCount > partition.MaxLabelCount),
-		h.Format != ExtendedFormat && h.LabelCount != 0:
-		return fmt.Errorf("label count %d is not valid in format %d", h.LabelCount, h.Format)
+	case h.LabelCount == 1 || h.LabelCount > partition.MaxLabelCount:
+		return fmt.Errorf("label count is %d, expected 0, or 2 to %d", h.LabelCount, partition.MaxLabelCount)
+	case (h.Format == ExtendedFormat) != h.needsExtension():
+		return fmt.Errorf("label count %d and reactive energy %t are not valid in format %d", h.LabelCount,
+			h.HasReactive, h.Format)
+	case h.HasReactive && h.Scheme != scheme.ElGamal:
+		return fmt.Errorf("scheme is %s, expected %s for reactive energy", h.Scheme, scheme.ElGamal)
 	case h.LabelCount > 0 && h.CommitteeSize != partition.CommitteeSize:
 		return fmt.Errorf("committee size is %d, expected %d with labels", h.CommitteeSize, partition.CommitteeSize)
 	case h.Threshold != h.computeThreshold():

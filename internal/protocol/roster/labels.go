@@ -187,12 +187,17 @@ func (h *Header) SplitByLabel(indexes partition.Indexes, included, enrolled slot
 	return split
 }
 
-// CountResponseValues returns the length of Peers.ListResponseSets under r.
+// CountResponseValues returns the number of values in the response of a holder that has r: one for each of
+// Peers.ListResponseSets, and one for reactive energy.
 func (r *Roster) CountResponseValues(interval uint32, included slotset.Set) int {
+	count := 1
 	if r.LabelCount > 0 && r.SplitByLabel(r.LabelIndexes, included, r.Enrolled(interval)).MeetsFloors {
-		return r.LabelCount
+		count = r.LabelCount
 	}
-	return 1
+	if r.HasReactive {
+		count++
+	}
+	return count
 }
 
 // ListResponseSets returns the sets for which a holder gives one value each: those of the labels, if each meets its

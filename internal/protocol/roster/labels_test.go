@@ -56,7 +56,7 @@ func TestLabelsSurviveEncodingAndAreSigned(t *testing.T) {
 			t.Errorf("the first %d of %d bytes were accepted", length, len(encoded))
 		}
 	}
-	encoded[fixedFieldsSize+1] = 1
+	encoded[fixedFieldsSize+1] = 2
 	_, err = Parse(encoded)
 	expectError(t, err, "option flags")
 }

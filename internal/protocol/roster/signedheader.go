@@ -20,6 +20,8 @@ const (
 	fixedFieldsSize = 235
 	// extensionSize is the length of the label count and the option flags, which follow it in ExtendedFormat.
 	extensionSize = 2
+	// reactiveFlag is the option flag of Header.HasReactive.
+	reactiveFlag = 1 << 0
 )
 
 // SignedHeader is a Header with the authority's signature. Its encoding is also
@@ -57,7 +59,11 @@ func (h *Header) appendEpochConstants(dst []byte) []byte {
 	dst = append(append(dst, h.Center.Signing[:]...), h.Center.Agreement[:]...)
 	dst = append(binary.BigEndian.AppendUint16(dst, uint16(len(h.Center.Paillier))), h.Center.Paillier...)
 	if h.Format == ExtendedFormat {
-		dst = append(dst, byte(h.LabelCount), 0)
+		var flags byte
+		if h.HasReactive {
+			flags |= reactiveFlag
+		}
+		dst = append(dst, byte(h.LabelCount), flags)
 	}
 	return dst
 }
@@ -142,10 +148,10 @@ func cutFields(data []byte) (h Header, rest []byte, err error) {
 		Agreement: keys.Public(data[201:]), Paillier: string(data[fixedFieldsSize:size]),
 	}
 	if rest = data[size:]; h.Format == ExtendedFormat {
-		if len(rest) < extensionSize || rest[1] != 0 {
-			return h, nil, fmt.Errorf("the label count and option flags are %.2x, expected the flags 00", rest)
+		if len(rest) < extensionSize || rest[1]&^reactiveFlag != 0 {
+			return h, nil, fmt.Errorf("the label count and option flags are %.2x, expected the flags 00 or 01", rest)
 		}
-		h.LabelCount, rest = int(rest[0]), rest[extensionSize:]
+		h.LabelCount, h.HasReactive, rest = int(rest[0]), rest[1]&reactiveFlag != 0, rest[extensionSize:]
 	}
 	return h, rest, h.validateFields()
 }

@@ -35,6 +35,7 @@ func CheckHeaderSuccessor(previous, next *Header) error {
 		{"initial member count", next.InitialMemberCount == previous.InitialMemberCount},
 		{"limits", next.Limits == previous.Limits},
 		{"label count", next.LabelCount == previous.LabelCount},
+		{"reactive energy", next.HasReactive == previous.HasReactive},
 		{"interval length", next.IntervalLength == previous.IntervalLength},
 		{"center keys", next.Center == previous.Center},
 		{"committee", next.CommitteeHash == previous.CommitteeHash},

@@ -17,9 +17,11 @@ const (
 	CapabilityAlternateParents
 	// CapabilitySubtotals is set by a meter that installs rosters with labels, and as a holder answers per label.
 	CapabilitySubtotals
+	// CapabilityReactive is set by a meter that measures reactive energy, and supports rosters that ask for it.
+	CapabilityReactive
 )
 
-var capabilityNames = []string{"base", "alternate_parents", "subtotals"}
+var capabilityNames = []string{"base", "alternate_parents", "subtotals", "reactive"}
 
 // storedFlag is set in Header.Epoch of a sync reply if the center has the capabilities of the request.
 const storedFlag = 1 << 15

@@ -28,7 +28,7 @@ const (
 	// baseTableRows gives a table of 12 KiB.
 	baseTableRows = 16
 	// Capacities of the caches, in entries.
-	baseTableCount, signatureCount = 3, 16
+	baseTableCount, signatureCount = 4, 16
 )
 
 // Neighborhood implements simhook.Accelerator. The zero value is ready for use.

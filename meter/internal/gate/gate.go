@@ -56,7 +56,7 @@ const (
 // HeldReading is a KindHeld record.
 type HeldReading struct {
 	Interval uint32
-	Wh       int32
+	state.Energy
 	closedAt stamp
 	State    LabelState
 	// uptime is that of the meter, in intervals, when the gate took the reading.
@@ -65,11 +65,19 @@ type HeldReading struct {
 	Report []byte
 }
 
-const heldPrefixSize = stampSize + 9
+// A KindHeld record has the stamp, the Wh, the uptime and the state. Then follows either the Report, or any varh.
+// A returned report needs no values, because the history has them.
+const (
+	heldPrefixSize = stampSize + 9
+	varhSize       = 4
+)
 
 func (h *HeldReading) makeRecord() state.Entry {
 	value := binary.BigEndian.AppendUint32(h.closedAt.appendTo(nil), uint32(h.Wh))
 	value = append(binary.BigEndian.AppendUint32(value, h.uptime), byte(h.State))
+	if h.HasVarh {
+		value = binary.BigEndian.AppendUint32(value, uint32(h.Varh))
+	}
 	return state.Entry{Key: state.KindHeld.MakeKey(uint64(h.Interval)), Value: append(value, h.Report...)}
 }
 
@@ -79,16 +87,22 @@ func (h *HeldReading) MakeStampRecord() state.Entry {
 }
 
 func parseHeldReading(id uint64, value []byte) (HeldReading, error) {
-	reportSize := len(value) - heldPrefixSize
-	if id != uint64(uint32(id)) || reportSize < 0 || reportSize > 0 && reportSize <= state.ReportPrefixSize ||
-		LabelState(value[heldPrefixSize-1]) > LabelVerified {
+	restSize := len(value) - heldPrefixSize
+	isSizeValid := restSize == 0 || restSize == varhSize || restSize > state.ReportPrefixSize
+	if id != uint64(uint32(id)) || !isSizeValid || LabelState(value[heldPrefixSize-1]) > LabelVerified {
 		return HeldReading{}, state.KindHeld.DescribeCorruption(id, errors.New("malformed held reading"))
 	}
-	return HeldReading{
-		Interval: uint32(id), closedAt: parseStamp(value), Wh: int32(binary.BigEndian.Uint32(value[stampSize:])),
+	h := HeldReading{
+		Interval: uint32(id), closedAt: parseStamp(value),
+		Energy: state.Energy{Wh: int32(binary.BigEndian.Uint32(value[stampSize:]))},
 		uptime: binary.BigEndian.Uint32(value[stampSize+4:]), State: LabelState(value[heldPrefixSize-1]),
-		Report: value[heldPrefixSize:],
-	}, nil
+	}
+	if rest := value[heldPrefixSize:]; restSize == varhSize {
+		h.Varh, h.HasVarh = int32(binary.BigEndian.Uint32(rest)), true
+	} else {
+		h.Report = rest
+	}
+	return h, nil
 }
 
 // IsReturnedReport reports whether h has been encrypted, so that only h.Report may pass again.
@@ -143,8 +157,10 @@ func (g *Gate) GetAnchorAge(monotonic time.Duration) time.Duration {
 func (g *Gate) GetAgeAtAnchor(h *HeldReading) time.Duration { return g.anchor.value - h.closedAt.value }
 
 // CheckReading returns a new reading that closed at the monotonic time closedAt, with its state under the anchor.
-func (g *Gate) CheckReading(interval uint32, wh int32, closedAt time.Duration, uptime int64) HeldReading {
-	h := HeldReading{Interval: interval, Wh: wh, closedAt: g.timeline.makeStamp(closedAt), uptime: uint32(uptime)}
+func (g *Gate) CheckReading(interval uint32, energy state.Energy, closedAt time.Duration, uptime int64) HeldReading {
+	h := HeldReading{
+		Interval: interval, Energy: energy, closedAt: g.timeline.makeStamp(closedAt), uptime: uint32(uptime),
+	}
 	h.State = g.checkLabel(&h)
 	return h
 }

@@ -8,6 +8,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/rostersync"
 	"fogsum.example/fogsum/meter/internal/gate"
 	"fogsum.example/fogsum/meter/internal/metertest"
+	"fogsum.example/fogsum/meter/internal/state"
 )
 
 var timing = deployment.DefaultTiming()
@@ -33,13 +34,13 @@ func TestOnlyTheCentersTimeVerifiesALabel(t *testing.T) {
 	} {
 		g := gate.New(&timing, gate.Timeline{ID: 1})
 		setAnchor(g, test.centerError, test.metersError)
-		metertest.CheckEqual(t, name, test.expected, g.CheckReading(100, 1, test.closedAt, 0).State)
+		metertest.CheckEqual(t, name, test.expected, g.CheckReading(100, state.Energy{Wh: 1}, test.closedAt, 0).State)
 	}
 }
 
 func TestVerifiedIsTheOnlyFinalState(t *testing.T) {
 	g := gate.New(&timing, gate.Timeline{ID: 1})
-	g.HoldReading(g.CheckReading(100, 1, 0, 0))
+	g.HoldReading(g.CheckReading(100, state.Energy{Wh: 1}, 0, 0))
 	metertest.CheckEqual(t, "AwaitsAnchorFor", []bool{false, true},
 		[]bool{g.AwaitsAnchorFor(99), g.AwaitsAnchorFor(100)})
 	var states []gate.LabelState
@@ -58,7 +59,7 @@ func TestBridgeCarriesAReadingOverARestart(t *testing.T) {
 	store := &metertest.NewUnenrolled(metertest.Options{}).Device.Store
 	before := gate.New(&timing, gate.Timeline{ID: 1, IsBridged: true})
 	before.ObserveSource(time.Hour, timing.CloseTime(99), 0)
-	changes := before.HoldReading(before.CheckReading(99, 1, time.Hour, 0))
+	changes := before.HoldReading(before.CheckReading(99, state.Energy{Wh: 1}, time.Hour, 0))
 	metertest.CheckError(t, before.CheckInvariants(store), "1 readings, 0 records")
 	metertest.Must(0, store.Commit(changes...))
 	after := gate.New(&timing, gate.Timeline{ID: 2, IsBridged: true})

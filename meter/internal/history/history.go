@@ -25,8 +25,10 @@ import (
 // ErrEvicted is documented in package meter.
 var ErrEvicted = errors.New("interval is older than the retained history")
 
-// A KindReadings page is a list of entries: interval%ReadingsPerPage in one byte, then the reading in four.
+// A KindReadings page is a list of entries: interval%ReadingsPerPage in one byte, then the Wh in four. The varh of
+// a reading, if it has any, is the next entry, whose first byte also has reactiveFlag.
 const (
+	reactiveFlag     = 0x80
 	ReadingsPerPage  = 32
 	readingEntrySize = 5
 )
@@ -46,8 +48,15 @@ func getPageRange(pageID uint64) Range {
 // Reading is one entry of the history.
 type Reading struct {
 	Interval uint32
-	Wh       int32
+	state.Energy
 }
+
+// getInterval returns the interval of an entry of the page with pageID.
+func getInterval(pageID uint64, entry []byte) uint32 {
+	return getPageRange(pageID).First + uint32(entry[0]&^reactiveFlag)
+}
+
+func isReactive(entry []byte) bool { return entry[0]&reactiveFlag != 0 }
 
 // History keeps its readings in the storage only. A method that changes it returns the records to commit.
 type History struct {
@@ -65,12 +74,12 @@ func (h *History) Load() error {
 		page := h.Store.Get(state.KindReadings, pageID)
 		isValid := len(page) > 0 && len(page)%readingEntrySize == 0 && pageID <= math.MaxUint32/ReadingsPerPage
 		for entry := range slices.Chunk(page, readingEntrySize) {
-			isValid = isValid && getPageRange(pageID).Contains(getPageRange(pageID).First+uint32(entry[0]))
+			isValid = isValid && getPageRange(pageID).Contains(getInterval(pageID, entry))
 		}
 		if !isValid {
 			return state.KindReadings.DescribeCorruption(pageID, errors.New("malformed page"))
 		}
-		h.readingCount += len(page) / readingEntrySize
+		h.readingCount += h.countReadings([]uint64{pageID})
 	}
 	value := h.Store.Get(state.KindEvictionMark, uint64(state.KindReadings))
 	if len(value) == 4 { // State of version 1 has only the end of a range from 0.
@@ -86,14 +95,17 @@ func (h *History) Load() error {
 }
 
 // FindReading returns the reading of interval.
-func (h *History) FindReading(interval uint32) (wh int64, found bool) {
+func (h *History) FindReading(interval uint32) (energy state.Energy, found bool) {
 	page := h.Store.Get(state.KindReadings, uint64(interval/ReadingsPerPage))
 	for entry := range slices.Chunk(page, readingEntrySize) {
-		if uint32(entry[0]) == interval%ReadingsPerPage {
-			return int64(int32(binary.BigEndian.Uint32(entry[1:]))), true
+		switch uint32(entry[0]) {
+		case interval % ReadingsPerPage:
+			energy.Wh, found = int32(binary.BigEndian.Uint32(entry[1:])), true
+		case interval%ReadingsPerPage | reactiveFlag:
+			energy.Varh, energy.HasVarh = int32(binary.BigEndian.Uint32(entry[1:])), true
 		}
 	}
-	return 0, false
+	return energy, found
 }
 
 // HasReading reports whether FindReading finds interval.
@@ -111,7 +123,7 @@ func (h *History) IsEvicted(interval uint32) bool {
 func (h *History) FindEnd() (end uint32) {
 	for _, pageID := range h.Store.ListIDs(state.KindReadings) {
 		for entry := range slices.Chunk(h.Store.Get(state.KindReadings, pageID), readingEntrySize) {
-			end = max(end, getPageRange(pageID).First+uint32(entry[0])+1)
+			end = max(end, getInterval(pageID, entry)+1)
 		}
 	}
 	return end
@@ -131,6 +143,9 @@ func (h *History) AddReadings(readings []Reading) (changes []state.Entry) {
 		}
 		page := &changes[len(changes)-1]
 		entry := binary.BigEndian.AppendUint32([]byte{byte(reading.Interval % ReadingsPerPage)}, uint32(reading.Wh))
+		if reading.HasVarh {
+			entry = binary.BigEndian.AppendUint32(append(entry, entry[0]|reactiveFlag), uint32(reading.Varh))
+		}
 		page.Value = slices.Concat(page.Value, entry)
 	}
 	h.readingCount += len(readings)
@@ -164,7 +179,11 @@ func (h *History) FindExpiredPage(now step.Time) (page Range, found bool) {
 
 func (h *History) countReadings(pageIDs []uint64) (count int) {
 	for _, pageID := range pageIDs {
-		count += len(h.Store.Get(state.KindReadings, pageID)) / readingEntrySize
+		for entry := range slices.Chunk(h.Store.Get(state.KindReadings, pageID), readingEntrySize) {
+			if !isReactive(entry) {
+				count++
+			}
+		}
 	}
 	return count
 }
@@ -186,10 +205,10 @@ func (h *History) EraseReadings(erased Range) (changes []state.Entry) {
 		}
 		remaining := state.KindReadings.MakePurge(pageID)
 		for entry := range slices.Chunk(h.Store.Get(state.KindReadings, pageID), readingEntrySize) {
-			if erased.Contains(page.First + uint32(entry[0])) {
-				h.readingCount--
-			} else {
+			if !erased.Contains(getInterval(pageID, entry)) {
 				remaining.Value = append(remaining.Value, entry...)
+			} else if !isReactive(entry) {
+				h.readingCount--
 			}
 		}
 		if changes = append(changes, remaining); remaining.Value == nil {

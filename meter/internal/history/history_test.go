@@ -14,10 +14,15 @@ func newHistory(intervals ...uint32) (*metertest.Fixture, *history.History) {
 	f := metertest.NewUnenrolled(metertest.Options{})
 	var readings []history.Reading
 	for _, interval := range intervals {
-		readings = append(readings, history.Reading{Interval: interval, Wh: -int32(interval)})
+		readings = append(readings, history.Reading{Interval: interval, Energy: makeEnergy(interval)})
 	}
 	metertest.Must(0, f.Device.Store.Commit(f.History.AddReadings(readings)...))
 	return f, f.History
+}
+
+// makeEnergy gives the odd intervals reactive energy.
+func makeEnergy(interval uint32) state.Energy {
+	return state.Energy{Wh: -int32(interval), Varh: -7 * int32(interval%2), HasVarh: interval%2 == 1}
 }
 
 func TestErasureKeepsTheRestOfEachPage(t *testing.T) {
@@ -26,10 +31,12 @@ func TestErasureKeepsTheRestOfEachPage(t *testing.T) {
 	metertest.Must(0, f.Device.Store.Commit(append(h.EraseReadings(erased), h.MarkEvicted(erased))...))
 	metertest.Must(0, h.CheckInvariants())
 	f.Restart()
-	for interval, expectedWh := range map[uint32]int64{30: -30, 31: 0, 32: 0, 33: -33, 70: -70} {
-		wh, _ := f.History.FindReading(interval)
-		metertest.CheckEqual(t, fmt.Sprint("reading ", interval), expectedWh, wh)
-		metertest.CheckEqual(t, fmt.Sprint("eviction of ", interval), expectedWh == 0, f.History.IsEvicted(interval))
+	for interval, expected := range map[uint32]state.Energy{
+		30: {Wh: -30}, 31: {}, 32: {}, 33: {Wh: -33, Varh: -7, HasVarh: true}, 70: {Wh: -70},
+	} {
+		energy, _ := f.History.FindReading(interval)
+		metertest.CheckEqual(t, fmt.Sprint("reading ", interval), expected, energy)
+		metertest.CheckEqual(t, fmt.Sprint("eviction of ", interval), expected.Wh == 0, f.History.IsEvicted(interval))
 	}
 	metertest.CheckEqual(t, "end", 71, f.History.FindEnd())
 }

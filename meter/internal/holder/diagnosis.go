@@ -54,19 +54,21 @@ func (h *Holder) answerQuery(e *membership.Epoch, request wire.DiagnosisRequest)
 		}
 		return e.Scheme.NewDiagnostic(request.GetChallenge()).DigestPads(secrets)
 	case wire.QueryOpening:
-		challenge := request.GetChallenge()
-		prover, err := h.newProver(e, challenge.ComputeInput())
-		if err != nil {
-			return nil, err
-		}
-		return prover.Open(challenge.ComputeFactor()), nil
+		return h.openProofs(e, request.GetChallenge())
 	default:
 		return h.computeDiagnostic(e, request)
 	}
 }
 
-func (h *Holder) newProver(e *membership.Epoch, input scheme.DiagnosticInput) (*rangeproof.Prover, error) {
-	wh, isRecorded := h.history.FindReading(input.Interval)
+// proof is the range proof of one quantity of a report.
+type proof struct {
+	*rangeproof.Prover
+	input scheme.DiagnosticInput
+}
+
+// listProofs returns a proof for each quantity of the report of input.Interval. It ignores input.Quantity.
+func (h *Holder) listProofs(e *membership.Epoch, input scheme.DiagnosticInput) (proofs []proof, _ error) {
+	energy, isRecorded := h.history.FindReading(input.Interval)
 	if !isRecorded || !h.outbox.HasEncrypted(e, input.Interval) {
 		return nil, errNotReported
 	}
@@ -74,22 +76,39 @@ func (h *Holder) newProver(e *membership.Epoch, input scheme.DiagnosticInput) (*
 	if err != nil {
 		return nil, err
 	}
-	return e.Scheme.NewProver(key, input, wh), nil
+	for quantity, value := range energy.ListValues(e.Header.HasReactive) {
+		input.Quantity = scheme.Quantity(quantity)
+		proofs = append(proofs, proof{e.Scheme.NewProver(key, input, value), input})
+	}
+	return proofs, nil
+}
+
+func (h *Holder) openProofs(e *membership.Epoch, challenge scheme.Challenge) (openings []byte, _ error) {
+	proofs, err := h.listProofs(e, challenge.ComputeInput())
+	for _, p := range proofs {
+		openings = append(openings, p.Open(challenge.ComputeFactor())...)
+	}
+	return openings, err
 }
 
 func (h *Holder) computeDiagnostic(e *membership.Epoch, request wire.DiagnosisRequest) ([]byte, error) {
-	input := scheme.DiagnosticInput{Interval: request.Interval, NonceHash: request.NonceHash}
-	prover, err := h.newProver(e, input)
+	proofs, err := h.listProofs(e, scheme.DiagnosticInput{Interval: request.Interval, NonceHash: request.NonceHash})
 	if err != nil {
 		return nil, err
 	}
-	diagnostic, err := e.Scheme.EncryptDiagnostic(h.Random, h.Store.Get(state.KindMeterSecret, e.GetID()),
-		input, prover)
-	var offsets []byte
+	var diagnostics, commitments, offsets []byte
+	for _, p := range proofs {
+		diagnostic, err := e.Scheme.EncryptDiagnostic(h.Random, h.Store.Get(state.KindMeterSecret, e.GetID()),
+			p.input, p.Prover)
+		if err != nil {
+			return nil, err
+		}
+		diagnostics, commitments = append(diagnostics, diagnostic...), append(commitments, p.Commit()...)
+	}
 	if request.Query == wire.QueryDiagnosticAndOffsets {
 		offsets = h.Store.Get(state.KindOffsets, e.GetID())
 	}
-	return slices.Concat(diagnostic, prover.Commit(), offsets), err
+	return slices.Concat(diagnostics, commitments, offsets), nil
 }
 
 func (h *Holder) computeDiagnosticShares(

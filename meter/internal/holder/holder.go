@@ -139,6 +139,7 @@ func (h *Holder) checkRetained(interval uint32) error {
 }
 
 // computeResponse returns one value for each label if every label meets its floor, and otherwise one for included.
+// With reactive energy it adds one, which is always for included.
 func (h *Holder) computeResponse(e *membership.Epoch, interval uint32, included slotset.Set) ([]byte, error) {
 	return parts.Respond(e.Scheme, h.Store.Get(state.KindHolderSecret, e.GetID()), interval,
 		e.Members.ListResponseSets(&e.Header.Header, interval, included))

@@ -7,13 +7,22 @@ import (
 
 	"fogsum.example/fogsum/meter/internal/membership"
 	"fogsum.example/fogsum/meter/internal/outbox"
+	"fogsum.example/fogsum/meter/internal/state"
 	"fogsum.example/fogsum/meter/internal/step"
 )
 
 var errNotEnrolled = errors.New("meter is not enrolled for the interval")
 
+// ErrNoReactive is documented in package meter.
+var ErrNoReactive = errors.New("the neighborhood reports reactive energy, and the reading has none")
+
+// lacksReactive reports whether e, which may be nil, needs a reactive value that energy lacks.
+func lacksReactive(e *membership.Epoch, energy state.Energy) bool {
+	return e != nil && e.Header.HasReactive && !energy.HasVarh
+}
+
 // EncryptWaitingReadings encrypts each verified reading whose epoch has been confirmed, newest first, and drops those
-// that precede the meter's enrollment.
+// that precede the meter's enrollment or lack a value of their epoch.
 func (i *Intake) EncryptWaitingReadings(now step.Time, out *step.Output) error {
 	if err := i.releaseReadings(now, out); err != nil {
 		return err
@@ -34,6 +43,9 @@ func (i *Intake) advanceWaitingReading(now step.Time, report *outbox.Report, out
 	case e != nil && !e.IsConfirmed(interval):
 		i.Rosters.GetSyncer(e.Neighborhood).Confirm()
 	case e != nil:
+		if energy, _ := i.History.FindReading(interval); lacksReactive(e, energy) {
+			return i.Outbox.Settle(report, step.EventDropped, ErrNoReactive, out)
+		}
 		if !i.batch.admit(now, &i.Timers, i.Link.GetTiming().Tick()/pausesPerTick) {
 			return nil
 		}

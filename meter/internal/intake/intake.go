@@ -41,9 +41,18 @@ const durationToleranceDivisor = 10
 type Reading struct {
 	Interval uint32
 	Wh       int64
+	Varh     *int64
 	Duration time.Duration
 	Outage   time.Duration
 	ClosedAt time.Duration
+}
+
+// getEnergy returns the values of r, which must be in range.
+func (r *Reading) getEnergy() state.Energy {
+	if r.Varh == nil {
+		return state.Energy{Wh: int32(r.Wh)}
+	}
+	return state.Energy{Wh: int32(r.Wh), Varh: int32(*r.Varh), HasVarh: true}
 }
 
 // Components are the parts of the meter that a reading passes.
@@ -78,8 +87,11 @@ func (i *Intake) CheckReading(reading Reading) error {
 	if reading.Wh < -i.maxReadingWh || reading.Wh > i.maxReadingWh {
 		return fmt.Errorf("%w: expected %d to %d Wh", ErrOutOfRange, -i.maxReadingWh, i.maxReadingWh)
 	}
-	if earlierWh, isRecorded := i.History.FindReading(reading.Interval); isRecorded {
-		return checkRepeated(reading, earlierWh)
+	if reading.Varh != nil && (*reading.Varh < -i.maxReadingWh || *reading.Varh > i.maxReadingWh) {
+		return fmt.Errorf("%w: expected %d to %d varh", ErrOutOfRange, -i.maxReadingWh, i.maxReadingWh)
+	}
+	if earlier, isRecorded := i.History.FindReading(reading.Interval); isRecorded {
+		return checkRepeated(reading, earlier)
 	}
 	// A source's misplaced field can put a reading into Duration or Outage, so the errors omit both.
 	switch tolerance := length / durationToleranceDivisor; {
@@ -93,9 +105,11 @@ func (i *Intake) CheckReading(reading Reading) error {
 	return nil
 }
 
-// checkRepeated returns an error unless reading has earlierWh. Errors reach logs, so they never contain a reading.
-func checkRepeated(reading Reading, earlierWh int64) error {
-	if reading.Wh != earlierWh {
+// checkRepeated returns an error if a value of reading contradicts earlier. Errors reach logs, so they never contain a
+// reading.
+func checkRepeated(reading Reading, earlier state.Energy) error {
+	energy := reading.getEnergy()
+	if energy.Wh != earlier.Wh || energy.HasVarh && earlier.HasVarh && energy.Varh != earlier.Varh {
 		return fmt.Errorf("%w: interval %d has another value", ErrConflict, reading.Interval)
 	}
 	return nil
@@ -144,11 +158,11 @@ func (i *Intake) passGate(now step.Time, reading Reading, out *step.Output) (isR
 		return false, err
 	}
 	g := i.Gate
-	h := g.CheckReading(reading.Interval, int32(reading.Wh), reading.ClosedAt, i.Uptime.CountIntervals())
+	h := g.CheckReading(reading.Interval, reading.getEnergy(), reading.ClosedAt, i.Uptime.CountIntervals())
 	var changes []state.Entry
 	if earlier := g.FindReading(h.Interval); earlier != nil {
 		if earlier.State == gate.LabelVerified || g.CoversSameTime(earlier, &h) {
-			return true, checkRepeated(reading, int64(earlier.Wh))
+			return true, checkRepeated(reading, earlier.Energy)
 		}
 		_, changes = g.RemoveReadings(func(other *gate.HeldReading) bool { return other.Interval == h.Interval })
 		out.AddEvent(step.EventDropped, h.Interval, errSuperseded)
@@ -211,10 +225,11 @@ func (i *Intake) admitReadings(now step.Time, readings []gate.HeldReading, chang
 	reports, entries := make([]outbox.Report, len(readings)), make([]history.Reading, len(readings))
 	for index, h := range readings {
 		var e *membership.Epoch
-		if len(readings) == 1 {
-			e = i.Directory.FindConfirmedEpoch(h.Interval)
+		if confirmed := i.Directory.FindConfirmedEpoch(h.Interval); len(readings) == 1 &&
+			!lacksReactive(confirmed, h.Energy) {
+			e = confirmed
 		}
-		record, err := i.Outbox.MakeRecord(e, h.Interval, int64(h.Wh))
+		record, err := i.Outbox.MakeRecord(e, h.Interval, h.Energy)
 		if err != nil && len(changes) > 0 { // The gate has removed a reading that only the storage still has.
 			i.Store.Stop(err)
 		}
@@ -222,7 +237,7 @@ func (i *Intake) admitReadings(now step.Time, readings []gate.HeldReading, chang
 			return err
 		}
 		reports[index] = outbox.NewReport(h.Interval, e)
-		entries[index] = history.Reading{Interval: h.Interval, Wh: h.Wh}
+		entries[index] = history.Reading{Interval: h.Interval, Energy: h.Energy}
 		changes = append(changes, record, h.MakeStampRecord())
 	}
 	changes = append(changes, i.History.AddReadings(entries)...)

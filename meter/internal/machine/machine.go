@@ -38,16 +38,17 @@ import (
 
 // Config is meter.Config after its validation, without a zero that selects a default.
 type Config struct {
-	Deployment   *deployment.Deployment
-	Route        []byte
-	Storage      state.Storage
-	Random       io.Reader
-	ReportSpread time.Duration
-	MaxReadingWh int64
-	Timeline     gate.Timeline
-	Topology     relay.Topology
-	Cache        *verifier.Cache
-	Hook         simhook.Hook
+	Deployment       *deployment.Deployment
+	Route            []byte
+	Storage          state.Storage
+	Random           io.Reader
+	ReportSpread     time.Duration
+	MaxReadingWh     int64
+	MeasuresReactive bool
+	Timeline         gate.Timeline
+	Topology         relay.Topology
+	Cache            *verifier.Cache
+	Hook             simhook.Hook
 }
 
 // Machine is one meter.
@@ -116,6 +117,9 @@ func assembleComponents(config Config) *Machine {
 	}
 	if reportRelay.HasAlternateParents() {
 		d.HostCapabilities = wire.CapabilityAlternateParents
+	}
+	if config.MeasuresReactive {
+		d.HostCapabilities |= wire.CapabilityReactive
 	}
 	m := &Machine{Device: d, History: history.New(d)}
 	m.Gate = gate.New(&d.Deployment.Timing, config.Timeline)

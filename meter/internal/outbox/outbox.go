@@ -160,12 +160,13 @@ func (o *Outbox) FindRecordEpoch(record []byte) *membership.Epoch {
 	return o.directory.FindEpochByID(binary.BigEndian.Uint64(record))
 }
 
-// MakeRecord returns the KindReport record of a reading. It encrypts wh under e, unless e is nil.
-func (o *Outbox) MakeRecord(e *membership.Epoch, interval uint32, wh int64) (state.Entry, error) {
+// MakeRecord returns the KindReport record of a reading. It encrypts energy under e, unless e is nil.
+func (o *Outbox) MakeRecord(e *membership.Epoch, interval uint32, energy state.Energy) (state.Entry, error) {
 	if e == nil {
 		return state.KindReport.MakeRecord(uint64(interval), make([]byte, state.ReportPrefixSize)), nil
 	}
-	payload, err := e.Scheme.Encrypt(o.Random, o.Store.Get(state.KindMeterSecret, e.GetID()), interval, wh)
+	payload, err := e.Scheme.Encrypt(o.Random, o.Store.Get(state.KindMeterSecret, e.GetID()), interval,
+		energy.ListValues(e.Header.HasReactive)...)
 	if err != nil {
 		return state.Entry{}, fmt.Errorf("encrypt interval %d: %w", interval, err)
 	}
@@ -178,8 +179,8 @@ func (o *Outbox) Encrypt(report *Report, e *membership.Epoch) error {
 	if report.stage != AwaitingRoster {
 		return fmt.Errorf("interval %d has been encrypted before", report.Interval)
 	}
-	wh, _ := o.history.FindReading(report.Interval) // Load has checked that it exists.
-	record, err := o.MakeRecord(e, report.Interval, wh)
+	energy, _ := o.history.FindReading(report.Interval) // Load has checked that it exists.
+	record, err := o.MakeRecord(e, report.Interval, energy)
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package elgamal
 
 import (
 	"fmt"
+	"slices"
 
 	"filippo.io/edwards25519"
 
@@ -10,13 +11,15 @@ import (
 )
 
 type aggregator struct {
-	ciphertext edwards25519.Point
-	offsets    []curve.PublicSum
+	// ciphertexts is indexed by quantity.
+	ciphertexts []edwards25519.Point
+	offsets     []curve.PublicSum
 }
 
 func (e *epoch) NewAggregator() scheme.Aggregator {
 	return &aggregator{
-		ciphertext: *edwards25519.NewIdentityPoint(), offsets: make([]curve.PublicSum, e.Params.OffsetCount()),
+		ciphertexts: slices.Repeat([]edwards25519.Point{*edwards25519.NewIdentityPoint()}, len(e.byQuantity)),
+		offsets:     make([]curve.PublicSum, e.Params.OffsetCount()),
 	}
 }
 
@@ -24,11 +27,13 @@ func (a *aggregator) Add(report, offsets []byte) error {
 	if err := a.checkOffsets(offsets); err != nil {
 		return err
 	}
-	point, err := curve.DecodePoint(report)
+	points, err := decodeCiphertexts("report", report, len(a.ciphertexts))
 	if err != nil {
-		return fmt.Errorf("report: %w", err)
+		return err
 	}
-	a.ciphertext.Add(&a.ciphertext, &point)
+	for quantity := range a.ciphertexts {
+		a.ciphertexts[quantity].Add(&a.ciphertexts[quantity], &points[quantity])
+	}
 	for index := range a.offsets {
 		a.offsets[index].Add(offsets[index*scalarSize : index*scalarSize+scalarSize])
 	}
@@ -50,23 +55,40 @@ func (a *aggregator) checkOffsets(offsets []byte) error {
 }
 
 func (a *aggregator) Bytes() []byte {
-	encoded := append(make([]byte, 0, curve.PointSize+len(a.offsets)*scalarSize), a.ciphertext.Bytes()...)
+	encoded := make([]byte, 0, len(a.ciphertexts)*curve.PointSize+len(a.offsets)*scalarSize)
+	for quantity := range a.ciphertexts {
+		encoded = append(encoded, a.ciphertexts[quantity].Bytes()...)
+	}
 	for index := range a.offsets {
 		encoded = append(encoded, a.offsets[index].Reduce().Bytes()...)
 	}
 	return encoded
 }
 
+// ciphertexts has a point for each quantity of an epoch.
+type ciphertexts [scheme.Reactive + 1]edwards25519.Point
+
+func decodeCiphertexts(name string, encoded []byte, quantityCount int) (points ciphertexts, err error) {
+	if err := scheme.CheckSize(name, encoded, quantityCount*curve.PointSize); err != nil {
+		return points, err
+	}
+	for quantity := range quantityCount {
+		if points[quantity], err = curve.DecodePoint(encoded[quantity*curve.PointSize:][:curve.PointSize]); err != nil {
+			return points, fmt.Errorf("%s: %w", name, err)
+		}
+	}
+	return points, nil
+}
+
 // decodeAggregate is the inverse of aggregator.Bytes.
-func (e *epoch) decodeAggregate(
-	encoded []byte,
-) (ciphertext edwards25519.Point, offsets []edwards25519.Scalar, err error) {
-	if err := scheme.CheckSize("aggregate", encoded, curve.PointSize+e.Sizes().Offsets); err != nil {
-		return ciphertext, nil, err
+func (e *epoch) decodeAggregate(encoded []byte) (points ciphertexts, offsets []edwards25519.Scalar, err error) {
+	sizes := e.Sizes()
+	if err := scheme.CheckSize("aggregate", encoded, sizes.Report+sizes.Offsets); err != nil {
+		return points, nil, err
 	}
-	if ciphertext, err = curve.DecodePoint(encoded[:curve.PointSize]); err != nil {
-		return ciphertext, nil, fmt.Errorf("aggregate: %w", err)
+	if points, err = decodeCiphertexts("aggregate", encoded[:sizes.Report], len(e.byQuantity)); err != nil {
+		return points, nil, err
 	}
-	offsets, err = decodeScalars("aggregate", encoded[curve.PointSize:], e.Params.OffsetCount())
-	return ciphertext, offsets, err
+	offsets, err = decodeScalars("aggregate", encoded[sizes.Report:], e.Params.OffsetCount())
+	return points, offsets, err
 }

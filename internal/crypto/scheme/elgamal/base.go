@@ -7,9 +7,13 @@ import (
 	"filippo.io/edwards25519"
 
 	"fogsum.example/fogsum/internal/crypto/curve"
+	"fogsum.example/fogsum/internal/crypto/scheme"
 )
 
-const intervalPointLabel = "fogsum/v1/interval-point"
+const (
+	intervalPointLabel = "fogsum/v1/interval-point"
+	quantityPointLabel = "fogsum/v4/channel-point"
+)
 
 // basePoint is a generator of the prime-order subgroup whose discrete logarithm
 // nobody knows. It always comes from a hash, so no other party can choose a point
@@ -32,12 +36,16 @@ type intervalPoint struct {
 	interval uint32
 }
 
-// getIntervalPoint returns H, and caches the latest one.
+// getIntervalPoint returns the H of e.quantity, and caches the latest one. With one H for both quantities, the
+// difference of a report's points would be unmasked.
 func (e *epoch) getIntervalPoint(interval uint32) *basePoint {
 	cached := e.latestPoint.Load()
 	if cached == nil || cached.interval != interval {
-		input := binary.BigEndian.AppendUint32(nil, interval)
-		cached = &intervalPoint{newBasePoint(e.hashToPoint(intervalPointLabel, input)), interval}
+		label, input := intervalPointLabel, binary.BigEndian.AppendUint32(nil, interval)
+		if e.quantity != scheme.Active {
+			label, input = quantityPointLabel, append(input, byte(e.quantity))
+		}
+		cached = &intervalPoint{newBasePoint(e.hashToPoint(label, input)), interval}
 		e.latestPoint.Store(cached)
 	}
 	return cached.basePoint

@@ -30,6 +30,15 @@ func (e *epoch) NewDecrypter(secrets scheme.CenterSecrets) (scheme.Decrypter, er
 	}, nil
 }
 
+func (d *decrypter) GetReactiveDecrypter() scheme.Decrypter {
+	if !d.epoch.Params.HasReactive {
+		return nil
+	}
+	reactive := *d
+	reactive.epoch = d.epoch.byQuantity[scheme.Reactive]
+	return &reactive
+}
+
 func (*decrypter) GetUnmaskedSize() int { return curve.PointSize }
 
 func (d *decrypter) Decrypt(interval uint32, included slotset.Set, unmasked []byte, hintWh int64) (int64, error) {

@@ -14,7 +14,8 @@ import (
 	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
-// diagnostic has the base D + c*H, where the point D is a hash of the input.
+// diagnostic has the base D + c*H, where the point D is a hash of the input. With reactive energy it is the
+// weighted sum of both quantities' bases.
 type diagnostic struct {
 	epoch     *epoch
 	challenge scheme.Challenge
@@ -26,9 +27,24 @@ func (e *epoch) NewDiagnostic(challenge scheme.Challenge) scheme.Diagnostic {
 }
 
 func (e *epoch) combineBases(challenge scheme.Challenge) *edwards25519.Point {
-	point := new(edwards25519.Point).ScalarMult(curve.ConvertInt64(int64(challenge.ComputeFactor())),
-		&e.getIntervalPoint(challenge.Interval).point)
-	return point.Add(point, e.hashDiagnosticPoint(challenge.ComputeInput()))
+	var bases ciphertexts
+	input, factor := challenge.ComputeInput(), curve.ConvertInt64(int64(challenge.ComputeFactor()))
+	for quantity, quantityEpoch := range e.byQuantity {
+		input.Quantity = scheme.Quantity(quantity)
+		base := bases[quantity].ScalarMult(factor, &quantityEpoch.getIntervalPoint(challenge.Interval).point)
+		base.Add(base, e.hashDiagnosticPoint(input))
+	}
+	return e.combineQuantities(challenge, bases)
+}
+
+// combineQuantities returns the active point plus any reactive one times its weight.
+func (e *epoch) combineQuantities(challenge scheme.Challenge, points ciphertexts) *edwards25519.Point {
+	sum := &points[scheme.Active]
+	if e.Params.HasReactive {
+		weight := curve.ConvertInt64(int64(challenge.ComputeReactiveWeight()))
+		sum.Add(sum, new(edwards25519.Point).ScalarMult(weight, &points[scheme.Reactive]))
+	}
+	return sum
 }
 
 func (e *epoch) hashDiagnosticPoint(input scheme.DiagnosticInput) *edwards25519.Point {
@@ -90,7 +106,11 @@ func (d *diagnostic) Unmask(samples []scheme.Sample, responses []scheme.Response
 	if err != nil {
 		return nil, err
 	}
-	unmasked, err := d.epoch.removeMasks(d.base, aggregate, responses)
+	points, offsets, err := d.epoch.decodeAggregate(aggregate)
+	if err != nil {
+		return nil, err
+	}
+	unmasked, err := d.epoch.removeMasks(d.base, *d.epoch.combineQuantities(d.challenge, points), offsets, responses)
 	if err != nil {
 		return nil, err
 	}

@@ -5,6 +5,8 @@
 // the holders, and H a hash of the epoch and interval. Under the decisional
 // Diffie-Hellman assumption k*H is a fresh mask in every interval.
 //
+// With reactive energy a report has a second point, with the same s, e and k and another H.
+//
 // Points from other parties may have a component of low order. It is cleared
 // before any comparison, so it affects no result.
 // docs/cryptography.md specifies the encodings.
@@ -26,6 +28,10 @@ import (
 
 type epoch struct {
 	masking.Deriver
+	// quantity is the one that Respond, Unmask, FindFaultyHolders and Decrypt handle.
+	quantity scheme.Quantity
+	// byQuantity has the epoch of each quantity, this one included.
+	byQuantity  []*epoch
 	latestPoint atomic.Pointer[intervalPoint]
 }
 
@@ -35,12 +41,24 @@ func NewEpoch(params scheme.Params) (scheme.Epoch, error) {
 		return nil, err
 	}
 	reduce := func(material masking.Material) masking.Pad { return masking.Pad(curve.ReduceScalar(material).Bytes()) }
-	return &epoch{Deriver: masking.Deriver{Params: &params, Reduce: reduce}}, nil
+	deriver, byQuantity := masking.Deriver{Params: &params, Reduce: reduce}, make([]*epoch, params.CountQuantities())
+	for quantity := range byQuantity {
+		byQuantity[quantity] = &epoch{Deriver: deriver, quantity: scheme.Quantity(quantity), byQuantity: byQuantity}
+	}
+	return byQuantity[scheme.Active], nil
+}
+
+func (e *epoch) GetReactiveEpoch() scheme.Epoch {
+	if !e.Params.HasReactive {
+		return nil
+	}
+	return e.byQuantity[scheme.Reactive]
 }
 
 func (e *epoch) Sizes() scheme.Sizes {
 	return scheme.Sizes{
-		Offsets: e.Params.OffsetCount() * scalarSize, Report: curve.PointSize, Response: curve.PointSize,
+		Offsets: e.Params.OffsetCount() * scalarSize, Report: len(e.byQuantity) * curve.PointSize,
+		Response: curve.PointSize,
 	}
 }
 
@@ -82,17 +100,20 @@ func parseMeterState(state []byte) (key *edwards25519.Scalar, scalePoint []byte,
 }
 
 // Encrypt is deterministic.
-func (e *epoch) Encrypt(_ io.Reader, state []byte, interval uint32, wh int64) ([]byte, error) {
-	if err := scheme.CheckReading(wh); err != nil {
+func (e *epoch) Encrypt(_ io.Reader, state []byte, interval uint32, values ...int64) (report []byte, _ error) {
+	if err := e.Params.CheckReading(values); err != nil {
 		return nil, err
 	}
 	key, scalePoint, err := parseMeterState(state)
 	if err != nil {
 		return nil, err
 	}
-	report, err := e.multiplyPoints(key, e.getIntervalPoint(interval), wh, scalePoint)
-	if err != nil {
-		return nil, fmt.Errorf("scale in the meter state: %w", err)
+	for quantity, value := range values {
+		point, err := e.multiplyPoints(key, e.byQuantity[quantity].getIntervalPoint(interval), value, scalePoint)
+		if err != nil {
+			return nil, fmt.Errorf("scale in the meter state: %w", err)
+		}
+		report = append(report, point...)
 	}
 	return report, nil
 }

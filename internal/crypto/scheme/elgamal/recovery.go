@@ -11,15 +11,17 @@ import (
 )
 
 func (e *epoch) Unmask(interval uint32, aggregate []byte, responses []scheme.Response) ([]byte, error) {
-	return e.removeMasks(e.getIntervalPoint(interval), aggregate, responses)
-}
-
-// removeMasks handles public values only, so it runs in variable time.
-func (e *epoch) removeMasks(base *basePoint, aggregate []byte, responses []scheme.Response) ([]byte, error) {
-	ciphertext, offsets, err := e.decodeAggregate(aggregate)
+	points, offsets, err := e.decodeAggregate(aggregate)
 	if err != nil {
 		return nil, err
 	}
+	return e.removeMasks(e.getIntervalPoint(interval), points[e.quantity], offsets, responses)
+}
+
+// removeMasks handles public values only, so it runs in variable time.
+func (e *epoch) removeMasks(
+	base *basePoint, ciphertext edwards25519.Point, offsets []edwards25519.Scalar, responses []scheme.Response,
+) ([]byte, error) {
 	numerators, denominator, err := masking.ComputeCoefficients(e.Params, responses)
 	if err != nil {
 		return nil, err

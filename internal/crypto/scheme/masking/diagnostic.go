@@ -18,10 +18,10 @@ const (
 )
 
 // NewProver implements the method of scheme.Epoch.
-func (d *Deriver) NewProver(key *keys.Private, input scheme.DiagnosticInput, wh int64) *rangeproof.Prover {
+func (d *Deriver) NewProver(key *keys.Private, input scheme.DiagnosticInput, value int64) *rangeproof.Prover {
 	var seed [rangeproof.SeedSize]byte
 	keys.Secret(key.Bytes()).DeriveInto(seed[:], proofSeedLabel, slices.Concat(d.Params.Context[:], input.Encode()))
-	return rangeproof.NewProver(seed, wh)
+	return rangeproof.NewProver(seed, value)
 }
 
 // term is a report or an aggregate, with its per-epoch offsets and its factor in a sum.

@@ -27,6 +27,8 @@ func (e *epoch) NewDecrypter(secrets scheme.CenterSecrets) (scheme.Decrypter, er
 	}, nil
 }
 
+func (*decrypter) GetReactiveDecrypter() scheme.Decrypter { return nil }
+
 func (*decrypter) GetUnmaskedSize() int { return ciphertext.Size }
 
 // Decrypt returns the same error, in the same time, for every well-formed ciphertext that is

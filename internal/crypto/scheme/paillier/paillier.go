@@ -64,12 +64,14 @@ func (e *epoch) getMeterStateSize() int {
 	return 2*elementSize + (1+len(e.Params.Committee))*masking.PadSize
 }
 
-func (e *epoch) Encrypt(random io.Reader, state []byte, interval uint32, wh int64) ([]byte, error) {
-	if err := scheme.CheckReading(wh); err != nil {
+func (e *epoch) Encrypt(random io.Reader, state []byte, interval uint32, values ...int64) ([]byte, error) {
+	if err := e.Params.CheckReading(values); err != nil {
 		return nil, err
 	}
-	return e.encryptAt(random, state, encodeInterval(interval), convertInt64(wh))
+	return e.encryptAt(random, state, encodeInterval(interval), convertInt64(values[scheme.Active]))
 }
+
+func (*epoch) GetReactiveEpoch() scheme.Epoch { return nil }
 
 func (e *epoch) checkMeterState(state []byte) error {
 	if len(state) == e.getMeterStateSize()-elementSize {

@@ -2,6 +2,7 @@
 // aggregate are then concatenations, in the order of the parts. One part gives the scheme's own bytes.
 //
 // The aggregate always has every part. The responses have either every part, or one value for their union.
+// With reactive energy, a response and an unmasked aggregate end with one more value, which is always for the union.
 package parts
 
 import (
@@ -15,8 +16,16 @@ import (
 
 // Respond returns the concatenated responses for sets.
 func Respond(epoch scheme.Epoch, state []byte, interval uint32, sets []slotset.Set) (payload []byte, err error) {
+	var union slotset.Set
 	for _, set := range sets {
 		value, err := epoch.Respond(state, interval, set)
+		if err != nil {
+			return nil, err
+		}
+		payload, union = append(payload, value...), slotset.Unite(union, set)
+	}
+	if reactive := epoch.GetReactiveEpoch(); reactive != nil {
+		value, err := reactive.Respond(state, interval, union)
 		if err != nil {
 			return nil, err
 		}
@@ -54,6 +63,7 @@ type Epoch struct {
 
 // part is the input of one run of the scheme.
 type part struct {
+	epoch     scheme.Epoch
 	aggregate []byte
 	responses []scheme.Response
 }
@@ -63,27 +73,35 @@ func (e Epoch) listParts(aggregate []byte, responses []scheme.Response) ([]part,
 	if err := scheme.CheckSize("aggregate", aggregate, e.PartCount*(sizes.Report+sizes.Offsets)); err != nil {
 		return nil, err
 	}
-	aggregates, mergedCount := slices.Collect(slices.Chunk(aggregate, sizes.Report+sizes.Offsets)), 0
+	parts := make([]part, 0, e.PartCount+1)
+	for encoded := range slices.Chunk(aggregate, sizes.Report+sizes.Offsets) {
+		parts = append(parts, part{epoch: e.Epoch, aggregate: encoded})
+	}
+	merged := e.NewAggregator()
+	for _, p := range parts {
+		if err := merged.Add(p.aggregate[:sizes.Report], p.aggregate[sizes.Report:]); err != nil {
+			return nil, fmt.Errorf("aggregate: %w", err)
+		}
+	}
+	var reactiveParts []part
+	if reactive := e.GetReactiveEpoch(); reactive != nil {
+		reactiveParts = []part{{epoch: reactive, aggregate: merged.Bytes()}}
+	}
+	mergedCount := 0
 	for _, response := range responses {
-		if len(response.Value) == sizes.Response {
+		if len(response.Value) == (1+len(reactiveParts))*sizes.Response {
 			mergedCount++
 		}
 	}
 	if 2*mergedCount > len(responses) {
-		merged := e.NewAggregator()
-		for _, encoded := range aggregates {
-			if err := merged.Add(encoded[:sizes.Report], encoded[sizes.Report:]); err != nil {
-				return nil, fmt.Errorf("aggregate: %w", err)
-			}
-		}
-		return []part{{merged.Bytes(), responses}}, nil
+		parts = []part{{epoch: e.Epoch, aggregate: merged.Bytes()}}
 	}
-	parts := make([]part, e.PartCount)
+	parts = append(parts, reactiveParts...)
 	for index := range parts {
-		parts[index] = part{aggregates[index], make([]scheme.Response, len(responses))}
+		parts[index].responses = make([]scheme.Response, len(responses))
 		for position, response := range responses {
 			parts[index].responses[position].Holder = response.Holder
-			if len(response.Value) == e.PartCount*sizes.Response {
+			if len(response.Value) == len(parts)*sizes.Response {
 				parts[index].responses[position].Value = response.Value[index*sizes.Response:][:sizes.Response]
 			}
 		}
@@ -96,7 +114,7 @@ func (e Epoch) Unmask(interval uint32, aggregate []byte, responses []scheme.Resp
 	parts, err := e.listParts(aggregate, responses)
 	unmasked := make([][]byte, len(parts))
 	for index := 0; err == nil && index < len(parts); index++ {
-		unmasked[index], err = e.Epoch.Unmask(interval, parts[index].aggregate, parts[index].responses)
+		unmasked[index], err = parts[index].epoch.Unmask(interval, parts[index].aggregate, parts[index].responses)
 	}
 	if err != nil {
 		return nil, err
@@ -110,7 +128,7 @@ func (e Epoch) FindFaultyHolders(interval uint32, aggregate []byte, responses []
 	var faulty []int
 	for index := 0; err == nil && index < len(parts); index++ {
 		var located []int
-		located, err = e.Epoch.FindFaultyHolders(interval, parts[index].aggregate,
+		located, err = parts[index].epoch.FindFaultyHolders(interval, parts[index].aggregate,
 			slices.DeleteFunc(slices.Clone(parts[index].responses), func(response scheme.Response) bool {
 				return slices.Contains(faulty, response.Holder)
 			}))
@@ -120,13 +138,28 @@ func (e Epoch) FindFaultyHolders(interval uint32, aggregate []byte, responses []
 	return faulty, err
 }
 
+// Sums are the plaintexts of an unmasked aggregate.
+type Sums struct {
+	// Wh has one sum for each part, or that of their union alone.
+	Wh []int64
+	// Varh is the reactive energy of the union, or 0 if the epoch has none.
+	Varh int64
+}
+
 // Decrypt returns the sum of each of sets if unmasked has that many parts, and otherwise only that of included.
-// sets is empty or divides included, and hintWh is an estimate of the sum of included.
+// sets is empty or divides included, and hintWh is an estimate of the sum of included. It returns all sums or none.
 func Decrypt(
 	decrypter scheme.Decrypter, interval uint32, included slotset.Set, sets []slotset.Set, unmasked []byte,
 	hintWh int64,
-) (sumsWh []int64, err error) {
+) (sums Sums, err error) {
 	size := decrypter.GetUnmaskedSize()
+	if reactive := decrypter.GetReactiveDecrypter(); reactive != nil {
+		activeSize := max(len(unmasked)-size, 0)
+		if sums.Varh, err = reactive.Decrypt(interval, included, unmasked[activeSize:], 0); err != nil {
+			return Sums{}, err
+		}
+		unmasked = unmasked[:activeSize]
+	}
 	if len(sets) == 0 || len(unmasked) != len(sets)*size {
 		sets, size = []slotset.Set{included}, len(unmasked)
 	}
@@ -134,9 +167,9 @@ func Decrypt(
 		sumWh, err := decrypter.Decrypt(interval, set, unmasked[index*size:][:size],
 			hintWh*int64(set.Count())/int64(max(included.Count(), 1)))
 		if err != nil {
-			return nil, err
+			return Sums{}, err
 		}
-		sumsWh = append(sumsWh, sumWh)
+		sums.Wh = append(sums.Wh, sumWh)
 	}
-	return sumsWh, nil
+	return sums, nil
 }

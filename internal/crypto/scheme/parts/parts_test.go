@@ -34,7 +34,8 @@ func TestPartsAndTheirUnionAreExact(t *testing.T) {
 			if err != nil {
 				return nil, err
 			}
-			return parts.Decrypt(n.Decrypter, interval, included, sets, unmasked, 0)
+			sums, err := parts.Decrypt(n.Decrypter, interval, included, sets, unmasked, 0)
+			return sums.Wh, err
 		}
 		split, merged := collect(sets...), collect(included)
 		if sums, err := recoverSums(split, sets); !slices.Equal(sums, []int64{9, -110, 260}) {

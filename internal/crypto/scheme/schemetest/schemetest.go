@@ -74,6 +74,17 @@ type Neighborhood struct {
 // committeeSize and a threshold of over two thirds of it.
 func NewNeighborhood(tb testing.TB, id scheme.ID, meterCount, committeeSize int) *Neighborhood {
 	tb.Helper()
+	return newNeighborhood(tb, id, false, meterCount, committeeSize)
+}
+
+// NewReactiveNeighborhood is NewNeighborhood for an epoch with reactive energy.
+func NewReactiveNeighborhood(tb testing.TB, meterCount, committeeSize int) *Neighborhood {
+	tb.Helper()
+	return newNeighborhood(tb, scheme.ElGamal, true, meterCount, committeeSize)
+}
+
+func newNeighborhood(tb testing.TB, id scheme.ID, hasReactive bool, meterCount, committeeSize int) *Neighborhood {
+	tb.Helper()
 	committeeSize = min(committeeSize, meterCount)
 	context := sha256.Sum256(fmt.Append(nil, id, meterCount, committeeSize))
 	n := &Neighborhood{tb: tb, random: rand.NewChaCha8(context), Meters: make([]Meter, meterCount)}
@@ -87,6 +98,7 @@ func NewNeighborhood(tb testing.TB, id scheme.ID, meterCount, committeeSize int)
 	}
 	n.Params = scheme.Params{
 		Scheme: id, Context: context, Threshold: 2*committeeSize/3 + 1, Committee: n.Members[:committeeSize],
+		HasReactive: hasReactive,
 	}
 	if id == scheme.Paillier {
 		n.Params.PaillierKey, n.Center.PaillierKey = PaillierKeys()
@@ -118,8 +130,8 @@ func (n *Neighborhood) SetUpSlot(slot int) {
 }
 
 // EncryptReading returns the report of the meter in slot.
-func (n *Neighborhood) EncryptReading(slot int, interval uint32, wh int64) []byte {
-	return Must(n.Encrypt(n.random, n.Meters[slot].State, interval, wh))
+func (n *Neighborhood) EncryptReading(slot int, interval uint32, values ...int64) []byte {
+	return Must(n.Encrypt(n.random, n.Meters[slot].State, interval, values...))
 }
 
 // EncryptReadings returns the reports for readings, by slot.
