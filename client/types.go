@@ -69,6 +69,13 @@ type Total struct {
 	SubtotalsReason string `json:"subtotals_reason,omitempty" parquet:"subtotals_reason,optional,dict"`
 	// SubtotalsSignature is hexadecimal, and covers these fields and those of Signature.
 	SubtotalsSignature string `json:"subtotals_signature,omitempty" parquet:"subtotals_signature,optional"`
+	// TotalVarh is the net reactive energy of the included meters, positive for an inductive load. These three fields
+	// are empty unless the total is published and its neighborhood has reactive energy.
+	TotalVarh *int64 `json:"total_varh,omitzero" parquet:"total_varh"`
+	// PowerFactor is |TotalWh| / sqrt(TotalWh² + TotalVarh²), to four decimals. It is nil if both are 0.
+	PowerFactor *float64 `json:"power_factor,omitzero" parquet:"power_factor"`
+	// ReactiveSignature is hexadecimal, and covers TotalVarh and the fields of Signature.
+	ReactiveSignature string `json:"reactive_signature,omitempty" parquet:"reactive_signature,optional"`
 }
 
 // IsProvisional reports whether t is withheld, and may still be published. It is false
@@ -124,6 +131,13 @@ type Rollup struct {
 	// to the group's. A label's CoveragePercent is that of all labels together.
 	Label        string `json:"label" parquet:"label,dict"`
 	UnsplitCount int64  `json:"unsplit_count" parquet:"unsplit_count"`
+	// ReactiveCount is the number of published totals that have reactive energy, and PublishedVarh is their sum.
+	// PowerFactor is that of those totals alone. TotalVarh is nil unless the roll-up is complete, and each of its
+	// totals has reactive energy. All four are empty with Query.Subtotals, because no label has reactive energy.
+	ReactiveCount int64    `json:"reactive_count,omitzero" parquet:"reactive_count"`
+	TotalVarh     *int64   `json:"total_varh,omitzero" parquet:"total_varh"`
+	PublishedVarh *int64   `json:"published_varh,omitzero" parquet:"published_varh"`
+	PowerFactor   *float64 `json:"power_factor,omitzero" parquet:"power_factor"`
 }
 
 // Gap is a run of consecutive totals of one neighborhood that a Rollup lacks.

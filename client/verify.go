@@ -24,7 +24,7 @@ var ErrSignature = outcome.ErrSignature
 // LoadDeployment reads and validates a deployment file.
 func LoadDeployment(path string) (*Deployment, error) { return deploymentfile.Load(path) }
 
-// VerifyTotal returns nil if the center of d signed total and its subtotals, and its times,
+// VerifyTotal returns nil if the center of d signed total, its subtotals and its reactive energy, and its times,
 // counts and included list, if present, agree with the signed fields. A pending or provisional
 // row has no signature, and passes only if it has no value.
 // It does not use the network. It takes a zero Final or CoveragePercent for an absent
@@ -32,7 +32,7 @@ func LoadDeployment(path string) (*Deployment, error) { return deploymentfile.Lo
 func VerifyTotal(d *Deployment, total *Total) error {
 	if total.Status == StatusPending || total.IsProvisional() {
 		if total.TotalWh != nil || total.IncludedCount != 0 || len(total.Included) > 0 || total.Signature != "" ||
-			total.Final || total.hasSubtotalFields() {
+			total.Final || total.hasSubtotalFields() || total.hasReactiveFields() {
 			return fmt.Errorf("status is %s, but the row is final without a signature, or has a total, included "+
 				"meters or a signature without being final", total.Status)
 		}
@@ -111,6 +111,9 @@ func convertTotal(timing deployment.Timing, total *Total) (result outcome.Outcom
 		return result, errors.New("reported_count or enrolled_count is missing or out of range")
 	}
 	if result.Subtotals, err = convertSubtotals(total); err != nil {
+		return result, err
+	}
+	if result.Reactive, err = convertReactive(total); err != nil {
 		return result, err
 	}
 	result.Interval = total.Interval

@@ -24,7 +24,8 @@ func newVerifyCommand() *cobra.Command {
 		Use:   "verify EXPORT...",
 		Short: "Check the center's signatures in an export of totals, offline",
 		Long: `Check the center's signature on each row of a CSV, JSON Lines or Parquet export of
-totals, its subtotals and any included meter lists. It fails if a row is forged,
+totals, its subtotals, its reactive energy and any included meter lists.
+It fails if a row is forged,
 altered or repeated, or if the file has an unknown column. Only final rows are signed,
 and no signature covers name, feeder, substation, settled_at, closing or missing_meters.`,
 		Example: "  fogsum verify --deployment deployment.yaml january.parquet",
@@ -57,6 +58,9 @@ func writeVerifyReport(output io.Writer, timing deployment.Timing, path string, 
 		report.WithheldCount, report.PendingCount, report.AbsentCount, report.ProvisionalCount)
 	if report.SubtotalsCount > 0 {
 		fmt.Fprintf(output, "  the subtotals of %d rows are verified too\n", report.SubtotalsCount)
+	}
+	if report.ReactiveCount > 0 {
+		fmt.Fprintf(output, "  the reactive energy of %d rows is verified too\n", report.ReactiveCount)
 	}
 	for index, absence := range report.Absences {
 		if index == maxListedAbsences {

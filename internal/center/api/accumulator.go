@@ -287,6 +287,7 @@ func (a *accumulator) emitLabels(g *group, rollup *client.Rollup, emit func(*cli
 		return emit(rollup)
 	}
 	if a.splitBy == partition.None {
+		addReactiveSums(rollup, &g.final)
 		return emitSums("", &g.final, g.final[summary.IncludedCount])
 	}
 	unsplit, split := g.final, g.byLabel[""]

@@ -354,6 +354,9 @@ components:
         subtotals_by: {type: string, enum: [phase, tariff_class]}
         subtotals_reason: {type: string, enum: [dropout], description: "Present if one label had too few readings, so that only the total was released."}
         subtotals_signature: {type: string, pattern: "^[0-9a-f]{128}$", description: "Ed25519, over the subtotals and the total."}
+        total_varh: {type: integer, format: int64, description: "Net reactive energy of the included meters; positive for an inductive load. Present if the total is published and its neighborhood has reactive energy."}
+        power_factor: {type: number, minimum: 0, maximum: 1, description: "abs(total_wh) / sqrt(total_wh^2 + total_varh^2), to four decimals. Absent without total_varh, or if both are 0."}
+        reactive_signature: {type: string, pattern: "^[0-9a-f]{128}$", description: "Ed25519, over total_varh and the total."}
     Subtotal:
       type: object
       required: [label, total_wh, included_count, enrolled_count]
@@ -384,6 +387,10 @@ components:
         final: {type: boolean, description: "Every total is final, so the sums will not change."}
         label: {type: string, description: "Empty without the parameter subtotals, and in the row of the totals that lack them. The sums, included_count and enrolled_count of a group's rows add up to those of the group."}
         unsplit_count: {type: integer, format: int64, description: "The group's published totals that lack the requested subtotals. A row is complete only if this is 0."}
+        reactive_count: {type: integer, format: int64, description: "The published totals that have reactive energy. This and the next three fields are absent if there is none, and with the parameter subtotals."}
+        published_varh: {type: integer, format: int64, description: The reactive energy of those totals.}
+        power_factor: {type: number, minimum: 0, maximum: 1, description: That of the net energies of those totals alone.}
+        total_varh: {type: integer, format: int64, description: "Present if the row is complete, and each of its totals has reactive energy."}
         pending_count: {type: integer, format: int64, description: Includes the period's future intervals.}
         included_count: {type: integer, format: int64, description: Summed over the published totals.}
         enrolled_count: {type: integer, format: int64, description: Summed over the published totals.}

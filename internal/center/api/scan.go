@@ -154,6 +154,9 @@ func (s *server) newTotalVisitor(c *call, emit func(*client.Total) error) visito
 		if row.Subtotals.IsPresent() {
 			addSubtotals(&total, &row.Subtotals)
 		}
+		if row.Reactive.IsPresent {
+			addReactive(&total, row)
+		}
 		if row.Status != outcome.Pending && c.withIncluded && row.Interval >= c.listsFrom {
 			if err := s.addMeterLists(&total, row); err != nil {
 				return fmt.Errorf("list the meters of neighborhood %q, interval %d: %w",

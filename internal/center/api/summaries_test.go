@@ -22,11 +22,14 @@ import (
 	"fogsum.example/fogsum/internal/protocol/partition"
 )
 
-// newLabelledState is newRandomState with subtotals.
+// newLabelledState is newRandomState with subtotals and reactive energy.
 func newLabelledState(seed uint64, random *rand.Rand) apitest.State {
 	state, _ := newRandomState(seed)
 	for index, o := range state.Outcomes {
 		if drawn := centertest.DrawOutcome(random, o.Neighborhood, o.Interval); o.Status == drawn.Status {
+			if drawn.TotalWh%3 != 0 {
+				drawn.Reactive = outcome.Reactive{IsPresent: true, TotalVarh: drawn.TotalWh % (1 << 34)}
+			}
 			state.Outcomes[index] = drawn
 		}
 	}

@@ -164,6 +164,10 @@ func (s *Service) Explain(
 	if record.Subtotals.IsPresent() {
 		response.Detail += " " + describeSubtotals(&record.Subtotals)
 	}
+	if record.Reactive.IsPresent {
+		response.Detail = strings.TrimSpace(fmt.Sprintf("%s The reactive energy is %d varh.", response.Detail,
+			record.Reactive.TotalVarh))
+	}
 	if record.LacksMeterLists {
 		response.Detail = strings.TrimSpace(response.Detail + " The retention has deleted its meter lists.")
 	}

@@ -127,7 +127,7 @@ type Epoch interface {
 	// responses, for e up to 3, and otherwise returns ErrInconsistent.
 	FindFaultyHolders(interval uint32, aggregate []byte, responses []Response) ([]int, error)
 
-	// NewProver returns the range proof of the meter with the epoch key key, for the value of input.Quantity in its report.
+	// NewProver returns the range proof of the meter with the epoch key key, for its value of input.Quantity.
 	// It is deterministic, so the meter stores nothing between the two rounds of a test.
 	NewProver(key *keys.Private, input DiagnosticInput, value int64) *rangeproof.Prover
 	// EncryptDiagnostic encrypts the blinding of prover, like input.Quantity in a report. With the

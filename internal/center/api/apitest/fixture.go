@@ -68,6 +68,14 @@ func (s *State) Publish(neighborhood, interval uint32, totalWh int64) {
 	})
 }
 
+// PublishReactive is Publish with reactive energy.
+func (s *State) PublishReactive(neighborhood, interval uint32, totalWh, totalVarh int64) {
+	s.settle(outcome.Outcome{
+		Neighborhood: neighborhood, Interval: interval, Status: outcome.Published, TotalWh: totalWh,
+		ReportedCount: s.EnrolledCount - 1, Reactive: outcome.Reactive{IsPresent: true, TotalVarh: totalVarh},
+	})
+}
+
 // PublishSplit is Publish with one subtotal for each of labels, the first of which lacks the meter. Without
 // subtotalsWh, they are withheld and the total is 1 Wh.
 func (s *State) PublishSplit(neighborhood, interval uint32, labels partition.Partition, subtotalsWh ...int64) {

@@ -27,7 +27,7 @@ type column[Row any] struct {
 	appendCell func(dst []byte, row *Row) []byte
 }
 
-var totalColumns = append([]column[client.Total]{
+var totalColumns = slices.Concat([]column[client.Total]{
 	{"neighborhood", cellText, func(b []byte, t *client.Total) []byte { return append(b, t.Neighborhood...) }},
 	{"feeder", cellText, func(b []byte, t *client.Total) []byte { return append(b, t.Feeder...) }},
 	{"interval", cellNumber, func(b []byte, t *client.Total) []byte { return appendInteger(b, &t.Interval) }},
@@ -55,7 +55,7 @@ var totalColumns = append([]column[client.Total]{
 	}},
 	{"final", cellToken, func(b []byte, t *client.Total) []byte { return strconv.AppendBool(b, t.Final) }},
 	{"closing", cellToken, func(b []byte, t *client.Total) []byte { return strconv.AppendBool(b, t.Closing) }},
-}, listSubtotalColumns()...)
+}, listSubtotalColumns(), reactiveColumns)
 
 var rollupColumns = []column[client.Rollup]{
 	{"neighborhood", cellText, func(b []byte, r *client.Rollup) []byte { return append(b, r.Neighborhood...) }},
@@ -104,6 +104,16 @@ var rollupColumns = []column[client.Rollup]{
 	{"final", cellToken, func(b []byte, r *client.Rollup) []byte { return strconv.AppendBool(b, r.Final) }},
 	{"label", cellText, func(b []byte, r *client.Rollup) []byte { return append(b, r.Label...) }},
 	{"unsplit_count", cellNumber, func(b []byte, r *client.Rollup) []byte { return appendInteger(b, &r.UnsplitCount) }},
+	{"reactive_count", cellNumber, func(b []byte, r *client.Rollup) []byte {
+		return appendInteger(b, &r.ReactiveCount)
+	}},
+	{"total_varh", cellNumber, func(b []byte, r *client.Rollup) []byte { return appendInteger(b, r.TotalVarh) }},
+	{"published_varh", cellNumber, func(b []byte, r *client.Rollup) []byte {
+		return appendInteger(b, r.PublishedVarh)
+	}},
+	{"power_factor", cellNumber, func(b []byte, r *client.Rollup) []byte {
+		return appendPowerFactor(b, r.PowerFactor)
+	}},
 }
 
 // maxGapsInTable keeps a row of the table short. The other formats list every gap.
@@ -112,10 +122,11 @@ const maxGapsInTable = 2
 // A table has fewer columns, so that it fits a terminal.
 var (
 	totalTableColumns = append(selectColumns(totalColumns, "name", "feeder", "interval_start", "status", "reason",
-		"total_wh", "included_count", "enrolled_count", "coverage_percent", "final"),
+		"total_wh", "total_varh", "power_factor", "included_count", "enrolled_count", "coverage_percent", "final"),
 		column[client.Total]{"subtotals", cellText, appendSubtotalSummary})
 	rollupTableColumns = append(selectColumns(rollupColumns, "name", "feeder", "substation", "period_start",
-		"label", "published_wh", "coverage_percent", "expected_count", "withheld_count", "pending_count", "final"),
+		"label", "published_wh", "published_varh", "power_factor", "coverage_percent", "expected_count",
+		"withheld_count", "pending_count", "final"),
 		column[client.Rollup]{"missing", cellText, func(b []byte, r *client.Rollup) []byte {
 			return appendGaps(b, r.Missing, maxGapsInTable)
 		}})

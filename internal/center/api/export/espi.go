@@ -20,6 +20,8 @@ import (
 
 const (
 	espiResources = "/espi/1_1/resource/"
+	// These follow the path of a UsagePoint.
+	espiActiveReading, espiReactiveReading = "/MeterReading/1", "/MeterReading/2"
 	// espiPartialQuality is "failed a validation check, but represents actual usage".
 	espiPartialQuality = "<ReadingQuality><quality>18</quality></ReadingQuality>"
 	// espiBlock is not a template, because it is written for every total.
@@ -49,6 +51,7 @@ var loadESPITemplates = sync.OnceValue(func() *template.Template {
 })
 
 // espiWriter writes a Green Button feed with one UsagePoint for each neighborhood, and one for each of its labels.
+// Reactive energy is a second MeterReading of the neighborhood's UsagePoint.
 // Each published total is an IntervalBlock, whose entry is therefore the same in
 // every export, whatever its range. ESPI has no code for a missing reading, so an
 // unpublished total is omitted. The templates read the exported fields.
@@ -62,6 +65,8 @@ type espiWriter struct {
 	// usagePoints has the paths of the neighborhood's UsagePoints, and phases those whose ReadingType is written.
 	usagePoints map[string]string
 	phases      []string
+	// reactiveUsagePoint is the last one that has got a MeterReading of reactive energy, or "".
+	reactiveUsagePoint string
 
 	// Phase is that of the entries being written, or "".
 	Phase                   string
@@ -104,9 +109,14 @@ func (w *espiWriter) Write(total *client.Total) error {
 	whole := client.Subtotal{
 		TotalWh: total.TotalWh, IncludedCount: total.IncludedCount, EnrolledCount: total.EnrolledCount,
 	}
-	w.writeBlock(w.ensureUsagePoint(total, ""), total, whole)
+	usagePoint := w.ensureUsagePoint(total, "")
+	w.writeBlock(usagePoint+espiActiveReading, total, whole)
+	if whole.TotalWh = total.TotalVarh; total.TotalVarh != nil {
+		w.ensureReactiveReading(usagePoint)
+		w.writeBlock(usagePoint+espiReactiveReading, total, whole)
+	}
 	for _, subtotal := range total.Subtotals {
-		w.writeBlock(w.ensureUsagePoint(total, subtotal.Label), total, subtotal)
+		w.writeBlock(w.ensureUsagePoint(total, subtotal.Label)+espiActiveReading, total, subtotal)
 	}
 	return w.err
 }
@@ -140,12 +150,24 @@ func (w *espiWriter) ensureUsagePoint(total *client.Total, label string) string 
 	return w.UsagePoint
 }
 
-// writeBlock writes value, which is total or one of its subtotals, if it is published.
-func (w *espiWriter) writeBlock(usagePoint string, total *client.Total, value client.Subtotal) {
+// ensureReactiveReading writes the entries that precede the first reactive energy of usagePoint.
+func (w *espiWriter) ensureReactiveReading(usagePoint string) {
+	if w.reactiveUsagePoint == usagePoint {
+		return
+	}
+	if w.reactiveUsagePoint == "" {
+		w.render("reactiveReadingType")
+	}
+	w.UsagePoint, w.reactiveUsagePoint = usagePoint, usagePoint
+	w.render("reactiveReading")
+}
+
+// writeBlock writes value, which is total, its reactive energy or one of its subtotals, if it is published.
+func (w *espiWriter) writeBlock(meterReading string, total *client.Total, value client.Subtotal) {
 	if value.TotalWh == nil || w.err != nil {
 		return
 	}
-	blocks, start, quality := usagePoint+"/MeterReading/1/IntervalBlock", total.Start.Unix(), ""
+	blocks, start, quality := meterReading+"/IntervalBlock", total.Start.Unix(), ""
 	if value.IncludedCount < value.EnrolledCount {
 		quality = espiPartialQuality
 	}

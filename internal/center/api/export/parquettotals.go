@@ -1,15 +1,14 @@
 package export
 
-// A Parquet file has the columns of subtotals only if a row fills them, like a table or JSON Lines. So a fleet without
-// labels keeps the schema that its databases and verifiers expect. That is known only after the last row, and the
-// schema is in the footer.
+// A Parquet file has the columns of subtotals, and those of reactive energy, only if a row fills them, like a table or
+// JSON Lines. So a fleet without them keeps the schema that its databases and verifiers expect. That is known only
+// after the last row, and the schema is in the footer.
 
 import (
 	"bytes"
 	"encoding/binary"
 	"io"
 	"slices"
-	"strings"
 
 	"github.com/parquet-go/parquet-go/encoding/thrift"
 	"github.com/parquet-go/parquet-go/format"
@@ -26,8 +25,8 @@ const (
 type parquetTotalWriter struct {
 	rows *parquetWriter[client.Total]
 	// destination is where rows writes to. Close redirects it.
-	destination  struct{ io.Writer }
-	hasSubtotals bool
+	destination               struct{ io.Writer }
+	hasSubtotals, hasReactive bool
 }
 
 func newParquetTotalWriter(output io.Writer, _ Options) Writer[client.Total] {
@@ -39,11 +38,12 @@ func newParquetTotalWriter(output io.Writer, _ Options) Writer[client.Total] {
 
 func (w *parquetTotalWriter) Write(total *client.Total) error {
 	w.hasSubtotals = w.hasSubtotals || len(total.Subtotals) > 0
+	w.hasReactive = w.hasReactive || total.TotalVarh != nil
 	return w.rows.Write(total)
 }
 
 func (w *parquetTotalWriter) Close() error {
-	if w.hasSubtotals {
+	if w.hasSubtotals && w.hasReactive {
 		return w.rows.Close()
 	}
 	if err := w.rows.writer.Flush(); err != nil {
@@ -58,7 +58,9 @@ func (w *parquetTotalWriter) Close() error {
 	footerOffset := trailerOffset - int(binary.LittleEndian.Uint32(tail.Bytes()[trailerOffset:]))
 	tail.Truncate(footerOffset)
 	metadata := w.rows.writer.File().Metadata()
-	removeSubtotalColumns(metadata)
+	removeFields(metadata, func(name string) bool {
+		return isSubtotalColumn(name) && !w.hasSubtotals || isReactiveColumn(name) && !w.hasReactive
+	})
 	if err := thrift.NewEncoder(new(thrift.CompactProtocol).NewWriter(tail)).Encode(metadata); err != nil {
 		return err
 	}
@@ -67,24 +69,42 @@ func (w *parquetTotalWriter) Close() error {
 	return err
 }
 
-// removeSubtotalColumns removes the last fields of client.Total from metadata. Their pages of nulls stay in the file.
-func removeSubtotalColumns(metadata *format.FileMetaData) {
-	isSubtotal := func(element format.SchemaElement) bool { return strings.HasPrefix(element.Name, subtotalPrefix) }
-	firstIndex, columnCount := slices.IndexFunc(metadata.Schema, isSubtotal), 0
-	for index, element := range metadata.Schema {
-		if isSubtotal(element) {
-			metadata.Schema[0].NumChildren.V--
-		} else if index < firstIndex && element.Type.Valid {
-			columnCount++
+// removeFields removes the top-level fields that match from metadata. Their pages of nulls stay in the file.
+func removeFields(metadata *format.FileMetaData, isRemoved func(name string) bool) {
+	// The schema is a tree in depth-first order, and each leaf is a column.
+	schema, keptColumns, columnCount := metadata.Schema[:1:1], []int{}, 0
+	for rest := metadata.Schema[1:]; len(rest) > 0; {
+		isKept := !isRemoved(rest[0].Name)
+		if !isKept {
+			schema[0].NumChildren.V--
+		}
+		for remainingCount := int32(1); remainingCount > 0; rest = rest[1:] {
+			if remainingCount += rest[0].NumChildren.V - 1; isKept {
+				schema = append(schema, rest[0])
+			}
+			if rest[0].Type.Valid {
+				if columnCount++; isKept {
+					keptColumns = append(keptColumns, columnCount-1)
+				}
+			}
 		}
 	}
-	metadata.Schema, metadata.ColumnOrders = metadata.Schema[:firstIndex], metadata.ColumnOrders[:columnCount]
-	for index := range metadata.RowGroups {
-		group := &metadata.RowGroups[index]
-		for _, column := range group.Columns[columnCount:] {
-			group.TotalByteSize -= column.MetaData.TotalUncompressedSize
-			group.TotalCompressedSize -= column.MetaData.TotalCompressedSize
+	metadata.Schema, metadata.ColumnOrders = schema, selectElements(metadata.ColumnOrders, keptColumns)
+	for groupIndex := range metadata.RowGroups {
+		group := &metadata.RowGroups[groupIndex]
+		for index, column := range group.Columns {
+			if !slices.Contains(keptColumns, index) {
+				group.TotalByteSize -= column.MetaData.TotalUncompressedSize
+				group.TotalCompressedSize -= column.MetaData.TotalCompressedSize
+			}
 		}
-		group.Columns = group.Columns[:columnCount]
+		group.Columns = selectElements(group.Columns, keptColumns)
 	}
+}
+
+func selectElements[Element any](elements []Element, indexes []int) (selected []Element) {
+	for _, index := range indexes {
+		selected = append(selected, elements[index])
+	}
+	return selected
 }

@@ -72,7 +72,8 @@ var booleans = map[string]bool{
 func readCSV(file *os.File, visit totalVisitor) error {
 	var columns []table.Column
 	for _, column := range totalColumns {
-		isOptional := slices.Contains(unsignedColumns, column.name) || strings.HasPrefix(column.name, subtotalPrefix)
+		isOptional := slices.Contains(unsignedColumns, column.name) || isSubtotalColumn(column.name) ||
+			isReactiveColumn(column.name)
 		columns = append(columns, table.Column{Name: column.name, Optional: isOptional})
 	}
 	// The bytes up to the first row are copied, because file may be a pipe.
@@ -134,6 +135,8 @@ func parseCSVRow(row table.Row) (*client.Total, error) {
 		total.ReportedCount = new(int(parseInteger("reported_count", 0, math.MaxInt32)))
 	}
 	parseCSVSubtotals(total, row, parseInteger)
+	reactiveErr := parseCSVReactive(total, row, parseInteger)
+	failures = append(failures, reactiveErr)
 	var derived derivedFields
 	if row.Text("final") != "" {
 		derived.Final = new(parseBoolean("final"))

@@ -13,8 +13,8 @@ import (
 	"fogsum.example/fogsum/internal/protocol/partition"
 )
 
-// subtotalPrefix begins the name of every column of listSubtotalColumns. Exports of earlier releases have none.
-const subtotalPrefix = "subtotal"
+// isSubtotalColumn reports whether name is that of a column of subtotals. Exports of earlier releases have none.
+func isSubtotalColumn(name string) bool { return strings.HasPrefix(name, "subtotal") }
 
 var subtotalColumnPrefixes = [partition.MaxLabelCount]string{"subtotal_1_", "subtotal_2_", "subtotal_3_"}
 

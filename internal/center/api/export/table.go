@@ -18,7 +18,7 @@ const tableBlockRows = 1000
 var headingReplacer = strings.NewReplacer("_count", "", "_percent", "%", "name", "neighborhood")
 
 // optionalTableColumns are shown only once a row has filled them.
-var optionalTableColumns = []string{"subtotals", "label"}
+var optionalTableColumns = []string{"subtotals", "label", "total_varh", "published_varh", "power_factor"}
 
 // tableWriter writes aligned columns for a terminal.
 type tableWriter[Row any] struct {

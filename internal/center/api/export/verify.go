@@ -26,6 +26,8 @@ type Report struct {
 	IncludedListCount int
 	// SubtotalsCount is the number of published rows with verified subtotals, whether released or withheld.
 	SubtotalsCount int
+	// ReactiveCount is the number of published rows with verified reactive energy.
+	ReactiveCount int
 	// AbsentCount is the number of rows that the file lacks between each neighborhood's
 	// first row and its closure or the file's last interval. Absences says where.
 	AbsentCount int64
@@ -117,6 +119,9 @@ func (v *verifier) countRow(total *client.Total) error {
 	}
 	if len(total.Subtotals) > 0 {
 		v.SubtotalsCount++
+	}
+	if total.TotalVarh != nil {
+		v.ReactiveCount++
 	}
 	if len(total.Included) > 0 {
 		v.IncludedListCount++

@@ -8,11 +8,11 @@ import (
 	"fogsum.example/fogsum/internal/protocol/outcome"
 )
 
-// Field is an index of Sums. The values are stored, so a new field, such as reactive energy, is appended. It is
-// zero in every earlier series, and costs nothing where it is unused.
+// Field is an index of Sums. The values are stored, so a new field is appended. It is zero in every earlier
+// series, and costs nothing where it is unused.
 type Field int
 
-// The first four fields cover published totals, and the others withheld ones.
+// The first four fields cover published totals, and the next two withheld ones.
 const (
 	TotalWh Field = iota
 	IncludedCount
@@ -20,6 +20,11 @@ const (
 	PublishedCount
 	WithheldCount
 	WithheldEnrolledCount
+	// These cover the published totals that have reactive energy, and are zero in the series of a Label. ReactiveWh is
+	// their active energy.
+	ReactiveCount
+	ReactiveWh
+	TotalVarh
 	fieldCount
 )
 
@@ -50,7 +55,11 @@ func Split(row *outcome.Outcome, add func(Label, Sums)) {
 		TotalWh: row.TotalWh, IncludedCount: int64(row.IncludedCount()), EnrolledCount: int64(row.EnrolledCount),
 		PublishedCount: 1,
 	}
-	add(Label{}, whole)
+	all := whole
+	if row.Reactive.IsPresent {
+		all[ReactiveCount], all[ReactiveWh], all[TotalVarh] = 1, row.TotalWh, row.Reactive.TotalVarh
+	}
+	add(Label{}, all)
 	if subtotals := &row.Subtotals; subtotals.IsReleased() {
 		add(Label{Kind: subtotals.Kind}, whole)
 		for index, value := range subtotals.Values[:subtotals.CountLabels()] {

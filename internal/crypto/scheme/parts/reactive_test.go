@@ -110,7 +110,7 @@ func TestReportHasEveryQuantityOfItsEpoch(t *testing.T) {
 	if report, err := plain.Encrypt(nil, plain.Meters[0].State, 1, 5, 5); err == nil {
 		t.Errorf("an epoch without reactive energy gives the report %x for two values", report)
 	}
-	if err := reactive.NewAggregator().Add(reactive.reports[0][:curve.PointSize], reactive.Meters[0].Offsets); err == nil {
+	if reactive.NewAggregator().Add(reactive.reports[0][:curve.PointSize], reactive.Meters[0].Offsets) == nil {
 		t.Error("the aggregator takes a report with one point")
 	}
 }
@@ -125,7 +125,8 @@ func (f *reactiveFixture) passesTest(slot int, values ...int64) bool {
 		input.Quantity = scheme.Quantity(quantity)
 		diagnostic, commitment := f.CommitReport(slot, input, value)
 		sample.Diagnostic, commitments = append(sample.Diagnostic, diagnostic...), append(commitments, commitment...)
-		openings = append(openings, f.NewProver(f.Meters[slot].Secrets.Key, input, value).Open(challenge.ComputeFactor())...)
+		prover := f.NewProver(f.Meters[slot].Secrets.Key, input, value)
+		openings = append(openings, prover.Open(challenge.ComputeFactor())...)
 	}
 	sample.Opened = challenge.VerifyProofs(commitments, openings)
 	diagnostic := f.NewDiagnostic(challenge)
