@@ -46,7 +46,10 @@ segments/, and each later backup into it copies only the recent totals and the n
 }
 
 func describeSegments(result backup.Result) string {
-	if result.SegmentCount == 0 {
+	if result.UnlistedCount > 0 {
+		return fmt.Sprintf(" (segments: %d, of which copied now: %d; kept with records that the center lacks: %d)",
+			result.SegmentCount, result.CopiedCount, result.UnlistedCount)
+	} else if result.SegmentCount == 0 {
 		return ""
 	}
 	return fmt.Sprintf(" (segments: %d, of which copied now: %d)", result.SegmentCount, result.CopiedCount)

@@ -65,6 +65,8 @@ Every API token is revoked, unless you pass --keep-tokens.`,
 		"keep the API tokens of an archive; only if it is current, and no token was revoked --without-archive")
 	flags.BoolVar(&options.IsDrill, "drill", false,
 		"rehearse: the center answers queries and commands, but serves no fog node and no archive")
+	flags.StringArrayVar(&options.SegmentParents, "segments", nil, "an old data `directory`, archive or backup "+
+		"directory whose segments/ may have totals that the source lacks; repeat it for each")
 	rosterPaths := flags.StringArray("rosters", nil,
 		"a signed `file` that was applied after a backup file; repeat it for each, in the order of their application")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
@@ -171,7 +173,7 @@ func printRestoreResult(command *cobra.Command, result *restore.Result) {
 	fmt.Fprintf(output, "History: %d\nOutcomes: %d\nIntervals held until imported or published: %d\n",
 		result.State.Metadata.History, result.State.CountOutcomes(), result.Count)
 	if result.SalvagedCount > 0 {
-		fmt.Fprintf(output, "Outcomes kept from after that entry: %d\n", result.SalvagedCount)
+		fmt.Fprintf(output, "Later outcomes kept: %d\n", result.SalvagedCount)
 	}
 	for _, token := range result.RevokedTokens {
 		fmt.Fprintf(output, "Revoked token %q (scopes %s)\n", token.Name, strings.Join(token.Scopes, ","))

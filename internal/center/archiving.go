@@ -5,6 +5,7 @@ package center
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fogsum.example/fogsum/internal/center/archive"
+	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/platform/pki"
 	"fogsum.example/fogsum/internal/platform/transport"
 	"fogsum.example/fogsum/internal/protocol/clusterversion"
@@ -38,6 +40,8 @@ type archiveTracker struct {
 	// applied index at sampleTime, is the next one that moves completeTime.
 	completeTime, sampleTime time.Time
 	sampleIndex              uint64
+	// proposedSegment is from the latest report that has one.
+	proposedSegment []byte
 }
 
 func newArchiveTracker() *archiveTracker {
@@ -54,6 +58,20 @@ func (t *archiveTracker) recordReport(index, appliedIndex uint64) {
 	}
 	close(t.reported)
 	t.index, t.reported = index, make(chan struct{})
+}
+
+func (t *archiveTracker) recordProposedSegment(digest []byte) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(digest) > 0 {
+		t.proposedSegment = digest
+	}
+}
+
+func (t *archiveTracker) getProposedSegment() []byte {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.proposedSegment
 }
 
 // awaitReport returns once a report that arrives after the call has index, and false if ctx is done first.
@@ -120,7 +138,24 @@ func (s *archiveServer) ReadLog(ctx context.Context, request *rpc.ReadLogRequest
 		if request.Cluster == response.Cluster {
 			response.Batch, err = s.readBatch(ctx, request)
 		}
+		response.SegmentRevision = s.getState().GetSegmentState().Revision
 		return err
+	})
+}
+
+func (s *archiveServer) ListSegments(
+	ctx context.Context, _ *rpc.ListSegmentsRequest,
+) (*rpc.ListSegmentsResponse, error) {
+	response := &rpc.ListSegmentsResponse{}
+	return response, s.admin.serveOperator(ctx, func() error {
+		// A commit moves a segment in this order too.
+		proposed, proposedErr := ledger.ReadProposedSegment(s.raft.Reader())
+		segments, err := ledger.ListSegments(s.raft.Reader())
+		for _, listed := range segments {
+			response.Committed = append(response.Committed, listed.Digest)
+		}
+		response.Proposed = proposed.GetDigest()
+		return errors.Join(proposedErr, err)
 	})
 }
 
@@ -171,6 +206,7 @@ func (s *archiveServer) ReportProgress(
 		}
 	case progress.Index > 0:
 		s.archive.recordReport(progress.Index, raftStatus.Applied)
+		s.archive.recordProposedSegment(progress.ProposedSegment)
 		s.metrics.lastSnapshotTime.Set(float64(progress.SnapshotUnixMs / 1000))
 		if raftStatus.IsLeader && state.HasVersion(clusterversion.V5) && !state.Metadata.Recovery.GetHasArchive() {
 			return &rpc.ReportProgressResponse{}, s.admin.serveOperator(ctx,

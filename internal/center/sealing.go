@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -37,6 +38,8 @@ type segmentService struct {
 	keeper *segmentkeeper.Keeper
 	repair repairState
 	recent segmentkeeper.RecentSummaries
+	// unlistedCount is the latest result of Keeper.DeleteUnlisted.
+	unlistedCount atomic.Uint32
 }
 
 // getReader returns the local state machine with its segments. It is current only after a read barrier.
@@ -67,10 +70,18 @@ func (s *segmentService) newWritePace(ctx context.Context) segment.PaceFunc {
 	})
 }
 
+// cleanupInput holds what can make an unlisted file redundant. Its zero value precedes the first cleanup.
+type cleanupInput struct {
+	isSet               bool
+	revision            uint64
+	missingSegmentCount uint32
+}
+
 // sealHistory runs the keeper until ctx is done.
 func (s *segmentService) sealHistory(ctx context.Context) error {
 	var nextStep time.Time
-	var steppedRevision, cleanedRevision uint64
+	var steppedRevision uint64
+	var cleaned cleanupInput
 	retryDelay, failureLog := planningPeriod, rate.Sometimes{Interval: time.Minute}
 	return runPeriodically(ctx, sealingPeriod, func(ctx context.Context) {
 		state := s.getState().GetSegmentState()
@@ -79,8 +90,11 @@ func (s *segmentService) sealHistory(ctx context.Context) error {
 		}
 		steppedRevision, nextStep = state.Revision, time.Now().Add(planningPeriod)
 		err := s.advanceKeeper(ctx)
-		if (state.Revision != cleanedRevision || s.keeper.HasBuilt()) && s.waitForBarrier(ctx) == nil {
-			cleanedRevision, err = state.Revision, errors.Join(err, s.keeper.DeleteUnlisted())
+		input := cleanupInput{true, state.Revision, s.service.GetStorage(s.config.Node).GetMissingSegmentCount()}
+		if (input != cleaned || s.keeper.HasBuilt()) && s.waitForBarrier(ctx) == nil {
+			keptCount, deleteErr := s.keeper.DeleteUnlisted()
+			s.unlistedCount.Store(uint32(keptCount))
+			cleaned, err = input, errors.Join(err, deleteErr)
 		}
 		if err != nil && ctx.Err() == nil {
 			failureLog.Do(func() { s.logger.Error("sealing history failed", "error", err) })
@@ -99,7 +113,7 @@ func (s *segmentService) waitForBarrier(ctx context.Context) error {
 
 func (s *segmentService) advanceKeeper(ctx context.Context) error {
 	raftStatus := s.raft.Status()
-	role := segmentkeeper.Role{IsLeader: raftStatus.IsLeader}
+	role := segmentkeeper.Role{IsLeader: raftStatus.IsLeader, ArchivedSegment: s.archive.getProposedSegment()}
 	for _, member := range raftStatus.Members {
 		if member.Voter {
 			role.Voters = append(role.Voters, member.Node)

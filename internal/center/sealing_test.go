@@ -168,10 +168,16 @@ func TestRestoreBuildsTheSegmentsThatFollowItsSnapshot(t *testing.T) {
 	stopArchive := c.startArchive(directory)
 	c.waitForArchive()
 	untilIndex := c.waitForStatus(0, func(*rpc.GetStatusResponse) bool { return true }).AppliedIndex
+	snapshotFiles := listSegmentFiles(directory)
 	c.publishIntervals(sealedEnd, sealedEnd+16)
 	c.waitForSegments(6, 0, 1, 2)
 	c.waitForArchive()
 	stopArchive()
+	for _, path := range listSegmentFiles(directory) {
+		if !slices.Contains(snapshotFiles, path) {
+			schemetest.Must(0, os.Remove(path))
+		}
+	}
 	if files := listSegmentFiles(directory); len(files) != 2 {
 		t.Fatalf("the archive has %q, expected the 2 segments of its snapshot", files)
 	}
@@ -184,7 +190,9 @@ func TestRestoreBuildsTheSegmentsThatFollowItsSnapshot(t *testing.T) {
 			t.Errorf("the restore warns: %q", result.Warnings)
 		}
 		c.startNodes(0, 1, 2)
+		stopArchive := c.startArchive(t.TempDir()) // The salvaged outcomes are sealed only with an archive.
 		c.waitForSegments(6, 0, 1, 2)
+		stopArchive()
 		schemetest.Must(retryUnavailable(t, func() (*rpc.ApplyResponse, error) {
 			return rpcgrpc.ApplyParts(rpcgrpc.SkipArchive(t.Context()), c.admins[0], newTokenChange(c.token))
 		}))
@@ -338,6 +346,7 @@ func TestRetentionDeletesFilesAndARestoreRepeatsOrUndoesIt(t *testing.T) {
 	schemetest.Must(retryUnavailable(t, func() (*rpc.ApplyResponse, error) {
 		return rpcgrpc.ApplyParts(rpcgrpc.SkipArchive(t.Context()), c.admins[0], newTokenChange(c.token))
 	}))
+	c.startArchive(t.TempDir())
 	c.waitForSegments(5, 2)
 	c.checkAnswers(original, 2)
 }

@@ -110,6 +110,7 @@ func (s *segmentService) watchStorage(ctx context.Context) error {
 			SegmentCount:        uint32(len(inventory.Intact) + len(inventory.Missing)),
 			MissingSegmentCount: uint32(len(inventory.Missing)), SegmentBytes: inventory.IntactBytes,
 			UnavailableSegmentCount: uint32(s.repair.setMissing(inventory.Missing)),
+			UnlistedSegmentCount:    s.unlistedCount.Load(),
 		}
 		if s.service.RecordStorage(storage, s.now()); s.service.IsDiskLow(storage) {
 			warningLog.Do(func() {

@@ -1,7 +1,6 @@
 package center
 
 import (
-	"bytes"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -15,7 +14,6 @@ import (
 	"fogsum.example/fogsum/client"
 	"fogsum.example/fogsum/internal/center/backup"
 	"fogsum.example/fogsum/internal/center/centertest"
-	"fogsum.example/fogsum/internal/center/consensus"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/center/restore"
 	"fogsum.example/fogsum/internal/center/segment"
@@ -86,14 +84,12 @@ func TestRestoreDoesNotSkipALaterIncompleteBackup(t *testing.T) {
 func (c *cluster) findRosterSegment() (name string) {
 	directory := c.tb.TempDir()
 	schemetest.Must(c.writeBackup(directory))
-	snapshot := bytes.NewReader(schemetest.Must(os.ReadFile(filepath.Join(directory, backup.SnapshotName))))
-	schemetest.Must(consensus.ScanBackup(snapshot, func(key, value []byte) error {
-		listed, err := ledger.ParseManifestRecord(key, value)
-		if listed != nil && ledger.IsRosterSegment(listed) {
+	_, manifest, err := backup.ReadManifest(filepath.Join(directory, backup.SnapshotName))
+	for _, listed := range schemetest.Must(manifest, err).Entries.ListSegments() {
+		if ledger.IsRosterSegment(listed) {
 			name = hex.EncodeToString(listed.Digest)
 		}
-		return err
-	}))
+	}
 	return name
 }
 

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -70,6 +71,11 @@ type follower struct {
 	progressSignal chan struct{}
 	// segmentRequests is unbuffered, because a node repeats its request in each response.
 	segmentRequests chan segmentRequest
+	// segmentRevision is from the latest ReadLogResponse, and proposedSegment the last proposal that was stored.
+	segmentRevision atomic.Uint64
+	proposedSegment atomic.Pointer[segment.Digest]
+	// hasNewDamage is set if a segment has failed a read since the last repair began.
+	hasNewDamage atomic.Bool
 
 	mutex       sync.Mutex
 	connections map[string]connection
@@ -200,6 +206,7 @@ func (f *follower) copyLog(ctx context.Context) error {
 			sleep(ctx, retryDelay)
 			continue
 		}
+		f.segmentRevision.Store(response.SegmentRevision)
 		if err := f.store.followCenter(response); err != nil {
 			return err
 		} else if response.Batch == nil {
@@ -261,7 +268,7 @@ func (f *follower) isSnapshotDue(t tail, now time.Time) bool {
 
 // takeSnapshots runs beside copyLog, because the center may compact its log within the time of a download.
 func (f *follower) takeSnapshots(ctx context.Context) error {
-	var repairTime time.Time
+	var repairs repairSchedule
 	discardedCount := 0
 	fetchSegments := func(digests []segment.Digest) error {
 		err := f.fetchSegments(ctx, digests)
@@ -274,11 +281,15 @@ func (f *follower) takeSnapshots(ctx context.Context) error {
 		source, _ := f.getAddresses()
 		if source == "" {
 			continue
-		} else if _, t := f.store.getState(); !f.isSnapshotDue(t, time.Now()) {
-			if time.Since(repairTime) >= repairPeriod {
-				f.repairSegments(ctx, false)
-				repairTime = time.Now()
-			}
+		}
+		// This precedes a due snapshot, so that failing snapshots do not stall the center's sealing.
+		_, t := f.store.getState()
+		if revision := f.segmentRevision.Load(); t.snapshotIndex > 0 &&
+			(f.hasNewDamage.Swap(false) || repairs.isDue(revision)) {
+			repairs.recordAttempt(revision, f.repairSegments(ctx, false))
+		}
+		if !f.isSnapshotDue(t, time.Now()) {
+			delay = retryDelay
 			continue
 		}
 		index, err := f.store.addSnapshot(func(output io.Writer) error {
@@ -317,6 +328,9 @@ func (f *follower) reportProgress(ctx context.Context) error {
 		source, configured := f.getAddresses()
 		if source != "" && t.getRestorableIndex() > 0 {
 			progress.Index, progress.SnapshotUnixMs = t.getRestorableIndex(), t.snapshotTime.UnixMilli()
+		}
+		if digest := f.proposedSegment.Load(); digest != nil && f.store.segments.HasIntact(*digest) {
+			progress.ProposedSegment = digest[:]
 		}
 		for _, address := range listUnique([]string{source}, state.Members, configured, state.FormerMembers) {
 			reports.DoChan(address, func() (any, error) {

@@ -6,7 +6,7 @@
 //	NUMBER-CLUSTER/              a generation: the life of the center between two restores
 //	NUMBER-CLUSTER/INDEX.backup  a snapshot that includes the entries up to INDEX
 //	NUMBER-CLUSTER/INDEX.log     consecutive entries from INDEX on
-//	segments/DIGEST              a segment that a snapshot lists
+//	segments/DIGEST              a segment that the center has proposed or committed
 //
 // Invariants:
 //   - The archive reports an index only if a snapshot and every later entry up to that index are synced.

@@ -1,7 +1,9 @@
 package archive
 
-// The archive has the segments that its snapshots list. A segment that is committed after a snapshot needs no
-// file, because that snapshot and the log have its records, and a restore builds it again.
+// The archive fetches each segment as soon as it is proposed, and the center commits none before that.
+//
+// Invariant: a file is deleted only if no kept snapshot lists it, the center does not, and the segments of the latest
+// snapshot have its outcomes or the retention has deleted those.
 
 import (
 	"cmp"
@@ -11,8 +13,11 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"fogsum.example/fogsum/internal/center/backup"
 	"fogsum.example/fogsum/internal/center/segment"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
 )
 
@@ -36,9 +41,9 @@ type segmentRequest struct {
 	digests [][]byte
 }
 
-// listKeptSegments returns the segments of the kept snapshots. If one of those is unreadable, it returns the others'
-// and an error. It must not be called concurrently with addSnapshot.
-func (s *store) listKeptSegments() (digests []segment.Digest, err error) {
+// listKeptSegments returns the segments of the kept snapshots, and the manifest of the latest. If one of those is
+// unreadable, it returns the others' and an error. It must not be called concurrently with addSnapshot.
+func (s *store) listKeptSegments() (digests []segment.Digest, latest backup.Manifest, err error) {
 	var paths []string
 	s.mutex.Lock()
 	for _, g := range s.catalog.Generations {
@@ -51,17 +56,19 @@ func (s *store) listKeptSegments() (digests []segment.Digest, err error) {
 	for _, path := range slices.Backward(paths) {
 		m, isKnown := s.manifests[path]
 		if !isKnown {
-			_, m.digests, m.err = backup.ReadManifest(path)
+			_, m.Manifest, m.err = backup.ReadManifest(path)
 		}
-		manifests[path], digests, err = m, append(digests, m.digests...), errors.Join(err, m.err)
+		manifests[path], digests, err = m, append(digests, m.Digests...), errors.Join(err, m.err)
 	}
-	s.manifests = manifests
-	return digests, err
+	if s.manifests = manifests; len(paths) > 0 {
+		latest = manifests[paths[len(paths)-1]].Manifest
+	}
+	return digests, latest, err
 }
 
 type manifest struct {
-	digests []segment.Digest
-	err     error
+	backup.Manifest
+	err error
 }
 
 // fetchSegments stores those of digests that the archive lacks, or has found damaged.
@@ -94,23 +101,84 @@ func (f *follower) fetchSegments(ctx context.Context, digests []segment.Digest) 
 	return nil
 }
 
-// repairSegments fetches the segments of the kept snapshots that are missing or damaged. After a
-// new snapshot it also deletes the others.
-func (f *follower) repairSegments(ctx context.Context, hasNewSnapshot bool) {
-	digests, listErr := f.store.listKeptSegments()
-	err := f.fetchSegments(ctx, digests)
-	if hasNewSnapshot && listErr == nil {
-		err = errors.Join(err, f.store.segments.DeleteExcept(digests))
+// repairSchedule makes a repair due at each revision of the segments, and then after repairPeriod, or with an
+// exponential backoff while the center may wait for a segment.
+type repairSchedule struct {
+	revision  uint64
+	delay     time.Duration
+	retryTime time.Time
+}
+
+func (s *repairSchedule) isDue(revision uint64) bool {
+	return revision != s.revision || !time.Now().Before(s.retryTime)
+}
+
+func (s *repairSchedule) recordAttempt(revision uint64, hasProposal bool) {
+	if revision != s.revision || s.delay == 0 {
+		s.delay = retryDelay
+	}
+	s.revision, s.delay = revision, min(2*s.delay, repairPeriod)
+	if s.retryTime = time.Now().Add(s.delay); hasProposal {
+		s.retryTime, s.delay = time.Now().Add(repairPeriod), 0
+	}
+}
+
+// listCenterSegments returns the digests of the source node's segments. proposed has at most one.
+func (f *follower) listCenterSegments(ctx context.Context) (committed, proposed []segment.Digest, err error) {
+	source, _ := f.getAddresses()
+	if f.segmentRevision.Load() == 0 { // The center has never proposed a segment, and may be of an earlier release.
+		return nil, nil, nil
+	}
+	var response *rpc.ListSegmentsResponse
+	if err := f.callNode(ctx, source, func(ctx context.Context, conn *grpc.ClientConn) (err error) {
+		response, err = rpcgrpc.NewArchiveClient(conn).ListSegments(ctx, &rpc.ListSegmentsRequest{})
+		return err
+	}); err != nil {
+		return nil, nil, err
+	}
+	for _, encoded := range slices.Backward(response.Committed) {
+		digest, err := segment.ParseDigest(encoded)
+		if err != nil {
+			return nil, nil, err
+		}
+		committed = append(committed, digest)
+	}
+	if digest, err := segment.ParseDigest(response.Proposed); err == nil {
+		proposed = append(proposed, digest)
+	}
+	return committed, proposed, nil
+}
+
+// repairSegments fetches the segments of the center and of the kept snapshots that are missing or damaged. After a
+// new snapshot it also deletes the redundant ones. It returns false if the center may still wait for a segment.
+func (f *follower) repairSegments(ctx context.Context, hasNewSnapshot bool) (hasProposal bool) {
+	committed, proposed, centerErr := f.listCenterSegments(ctx)
+	proposalErr := f.fetchSegments(ctx, proposed)
+	if centerErr == nil && proposalErr == nil && len(proposed) > 0 {
+		f.proposedSegment.Store(&proposed[0])
+		f.signalProgress()
+	}
+	kept, latest, listErr := f.store.listKeptSegments()
+	kept = slices.Concat(committed, kept)
+	err := errors.Join(centerErr, proposalErr, f.fetchSegments(ctx, kept))
+	if hasNewSnapshot && centerErr == nil && listErr == nil {
+		unlistedCount, deleteErr := latest.DeleteRedundant(f.store.segments, append(kept, proposed...))
+		if err = errors.Join(err, deleteErr); unlistedCount > 0 {
+			f.Logger.Warn("keeping segments whose records the latest snapshot lacks", "segment_count", unlistedCount)
+		}
 	}
 	if err != nil && ctx.Err() == nil {
 		f.Logger.Error("cannot complete the archive's segments", "error", err)
 	}
+	return centerErr == nil && proposalErr == nil
 }
 
 func (f *follower) scrubSegments(ctx context.Context) error {
 	for isRunning := true; isRunning; isRunning = sleep(ctx, scrubPeriod) {
-		f.store.segments.Scrub(ctx, func() {},
-			func(err error) { f.Logger.Error("the scrub has found a damaged segment", "error", err) })
+		f.store.segments.Scrub(ctx, func() {}, func(err error) {
+			f.Logger.Error("the scrub has found a damaged segment", "error", err)
+			f.hasNewDamage.Store(true)
+		})
 	}
 	return nil
 }
@@ -139,6 +207,7 @@ func (f *follower) uploadSegment(ctx context.Context, address string, digest seg
 	if err != nil {
 		return err
 	} else if err := f.store.segments.Verify(digest, segment.NewPace(ctx, func() error { return nil })); err != nil {
+		f.hasNewDamage.Store(true)
 		return err
 	}
 	file, err := f.store.segments.OpenFile(digest)

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"errors"
 	"io"
 	"log/slog"
 	"os"
@@ -16,29 +17,49 @@ import (
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
 
-// writeListingSnapshot returns a snapshot of cluster 1 whose manifest has one segment.
-func writeListingSnapshot(index uint64, digest segment.Digest) func(io.Writer) error {
+// writeListingSnapshot returns a snapshot of cluster 1 whose manifest has entries.
+func writeListingSnapshot(index uint64, entries ...*ledgerpb.Segment) func(io.Writer) error {
 	const manifestPrefix = 0x32
-	entry := schemetest.Must(proto.Marshal(&ledgerpb.Segment{To: 4, Digest: digest[:]}))
-	return writeSnapshot(1, index, protowire.AppendBytes(protowire.AppendBytes(nil, []byte{manifestPrefix}), entry))
+	var frame []byte
+	for position, entry := range entries {
+		frame = protowire.AppendBytes(protowire.AppendBytes(frame, []byte{manifestPrefix, byte(position)}),
+			schemetest.Must(proto.Marshal(entry)))
+	}
+	return writeSnapshot(1, index, frame)
 }
 
+// writeSegment stores a segment with one outcome, of the interval 4*block, and returns its entry for a manifest.
+func writeSegment(store *segment.Store, block uint32) *ledgerpb.Segment {
+	const format, outcomePrefix = 1, 0x30
+	entry := &ledgerpb.Segment{From: 4 * block, To: 4*block + 4, Cells: []uint64{0, 1}}
+	digest := schemetest.Must(store.Write(func(add segment.AddFunc) error {
+		return errors.Join(add([]byte{0}, append([]byte{format}, schemetest.Must(proto.Marshal(entry))...)),
+			add([]byte{outcomePrefix, 0, 0, 0, byte(block), 0, 0, 0, 0, 0}, nil))
+	}, segment.Unpaced))
+	entry.Digest = digest[:]
+	return entry
+}
+
+// Each snapshot lists one new segment, and its retention has deleted all earlier ones.
 func TestArchiveKeepsTheSegmentsOfEveryKeptSnapshot(t *testing.T) {
 	path := t.TempDir()
 	f := &follower{Config: Config{Logger: slog.New(slog.DiscardHandler)}, store: openTestStore(path)}
 	defer func() { _ = f.store.close() }()
 	schemetest.Must(0, f.store.followCenter(&rpc.ReadLogResponse{Cluster: 1}))
+	// No snapshot lists this segment, as after a restore from an older backup, and none has its outcome.
+	unlisted := segment.Digest(writeSegment(f.store.segments, 100).Digest)
 	var digests []segment.Digest
 	addSnapshot := func(expectedFirst int) {
 		t.Helper()
-		digests = append(digests, schemetest.Must(f.store.segments.Write(
-			func(add segment.AddFunc) error { return add([]byte{byte(len(digests))}, nil) }, segment.Unpaced)))
-		download := writeListingSnapshot(uint64(len(digests)), digests[len(digests)-1])
+		entry := writeSegment(f.store.segments, uint32(len(digests)))
+		digests = append(digests, segment.Digest(entry.Digest))
+		download := writeListingSnapshot(uint64(len(digests)), &ledgerpb.Segment{To: entry.From}, entry)
 		schemetest.Must(f.store.addSnapshot(download, fetchNothing, 2))
 		f.repairSegments(t.Context(), true)
 		if first := slices.IndexFunc(digests, f.store.segments.HasIntact); first != expectedFirst ||
-			len(schemetest.Must(f.store.segments.ListDigests())) != len(digests)-first {
-			t.Fatalf("after %d snapshots the segments begin with number %d, expected all from %d",
+			len(schemetest.Must(f.store.segments.ListDigests())) != len(digests)-first+1 ||
+			!f.store.segments.HasIntact(unlisted) {
+			t.Fatalf("after %d snapshots the segments begin with number %d, expected all from %d, and the unlisted one",
 				len(digests), first, expectedFirst)
 		}
 	}
@@ -54,7 +75,7 @@ func TestArchiveKeepsTheSegmentsOfEveryKeptSnapshot(t *testing.T) {
 	addSnapshot(3)
 
 	// A snapshot whose segments cannot be fetched displaces no other.
-	download := writeListingSnapshot(9, segment.Digest{})
+	download := writeListingSnapshot(9, &ledgerpb.Segment{To: 4, Digest: make([]byte, len(segment.Digest{}))})
 	if _, err := f.store.addSnapshot(download, func(listed []segment.Digest) error {
 		return f.fetchSegments(t.Context(), listed)
 	}, 2); err == nil || !slices.Equal(f.store.tail.generation.SnapshotIndexes, []uint64{4, 5}) {

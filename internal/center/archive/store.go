@@ -293,10 +293,10 @@ func (s *store) addSnapshot(
 	if err := errors.Join(download(file), file.Sync(), file.Close()); err != nil {
 		return 0, err
 	}
-	summary, digests, err := backup.ReadManifest(path)
+	summary, listed, err := backup.ReadManifest(path)
 	if err != nil {
 		return 0, err
-	} else if err := fetch(digests); err != nil {
+	} else if err := fetch(listed.Digests); err != nil {
 		return 0, err
 	}
 	s.mutex.Lock()
@@ -311,7 +311,7 @@ func (s *store) addSnapshot(
 	} else if err := atomicfile.SyncDirectory(g.path); err != nil {
 		return 0, err
 	}
-	s.manifests[g.GetSnapshotPath(summary.Index)] = manifest{digests: digests}
+	s.manifests[g.GetSnapshotPath(summary.Index)] = manifest{Manifest: listed}
 	g.SnapshotIndexes = insertSorted(g.SnapshotIndexes, summary.Index)
 	t.snapshotIndex, t.snapshotTime, t.logBytes = summary.Index, time.Now(), 0
 	return summary.Index, s.catalog.deleteExpired(snapshotCount)

@@ -7,34 +7,59 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"fogsum.example/fogsum/internal/center/consensus"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/center/segment"
+	"fogsum.example/fogsum/internal/center/segmentkeeper"
 )
 
 // zipMagic begins a ZIP file. A snapshot may contain one by chance, so its end proves nothing.
 const zipMagic = "PK\x03\x04"
 
+// Manifest is that of a snapshot.
+type Manifest struct {
+	Entries ledger.Manifest
+	// Digests has the segments of Entries.
+	Digests []segment.Digest
+}
+
 // ReadManifest verifies the snapshot at path, and returns the segments that it lists.
-func ReadManifest(path string) (summary consensus.BackupSummary, digests []segment.Digest, err error) {
+func ReadManifest(path string) (summary consensus.BackupSummary, manifest Manifest, err error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return summary, nil, err
+		return summary, manifest, err
 	}
 	defer file.Close()
-	summary, err = consensus.ScanBackup(file, func(key, value []byte) error {
-		listed, err := ledger.ParseManifestRecord(key, value)
-		if listed == nil {
-			return err
-		}
+	if summary, err = consensus.ScanBackup(file, manifest.Entries.AddRecord); err != nil {
+		return summary, Manifest{}, err
+	}
+	for _, listed := range manifest.Entries.ListSegments() {
 		digest, err := segment.ParseDigest(listed.Digest)
-		digests = append(digests, digest)
-		return err
-	})
-	return summary, digests, err
+		if err != nil {
+			return summary, Manifest{}, err
+		}
+		manifest.Digests = append(manifest.Digests, digest)
+	}
+	return summary, manifest, nil
+}
+
+// DeleteRedundant deletes each file of store that is not in kept, if the segments of m have its outcomes or the
+// retention has deleted those. It returns the number of other files that neither lists.
+func (m Manifest) DeleteRedundant(store *segment.Store, kept []segment.Digest) (unlistedCount int, err error) {
+	digests, err := store.ListDigests()
+	if err != nil {
+		return 0, err
+	}
+	isKept := make(map[segment.Digest]bool, len(kept))
+	for _, digest := range kept {
+		isKept[digest] = true
+	}
+	digests = slices.DeleteFunc(digests, func(digest segment.Digest) bool { return isKept[digest] })
+	return segmentkeeper.DeleteRedundant(store, digests, m.Entries, nil, segment.Unpaced)
 }
 
 // IsDirectory reports whether path is a backup in the form of a directory.
@@ -58,9 +83,9 @@ func CheckLatest(path string) error {
 type Reader struct {
 	Snapshot io.Reader
 	file     *os.File
-	// zip is nil unless the backup is such a file. Otherwise the segments are in stores.
+	// zip is nil unless the backup is such a file. Otherwise the segments are in Stores.
 	zip    *zip.Reader
-	stores []*segment.Store
+	Stores []*segment.Store
 }
 
 // Open reads a backup of any form. The segments of a bare snapshot are in segments/ beside it, as in a backup
@@ -76,7 +101,7 @@ func Open(path string) (r *Reader, err error) {
 	var magic [len(zipMagic)]byte
 	if _, err := r.file.ReadAt(magic[:], 0); err != nil || string(magic[:]) != zipMagic {
 		for _, parent := range []string{filepath.Dir(path), filepath.Join(filepath.Dir(path), "..")} {
-			r.stores = append(r.stores, segment.NewStore(vfs.Default, parent))
+			r.Stores = append(r.Stores, segment.NewStore(vfs.Default, parent))
 		}
 		r.Snapshot = r.file
 		return r, nil
@@ -109,7 +134,7 @@ func (r *Reader) ImportSegment(digest segment.Digest, target *segment.Store) err
 			return err
 		}, segment.Unpaced)
 	}
-	for _, store := range r.stores {
+	for _, store := range r.Stores {
 		if !store.HasIntact(digest) {
 			continue
 		} else if target.Link(digest, store) == nil {

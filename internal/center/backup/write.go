@@ -5,7 +5,7 @@
 //	a ZIP file   with the same entries, uncompressed
 //	a snapshot   alone, if it lists no segment. Every earlier release has written this form.
 //
-// Invariant: a backup replaces an earlier one only once it is synced, and deletes no segment that it lists.
+// Invariant: a backup replaces an earlier one only once it is synced, and deletes no only copy of an outcome.
 package backup
 
 import (
@@ -49,6 +49,8 @@ type Center struct {
 type Result struct {
 	// SegmentCount is the number that the snapshot lists, of which CopiedCount were transferred.
 	SegmentCount, CopiedCount int
+	// UnlistedCount is the number of other files that a directory keeps, because the center lacks their records.
+	UnlistedCount int
 }
 
 // Write backs up center to path. That is a directory if it is one already, or ends with a separator.
@@ -61,12 +63,12 @@ func Write(path string, center Center) (Result, error) {
 	return writeFile(path, center)
 }
 
-func (c Center) takeSnapshot(path string) ([]segment.Digest, error) {
+func (c Center) takeSnapshot(path string) (Manifest, error) {
 	if err := c.WriteSnapshot(path); err != nil {
-		return nil, err
+		return Manifest{}, err
 	}
-	_, digests, err := ReadManifest(path)
-	return digests, err
+	_, manifest, err := ReadManifest(path)
+	return manifest, err
 }
 
 // copySegments stores each of digests that store lacks, and then calls handle for it. It continues after a segment
@@ -108,7 +110,8 @@ func writeDirectory(path string, center Center) (result Result, err error) {
 	}
 	store, partialPath := segment.NewStore(vfs.Default, path), filepath.Join(path, SnapshotName+".partial")
 	defer func() { _ = os.Remove(partialPath) }() // After a success it is gone.
-	digests, err := center.takeSnapshot(partialPath)
+	manifest, err := center.takeSnapshot(partialPath)
+	digests := manifest.Digests
 	if err = errors.Join(err, store.DeletePartial(), store.Sync()); err != nil {
 		return result, err
 	}
@@ -122,7 +125,8 @@ func writeDirectory(path string, center Center) (result Result, err error) {
 		return result, err
 	}
 	_ = os.Remove(filepath.Join(path, SnapshotName+incompleteSuffix)) // Most often there is none.
-	return result, store.DeleteExcept(digests)
+	result.UnlistedCount, err = manifest.DeleteRedundant(store, nil)
+	return result, err
 }
 
 // checkDirectory refuses a directory whose segments/ belongs to a center node or an archive.
@@ -159,7 +163,8 @@ func writeFile(path string, center Center) (result Result, err error) {
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(staging)) }()
 	snapshotPath, zipPath := filepath.Join(staging, SnapshotName), filepath.Join(staging, "backup.zip")
-	digests, err := center.takeSnapshot(snapshotPath)
+	manifest, err := center.takeSnapshot(snapshotPath)
+	digests := manifest.Digests
 	if err != nil {
 		return result, err
 	} else if len(digests) == 0 {

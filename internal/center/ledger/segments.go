@@ -86,8 +86,8 @@ func scanManifest(
 
 // ListSegments returns the manifest: the segments of rosters, and then the others in ascending order of interval.
 func ListSegments(reader keyvalue.Reader) ([]*ledgerpb.Segment, error) {
-	segments, err := scanManifest(reader, 0, func(*ledgerpb.Segment) bool { return true })
-	return slices.DeleteFunc(segments, isDeleted), err
+	manifest, err := LoadManifest(reader)
+	return manifest.ListSegments(), err
 }
 
 // ListNeededSegments returns the segments with the outcomes of the intervals from <= t < to, and those
@@ -101,18 +101,6 @@ func ListNeededSegments(reader keyvalue.Reader, from, to uint32, withRosters boo
 			func(s *ledgerpb.Segment) bool { return s.RostersTo <= from || s.RostersFrom >= to })...)
 	}
 	return slices.DeleteFunc(segments, isDeleted), err
-}
-
-// ParseManifestRecord returns the element of ListSegments that a record of the ledger stores, or nil.
-func ParseManifestRecord(key, value []byte) (*ledgerpb.Segment, error) {
-	if key[0] != prefixSegment {
-		return nil, nil
-	}
-	segment := &ledgerpb.Segment{}
-	if err := proto.Unmarshal(value, segment); err != nil || isDeleted(segment) {
-		return nil, err
-	}
-	return segment, nil
 }
 
 // ReadProposedSegment returns nil if no segment is proposed.

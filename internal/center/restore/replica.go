@@ -5,7 +5,8 @@
 //	replay   The archived entries that follow it are applied, up to Options.UntilIndex.
 //	restore  The ledger gets a new history, and holds every interval that the previous center may have settled.
 //	salvage  The later rosters and outcomes are added, which cannot be undone: with Options.UntilIndex those of
-//	         the rest of the archive, and after a backup file the rosters of Options.SignedFiles.
+//	         the rest of the archive, and after a backup file the rosters of Options.SignedFiles. Then come the
+//	         outcomes of any segment that the restored ledger does not list.
 //
 // The ledger is then in ledger.PhaseRestored, and the running center takes it through the other phases.
 package restore
@@ -40,6 +41,8 @@ type Options struct {
 	IsDrill bool
 	// SignedFiles are those that were applied after a backup file, in order.
 	SignedFiles []SignedFile
+	// SegmentParents are further directories whose segments/ may have outcomes that the source lacks.
+	SegmentParents []string
 }
 
 // SignedFile is a file of signed rosters.
@@ -56,7 +59,7 @@ type Result struct {
 	// LastIndex is that of the last entry applied. LastTime is zero if none was replayed.
 	LastIndex uint64
 	LastTime  time.Time
-	// SalvagedCount is the number of outcomes from after Options.UntilIndex.
+	// SalvagedCount is the number of outcomes from after Options.UntilIndex, and from unlisted segments.
 	SalvagedCount int
 	// Warnings describes the damage that the restore has worked around.
 	Warnings []string
@@ -178,21 +181,35 @@ func (r *Replica) Finish(options Options, later *Replica, issueHistory HistoryIs
 	if result.Result, err = r.service.Restore(r.tx, restoration); err != nil {
 		return nil, err
 	} else if later == nil {
-		return result, r.addSignedFiles(options.SignedFiles, result, now)
+		err = r.addSignedFiles(options.SignedFiles, result, now)
+	} else {
+		err = r.salvageOutcomes(before, later, result)
 	}
-	if err := checkRosters(r.service.Ledger().GetState(), later.service.Ledger().GetState()); err != nil {
+	if err != nil {
+		return nil, err
+	} else if err := r.importUnlisted(result); err != nil {
 		return nil, err
 	}
+	if result.State = r.service.Ledger().GetState(); later != nil || result.SalvagedCount > 0 {
+		result.Count = 0
+		for _, group := range result.State.Groups() {
+			result.Count += int(group.CountHeld())
+		}
+	}
+	return result, nil
+}
+
+func (r *Replica) salvageOutcomes(before *ledger.State, later *Replica, result *Result) error {
+	if err := checkRosters(r.service.Ledger().GetState(), later.service.Ledger().GetState()); err != nil {
+		return err
+	}
 	salvaged, err := r.service.SalvageOutcomes(r.tx, before, later.service, later.tx)
-	result.State, result.SalvagedCount, result.Count = r.service.Ledger().GetState(), salvaged.NewCount, 0
-	for _, group := range result.State.Groups() {
-		result.Count += int(group.CountHeld())
+	if result.SalvagedCount = salvaged.NewCount; len(salvaged.Failures) > 0 {
+		result.Warnings = append(result.Warnings, fmt.Sprintf(
+			"%d later outcomes are invalid, and stay held; the first: %v",
+			len(salvaged.Failures), salvaged.Failures[0]))
 	}
-	if count := len(salvaged.Failures); count > 0 {
-		result.Warnings = append(result.Warnings,
-			fmt.Sprintf("%d later outcomes are invalid, and stay held; the first: %v", count, salvaged.Failures[0]))
-	}
-	return result, err
+	return err
 }
 
 func (r *Replica) addSignedFiles(files []SignedFile, result *Result, now time.Time) error {

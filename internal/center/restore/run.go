@@ -68,6 +68,11 @@ func Run(c *config.Center, h host.Host, sourcePath string, options Options) (*Re
 	} else if err := backup.CheckLatest(sourcePath); err != nil {
 		return nil, err
 	}
+	for _, parent := range options.SegmentParents {
+		if _, err := h.FS.List(filepath.Join(parent, segment.DirectoryName)); err != nil {
+			return nil, fmt.Errorf("--segments is %s, expected a directory that contains segments/: %w", parent, err)
+		}
+	}
 	j, isArchive := job{c, h, options}, info.IsDir() && !backup.IsDirectory(sourcePath)
 	switch {
 	case options.AfterHistory > ledger.MaxHistory:
@@ -191,6 +196,10 @@ func (j job) loadSnapshot(s source, directory string, update func(*Replica) erro
 	}
 	defer file.Close()
 	segments := Segments{Store: segment.NewStore(j.host.FS, directory), Import: file.ImportSegment}
+	segments.Unlisted = append([]*segment.Store{segments.Store}, file.Stores...)
+	for _, parent := range j.options.SegmentParents {
+		segments.Unlisted = append(segments.Unlisted, segment.NewStore(j.host.FS, parent))
+	}
 	c := j.config
 	nodeConfig := consensus.Config{Node: c.Node, Directory: directory, Peers: c.Peers, Host: j.host}
 	err = consensus.Restore(nodeConfig, file.Snapshot, func(tx consensus.Transaction, _ uint64) error {

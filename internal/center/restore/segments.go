@@ -10,6 +10,7 @@ import (
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/center/segment"
 	"fogsum.example/fogsum/internal/center/segmentkeeper"
+	"fogsum.example/fogsum/internal/center/service"
 )
 
 // Segments holds the files of a Replica.
@@ -17,6 +18,8 @@ type Segments struct {
 	Store *segment.Store
 	// Import gives target a segment of the archive or the backup.
 	Import func(digest segment.Digest, target *segment.Store) error
+	// Unlisted has the stores that may have segments which the restored ledger does not list.
+	Unlisted []*segment.Store
 }
 
 func (s Segments) importMissing(digest segment.Digest) error {
@@ -72,4 +75,45 @@ func (r *Replica) importSegments() (warnings []string, err error) {
 			len(failures), len(segments), failures[0]))
 	}
 	return warnings, err
+}
+
+// importUnlisted adds the outcomes of each segment that the ledger does not list, such as one that was sealed after
+// a backup. They enter the database, and the center seals them again.
+func (r *Replica) importUnlisted(result *Result) error {
+	segments, err := ledger.ListSegments(r.tx)
+	if err != nil {
+		return err
+	}
+	isDone := make(map[segment.Digest]bool, len(segments))
+	for _, listed := range segments {
+		isDone[segment.Digest(listed.Digest)] = true
+	}
+	importer := service.SegmentImporter{Service: r.service, Transaction: r.tx}
+	for _, store := range r.tx.Unlisted {
+		digests, err := store.ListDigests()
+		if err != nil {
+			return err
+		}
+		for _, digest := range digests {
+			if isDone[digest] {
+				continue
+			}
+			file, err := store.OpenSegment(digest[:])
+			if err == nil {
+				err = errors.Join(importer.ImportFile(file), file.Close())
+			}
+			if isDone[digest] = err == nil; errors.Is(err, segment.ErrDamaged) {
+				result.Warnings = append(result.Warnings, fmt.Sprintf("%s, which the restored ledger does not list, "+
+					"may have outcomes that it lacks: %v", store.GetPath(digest), err))
+			} else if err != nil && !errors.Is(err, segment.ErrMissing) { // A running archive may have deleted it.
+				return err
+			}
+		}
+	}
+	if result.SalvagedCount += importer.NewCount; importer.InvalidCount > 0 {
+		result.Warnings = append(result.Warnings, fmt.Sprintf("%d outcomes in segments that the ledger does not list "+
+			"cannot be verified, so keep those files, and repeat the restore with any missing --rosters; the first: %v",
+			importer.InvalidCount, importer.FirstFailure))
+	}
+	return nil
 }

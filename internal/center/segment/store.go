@@ -252,21 +252,6 @@ func (s *Store) Delete(digest Digest) error {
 	return s.fs.Remove(s.GetPath(digest))
 }
 
-// DeleteExcept removes the file of each segment that is not in kept.
-func (s *Store) DeleteExcept(kept []Digest) error {
-	digests, err := s.ListDigests()
-	isKept := make(map[Digest]bool, len(kept))
-	for _, digest := range kept {
-		isKept[digest] = true
-	}
-	for _, digest := range digests {
-		if !isKept[digest] {
-			err = errors.Join(err, s.Delete(digest))
-		}
-	}
-	return err
-}
-
 // DeletePartial removes the files of interrupted writes. No write may be in progress.
 func (s *Store) DeletePartial() error {
 	names, err := s.listNames()

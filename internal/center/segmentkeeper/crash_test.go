@@ -2,7 +2,6 @@ package segmentkeeper_test
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -66,7 +65,8 @@ func (n *singleNode) convertHistory(now time.Time) {
 	command := &ledgerpb.Command{Kind: &ledgerpb.Command_Finalize{Finalize: &ledgerpb.Finalize{}}}
 	for command != nil {
 		n.commitEntry(n.keeper.Ledger.EncodeCommand(command, now))
-		schemetest.Must(0, errors.Join(n.keeper.DeleteUnlisted(), n.keeper.Store.DeletePartial()))
+		schemetest.Must(n.keeper.DeleteUnlisted())
+		schemetest.Must(0, n.keeper.Store.DeletePartial())
 		command = schemetest.Must(n.keeper.Advance(segmentkeeper.Role{IsLeader: true, Voters: []uint32{0}}, now))
 	}
 }

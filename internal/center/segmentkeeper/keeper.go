@@ -3,7 +3,9 @@
 //
 // Invariants:
 //   - A node confirms a segment only once its own file is synced, and was built from its own database or verified.
-//   - It keeps that file for as long as the segment is proposed or in the manifest.
+//   - It keeps that file for as long as the segment is proposed or in the manifest, and any other file for as long as
+//     that has the node's only copy of a record.
+//   - In a center with an archive, no record leaves the database before the archive has its segment.
 package segmentkeeper
 
 import (
@@ -43,8 +45,8 @@ type Keeper struct {
 
 	// divergedRevision is that of a proposal which this node cannot build.
 	divergedRevision uint64
-	// builtDigests has the segments that this node has built as the leader since DeleteUnlisted last ran.
-	builtDigests []segment.Digest
+	// hasBuilt is set if this node has written a file since DeleteUnlisted last ran.
+	hasBuilt bool
 	// rostersSealedRevision is the latest at which no roster was due.
 	rostersSealedRevision uint64
 }
@@ -53,6 +55,8 @@ type Keeper struct {
 type Role struct {
 	IsLeader bool
 	Voters   []uint32
+	// ArchivedSegment is the digest of the proposed segment that an archive has reported last, or nil.
+	ArchivedSegment []byte
 }
 
 // getDelay is two hours by default.
@@ -113,12 +117,19 @@ func (k *Keeper) decide(state *ledger.State, role Role, now time.Time) (*ledgerp
 			return nil, err
 		}
 	}
-	if count := ledger.CountConfirmed(proposal, role.Voters); role.IsLeader &&
-		(count == len(role.Voters) || 2*count > len(role.Voters) && age >= timeout) {
-		commit := &ledgerpb.CommitSegment{Voters: role.Voters}
-		return &ledgerpb.SegmentCommand{Kind: &ledgerpb.SegmentCommand_Commit{Commit: commit}}, nil
+	count := ledger.CountConfirmed(proposal, role.Voters)
+	if !role.IsLeader || count < len(role.Voters) && (2*count <= len(role.Voters) || age < timeout) {
+		return nil, nil
 	}
-	return nil, nil
+	// This wait has no timeout. An archive cannot build a segment from its log, because that needs the center's keys.
+	if state.Metadata.Recovery.GetHasArchive() {
+		proposed, err := ledger.ReadProposedSegment(k.Database)
+		if proposed == nil || !bytes.Equal(proposed.Digest, role.ArchivedSegment) {
+			return nil, err
+		}
+	}
+	commit := &ledgerpb.CommitSegment{Voters: role.Voters}
+	return &ledgerpb.SegmentCommand{Kind: &ledgerpb.SegmentCommand_Commit{Commit: commit}}, nil
 }
 
 // planNext prefers a deletion, because that needs no space.
@@ -144,9 +155,7 @@ func (k *Keeper) planNext(state *ledger.State, role Role, now time.Time) (*ledge
 		return nil, err
 	}
 	built, err := build(state, ledger.AttachSegments(k.Database, k.Store), plan, k.Store, k.Pace)
-	if built != nil {
-		k.builtDigests = append(k.builtDigests, segment.Digest(built.Digest))
-	}
+	k.hasBuilt = k.hasBuilt || built != nil
 	if len(built.GetCells())+len(built.GetRosters()) == 0 { // Its outcomes are newer than state.
 		return nil, err
 	}
@@ -218,31 +227,52 @@ func (k *Keeper) ReadInventory() (inventory Inventory, err error) {
 }
 
 // HasBuilt reports whether the node has written a file, which may never be proposed, since DeleteUnlisted last ran.
-func (k *Keeper) HasBuilt() bool { return len(k.builtDigests) > 0 }
+func (k *Keeper) HasBuilt() bool { return k.hasBuilt }
 
-// DeleteUnlisted deletes the files of abandoned proposals, and those that the retention has deleted or replaced.
+// DeleteUnlisted deletes the files of abandoned proposals, and those that the retention has deleted or replaced. It
+// returns the number of unlisted files that it has kept.
 // It must follow a read barrier, because after a restart the database may lack a proposal that the node has confirmed.
-func (k *Keeper) DeleteUnlisted() error {
+func (k *Keeper) DeleteUnlisted() (keptCount int, err error) {
+	k.hasBuilt = false
 	// A commit moves a segment in this order too, and only a listed one is fetched.
 	digests, listErr := k.Store.ListDigests()
-	if k.Ledger.GetState().GetSegmentState().SealedBefore == 0 {
-		// The other files may be all that remains of a center that was bootstrapped again by mistake.
-		digests = slices.DeleteFunc(digests, func(d segment.Digest) bool { return !slices.Contains(k.builtDigests, d) })
-	}
-	k.builtDigests = nil
 	proposed, proposedErr := ledger.ReadProposedSegment(k.Database)
-	segments, err := ledger.ListSegments(k.Database)
+	manifest, err := ledger.LoadManifest(k.Database)
 	if err = errors.Join(listErr, proposedErr, err); err != nil {
-		return err
+		return 0, err
 	}
-	isListed := make(map[segment.Digest]bool, len(segments))
-	for _, listed := range segments {
-		isListed[segment.Digest(listed.Digest)] = true
+	digests = slices.DeleteFunc(digests, func(d segment.Digest) bool { return bytes.Equal(d[:], proposed.GetDigest()) })
+	return DeleteRedundant(k.Store, digests, manifest, k.Database, k.Pace)
+}
+
+// DeleteRedundant deletes those of candidates that manifest does not list, and that ledger.Holdings.IsRedundant
+// accepts. It returns the number of the other unlisted ones, which includes unreadable files. database may be nil.
+func DeleteRedundant(
+	store *segment.Store, candidates []segment.Digest, manifest ledger.Manifest, database keyvalue.Reader,
+	pace segment.PaceFunc,
+) (keptCount int, err error) {
+	holdings := ledger.Holdings{Manifest: manifest, Database: database, HasFile: func(digest []byte) bool {
+		return store.HasIntact(segment.Digest(digest))
+	}}
+	isListed := make(map[string]bool, len(manifest))
+	for _, listed := range manifest {
+		isListed[string(listed.Digest)] = true
 	}
-	for _, digest := range digests {
-		if !isListed[digest] && !bytes.Equal(digest[:], proposed.GetDigest()) {
-			err = errors.Join(err, k.Store.Delete(digest))
+	for _, digest := range candidates {
+		if isListed[string(digest[:])] {
+			continue
+		}
+		isRedundant := false
+		file, readErr := store.OpenSegment(digest[:])
+		if readErr == nil {
+			isRedundant, readErr = holdings.IsRedundant(file, pace)
+			readErr = errors.Join(readErr, file.Close())
+		}
+		if readErr == nil && isRedundant {
+			err = errors.Join(err, store.Delete(digest))
+		} else if keptCount++; !errors.Is(readErr, segment.ErrDamaged) {
+			err = errors.Join(err, readErr)
 		}
 	}
-	return err
+	return keptCount, err
 }

@@ -105,7 +105,7 @@ func (f *fixture) runKeepers(nodes ...uint32) {
 			if command := f.planCommand(node); command != nil {
 				hasCommand = schemetest.Must(true, f.commitCommand(command))
 			}
-			schemetest.Must(0, f.keepers[node].DeleteUnlisted())
+			schemetest.Must(f.keepers[node].DeleteUnlisted())
 		}
 	}
 }
@@ -426,7 +426,7 @@ func TestLostProposalsLeaveNoFileAndAnEmptyLedgerDeletesNoOther(t *testing.T) {
 	if f.planCommand(0) == nil || !f.keepers[0].HasBuilt() {
 		t.Fatal("the leader has built no segment")
 	}
-	schemetest.Must(0, f.keepers[0].DeleteUnlisted())
+	schemetest.Must(f.keepers[0].DeleteUnlisted())
 	if digests := schemetest.Must(store.ListDigests()); !slices.Equal(digests, []segment.Digest{foreign}) {
 		t.Errorf("the files are %v, expected only %v", digests, foreign)
 	}

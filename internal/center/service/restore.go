@@ -44,14 +44,10 @@ func (s *Service) AddRestoredChange(
 func (s *Service) SalvageOutcomes(
 	tx keyvalue.Transaction, before *ledger.State, later *Service, laterReader keyvalue.Reader,
 ) (result CopyImportResult, err error) {
-	importRestored := func(_ context.Context, command *ledgerpb.Command) (*ledger.Result, error) {
-		defer s.ledger.Committed(0)
-		return s.ledger.ImportRestored(tx, command.GetImportOutcomes())
-	}
 	restored, state := s.ledger.GetState(), later.ledger.GetState()
 	var outcomes []VerifiedOutcome
 	flushOutcomes := func() error {
-		count, err := s.ImportOutcomes(context.Background(), importRestored, tx, outcomes)
+		count, err := s.ImportOutcomes(context.Background(), newRestoreProposer(s.ledger, tx), tx, outcomes)
 		result.NewCount, outcomes = result.NewCount+count, nil
 		return err
 	}

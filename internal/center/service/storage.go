@@ -31,6 +31,9 @@ const (
 		"same data, so equal disks fill together."
 	missingSegmentsRemedy = "Wait while the node copies them, and erase or remove no other center node meanwhile. " +
 		"For those that no peer has, start the archive, or copy the files from a backup into the node's segments/."
+	unlistedSegmentsRemedy = "They may be the only copy of the history that followed a backup. Copy them, and " +
+		"restore from a later source, or with fogsum center restore --segments. Delete them only if that history " +
+		"is not needed."
 )
 
 type storageReport struct {
@@ -111,6 +114,10 @@ func (b *statusBuilder) checkStorage() {
 			b.appendFinding(&rpc.Finding{Kind: "missing_segments", Subject: name, Detail: fmt.Sprintf(
 				"It lacks an intact copy of %d of the history's %d segments. No peer has supplied %d of them.",
 				node.MissingSegmentCount, node.SegmentCount, node.UnavailableSegmentCount)})
+		} else if node.UnlistedSegmentCount > 0 { // A file also stays while its replacement is missing.
+			b.appendFinding(&rpc.Finding{Kind: "unlisted_segments", Subject: name, Detail: fmt.Sprintf(
+				"%d files in its segments/ have records that the ledger lacks, or are unreadable.",
+				node.UnlistedSegmentCount)})
 		}
 	}
 }

@@ -147,9 +147,11 @@ type ReadLogResponse struct {
 	CenterAddresses  []string `protobuf:"bytes,3,rep,name=center_addresses,json=centerAddresses,proto3" json:"center_addresses,omitempty"`
 	StandbyAddresses []string `protobuf:"bytes,4,rep,name=standby_addresses,json=standbyAddresses,proto3" json:"standby_addresses,omitempty"`
 	// If the node lacks the entry that follows after_index, the batch is empty and follows its last applied entry.
-	Batch         *LogBatch `protobuf:"bytes,5,opt,name=batch,proto3" json:"batch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Batch *LogBatch `protobuf:"bytes,5,opt,name=batch,proto3" json:"batch,omitempty"`
+	// Changes whenever the result of ListSegments does.
+	SegmentRevision uint64 `protobuf:"varint,6,opt,name=segment_revision,json=segmentRevision,proto3" json:"segment_revision,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReadLogResponse) Reset() {
@@ -217,6 +219,103 @@ func (x *ReadLogResponse) GetBatch() *LogBatch {
 	return nil
 }
 
+func (x *ReadLogResponse) GetSegmentRevision() uint64 {
+	if x != nil {
+		return x.SegmentRevision
+	}
+	return 0
+}
+
+type ListSegmentsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSegmentsRequest) Reset() {
+	*x = ListSegmentsRequest{}
+	mi := &file_logarchive_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSegmentsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSegmentsRequest) ProtoMessage() {}
+
+func (x *ListSegmentsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_logarchive_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSegmentsRequest.ProtoReflect.Descriptor instead.
+func (*ListSegmentsRequest) Descriptor() ([]byte, []int) {
+	return file_logarchive_proto_rawDescGZIP(), []int{3}
+}
+
+// Both fields have digests.
+type ListSegmentsResponse struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Committed [][]byte               `protobuf:"bytes,1,rep,name=committed,proto3" json:"committed,omitempty"`
+	// Empty unless a segment is proposed.
+	Proposed      []byte `protobuf:"bytes,2,opt,name=proposed,proto3" json:"proposed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSegmentsResponse) Reset() {
+	*x = ListSegmentsResponse{}
+	mi := &file_logarchive_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSegmentsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSegmentsResponse) ProtoMessage() {}
+
+func (x *ListSegmentsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_logarchive_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSegmentsResponse.ProtoReflect.Descriptor instead.
+func (*ListSegmentsResponse) Descriptor() ([]byte, []int) {
+	return file_logarchive_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ListSegmentsResponse) GetCommitted() [][]byte {
+	if x != nil {
+		return x.Committed
+	}
+	return nil
+}
+
+func (x *ListSegmentsResponse) GetProposed() []byte {
+	if x != nil {
+		return x.Proposed
+	}
+	return nil
+}
+
 type ArchiveProgress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Those of the latest center that the archive has followed.
@@ -226,13 +325,15 @@ type ArchiveProgress struct {
 	Index uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	// When the latest snapshot was written, or zero.
 	SnapshotUnixMs int64 `protobuf:"varint,4,opt,name=snapshot_unix_ms,json=snapshotUnixMs,proto3" json:"snapshot_unix_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The digest of the proposed segment, once the archive has synced and verified its file.
+	ProposedSegment []byte `protobuf:"bytes,5,opt,name=proposed_segment,json=proposedSegment,proto3" json:"proposed_segment,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ArchiveProgress) Reset() {
 	*x = ArchiveProgress{}
-	mi := &file_logarchive_proto_msgTypes[3]
+	mi := &file_logarchive_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -244,7 +345,7 @@ func (x *ArchiveProgress) String() string {
 func (*ArchiveProgress) ProtoMessage() {}
 
 func (x *ArchiveProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_logarchive_proto_msgTypes[3]
+	mi := &file_logarchive_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -257,7 +358,7 @@ func (x *ArchiveProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveProgress.ProtoReflect.Descriptor instead.
 func (*ArchiveProgress) Descriptor() ([]byte, []int) {
-	return file_logarchive_proto_rawDescGZIP(), []int{3}
+	return file_logarchive_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ArchiveProgress) GetCluster() uint64 {
@@ -288,6 +389,13 @@ func (x *ArchiveProgress) GetSnapshotUnixMs() int64 {
 	return 0
 }
 
+func (x *ArchiveProgress) GetProposedSegment() []byte {
+	if x != nil {
+		return x.ProposedSegment
+	}
+	return nil
+}
+
 type ReportProgressResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The digests of some segments that the node lacks, and that no peer has supplied.
@@ -298,7 +406,7 @@ type ReportProgressResponse struct {
 
 func (x *ReportProgressResponse) Reset() {
 	*x = ReportProgressResponse{}
-	mi := &file_logarchive_proto_msgTypes[4]
+	mi := &file_logarchive_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -310,7 +418,7 @@ func (x *ReportProgressResponse) String() string {
 func (*ReportProgressResponse) ProtoMessage() {}
 
 func (x *ReportProgressResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_logarchive_proto_msgTypes[4]
+	mi := &file_logarchive_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -323,7 +431,7 @@ func (x *ReportProgressResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportProgressResponse.ProtoReflect.Descriptor instead.
 func (*ReportProgressResponse) Descriptor() ([]byte, []int) {
-	return file_logarchive_proto_rawDescGZIP(), []int{4}
+	return file_logarchive_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReportProgressResponse) GetRequestedSegments() [][]byte {
@@ -347,18 +455,24 @@ const file_logarchive_proto_rawDesc = "" +
 	"\vafter_index\x18\x02 \x01(\x04R\n" +
 	"afterIndex\x12.\n" +
 	"\x10command_checksum\x18\x03 \x01(\aH\x00R\x0fcommandChecksum\x88\x01\x01B\x13\n" +
-	"\x11_command_checksum\"\xc8\x01\n" +
+	"\x11_command_checksum\"\xf3\x01\n" +
 	"\x0fReadLogResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\x04R\ahistory\x12)\n" +
 	"\x10center_addresses\x18\x03 \x03(\tR\x0fcenterAddresses\x12+\n" +
 	"\x11standby_addresses\x18\x04 \x03(\tR\x10standbyAddresses\x12)\n" +
-	"\x05batch\x18\x05 \x01(\v2\x13.fogsum.v1.LogBatchR\x05batch\"\x85\x01\n" +
+	"\x05batch\x18\x05 \x01(\v2\x13.fogsum.v1.LogBatchR\x05batch\x12)\n" +
+	"\x10segment_revision\x18\x06 \x01(\x04R\x0fsegmentRevision\"\x15\n" +
+	"\x13ListSegmentsRequest\"P\n" +
+	"\x14ListSegmentsResponse\x12\x1c\n" +
+	"\tcommitted\x18\x01 \x03(\fR\tcommitted\x12\x1a\n" +
+	"\bproposed\x18\x02 \x01(\fR\bproposed\"\xb0\x01\n" +
 	"\x0fArchiveProgress\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\x04R\ahistory\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12(\n" +
-	"\x10snapshot_unix_ms\x18\x04 \x01(\x03R\x0esnapshotUnixMs\"G\n" +
+	"\x10snapshot_unix_ms\x18\x04 \x01(\x03R\x0esnapshotUnixMs\x12)\n" +
+	"\x10proposed_segment\x18\x05 \x01(\fR\x0fproposedSegment\"G\n" +
 	"\x16ReportProgressResponse\x12-\n" +
 	"\x12requested_segments\x18\x01 \x03(\fR\x11requestedSegmentsB-Z+fogsum.example/fogsum/internal/protocol/rpcb\x06proto3"
 
@@ -374,13 +488,15 @@ func file_logarchive_proto_rawDescGZIP() []byte {
 	return file_logarchive_proto_rawDescData
 }
 
-var file_logarchive_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_logarchive_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_logarchive_proto_goTypes = []any{
 	(*LogBatch)(nil),               // 0: fogsum.v1.LogBatch
 	(*ReadLogRequest)(nil),         // 1: fogsum.v1.ReadLogRequest
 	(*ReadLogResponse)(nil),        // 2: fogsum.v1.ReadLogResponse
-	(*ArchiveProgress)(nil),        // 3: fogsum.v1.ArchiveProgress
-	(*ReportProgressResponse)(nil), // 4: fogsum.v1.ReportProgressResponse
+	(*ListSegmentsRequest)(nil),    // 3: fogsum.v1.ListSegmentsRequest
+	(*ListSegmentsResponse)(nil),   // 4: fogsum.v1.ListSegmentsResponse
+	(*ArchiveProgress)(nil),        // 5: fogsum.v1.ArchiveProgress
+	(*ReportProgressResponse)(nil), // 6: fogsum.v1.ReportProgressResponse
 }
 var file_logarchive_proto_depIdxs = []int32{
 	0, // 0: fogsum.v1.ReadLogResponse.batch:type_name -> fogsum.v1.LogBatch
@@ -403,7 +519,7 @@ func file_logarchive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_logarchive_proto_rawDesc), len(file_logarchive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -185,9 +185,11 @@ type StorageStatus struct {
 	// The missing segments that no peer has supplied either.
 	UnavailableSegmentCount uint32 `protobuf:"varint,7,opt,name=unavailable_segment_count,json=unavailableSegmentCount,proto3" json:"unavailable_segment_count,omitempty"`
 	// The node had caught up, so its ledger listed every segment.
-	IsCurrent     bool `protobuf:"varint,8,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsCurrent bool `protobuf:"varint,8,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
+	// The files that the ledger does not list, and that the node keeps because they have records which it lacks.
+	UnlistedSegmentCount uint32 `protobuf:"varint,9,opt,name=unlisted_segment_count,json=unlistedSegmentCount,proto3" json:"unlisted_segment_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *StorageStatus) Reset() {
@@ -274,6 +276,13 @@ func (x *StorageStatus) GetIsCurrent() bool {
 		return x.IsCurrent
 	}
 	return false
+}
+
+func (x *StorageStatus) GetUnlistedSegmentCount() uint32 {
+	if x != nil {
+		return x.UnlistedSegmentCount
+	}
+	return 0
 }
 
 type ReadSegmentRequest struct {
@@ -425,7 +434,7 @@ const file_segments_proto_rawDesc = "" +
 	"\x14sealed_outcome_count\x18\x03 \x01(\x04R\x12sealedOutcomeCount\x126\n" +
 	"\x17outcomes_deleted_before\x18\x04 \x01(\rR\x15outcomesDeletedBefore\x12;\n" +
 	"\x1ameter_lists_deleted_before\x18\x05 \x01(\rR\x17meterListsDeletedBefore\x12.\n" +
-	"\x05nodes\x18\x06 \x03(\v2\x18.fogsum.v1.StorageStatusR\x05nodes\"\xbc\x02\n" +
+	"\x05nodes\x18\x06 \x03(\v2\x18.fogsum.v1.StorageStatusR\x05nodes\"\xf2\x02\n" +
 	"\rStorageStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1d\n" +
 	"\n" +
@@ -437,7 +446,8 @@ const file_segments_proto_rawDesc = "" +
 	"\rsegment_bytes\x18\x06 \x01(\x04R\fsegmentBytes\x12:\n" +
 	"\x19unavailable_segment_count\x18\a \x01(\rR\x17unavailableSegmentCount\x12\x1d\n" +
 	"\n" +
-	"is_current\x18\b \x01(\bR\tisCurrent\",\n" +
+	"is_current\x18\b \x01(\bR\tisCurrent\x124\n" +
+	"\x16unlisted_segment_count\x18\t \x01(\rR\x14unlistedSegmentCount\",\n" +
 	"\x12ReadSegmentRequest\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\":\n" +
 	"\fSegmentChunk\x12\x16\n" +

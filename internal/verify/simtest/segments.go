@@ -73,6 +73,9 @@ func (c *centerNode) advanceKeeper() {
 		return
 	}
 	role := segmentkeeper.Role{IsLeader: c.raft.GetStatus().IsLeader, Voters: c.sim.listCenterNumbers()}
+	if role.IsLeader && state.Metadata.Recovery.GetHasArchive() {
+		role.ArchivedSegment = c.sim.recovery.archiveProposal(c)
+	}
 	command := requireValue(c.getKeeper().Advance(role, c.clock.Now()))
 	if role.IsLeader && state.GetSegmentLength(c.sim.Timing) != segmentLength {
 		change := &rpc.ApplyRequest{HistoryPolicy: &rpc.HistoryPolicy{SegmentLength: segmentLength}}
@@ -85,7 +88,7 @@ func (c *centerNode) advanceKeeper() {
 	}
 	c.raft.ReadBarrier(func(err error) {
 		if err == nil {
-			requireNoError(c.getKeeper().DeleteUnlisted())
+			requireValue(c.getKeeper().DeleteUnlisted())
 		}
 	})
 	c.flushOutput()
@@ -162,14 +165,25 @@ func listSegments(reader consensus.Reader) []*ledgerpb.Segment {
 
 // archiveSegments copies the segments that the ledger of c lists, and reports whether the archive has all.
 func (rec *recovery) archiveSegments(c *centerNode) bool {
-	r := &rec.sim.recovery
-	if r.segments == nil {
-		r.segments = segment.NewStore(vfs.NewMem(), "")
+	return !slices.ContainsFunc(listSegments(c.raft.Reader()),
+		func(listed *ledgerpb.Segment) bool { return !rec.archiveSegment(c, listed) })
+}
+
+// archiveProposal copies the segment that the ledger of c proposes, and returns its digest if the archive has it.
+func (rec *recovery) archiveProposal(c *centerNode) []byte {
+	if proposed := requireValue(ledger.ReadProposedSegment(c.raft.Reader())); proposed != nil &&
+		rec.archiveSegment(c, proposed) {
+		return proposed.Digest
 	}
-	return !slices.ContainsFunc(listSegments(c.raft.Reader()), func(listed *ledgerpb.Segment) bool {
-		digest, sources := segment.Digest(listed.Digest), []segment.Source{c.segments.keeper.Store.CopyTo}
-		return !r.segments.HasIntact(digest) && r.segments.Fetch(digest, sources, segment.Unpaced) != nil
-	})
+	return nil
+}
+
+func (rec *recovery) archiveSegment(c *centerNode, listed *ledgerpb.Segment) (isStored bool) {
+	if rec.segments == nil {
+		rec.segments = segment.NewStore(vfs.NewMem(), "")
+	}
+	digest, sources := segment.Digest(listed.Digest), []segment.Source{c.segments.keeper.Store.CopyTo}
+	return rec.segments.HasIntact(digest) || rec.segments.Fetch(digest, sources, segment.Unpaced) == nil
 }
 
 func (rec *recovery) importSegment(digest segment.Digest, target *segment.Store) error {

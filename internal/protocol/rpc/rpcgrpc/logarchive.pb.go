@@ -25,24 +25,29 @@ var File_rpcgrpc_logarchive_proto protoreflect.FileDescriptor
 
 const file_rpcgrpc_logarchive_proto_rawDesc = "" +
 	"\n" +
-	"\x18rpcgrpc/logarchive.proto\x12\tfogsum.v1\x1a\x10logarchive.proto2\x9c\x01\n" +
+	"\x18rpcgrpc/logarchive.proto\x12\tfogsum.v1\x1a\x10logarchive.proto2\xed\x01\n" +
 	"\aArchive\x12@\n" +
 	"\aReadLog\x12\x19.fogsum.v1.ReadLogRequest\x1a\x1a.fogsum.v1.ReadLogResponse\x12O\n" +
+	"\fListSegments\x12\x1e.fogsum.v1.ListSegmentsRequest\x1a\x1f.fogsum.v1.ListSegmentsResponse\x12O\n" +
 	"\x0eReportProgress\x12\x1a.fogsum.v1.ArchiveProgress\x1a!.fogsum.v1.ReportProgressResponseB5Z3fogsum.example/fogsum/internal/protocol/rpc/rpcgrpcb\x06proto3"
 
 var file_rpcgrpc_logarchive_proto_goTypes = []any{
 	(*rpc.ReadLogRequest)(nil),         // 0: fogsum.v1.ReadLogRequest
-	(*rpc.ArchiveProgress)(nil),        // 1: fogsum.v1.ArchiveProgress
-	(*rpc.ReadLogResponse)(nil),        // 2: fogsum.v1.ReadLogResponse
-	(*rpc.ReportProgressResponse)(nil), // 3: fogsum.v1.ReportProgressResponse
+	(*rpc.ListSegmentsRequest)(nil),    // 1: fogsum.v1.ListSegmentsRequest
+	(*rpc.ArchiveProgress)(nil),        // 2: fogsum.v1.ArchiveProgress
+	(*rpc.ReadLogResponse)(nil),        // 3: fogsum.v1.ReadLogResponse
+	(*rpc.ListSegmentsResponse)(nil),   // 4: fogsum.v1.ListSegmentsResponse
+	(*rpc.ReportProgressResponse)(nil), // 5: fogsum.v1.ReportProgressResponse
 }
 var file_rpcgrpc_logarchive_proto_depIdxs = []int32{
 	0, // 0: fogsum.v1.Archive.ReadLog:input_type -> fogsum.v1.ReadLogRequest
-	1, // 1: fogsum.v1.Archive.ReportProgress:input_type -> fogsum.v1.ArchiveProgress
-	2, // 2: fogsum.v1.Archive.ReadLog:output_type -> fogsum.v1.ReadLogResponse
-	3, // 3: fogsum.v1.Archive.ReportProgress:output_type -> fogsum.v1.ReportProgressResponse
-	2, // [2:4] is the sub-list for method output_type
-	0, // [0:2] is the sub-list for method input_type
+	1, // 1: fogsum.v1.Archive.ListSegments:input_type -> fogsum.v1.ListSegmentsRequest
+	2, // 2: fogsum.v1.Archive.ReportProgress:input_type -> fogsum.v1.ArchiveProgress
+	3, // 3: fogsum.v1.Archive.ReadLog:output_type -> fogsum.v1.ReadLogResponse
+	4, // 4: fogsum.v1.Archive.ListSegments:output_type -> fogsum.v1.ListSegmentsResponse
+	5, // 5: fogsum.v1.Archive.ReportProgress:output_type -> fogsum.v1.ReportProgressResponse
+	3, // [3:6] is the sub-list for method output_type
+	0, // [0:3] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name

@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Archive_ReadLog_FullMethodName        = "/fogsum.v1.Archive/ReadLog"
+	Archive_ListSegments_FullMethodName   = "/fogsum.v1.Archive/ListSegments"
 	Archive_ReportProgress_FullMethodName = "/fogsum.v1.Archive/ReportProgress"
 )
 
@@ -32,6 +33,7 @@ const (
 type ArchiveClient interface {
 	// ReadLog waits up to a second for an entry.
 	ReadLog(ctx context.Context, in *rpc.ReadLogRequest, opts ...grpc.CallOption) (*rpc.ReadLogResponse, error)
+	ListSegments(ctx context.Context, in *rpc.ListSegmentsRequest, opts ...grpc.CallOption) (*rpc.ListSegmentsResponse, error)
 	// ReportProgress goes to every center node, and to those of the center before the latest restore.
 	ReportProgress(ctx context.Context, in *rpc.ArchiveProgress, opts ...grpc.CallOption) (*rpc.ReportProgressResponse, error)
 }
@@ -48,6 +50,16 @@ func (c *archiveClient) ReadLog(ctx context.Context, in *rpc.ReadLogRequest, opt
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(rpc.ReadLogResponse)
 	err := c.cc.Invoke(ctx, Archive_ReadLog_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *archiveClient) ListSegments(ctx context.Context, in *rpc.ListSegmentsRequest, opts ...grpc.CallOption) (*rpc.ListSegmentsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(rpc.ListSegmentsResponse)
+	err := c.cc.Invoke(ctx, Archive_ListSegments_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -72,6 +84,7 @@ func (c *archiveClient) ReportProgress(ctx context.Context, in *rpc.ArchiveProgr
 type ArchiveServer interface {
 	// ReadLog waits up to a second for an entry.
 	ReadLog(context.Context, *rpc.ReadLogRequest) (*rpc.ReadLogResponse, error)
+	ListSegments(context.Context, *rpc.ListSegmentsRequest) (*rpc.ListSegmentsResponse, error)
 	// ReportProgress goes to every center node, and to those of the center before the latest restore.
 	ReportProgress(context.Context, *rpc.ArchiveProgress) (*rpc.ReportProgressResponse, error)
 	mustEmbedUnimplementedArchiveServer()
@@ -86,6 +99,9 @@ type UnimplementedArchiveServer struct{}
 
 func (UnimplementedArchiveServer) ReadLog(context.Context, *rpc.ReadLogRequest) (*rpc.ReadLogResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadLog not implemented")
+}
+func (UnimplementedArchiveServer) ListSegments(context.Context, *rpc.ListSegmentsRequest) (*rpc.ListSegmentsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListSegments not implemented")
 }
 func (UnimplementedArchiveServer) ReportProgress(context.Context, *rpc.ArchiveProgress) (*rpc.ReportProgressResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReportProgress not implemented")
@@ -129,6 +145,24 @@ func _Archive_ReadLog_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Archive_ListSegments_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(rpc.ListSegmentsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ArchiveServer).ListSegments(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Archive_ListSegments_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ArchiveServer).ListSegments(ctx, req.(*rpc.ListSegmentsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Archive_ReportProgress_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(rpc.ArchiveProgress)
 	if err := dec(in); err != nil {
@@ -157,6 +191,10 @@ var Archive_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReadLog",
 			Handler:    _Archive_ReadLog_Handler,
+		},
+		{
+			MethodName: "ListSegments",
+			Handler:    _Archive_ListSegments_Handler,
 		},
 		{
 			MethodName: "ReportProgress",
