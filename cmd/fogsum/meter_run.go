@@ -71,6 +71,9 @@ on a timer that time synchronization cannot adjust. An interval with an outage o
 over half its length is not reported. A line that is over half an interval late needs a fifth
 field, closed_at_s: the seconds on CLOCK_MONOTONIC_RAW at its close.
 
+With --reactive, each source has reactive energy too: the registers 3.8 and 4.8, a column
+varh or kvarh, or lines of interval_start,wh,varh,duration_s,outage_s.
+
 Events are printed as JSON lines.`,
 		Args: cobra.NoArgs,
 		RunE: runWithMeterStorage(func(command *cobra.Command, storage meter.Storage) (err error) {
@@ -110,6 +113,8 @@ Events are printed as JSON lines.`,
 	command.MarkFlagsMutuallyExclusive("readings", "p1")
 	flags.BoolVar(&process.AcceptsRegisters, "accept-registers", false,
 		"with --p1, take the first telegram's registers as right, even if they contradict the stored ones")
+	flags.BoolVar(&process.Config.MeasuresReactive, "reactive", false,
+		"also read reactive energy; it is reported only in a neighborhood whose roster asks for it")
 	flags.Int64Var(&process.Config.MaxReadingWh, "max-reading-wh", meter.DefaultMaxReadingWh,
 		fmt.Sprintf("refuse a reading of a larger magnitude; at most %d", meter.MaxReadingWh))
 	flags.StringVar(&timeZone, "time-zone", "", "time zone of the P1 meter's clock (default "+dsmr.DefaultTimeZone+

@@ -34,7 +34,7 @@ type feeder struct {
 // source or the storage fails. It calls handleRefusal for each reading that it leaves out.
 func (p *Process) Feed(ctx context.Context, client Recorder, handleRefusal func(error)) error {
 	f := &feeder{
-		format: format{p.Config.Deployment.Timing, p.Location}, client: client,
+		format: format{p.Config.Deployment.Timing, p.Location, p.Config.MeasuresReactive}, client: client,
 		readClocks: p.ReadClocks, handleRefusal: handleRefusal, exitsWhenDone: p.ExitWhenDone,
 	}
 	if p.ReadingsPath != "" {
@@ -42,11 +42,9 @@ func (p *Process) Feed(ctx context.Context, client Recorder, handleRefusal func(
 	} else if p.P1Path == "" {
 		return f.feedLines(ctx, p.Input)
 	}
-	p1 := newP1Feeder(f, p.Config)
-	if !p.AcceptsRegisters {
-		if err := p1.store.loadRegisters(); err != nil {
-			return err
-		}
+	p1, err := p.newP1Feeder(f)
+	if err != nil {
+		return err
 	}
 	if p.P1Path == StandardInputPath {
 		return p1.feedTelegrams(ctx, p.Input)

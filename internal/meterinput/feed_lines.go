@@ -49,10 +49,10 @@ func (f *feeder) feedLines(ctx context.Context, input io.Reader) error {
 		case errors.Is(err, errLongLine), errors.Is(err, errUnterminated):
 		case err != nil:
 			return fmt.Errorf("%s: %w", position, err)
-		case isTornLine(line):
+		case l.isTornLine(line):
 			err = errTornLine
 		case isHeader(line):
-			if err := checkHeader(line); err != nil {
+			if err := l.checkHeader(line); err != nil {
 				return fmt.Errorf("%s: %w", position, err)
 			}
 		case line != "":

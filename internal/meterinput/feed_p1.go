@@ -1,6 +1,7 @@
 package meterinput
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,6 +23,12 @@ const (
 	telegramQueueSize = 64
 )
 
+var (
+	errNoReactiveRegisters = errors.New("reactive energy: the telegram lacks the registers 3.8 and 4.8, or 5.8 " +
+		"to 8.8, in kvarh or varh")
+	errReactiveSpan = errors.New("reactive energy: its registers were not accepted at its start or its close")
+)
+
 // p1Result is a telegram, or why there is none.
 type p1Result struct {
 	telegram dsmr.Telegram
@@ -32,20 +39,48 @@ type p1Result struct {
 // p1Feeder passes the telegrams of one port to a feeder.
 type p1Feeder struct {
 	*feeder
-	sampler telegramSampler
-	store   registerStore
+	// reactive is nil unless the meter measures reactive energy.
+	active, reactive *registerSource
 	// quietUntil limits the refusals of telegrams, which arrive every second, to one per interval.
 	quietUntil time.Duration
 }
 
-func newP1Feeder(f *feeder, config meter.Config) *p1Feeder {
+// registerSource turns the registers of one quantity into readings.
+type registerSource struct {
+	sampler telegramSampler
+	store   registerStore
+}
+
+func (p *Process) newRegisterSource(storageKey uint64) (*registerSource, error) {
+	timing := p.Config.Deployment.Timing
 	// A lower MaxReadingWh bounds an interval's energy, and says nothing about a short peak within it.
-	maxWhPerSecond := float64(max(config.MaxReadingWh, meter.DefaultMaxReadingWh)) / f.timing.Interval.Seconds()
-	p := &p1Feeder{feeder: f, store: registerStore{storage: config.Storage}}
-	p.sampler = telegramSampler{
-		timing: f.timing, checker: registerChecker{maxWhPerSecond: maxWhPerSecond, saved: &p.store.saved},
+	maxWhPerSecond := float64(max(p.Config.MaxReadingWh, meter.DefaultMaxReadingWh)) / timing.Interval.Seconds()
+	s := &registerSource{store: registerStore{storage: p.Config.Storage, key: storageKey}}
+	s.sampler = telegramSampler{
+		timing: timing, checker: registerChecker{maxWhPerSecond: maxWhPerSecond, saved: &s.store.saved},
 	}
-	return p
+	if p.AcceptsRegisters {
+		return s, nil
+	}
+	return s, s.store.loadRegisters()
+}
+
+// addTelegram is that of the sampler, except that the error may also be one for which isStopped holds.
+func (s *registerSource) addTelegram(telegram dsmr.Telegram, readAt time.Duration) (*meter.Reading, error) {
+	next := &arrival{Telegram: telegram, readAt: readAt}
+	reading, err := s.sampler.addTelegram(next)
+	if err := s.store.saveRegisters(next, s.sampler.checker.registers); err != nil {
+		return nil, err
+	}
+	return reading, err
+}
+
+func (p *Process) newP1Feeder(f *feeder) (_ *p1Feeder, err error) {
+	p1 := &p1Feeder{feeder: f}
+	if p1.active, err = p.newRegisterSource(savedRegistersKey); err == nil && f.hasReactive {
+		p1.reactive, err = p.newRegisterSource(savedReactiveRegistersKey)
+	}
+	return p1, err
 }
 
 func (p *p1Feeder) feedTelegrams(ctx context.Context, input io.Reader) error {
@@ -150,21 +185,46 @@ func (p *p1Feeder) addTelegram(telegram dsmr.Telegram, now meter.Time) error {
 	if err := p.reportError("P1", p.client.ObserveSourceClock(clock)); err != nil {
 		return err
 	}
-	next := &arrival{Telegram: telegram, readAt: now.Monotonic}
-	reading, err := p.sampler.addTelegram(next)
-	if err := p.store.saveRegisters(next, p.sampler.checker.registers); err != nil {
-		return err
+	reading, err := p.active.addTelegram(telegram, now.Monotonic)
+	var reactiveErr error
+	if p.reactive != nil {
+		reactiveErr = p.addReactive(telegram, now.Monotonic, reading)
 	}
-	if reading == nil {
+	if err := errors.Join(err, reactiveErr); isStopped(err) {
+		return err
+	} else if reading == nil {
 		if err != nil {
 			p.reportFault(now, err)
 		}
 		return nil
 	}
 	if err == nil {
-		err = p.client.Record(*reading)
+		err = cmp.Or(p.client.Record(*reading), reactiveErr)
 	}
 	return p.reportError("interval "+p.timing.StartTime(reading.Interval).Format(time.RFC3339), addRemedy(err))
+}
+
+// addReactive passes telegram to p.reactive, and sets the Varh of reading, which may be nil, if both quantities were
+// measured between the same two telegrams. A fault of a reactive register so never costs the active energy.
+func (p *p1Feeder) addReactive(telegram dsmr.Telegram, readAt time.Duration, reading *meter.Reading) error {
+	if telegram.ImportVarh == nil {
+		return errNoReactiveRegisters
+	}
+	telegram.ImportWh, telegram.ExportWh = telegram.ImportVarh, telegram.ExportVarh
+	reactive, err := p.reactive.addTelegram(telegram, readAt)
+	switch {
+	case err != nil:
+		return fmt.Errorf("reactive energy: %w", err)
+	case reading == nil:
+	case reactive == nil || reactive.ClosedAt != reading.ClosedAt || reactive.Duration != reading.Duration:
+		return errReactiveSpan
+	default:
+		if reading.Varh = &reactive.Wh; errors.Is(p.client.CheckReading(*reactive), meter.ErrOutOfRange) {
+			reading.Varh = nil
+			return fmt.Errorf("reactive energy: %w", meter.ErrOutOfRange)
+		}
+	}
+	return nil
 }
 
 func (p *p1Feeder) reportFault(now meter.Time, err error) {

@@ -65,10 +65,13 @@ func (r *fakeRecorder) Record(reading meter.Reading) error {
 	return err
 }
 
-// formatReadings lists each reading as its offset from testStart's interval, and its Wh.
+// formatReadings lists each reading as its offset from testStart's interval, its Wh and any varh.
 func (r *fakeRecorder) formatReadings() (text string) {
 	for _, reading := range r.readings {
 		text += fmt.Sprintf(" %d:%d", reading.Interval-timing.IntervalAt(testStart), reading.Wh)
+		if reading.Varh != nil {
+			text += fmt.Sprint("/", *reading.Varh)
+		}
 	}
 	return strings.TrimSpace(text)
 }

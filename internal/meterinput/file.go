@@ -22,7 +22,7 @@ func listColumns() []table.Column {
 	return []table.Column{
 		{Name: "interval_start"},
 		{Name: "interval_end", Optional: true},
-		energy.Column, meterColumn,
+		energy.Column, energy.ReactiveColumn, meterColumn,
 		{Name: "duration_s", Aliases: []string{"duration", "duration_sec", "duration_seconds"}, Optional: true},
 		{Name: "outage_s", Aliases: []string{"outage_sec", "outage_seconds"}, Optional: true},
 	}
@@ -30,19 +30,27 @@ func listColumns() []table.Column {
 
 // sample is one row of a file.
 type sample struct {
-	// Reading lacks its Wh until channels are summed and rounded.
+	// Reading lacks its Wh and Varh until the channels are summed and rounded.
 	meter.Reading
-	channels  []energy.Channel
-	rowNumber int
+	channels []energy.Channel
+	// reactiveChannels is nil if the row has no reactive energy.
+	reactiveChannels []energy.Channel
+	rowNumber        int
 	// err is why the other rows make this one unusable.
 	err error
+}
+
+func (s *sample) hasValuesOf(other *sample) bool {
+	return s.Reading == other.Reading && slices.Equal(s.channels, other.channels) &&
+		slices.Equal(s.reactiveChannels, other.reactiveChannels)
 }
 
 // fileReader collects the rows of one CSV file.
 type fileReader struct {
 	format
 	path, meterID string
-	layout        *energy.Layout
+	// reactiveLayout is nil unless hasReactive.
+	layout, reactiveLayout *energy.Layout
 	// samples includes the rows without a value.
 	samples   map[uint32]sample
 	rowErrors []error
@@ -71,10 +79,9 @@ func (f format) readFile(path string) (samples []sample, rowErrors []error, err 
 	}
 	r.repeatedTimes = f.resolveRepeatedTimes(rows)
 	if len(rows) > 0 {
-		if r.layout, err = energy.NewLayout(rows[0]); err != nil {
+		if err := r.findLayouts(rows); err != nil {
 			return nil, nil, fmt.Errorf("%s: %w", path, err)
 		}
-		r.layout.FindCostFractions(rows)
 		r.statesLength = rows[0].Has("duration_s") || rows[0].Has("interval_end")
 	}
 	for _, row := range rows {
@@ -83,7 +90,7 @@ func (f format) readFile(path string) (samples []sample, rowErrors []error, err 
 		}
 	}
 	if r.layout != nil {
-		if err := cmp.Or(r.layout.CheckUnits(), r.checkSpacing()); err != nil {
+		if err := cmp.Or(r.checkUnits(), r.checkSpacing()); err != nil {
 			return nil, nil, fmt.Errorf("%s: %w", path, err)
 		}
 	}
@@ -98,6 +105,32 @@ func (f format) readFile(path string) (samples []sample, rowErrors []error, err 
 		return nil, nil, fmt.Errorf("%s has no readings", path)
 	}
 	return samples, r.rowErrors, nil
+}
+
+// findLayouts sets the layouts from rows, of which there is at least one.
+func (r *fileReader) findLayouts(rows []table.Row) (err error) {
+	if r.layout, err = energy.NewLayout(rows[0]); err != nil {
+		return err
+	}
+	if r.layout.FindCostFractions(rows); r.hasReactive {
+		if r.reactiveLayout, err = energy.NewReactiveLayout(rows[0]); err == nil {
+			r.reactiveLayout.FindCostFractions(rows)
+		}
+		return err
+	}
+	for _, header := range rows[0].ListMatches(energy.ReactiveColumn.Name) {
+		if slices.ContainsFunc(rows, func(row table.Row) bool { return row.Text(header) != "" }) {
+			return fmt.Errorf("column %q: %w", header, errNeedsReactiveFlag)
+		}
+	}
+	return nil
+}
+
+func (r *fileReader) checkUnits() error {
+	if err := r.layout.CheckUnits(); err != nil || !r.hasReactive {
+		return err
+	}
+	return r.reactiveLayout.CheckUnits()
 }
 
 func (r *fileReader) addRow(row table.Row) error {
@@ -117,7 +150,7 @@ func (r *fileReader) addRow(row table.Row) error {
 	switch earlier := r.samples[s.Interval]; {
 	case earlier.channels == nil:
 		r.samples[s.Interval] = s
-	case s.channels != nil && (earlier.Reading != s.Reading || !slices.Equal(earlier.channels, s.channels)):
+	case s.channels != nil && !s.hasValuesOf(&earlier):
 		earlier.err = errDisputedRow
 		r.samples[s.Interval] = earlier
 		r.rowErrors = append(r.rowErrors, row.Errorf("%w: row %d has the same time, so neither is used",
@@ -156,6 +189,11 @@ func (r *fileReader) parseRow(row table.Row) (s sample, err error) {
 	}
 	if s.channels, err = r.layout.ParseRow(row); s.channels == nil {
 		return s, err
+	}
+	if r.hasReactive {
+		if s.reactiveChannels, err = r.reactiveLayout.ParseRow(row); err != nil {
+			return s, err
+		}
 	}
 	if row.Has("interval_end") {
 		ends, err := r.listInstants(row, "interval_end")

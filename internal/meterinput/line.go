@@ -16,7 +16,20 @@ import (
 // lineFields are the fields of a line. The last is optional.
 var lineFields = []string{"interval_start", "wh", "duration_s", "outage_s", "closed_at_s"}
 
-const requiredFieldCount = 4
+const (
+	requiredFieldCount = 4
+	// varhIndex is where a line with reactive energy has one more field. If a line is read with the wrong one of the
+	// two layouts, its duration, outage or stamp is invalid.
+	varhIndex = 2
+)
+
+// listLineFields returns the fields of a line of f.
+func (f format) listLineFields() []string {
+	if f.hasReactive {
+		return slices.Insert(slices.Clone(lineFields), varhIndex, "varh")
+	}
+	return lineFields
+}
 
 // wordsPattern matches a line with several fields, each of which starts with a letter.
 var wordsPattern = regexp.MustCompile(`^\W*\pL[^,;\t]*([,;\t]["' ]*(\pL[^,;\t]*)?)+$`)
@@ -49,9 +62,10 @@ func isHeader(line string) bool {
 }
 
 // isTornLine reports whether the header of a restarted source follows the start of another line.
-func isTornLine(line string) bool {
+func (f format) isTornLine(line string) bool {
+	fields := f.listLineFields()
 	fragment, hasHeader := strings.CutSuffix(strings.TrimSuffix(normalizeHeader(line), ",closed_at_s"),
-		strings.Join(lineFields[:requiredFieldCount], ","))
+		strings.Join(fields[:len(fields)-1], ","))
 	return hasHeader && fragment != ""
 }
 
@@ -60,9 +74,11 @@ func normalizeHeader(line string) string {
 }
 
 // checkHeader fails for a header such as interval_start,kwh, below which every line would be misread.
-func checkHeader(line string) error {
-	expected := strings.Join(lineFields, ",")
-	if !strings.HasPrefix(expected+",", normalizeHeader(line)+",") {
+func (f format) checkHeader(line string) error {
+	expected := strings.Join(f.listLineFields(), ",")
+	if !f.hasReactive && strings.HasPrefix(normalizeHeader(line), "interval_start,wh,varh,") {
+		return errNeedsReactiveFlag
+	} else if !strings.HasPrefix(expected+",", normalizeHeader(line)+",") {
 		return fmt.Errorf("header is not %s; pass a CSV file with --readings", expected)
 	}
 	return nil
@@ -76,6 +92,8 @@ func splitLine(line string) []string {
 	return fields
 }
 
+var errNeedsReactiveFlag = errors.New("it has reactive energy, which is read only with --reactive")
+
 // errNoDuration refuses a line that only a wall clock delimits. With a step back and a step
 // forward, the operator can make such a line cover a moment, in every home but one.
 var errNoDuration = errors.New("duration_s is missing; measure it on a timer that time synchronization cannot " +
@@ -85,8 +103,8 @@ var errNoDuration = errors.New("duration_s is missing; measure it on a timer tha
 func (f format) parseLine(line string) (reading meter.Reading, err error) {
 	const durationIndex, outageIndex = 2, 3
 	fields := splitLine(line)
-	if len(fields) < durationIndex || len(fields) > len(lineFields) {
-		return reading, fmt.Errorf("%d comma-separated fields, expected %s", len(fields), strings.Join(lineFields, ","))
+	if names := f.listLineFields(); len(fields) < durationIndex || len(fields) > len(names) {
+		return reading, fmt.Errorf("%d comma-separated fields, expected %s", len(fields), strings.Join(names, ","))
 	}
 	instant, err := time.Parse(time.RFC3339, fields[0])
 	if err != nil {
@@ -97,6 +115,15 @@ func (f format) parseLine(line string) (reading meter.Reading, err error) {
 	}
 	if reading.Wh, err = strconv.ParseInt(fields[1], 10, energy.Bits); err != nil {
 		return reading, errors.New("wh is not a whole number of at most 14 digits, without a unit")
+	}
+	if f.hasReactive && len(fields) > varhIndex {
+		if text := fields[varhIndex]; text != "" {
+			varh, err := strconv.ParseInt(text, 10, energy.Bits)
+			if reading.Varh = &varh; err != nil {
+				return reading, errors.New("varh is not a whole number of at most 14 digits, without a unit")
+			}
+		}
+		fields = slices.Delete(fields, varhIndex, varhIndex+1)
 	}
 	for len(fields) > durationIndex && fields[len(fields)-1] == "" {
 		fields = fields[:len(fields)-1]

@@ -19,11 +19,13 @@ import (
 // maxSeconds keeps a number of seconds within the range of time.Duration.
 const maxSeconds = 1e9
 
-// format describes the times of a source.
+// format describes the times and quantities of a source.
 type format struct {
 	timing meter.Timing
 	// location applies to the times that have no UTC offset.
 	location *time.Location
+	// hasReactive means that the source has reactive energy too.
+	hasReactive bool
 }
 
 // newReading returns a reading of the whole interval that starts at instant.

@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	// savedRegistersKey is of a kind that package meter does not use.
-	savedRegistersKey = math.MaxUint64 - 2
+	// The keys are of a kind that package meter does not use.
+	savedRegistersKey         = math.MaxUint64 - 2
+	savedReactiveRegistersKey = math.MaxUint64 - 3
 	// refreshPeriod bounds the decrease that a restart hides.
 	refreshPeriod = 24 * time.Hour
 	// minSavePeriod bounds the wear of the flash if a register keeps failing.
@@ -45,13 +46,14 @@ func (s *savedRegisters) isContinuedBy(later *savedRegisters) bool {
 // registerStore keeps savedRegisters in the meter's storage.
 type registerStore struct {
 	storage meter.Storage
+	key     uint64
 	saved   savedRegisters
 	// saveDueAt and refreshDueAt are the earliest and the latest time of the next commit, on the raw timer.
 	saveDueAt, refreshDueAt time.Duration
 }
 
 func (s *registerStore) loadRegisters() error {
-	if data := s.storage.Get(savedRegistersKey); data != nil && json.Unmarshal(data, &s.saved) != nil {
+	if data := s.storage.Get(s.key); data != nil && json.Unmarshal(data, &s.saved) != nil {
 		return fmt.Errorf("%w: the stored P1 registers are malformed; pass --accept-registers", meter.ErrCorrupt)
 	}
 	return nil
@@ -72,7 +74,7 @@ func (s *registerStore) saveRegisters(latest *arrival, registers []register) err
 	data, err := json.Marshal(current)
 	if err == nil {
 		// The difference between two records is the home's consumption, so a refresh purges the earlier ones.
-		err = s.storage.Commit(meter.Entry{Key: savedRegistersKey, Value: data, Purge: isRefresh})
+		err = s.storage.Commit(meter.Entry{Key: s.key, Value: data, Purge: isRefresh})
 	}
 	if err != nil {
 		return fmt.Errorf("%w: save the P1 registers: %w", meter.ErrStorage, err)

@@ -63,6 +63,16 @@ func TestObjects(t *testing.T) {
 		"0-0:96.3.10(ON) 0-0:96.50.68(ON) 0-1:96.3.10(0) 0-0:96.7.21() 0-0:96.14.0(TARIFF)": nil,
 		"0-0:96.1.1() 1-0:0.0.0(00000000) 0-0:96.1.0(30303030) 0-1:96.1.0(47)":              nil,
 
+		"1-0:3.8.0(1.5*kvarh) 1-0:4.8.0(7*kWh)":                 nil,
+		"1-0:5.8.0(1*varh) 1-0:6.8.0(2*varh) 1-0:7.8.0(3*varh)": nil,
+
+		"1-0:3.8.0(00000021.988*kVArh) 1-0:4.8.0(7*varh) 1-0:5.8.0(1*varh)": func(t *dsmr.Telegram) {
+			t.ImportVarh, t.ExportVarh = []int64{21988}, []int64{7}
+		},
+		"1-0:5.8.0(1*varh) 1-0:6.8.0(2*varh) 1-0:7.8.0(3*varh) 1-0:8.8.0(4*varh)": func(t *dsmr.Telegram) {
+			t.ImportVarh, t.ExportVarh = []int64{1, 2}, []int64{3, 4}
+		},
+
 		"0-0:96.3.10(OFF)":                        disconnect,
 		"0-0:96.50.68(OFF)":                       disconnect,
 		"1-0:32.7.0(0000.000*kV)":                 disconnect,

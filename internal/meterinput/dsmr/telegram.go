@@ -30,10 +30,11 @@ var (
 	}
 	obisBreakers = []string{"0-0:96.3.10", "0-0:96.50.68"}
 
-	objectPattern   = regexp.MustCompile(`(?m)^(\d+-\d+:\d+\.\d+\.\d+)(?:[*.]255)?\((.*)\) *\r$`)
-	registerPattern = regexp.MustCompile(`(?i)^(\d{1,12}(?:\.\d+)?)\*(k?)Wh$`)
-	failurePattern  = regexp.MustCompile(`\((\d{12}[SW]?)\)\((\d{1,10})\*s`)
-	zeroVoltPattern = regexp.MustCompile(`(?i)^[0.]+\*k?V$`)
+	objectPattern           = regexp.MustCompile(`(?m)^(\d+-\d+:\d+\.\d+\.\d+)(?:[*.]255)?\((.*)\) *\r$`)
+	registerPattern         = regexp.MustCompile(`(?i)^(\d{1,12}(?:\.\d+)?)\*(k?)Wh$`)
+	reactiveRegisterPattern = regexp.MustCompile(`(?i)^(\d{1,12}(?:\.\d+)?)\*(k?)varh$`)
+	failurePattern          = regexp.MustCompile(`\((\d{12}[SW]?)\)\((\d{1,10})\*s`)
+	zeroVoltPattern         = regexp.MustCompile(`(?i)^[0.]+\*k?V$`)
 	// A breaker is 0 if open, 1 if closed, and 2 if open but released for closing.
 	closedBreakerPattern = regexp.MustCompile(`(?i)^(0*1|on|connected|)$`)
 	openBreakerPattern   = regexp.MustCompile(`(?i)^(0*[02]|off|disconnected)$`)
@@ -49,6 +50,9 @@ type Telegram struct {
 	EquipmentID string
 	// ImportWh and ExportWh have the register of each tariff, or one for all tariffs.
 	ImportWh, ExportWh []int64
+	// ImportVarh and ExportVarh are those of reactive energy. Both are nil unless the telegram has valid ones for
+	// both directions.
+	ImportVarh, ExportVarh []int64
 	// FailureCount is the sum of the two counters of power failures in any phase.
 	FailureCount int
 	// Failures is the log of the latest long power failures.
@@ -91,12 +95,13 @@ func parseTelegram(text string, location *time.Location) (t Telegram, err error)
 	if o.listRegisters(channel+"1.8.") == nil && o.listRegisters("1-1:1.8.") != nil {
 		channel = "1-1:" // Swiss meters use it.
 	}
-	if t.ImportWh, err = o.parseRegisters(channel + "1.8."); err != nil {
+	if t.ImportWh, err = o.parseRegisters(channel+"1.8.", registerPattern); err != nil {
 		return t, err
 	}
-	if t.ExportWh, err = o.parseRegisters(channel + "2.8."); err != nil {
+	if t.ExportWh, err = o.parseRegisters(channel+"2.8.", registerPattern); err != nil {
 		return t, err
 	}
+	t.ImportVarh, t.ExportVarh = o.parseReactiveRegisters(channel)
 	if t.FailureCount, err = o.countFailures(); err != nil {
 		return t, err
 	}
@@ -129,9 +134,9 @@ func (o objects) listRegisters(prefix string) (references []string) {
 	return references
 }
 
-func (o objects) parseRegisters(prefix string) (registersWh []int64, err error) {
+func (o objects) parseRegisters(prefix string, pattern *regexp.Regexp) (registersWh []int64, err error) {
 	for _, reference := range o.listRegisters(prefix) {
-		match := registerPattern.FindStringSubmatch(o.getValue(reference))
+		match := pattern.FindStringSubmatch(o.getValue(reference))
 		if match == nil {
 			return nil, fmt.Errorf("expected one %s with a number of kWh or Wh", reference)
 		}
@@ -145,6 +150,26 @@ func (o objects) parseRegisters(prefix string) (registersWh []int64, err error) 
 		return nil, fmt.Errorf("it has no register %s1 or %[1]s0", prefix)
 	}
 	return registersWh, nil
+}
+
+// parseReactiveRegisters returns the registers of the two directions, or else those of the four quadrants, of which
+// the first two are import. A problem gives none, because it must not cost the telegram's active energy.
+func (o objects) parseReactiveRegisters(channel string) (importVarh, exportVarh []int64) {
+	quantities := []string{"3.8.", "4.8."}
+	if o.listRegisters(channel+"3.8.") == nil && o.listRegisters(channel+"4.8.") == nil {
+		quantities = []string{"5.8.", "6.8.", "7.8.", "8.8."}
+	}
+	for index, quantity := range quantities {
+		registers, err := o.parseRegisters(channel+quantity, reactiveRegisterPattern)
+		if err != nil {
+			return nil, nil
+		} else if index < len(quantities)/2 {
+			importVarh = append(importVarh, registers...)
+		} else {
+			exportVarh = append(exportVarh, registers...)
+		}
+	}
+	return importVarh, exportVarh
 }
 
 func (o objects) countFailures() (sum int, err error) {

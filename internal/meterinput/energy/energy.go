@@ -1,9 +1,8 @@
 // Package energy reads the energy columns of a readings file: Wh or kWh, import and
-// export, in total or by tariff.
+// export, in total or by tariff. It reads reactive energy in the same way, so a "Wh" in a name may also be a varh.
 package energy
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"regexp"
@@ -23,7 +22,13 @@ const qualifierPattern = `(?:(?P<import>import(?:ed)?|consum(?:ed|ption))|` +
 // headerPattern matches a header such as kwh, export_t1_kwh or "Wh import (off-peak)".
 var headerPattern = regexp.MustCompile(`^` + qualifierPattern + `(?P<unit>k?wh)` + qualifierPattern + `$`)
 
+// reactivePattern matches a header such as kvarh or "Reactive energy export (varh)".
+var reactivePattern = regexp.MustCompile(`^(?:reactive(?:energy)?)?` + qualifierPattern + `(?:reactive(?:energy)?)?` +
+	`(?P<unit>k?varh)` + qualifierPattern + `$`)
+
 var (
+	// ReactiveColumn matches all columns of reactive energy.
+	ReactiveColumn = table.Column{Name: "varh or kvarh", Pattern: reactivePattern, Optional: true}
 	// Column matches all energy columns of a file.
 	Column = table.Column{Name: "wh or kwh", Pattern: headerPattern, Optional: true}
 	// MeterColumn names the meter of a row.
@@ -59,12 +64,15 @@ func removeBinaryError(wh float64) float64 {
 
 // Layout is the energy columns of one file: imports before exports, each in order of tariff.
 type Layout struct {
+	// unit is "Wh" or "varh".
+	unit    string
 	columns []column
 	// runLength counts the latest rows that have some energy, but under 1 Wh.
 	runLength, maxRunLength int
 }
 
 type column struct {
+	// unit is "wh" or "kwh", also for reactive energy.
 	header, tariff, unit string
 	isImport, isExport   bool
 	evidence             unitEvidence
@@ -73,15 +81,20 @@ type column struct {
 }
 
 // NewLayout returns the layout of the file that has row. Errors do not name the file.
-func NewLayout(row table.Row) (*Layout, error) {
-	layout := &Layout{}
-	for _, header := range row.ListMatches(Column.Name) {
+func NewLayout(row table.Row) (*Layout, error) { return newLayout(row, Column, "Wh") }
+
+// NewReactiveLayout is NewLayout for the columns of reactive energy.
+func NewReactiveLayout(row table.Row) (*Layout, error) { return newLayout(row, ReactiveColumn, "varh") }
+
+func newLayout(row table.Row, matched table.Column, unit string) (*Layout, error) {
+	layout := &Layout{unit: unit}
+	for _, header := range row.ListMatches(matched.Name) {
 		groups := map[string]string{}
-		for index, text := range headerPattern.FindStringSubmatch(table.NormalizeName(header)) {
-			groups[headerPattern.SubexpNames()[index]] += text
+		for index, text := range matched.Pattern.FindStringSubmatch(table.NormalizeName(header)) {
+			groups[matched.Pattern.SubexpNames()[index]] += text
 		}
 		layout.columns = append(layout.columns, column{
-			header: header, tariff: groups["tariff"], unit: groups["unit"],
+			header: header, tariff: groups["tariff"], unit: strings.Replace(groups["unit"], "varh", "wh", 1),
 			isImport: groups["import"] != "", isExport: groups["export"] != "",
 		})
 	}
@@ -99,7 +112,8 @@ func NewLayout(row table.Row) (*Layout, error) {
 
 func (l *Layout) checkColumns() error {
 	if len(l.columns) == 0 || l.columns[0].isExport {
-		return errors.New("expected exactly one of the columns wh and kwh, or columns such as import_t1_kwh")
+		return fmt.Errorf("expected exactly one of the columns %s and k%[1]s, or columns such as import_t1_k%[1]s",
+			strings.ToLower(l.unit))
 	}
 	last := l.columns[len(l.columns)-1]
 	for index, c := range l.columns {
@@ -110,7 +124,7 @@ func (l *Layout) checkColumns() error {
 			return fmt.Errorf("the columns %q and %q count the same energy; delete one", previous.header, c.header)
 		case last.isExport && !c.isImport && !c.isExport:
 			return fmt.Errorf("column %q may already have %q subtracted; rename it to import_%s if not, or else "+
-				"delete %[2]q", c.header, last.header, c.unit)
+				"delete %[2]q", c.header, last.header, strings.Replace(c.unit, "wh", strings.ToLower(l.unit), 1))
 		}
 	}
 	return nil

@@ -73,8 +73,9 @@ func (l *Layout) CheckUnits() error {
 		}
 		if c.unit == "wh" && c.evidence.hasFraction &&
 			(c.evidence.smallCount > c.evidence.largeCount || l.maxRunLength >= minKWhRunLength) {
-			return fmt.Errorf("the unit of column %q is Wh, but it has fractions and many readings are below %d, as "+
-				"kWh are; name the unit kwh, and divide the values by 1000 if they are Wh", c.header, maxTypicalKWh)
+			return fmt.Errorf("the unit of column %q is %s, but it has fractions and many readings are below %d, as "+
+				"k%[2]s are; name the unit k%[4]s, and divide the values by 1000 if they are %[2]s", c.header, l.unit,
+				maxTypicalKWh, strings.ToLower(l.unit))
 		}
 	}
 	return nil

@@ -34,9 +34,11 @@ func Encode(version int, t dsmr.Telegram) string {
 		fmt.Sprintf("1-3:0.2.8(%d)", version), "0-0:1.0.0(" + FormatTimestamp(t.Time) + ")",
 		"0-0:96.1.1(" + t.EquipmentID + ")",
 	}
-	for direction, registersWh := range [][]int64{t.ImportWh, t.ExportWh} {
+	for direction, registersWh := range [][]int64{t.ImportWh, t.ExportWh, t.ImportVarh, t.ExportVarh} {
+		unit := []string{"kWh", "kvarh"}[direction/2]
 		for index, wh := range registersWh {
-			lines = append(lines, fmt.Sprintf("1-0:%d.8.%d(%06d.%03d*kWh)", direction+1, index+1, wh/1000, wh%1000))
+			lines = append(lines,
+				fmt.Sprintf("1-0:%d.8.%d(%06d.%03d*%s)", direction+1, index+1, wh/1000, wh%1000, unit))
 		}
 	}
 	log := fmt.Sprintf("1-0:99.97.0(%d)(0-0:96.7.19)", len(t.Failures))
