@@ -22,6 +22,7 @@ type proposalFlags struct {
 	command                                       *cobra.Command
 	from, schemeName, keysPath, labelKind         string
 	replicaCount, minIncluded, maxMissingPermille int
+	hasReactive                                   bool
 	plannedAt                                     time.Time
 	// outputPath is nil for init.
 	outputPath *string
@@ -58,6 +59,8 @@ func (f *proposalFlags) addEpochFlags() {
 	flags := f.command.Flags()
 	flags.StringVar(&f.schemeName, "scheme", "",
 		fmt.Sprintf("elgamal or paillier (default: unchanged, at first %s)", scheme.Default))
+	flags.BoolVar(&f.hasReactive, "reactive", false,
+		"also sum reactive energy, which every meter must measure; --reactive=false ends it (default: unchanged)")
 	flags.IntVar(&f.minIncluded, "min-included", 0,
 		"fewest meters in a total, 5 or more (default: unchanged, at first 5)")
 	flags.IntVar(&f.maxMissingPermille, "max-missing-permille", 0,
@@ -91,6 +94,9 @@ func (f *proposalFlags) buildOptions(timing deployment.Timing) (options enrollme
 	if f.command.Flags().Changed("max-missing-permille") {
 		options.MaxMissingPermille = &f.maxMissingPermille
 	}
+	if f.command.Flags().Changed("reactive") {
+		options.Reactive = &f.hasReactive
+	}
 	if f.labelKind != "" {
 		kind, err := partition.ParseKind(f.labelKind)
 		if err != nil {
@@ -103,7 +109,9 @@ func (f *proposalFlags) buildOptions(timing deployment.Timing) (options enrollme
 		if err != nil {
 			return options, fmt.Errorf("--scheme: %w", err)
 		}
-		options.Scheme = &id
+		if options.Scheme = &id; f.hasReactive && id != scheme.ElGamal {
+			return options, fmt.Errorf("--scheme is %s, expected %s with --reactive", id, scheme.ElGamal)
+		}
 	}
 	return options, checkReplicaCount(f.replicaCount)
 }

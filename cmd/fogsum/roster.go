@@ -115,7 +115,7 @@ and meter, and also:
 func newRosterRotateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "rotate {NEIGHBORHOOD... | --all}",
-		Short: "Propose new epochs: new committees and masks, and optionally another scheme or limits",
+		Short: "Propose new epochs: new committees and masks, and optionally other settings",
 	}
 	addSelectingPlanner(command, enrollment.PlanRotation).addEpochFlags()
 	return command

@@ -36,7 +36,8 @@ func (c *change) planBackfill() {
 		return
 	}
 	isClaimed := expired == c.center && expired != c.previous
-	if !isClaimed {
+	// The readings of the gap may lack reactive energy, unless the expired roster asked for it.
+	if spec.HasReactive = spec.HasReactive && expired.HasReactive; !isClaimed {
 		spec.Scheme, spec.Limits = expired.Scheme, expired.Limits
 	}
 	if spec.Members = slices.DeleteFunc(expired.ListRemainingMembers(), c.hasRetired); len(spec.Members) == 0 {

@@ -151,7 +151,7 @@ func (c *change) chooseRosters() {
 		Neighborhood: c.proposed.Neighborhood, NeighborhoodID: c.proposed.NeighborhoodId,
 		Members:       slices.Clone(c.members),
 		FirstInterval: first, ExpiryInterval: first + p.ExpiryInterval - p.EffectiveInterval,
-		IssuedInterval: c.review.currentInterval, Labels: c.labels,
+		IssuedInterval: c.review.currentInterval, Labels: c.labels, HasReactive: c.proposed.ApplyReactive(c.previous),
 	}
 	c.epoch.Scheme, c.epoch.Limits = c.proposed.ApplySettings(c.previous)
 }
@@ -163,6 +163,10 @@ func (c *change) findEpochRequest() string {
 		return fmt.Sprintf("the scheme was %s", c.previous.Scheme)
 	case limits != c.previous.Limits:
 		return "the limits were " + formatLimits(c.previous.Limits)
+	case c.startsReactive():
+		return "reactive energy begins"
+	case c.endsReactive():
+		return "reactive energy ends"
 	case c.proposed.Rotate:
 		return "rotation"
 	}

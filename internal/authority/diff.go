@@ -49,6 +49,9 @@ func (c *change) writeHeading(output io.Writer) {
 	}
 	fmt.Fprintf(output, "  %d -> %d meters; %s; %s\n", len(c.members)-len(c.added)+len(c.removed), len(c.members),
 		c.next.Scheme, formatLimits(c.next.Limits))
+	if c.next.HasReactive {
+		fmt.Fprintln(output, "  with reactive energy")
+	}
 	c.writeLabels(output)
 }
 

@@ -116,6 +116,7 @@ func (r *Review) omitOperations(proposed *enrollmentpb.ProposedRoster) (isKept b
 	hasOperations := proposed.HasOperations()
 	proposed.Joining, proposed.LeavingIds, proposed.Rotate, proposed.BringsForward = nil, nil, false, false
 	proposed.Scheme, proposed.MinIncluded, proposed.MaxMissingPermille, proposed.Labels = nil, nil, nil, nil
+	proposed.Reactive = nil
 	return hasOperations && proposed.RenewalInterval != 0
 }
 

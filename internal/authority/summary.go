@@ -52,6 +52,8 @@ var notes = []struct {
 	{"Neighborhoods whose subtotals end", func(c *change) bool {
 		return c.labels.Kind == partition.None && c.describeLabelChange() != ""
 	}},
+	{"Neighborhoods whose reactive energy begins, in which all meters must measure it", (*change).startsReactive},
+	{"Neighborhoods whose reactive energy ends", (*change).endsReactive},
 	{"Neighborhoods in which a meter keeps its ID and gets another key", (*change).hasRekeyedMeter},
 	{"Neighborhoods whose total one dropout withholds", func(c *change) bool {
 		_, limits := c.proposed.ApplySettings(c.previous)

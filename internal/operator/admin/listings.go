@@ -79,6 +79,7 @@ func (c *Client) DescribeRosters(ctx context.Context, name string) (*Description
 		{"holders", r.CommitteeSize},
 		{"threshold", r.Threshold},
 		{"subtotals", r.Partition.String()},
+		{"reactive", r.HasReactive},
 		{"closing", r.IsClosing()},
 		{"meters", table},
 	}}, nil

@@ -23,6 +23,11 @@ func describeOperations(operations *enrollmentpb.ProposedRoster) (texts []string
 	if operations.Rotate {
 		texts = append(texts, "rotation")
 	}
+	if operations.GetReactive() {
+		texts = append(texts, "reactive energy")
+	} else if operations.Reactive != nil {
+		texts = append(texts, "no reactive energy")
+	}
 	for _, id := range operations.LeavingIds {
 		texts = append(texts, "-"+id)
 	}

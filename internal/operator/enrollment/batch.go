@@ -129,6 +129,9 @@ func (b *batch) loadInputs() (err error) {
 	}
 	var numbers []uint32
 	for _, n := range b.neighborhoods {
+		if err := b.planReactive(n); err != nil {
+			return err
+		}
 		operations := n.waiting.Operations
 		operations.NeighborhoodId, operations.BaseDigest = n.id, n.latest.ComputeDigest()
 		if operations.SetOperation(n.getOperation()); n.hasOperations() {

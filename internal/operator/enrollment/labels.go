@@ -250,29 +250,11 @@ func (p *planner) checkSupport(n *neighborhood, members []roster.Member) (note l
 	if p.ClusterVersion == clusterversion.V4 {
 		return labelNote{summaryVersion, p.ClusterVersion.Require(clusterversion.V5, "a label").Error()}, nil
 	}
-	stated, isLabelled := map[string]wire.Capabilities{}, n.getLabels().Kind != partition.None
-	if n.latest != nil {
-		if stated, err = p.FetchCapabilities(n.id); err != nil {
-			return note, err
-		}
+	lacking, unheard, err := p.findUnsupported(n, members, wire.CapabilitySubtotals)
+	if err != nil {
+		return note, err
 	}
-	unheard := slices.DeleteFunc(slices.Clone(members), func(m roster.Member) bool { return stated[m.ID] != 0 })
-	lacking := slices.DeleteFunc(slices.Clone(members), func(m roster.Member) bool {
-		return stated[m.ID] == 0 || stated[m.ID].Has(wire.CapabilitySubtotals)
-	})
-	// The firmware of the previous release states nothing, and shows by the key that it has uploaded.
-	if len(unheard) > 0 && n.latest != nil && n.latest.LabelCount == 0 {
-		uploaded, err := p.FetchEpochKeys([]uint32{n.number})
-		if err != nil {
-			return note, err
-		}
-		for _, member := range unheard {
-			if _, isUploaded := uploaded[member.Key]; isUploaded {
-				lacking = append(lacking, member)
-			}
-		}
-	}
-	switch {
+	switch isLabelled := n.getLabels().Kind != partition.None; {
 	case len(lacking) > 0:
 		return labelNote{summaryFirmware, fmt.Sprintf("the firmware of %q lacks them (such meters: %d)",
 			lacking[0].ID, len(lacking))}, nil

@@ -68,6 +68,9 @@ type Options struct {
 	// unless they are nil.
 	Scheme                          *scheme.ID
 	MinIncluded, MaxMissingPermille *int
+	// Reactive, unless it is nil, turns the reactive energy of those neighborhoods on or off. It also states that
+	// the meters that have never been in contact measure it.
+	Reactive *bool
 	// LabelKind, unless it is nil, selects the subtotals of each neighborhood that the command names. It also states
 	// that the meters that have never been in contact support them.
 	LabelKind *partition.Kind
@@ -296,11 +299,14 @@ func (p *planner) recordRemoval(n *neighborhood, id string) {
 	n.isLeaving[id] = true
 }
 
-// applySettings gives n the scheme and limits that the options set.
+// applySettings gives n the scheme, limits and reactive energy that the options set.
 func (p *planner) applySettings(n *neighborhood) {
 	operations := n.waiting.Operations
 	if p.Scheme != nil {
 		operations.Scheme = new(uint32(*p.Scheme))
+	}
+	if p.Reactive != nil {
+		operations.Reactive = new(*p.Reactive)
 	}
 	if p.MinIncluded != nil {
 		operations.MinIncluded = new(uint32(*p.MinIncluded))

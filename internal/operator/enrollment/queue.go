@@ -111,8 +111,9 @@ func removeApplied(waiting *enrollmentpb.WaitingChange, latest *roster.Roster) {
 	isScheduled := latest.IntervalLength > 0 &&
 		latest.FirstInterval > latest.IssuedInterval+uint32(enrollmentpb.MaxNotice/latest.IntervalLength)+1
 	if id, limits := operations.ApplySettings(latest); latest.IsClosing() ||
-		uint32(latest.Epoch) > waiting.BaseEpoch && !isScheduled && id == latest.Scheme && limits == latest.Limits {
-		operations.Rotate, operations.Scheme = false, nil
+		uint32(latest.Epoch) > waiting.BaseEpoch && !isScheduled && id == latest.Scheme && limits == latest.Limits &&
+			operations.ApplyReactive(latest) == latest.HasReactive {
+		operations.Rotate, operations.Scheme, operations.Reactive = false, nil, nil
 		operations.MinIncluded, operations.MaxMissingPermille = nil, nil
 	}
 }

@@ -215,7 +215,9 @@ type ProposedRoster struct {
 	// With KIND_SUPERSEDE, a change that is scheduled beyond any notice takes effect with this proposal.
 	BringsForward bool `protobuf:"varint,24,opt,name=brings_forward,json=bringsForward,proto3" json:"brings_forward,omitempty"`
 	// If absent, the labels stay as they are.
-	Labels        *LabelChange `protobuf:"bytes,25,opt,name=labels,proto3" json:"labels,omitempty"`
+	Labels *LabelChange `protobuf:"bytes,25,opt,name=labels,proto3" json:"labels,omitempty"`
+	// Whether the meters also report reactive energy. If absent, it stays as it is. It ends with the scheme elgamal.
+	Reactive      *bool `protobuf:"varint,26,opt,name=reactive,proto3,oneof" json:"reactive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -353,6 +355,13 @@ func (x *ProposedRoster) GetLabels() *LabelChange {
 		return x.Labels
 	}
 	return nil
+}
+
+func (x *ProposedRoster) GetReactive() bool {
+	if x != nil && x.Reactive != nil {
+		return *x.Reactive
+	}
+	return false
 }
 
 // LabelChange sets the labels of a neighborhood's subtotals.
@@ -945,7 +954,7 @@ const file_enrollmentpb_enrollment_proto_rawDesc = "" +
 	"\x0eKIND_SUPERSEDE\x10\x02\x12\x0e\n" +
 	"\n" +
 	"KIND_RESET\x10\x03J\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\n" +
-	"\x10\vJ\x04\b\v\x10\f\"\xa5\x05\n" +
+	"\x10\vJ\x04\b\v\x10\f\"\xd3\x05\n" +
 	"\x0eProposedRoster\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12'\n" +
 	"\x0fneighborhood_id\x18\x02 \x01(\tR\x0eneighborhoodId\x12!\n" +
@@ -964,10 +973,12 @@ const file_enrollmentpb_enrollment_proto_rawDesc = "" +
 	"\x10renewal_interval\x18\x16 \x01(\rR\x0frenewalInterval\x12;\n" +
 	"\ruploaded_keys\x18\x17 \x03(\v2\x16.fogsum.v1.UploadedKeyR\fuploadedKeys\x12%\n" +
 	"\x0ebrings_forward\x18\x18 \x01(\bR\rbringsForward\x12.\n" +
-	"\x06labels\x18\x19 \x01(\v2\x16.fogsum.v1.LabelChangeR\x06labelsB\t\n" +
+	"\x06labels\x18\x19 \x01(\v2\x16.fogsum.v1.LabelChangeR\x06labels\x12\x1f\n" +
+	"\breactive\x18\x1a \x01(\bH\x03R\breactive\x88\x01\x01B\t\n" +
 	"\a_schemeB\x0f\n" +
 	"\r_min_includedB\x17\n" +
-	"\x15_max_missing_permilleJ\x04\b\b\x10\x12\"\x91\x01\n" +
+	"\x15_max_missing_permilleB\v\n" +
+	"\t_reactiveJ\x04\b\b\x10\x12\"\x91\x01\n" +
 	"\vLabelChange\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x124\n" +
 	"\x06labels\x18\x02 \x03(\v2\x1c.fogsum.v1.LabelChange.LabelR\x06labels\x1a8\n" +

@@ -70,6 +70,20 @@ func (proposed *ProposedRoster) ApplySettings(previous *roster.Roster) (scheme.I
 	return id, limits
 }
 
+// AsksForReactive returns whether previous, which may be nil, has reactive energy, unless proposed sets that.
+func (proposed *ProposedRoster) AsksForReactive(previous *roster.Roster) bool {
+	if proposed.Reactive != nil {
+		return *proposed.Reactive
+	}
+	return previous != nil && previous.HasReactive
+}
+
+// ApplyReactive reports whether a new epoch after previous has reactive energy, which only scheme.ElGamal supports.
+func (proposed *ProposedRoster) ApplyReactive(previous *roster.Roster) bool {
+	id, _ := proposed.ApplySettings(previous)
+	return id == scheme.ElGamal && proposed.AsksForReactive(previous)
+}
+
 // NeighborhoodErrors is the error for a proposal that only some of its neighborhoods make invalid. It maps their IDs
 // to the causes, and is not empty.
 type NeighborhoodErrors map[string]error
