@@ -75,7 +75,9 @@ func TestPlannerSaysWhyANeighborhoodGetsNoReactiveEnergy(t *testing.T) {
 			`"m-7" lacks the capability reactive (such meters: 1)`,
 		},
 		"earlier firmware": {func(f labelFixture) { f.stated["m-7"] = 0 }, `"m-7" lacks the capability reactive`},
-		"scheme":           {func(f labelFixture) { f.options.Scheme = new(scheme.Paillier) }, "the scheme is paillier"},
+		"scheme": {
+			func(f labelFixture) { f.options.Scheme = new(scheme.Paillier) }, "the scheme is paillier",
+		},
 		"cluster version": {
 			func(f labelFixture) { f.fleet.ClusterVersion = clusterversion.V4 }, "run fogsum upgrade finalize",
 		},

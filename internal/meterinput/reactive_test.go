@@ -93,9 +93,13 @@ func TestReactiveLinesAndFiles(t *testing.T) {
 			text:     formatRows(lineHeader, "410,-35,900,0", "411,,900,0", "412,1.5,900,0", "413,0,900,0"),
 			readings: "0:410/-35 1:411 3:413/0", problem: "varh is not a whole number",
 		},
-		"lines without varh":      {text: formatRows("", "410,900,0", "410,900,0,3600"), problem: "duration is 0s"},
-		"header without varh":     {text: "interval_start,wh,duration_s,outage_s", problem: "header is not " + lineHeader},
-		"lines without the flag":  {lacksFlag: true, text: formatRows("", "410,900,900,0"), problem: "closed_at_s is 0"},
+		"lines without varh": {text: formatRows("", "410,900,0", "410,900,0,3600"), problem: "duration is 0s"},
+		"header without varh": {
+			text: "interval_start,wh,duration_s,outage_s", problem: "header is not " + lineHeader,
+		},
+		"lines without the flag": {
+			lacksFlag: true, text: formatRows("", "410,900,900,0"), problem: "closed_at_s is 0",
+		},
 		"header without the flag": {lacksFlag: true, text: lineHeader, problem: "only with --reactive"},
 		"file with fractions": {
 			isFile:   true,
@@ -114,7 +118,8 @@ func TestReactiveLinesAndFiles(t *testing.T) {
 			problem: `column "kvarh": it has reactive energy`,
 		},
 		"kvarh under varh": {
-			isFile: true, text: formatRows("interval_start,wh,varh", "90,0.04", "91,0.05"), problem: "name the unit kvarh",
+			isFile: true, text: formatRows("interval_start,wh,varh", "90,0.04", "91,0.05"),
+			problem: "name the unit kvarh",
 		},
 		"rows that differ in varh": {
 			isFile: true, text: formatRows("interval_start,wh,varh", "9,1", "9,1") + formatRows("", "9,2"),

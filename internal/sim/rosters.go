@@ -156,6 +156,6 @@ func (o *operator) signRotation(
 	return o.signEpoch(roster.Spec{
 		Neighborhood: previous.Neighborhood, NeighborhoodID: previous.NeighborhoodID,
 		Epoch: previous.Epoch + 1, Version: previous.Version + 1, Scheme: schemeID, FirstInterval: interval,
-		Members: members, Labels: previous.GetLabels(),
+		Members: members, Labels: previous.GetLabels(), HasReactive: previous.HasReactive && schemeID == scheme.ElGamal,
 	})
 }

@@ -144,6 +144,11 @@ func executeRun(ctx context.Context, options Options, body func(context.Context,
 	if r.schemeID, err = scheme.ParseID(cmp.Or(r.Scheme, r.Scenario.Scheme, scheme.Default.String())); err != nil {
 		return err
 	}
+	for _, group := range r.Scenario.Neighborhoods {
+		if err := group.CheckScheme(r.schemeID.String()); err != nil {
+			return err
+		}
+	}
 	r.fingerprint, err = computeFingerprint(r.Scenario, r.schemeID.String(), r.Hosts.Center, r.Hosts.Fog, r.Hosts.Meter)
 	if err != nil {
 		return err

@@ -191,7 +191,7 @@ func (r *run) createMeters(n *scenario.Neighborhood) (*roster.Roster, error) {
 	return r.operator.signEpoch(roster.Spec{
 		Neighborhood: uint32(n.Number), NeighborhoodID: n.ID, Epoch: 1, Version: 1,
 		Scheme: r.schemeID, FirstInterval: r.plan.FirstInterval, Members: members,
-		Labels: scenario.AssignLabels(members, n.LabelCount),
+		Labels: scenario.AssignLabels(members, n.LabelCount), HasReactive: n.HasReactive,
 	})
 }
 

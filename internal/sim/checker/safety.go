@@ -23,7 +23,8 @@ const never = math.MaxInt64
 
 // reading is the compact form of record.Reading: a fleet has millions.
 type reading struct {
-	taken                                              bool
+	taken, hasVarh                                     bool
+	varh                                               int32
 	wh, availableMs, firstSentMs, receiptedMs, ackedMs int64
 }
 
@@ -156,7 +157,14 @@ func (n *neighborhoodState) addReading(total *totalState, line *record.Reading) 
 	// In a record without available_ms, meters sent each reading as soon as they had it.
 	availableMs := getTime(cmp.Or(line.AvailableMs, line.FirstSentMs))
 	total.readings[index] = reading{
-		true, line.Wh, availableMs, getTime(line.FirstSentMs), getTime(line.ReceiptedMs), getTime(line.AckedMs),
+		taken: true, wh: line.Wh, availableMs: availableMs, firstSentMs: getTime(line.FirstSentMs),
+		receiptedMs: getTime(line.ReceiptedMs), ackedMs: getTime(line.AckedMs),
+	}
+	if line.Varh != nil {
+		if *line.Varh != int64(int32(*line.Varh)) {
+			return fmt.Errorf("varh of meter %q is %d, expected a 32-bit integer", line.Meter, *line.Varh)
+		}
+		total.readings[index].varh, total.readings[index].hasVarh = int32(*line.Varh), true
 	}
 	return nil
 }
@@ -177,8 +185,9 @@ func (n *neighborhoodState) addObservation(total *totalState, line *record.Total
 	if line.Status == record.StatusPublished {
 		n.checkPublished(total, included, *line.TotalWh)
 		n.checkSubtotals(total, included, line.SubtotalWh)
-	} else if line.SubtotalWh != nil {
-		total.addViolation(BelowPrivacyFloor, "a %s outcome discloses subtotals", line.Status)
+		total.checkReactive(included, line.TotalVarh)
+	} else if line.SubtotalWh != nil || line.TotalVarh != nil {
+		total.addViolation(BelowPrivacyFloor, "a %s outcome discloses subtotals or reactive energy", line.Status)
 	} else if line.TotalWh != nil && *line.TotalWh != 0 {
 		total.addViolation(BelowPrivacyFloor, "a %s outcome discloses a total of %d Wh", line.Status, *line.TotalWh)
 	}
@@ -210,6 +219,8 @@ func (t *totalState) addProvisional(line *record.Total) error {
 		return fmt.Errorf("neighborhood %q has a second row for interval %d", line.Neighborhood, line.Interval)
 	case line.TotalWh != nil:
 		t.addViolation(BelowPrivacyFloor, "a provisional outcome discloses a total of %d Wh", *line.TotalWh)
+	case line.TotalVarh != nil:
+		t.addViolation(BelowPrivacyFloor, "a provisional outcome discloses a total of %d varh", *line.TotalVarh)
 	case line.ObservedMs > getTime(result.ObservedMs):
 		t.addViolation(ChangedOutcome, "withheld provisionally %d ms after it was %s",
 			line.ObservedMs-*result.ObservedMs, result.Status)

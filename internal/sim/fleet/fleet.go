@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"net/netip"
 	"runtime"
 	"runtime/debug"
@@ -222,6 +223,9 @@ func (f *Fleet) Enroll(r *roster.Roster, route []byte) {
 	holders, labels := n.listHolders(), r.GetLabels()
 	enqueueForMeters(n.rosterSlots, func(m *simulatedMeter) {
 		m.untilInterval = members[m].Until
+		if m.reactiveUntil = min(m.reactiveUntil, r.FirstInterval); r.HasReactive {
+			m.reactiveUntil = math.MaxUint32
+		}
 		if m.route == nil {
 			m.route, m.fromInterval, m.label = route, members[m].From, labels.ByID[m.id]
 			m.shard.queueStart(m, slices.Contains(holders, m))

@@ -31,6 +31,8 @@ type simulatedMeter struct {
 	// The meter takes readings for fromInterval <= t < untilInterval, or
 	// without end if untilInterval is 0.
 	fromInterval, untilInterval uint32
+	// The readings before reactiveUntil have reactive energy.
+	reactiveUntil uint32
 
 	storage meter.MemoryStorage
 	// machine is nil before the first boot.
@@ -54,6 +56,7 @@ func (m *simulatedMeter) bootMeter() {
 	config := meter.Config{
 		Deployment: m.shard.fleet.Deployment, Route: m.route, Storage: &m.storage,
 		Cache: m.neighborhood.cache, Hook: hook, MaxReadingWh: m.shard.fleet.Scenario.GetMaxReadingWh(),
+		MeasuresReactive: m.neighborhood.HasReactive,
 		// The timer is the unskewed simulated time, so it also runs between two runs that share their state.
 		Timeline: meter.Timeline{ID: 1, Offset: time.Duration(m.shard.fleet.convertToWall(0).UnixNano())},
 	}

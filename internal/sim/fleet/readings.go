@@ -14,6 +14,7 @@ type openReading struct {
 	// hasArrived is set when the meter has been given the reading.
 	hasArrived bool
 	wh         int64
+	varh       *int64
 	// The times are 0 until their event.
 	availableMs, firstSentMs, receiptedMs int64
 }
@@ -32,7 +33,11 @@ func (m *simulatedMeter) takeReading(scenarioInterval int, closeTime time.Durati
 		m.shard.events.Push(m.silentUntil, m.applyDarkState)
 		return
 	}
-	m.readings = append(m.readings, openReading{interval: interval, wh: wh})
+	var varh *int64
+	if interval < m.reactiveUntil {
+		varh = new(f.Scenario.DrawVarh(m.drawIndex, scenarioInterval))
+	}
+	m.readings = append(m.readings, openReading{interval: interval, wh: wh, varh: varh})
 	arrival := localCloseTime + f.Scenario.DrawArrival(m.drawIndex, scenarioInterval)
 	m.shard.events.Push(arrival, func() {
 		m.shard.usage.SimulatorLagMaxMs = max(m.shard.usage.SimulatorLagMaxMs, (f.readClock() - arrival).Milliseconds())
@@ -42,7 +47,7 @@ func (m *simulatedMeter) takeReading(scenarioInterval int, closeTime time.Durati
 		m.markReadingsAvailable()
 		m.stepMachine(func(machine *meter.Meter, now meter.Time, output *meter.Output) error {
 			return machine.Record(now, meter.Reading{
-				Interval: interval, Wh: wh, Duration: timing.Interval, ClosedAt: localCloseTime,
+				Interval: interval, Wh: wh, Varh: varh, Duration: timing.Interval, ClosedAt: localCloseTime,
 			}, output)
 		})
 	})
@@ -66,7 +71,7 @@ func (m *simulatedMeter) finishReading(index int, isAcked bool) {
 	m.readings = slices.Delete(m.readings, index, index+1)
 	line := record.Reading{
 		Neighborhood: m.neighborhood.ID, Meter: m.id, Interval: int(reading.interval - f.FirstInterval), Wh: reading.wh,
-		Label: m.label,
+		Label: m.label, Varh: reading.varh,
 	}
 	if reading.availableMs != 0 {
 		line.AvailableMs = &reading.availableMs

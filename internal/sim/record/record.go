@@ -78,6 +78,8 @@ type Reading struct {
 	Interval     int    `json:"interval"`
 	Wh           int64  `json:"wh"`
 	Label        string `json:"label,omitempty"`
+	// Varh is nil unless the roster of the interval has reactive energy.
+	Varh *int64 `json:"varh,omitempty"`
 	// AvailableMs is the first instant at which the meter had the reading and was not dark.
 	AvailableMs *int64 `json:"available_ms"`
 	FirstSentMs *int64 `json:"first_sent_ms"`
@@ -98,6 +100,7 @@ type Total struct {
 	Reason       string   `json:"reason"`
 	// SubtotalWh is by label, and absent if only the total was released.
 	SubtotalWh map[string]int64 `json:"subtotal_wh,omitempty"`
+	TotalVarh  *int64           `json:"total_varh,omitempty"`
 	// Center is the node that answered a read at the end of the run.
 	Center *int `json:"center,omitempty"`
 	// IsPendingAgain marks a provisional row whose total was pending at the end of the run.

@@ -20,6 +20,7 @@ const (
 	purposeHousehold
 	purposeFaultTargets
 	purposeRandomFaults
+	purposeReactive
 )
 
 // hashCoordinates chains the SplitMix64 finalizer over the seed and coordinates.

@@ -19,6 +19,8 @@ type Neighborhood struct {
 	MeterCount int
 	// LabelCount is the number of its subtotals.
 	LabelCount int
+	// HasReactive holds until a rotation to another scheme than elgamal.
+	HasReactive bool
 	// Fog lists the replicas, the primary first.
 	Fog []int
 }
@@ -100,6 +102,7 @@ func (s *Scenario) placeNeighborhoods() {
 			s.layout = append(s.layout, Neighborhood{
 				Number: number, ID: "n" + strconv.Itoa(number),
 				FirstMeter: firstMeter, MeterCount: group.Meters, LabelCount: group.Subtotals, Fog: replicas,
+				HasReactive: group.HasReactive,
 			})
 			firstMeter += group.Meters
 		}

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -26,6 +27,14 @@ func (s *Scenario) DrawReading(meter, interval int) (wh int64, ok bool) {
 		return *s.Readings.MinWh + int64(s.hashCoordinates(purposeReading, meter, interval)%valueCount), true
 	}
 	return s.drawHouseholdReading(meter, interval), true
+}
+
+// DrawVarh returns the reactive energy that goes with DrawReading. It is within the scenario's largest reading, and
+// a third of the values are capacitive.
+func (s *Scenario) DrawVarh(meter, interval int) int64 {
+	const householdMaxVarh = 120
+	maxVarh := cmp.Or(s.GetMaxReadingWh(), householdMaxVarh)
+	return maxVarh - int64(s.hashCoordinates(purposeReactive, meter, interval)%uint64(maxVarh+maxVarh/2+1))
 }
 
 // GetMaxReadingWh returns the largest magnitude of a reading that the scenario states, or 0.

@@ -50,6 +50,8 @@ type NeighborhoodGroup struct {
 	Meters int `yaml:"meters"`
 	// Subtotals is the number of phases that the meters get in turn, or 0.
 	Subtotals int `yaml:"subtotals,omitempty"`
+	// HasReactive makes the meters report reactive energy too.
+	HasReactive bool `yaml:"reactive,omitempty"`
 }
 
 // Arrivals describes when readings become available after a close.

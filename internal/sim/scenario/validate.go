@@ -160,6 +160,14 @@ func (s *Scenario) validateCollectorSizes() error {
 	return nil
 }
 
+// CheckScheme returns an error if the neighborhoods of g cannot begin with the scheme that schemeName selects.
+func (g NeighborhoodGroup) CheckScheme(schemeName string) error {
+	if id, _ := scheme.ParseID(schemeName); g.HasReactive && id == scheme.Paillier {
+		return fmt.Errorf("the scheme is %s, expected %s for a neighborhood with reactive: true", id, scheme.ElGamal)
+	}
+	return nil
+}
+
 func checkSubtotals(group NeighborhoodGroup) error {
 	if group.Subtotals == 0 {
 		return nil
@@ -174,7 +182,7 @@ func (s *Scenario) validateNeighborhoods() error {
 		if err := cmp.Or(
 			checkRange("count", group.Count, 1, maxNeighborhoods),
 			checkRange("meters", group.Meters, 1, maxNeighborhoodSize),
-			checkSubtotals(group),
+			checkSubtotals(group), group.CheckScheme(s.Scheme),
 		); err != nil {
 			return fmt.Errorf("neighborhoods[%d].%w", index, err)
 		}

@@ -74,7 +74,7 @@ func newValidRecord(t *testing.T) *Record {
 // returnMeter makes the 18th reading of n1 available, and its total meet the floor.
 func (r *Record) returnMeter(afterCloseMs int64) {
 	timeMs := new(closeMs + afterCloseMs)
-	r.readings = append(r.readings, reading{totalKey{"n1", 0}, "m17", 17, timeMs, timeMs, nil, ""})
+	r.readings = append(r.readings, reading{totalKey{"n1", 0}, "m17", 17, timeMs, timeMs, nil, "", nil})
 }
 
 // publishLate gives n1 the total of n0, which is right after returnMeter.
@@ -102,7 +102,7 @@ func (r *Record) addReading(neighborhoodID string, index int) {
 	sentMs := int64(closeMs + 1000*index)
 	r.readings = append(r.readings, reading{
 		totalKey{neighborhoodID, 0}, fmt.Sprintf("m%d", index), int64(index), &sentMs, &sentMs,
-		new(sentMs + 100 + int64(index)), "",
+		new(sentMs + 100 + int64(index)), "", nil,
 	})
 }
 

@@ -24,6 +24,7 @@ type History struct {
 type row struct {
 	outcome
 	subtotalFields
+	reactiveFields
 	Start         time.Time `json:"interval_start"`
 	End           time.Time `json:"interval_end"`
 	IncludedCount int       `json:"included_count"`

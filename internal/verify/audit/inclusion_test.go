@@ -16,7 +16,7 @@ func newShortRecord(omittedCounts ...int) *Record {
 		r.topology.IntervalCloseMs = append(r.topology.IntervalCloseMs, startMs)
 		total := outcome{totalKey: key, ObservedMs: startMs + 46_000, Status: statusPublished, TotalWh: new(int64)}
 		for index := range 20 {
-			r.readings = append(r.readings, reading{key, fmt.Sprint("m", index), 0, &startMs, &startMs, nil, ""})
+			r.readings = append(r.readings, reading{key, fmt.Sprint("m", index), 0, &startMs, &startMs, nil, "", nil})
 			if index >= omittedCount {
 				total.Included = append(total.Included, fmt.Sprint("m", index))
 			}

@@ -71,6 +71,7 @@ type reading struct {
 	FirstSentMs *int64 `json:"first_sent_ms"`
 	AckedMs     *int64 `json:"acked_ms"`
 	Label       string `json:"label"`
+	Varh        *int64 `json:"varh"`
 }
 
 type outcome struct {
@@ -80,6 +81,7 @@ type outcome struct {
 	TotalWh    *int64   `json:"total_wh"`
 	Included   []string `json:"included"`
 	Reason     string   `json:"reason"`
+	TotalVarh  *int64   `json:"total_varh,omitempty"`
 	// SubtotalWh is a field of the record, and not of the API.
 	SubtotalWh map[string]int64 `json:"subtotal_wh,omitempty"`
 }

@@ -36,6 +36,7 @@ func (c *checker) checkSafety(t *total) {
 	case first.Status == statusPublished && first.TotalWh != nil:
 		c.checkPublished(t, first)
 		c.checkSubtotals(t, first)
+		c.checkReactive(t, first)
 	case first.Status != statusWithheld:
 		c.addViolation("invalid_record", t, "status is %q, expected withheld, or published with total_wh", first.Status)
 	}
@@ -46,6 +47,9 @@ func (c *checker) checkDisclosure(o outcome) {
 	if o.Status != statusPublished && o.TotalWh != nil {
 		c.addViolation("unpublished_total_disclosed", o.totalKey, "status is %s and total_wh is %d",
 			o.Status, *o.TotalWh)
+	} else if o.Status != statusPublished && o.TotalVarh != nil {
+		c.addViolation("unpublished_total_disclosed", o.totalKey, "status is %s and total_varh is %d",
+			o.Status, *o.TotalVarh)
 	}
 }
 
@@ -81,7 +85,7 @@ func (c *checker) checkPublished(t *total, o outcome) {
 
 func hasSameResult(a, b outcome) bool {
 	return a.Status == b.Status && a.Reason == b.Reason && reflect.DeepEqual(a.TotalWh, b.TotalWh) &&
-		maps.Equal(a.SubtotalWh, b.SubtotalWh)
+		maps.Equal(a.SubtotalWh, b.SubtotalWh) && reflect.DeepEqual(a.TotalVarh, b.TotalVarh)
 }
 
 func hasSameMeters(a, b outcome) bool {

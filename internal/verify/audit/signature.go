@@ -28,7 +28,7 @@ func (h *History) verifyRow(r row) error {
 	case len(key) != ed25519.PublicKeySize || !ed25519.Verify(key, message, signature):
 		return fmt.Errorf("signature does not verify under key %s", h.SigningKey)
 	}
-	if err := h.verifySubtotals(key, r); err != nil || r.Included == nil {
+	if err := errors.Join(h.verifySubtotals(key, r), h.verifyReactive(key, r)); err != nil || r.Included == nil {
 		return err
 	}
 	includedHash, err := hashIncluded(r)

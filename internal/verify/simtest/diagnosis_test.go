@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/center/ledger"
-	"fogsum.example/fogsum/internal/crypto/curve"
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/protocol/deployment"
@@ -58,6 +57,8 @@ var (
 	narrowPlan   = newMeshPlan(100, useDiagnosisTiming)
 	labelledPlan = newMeshPlan(0, useDiagnosisTiming, useLongBurst, useOneNeighborhood(scheme.ElGamal, 450),
 		useSubtotals)
+	reactivePlan = newMeshPlan(0, useDiagnosisTiming, useLongBurst, useOneNeighborhood(scheme.ElGamal, 250),
+		useReactive)
 
 	diagnosisCases = []diagnosisCase{
 		{name: "meters", plan: uncappedPlan, keyCount: 4, ciphertextCount: 3, offsetsCount: 3, maxLostCount: 1},
@@ -71,6 +72,11 @@ var (
 			maxLostCount: 1,
 		},
 		{name: "holders-subtotals", plan: labelledPlan, padCount: 5, responseCount: 5},
+		{
+			name: "meters-reactive", plan: reactivePlan, keyCount: 2, ciphertextCount: 3, offsetsCount: 2,
+			maxLostCount: 1,
+		},
+		{name: "holders-reactive", plan: reactivePlan, padCount: 5, responseCount: 5},
 		{name: "holders-100kbps", plan: narrowPlan, padCount: 10, responseCount: 10},
 	}
 )
@@ -186,11 +192,7 @@ func (r *diagnosisRun) interceptBody(header wire.Header, body []byte) {
 	case header.Type == wire.TypeReport && r.ciphertexts.Contains(slot):
 		corruptValue(r.Scheme, requireValue(wire.ParseReport(body)).Payload, true)
 	case header.Type == wire.TypeShareResponse && r.responses.Contains(slot):
-		value := requireValue(wire.ParseShareResponse(body)).Value
-		if len(r.LabelCounts) > 0 { // Only the last label's value is wrong.
-			value = value[len(value)-curve.PointSize:]
-		}
-		corruptValue(r.Scheme, value, true)
+		corruptValue(r.Scheme, requireValue(wire.ParseShareResponse(body)).Value, true)
 	case header.Type == wire.TypeDiagnosisResponse:
 		if r.diagnosisCount++; r.diagnosisCount == r.responseCountAtCrash {
 			r.scheduleAfter(0, func() { killProcess(r.findFogLeader()) })
@@ -227,6 +229,8 @@ func (s *simulation) getDiagnosis() *rpc.Diagnosis {
 func (r *diagnosisRun) startWithFaults(template *simulation) {
 	if r.restoreCluster(template); len(r.LabelCounts) > 0 && r.operator.neighborhoods[0].roster.LabelCount == 0 {
 		r.t.Fatal("the template's roster has no labels, expected those of the plan")
+	} else if len(r.HasReactive) > 0 && !r.operator.neighborhoods[0].roster.HasReactive {
+		r.t.Fatal("the template's roster has no reactive energy, expected that of the plan")
 	}
 	r.drawFaults()
 	r.toggleStoredFaults()

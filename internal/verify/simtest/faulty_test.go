@@ -11,6 +11,7 @@ import (
 	"filippo.io/edwards25519"
 
 	"fogsum.example/fogsum/internal/center/ledger"
+	"fogsum.example/fogsum/internal/crypto/curve"
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemes"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
@@ -191,10 +192,11 @@ func TestFaultyFogNodeNeverGetsAWrongTotalPublished(t *testing.T) {
 	}
 }
 
-// corruptValue replaces a ciphertext or a share by a wrong one.
+// corruptValue replaces a ciphertext or a share by a wrong one. Of several points, it replaces the last.
 func corruptValue(id scheme.ID, value []byte, isWellFormed bool) {
 	switch {
 	case isWellFormed && id == scheme.ElGamal:
+		value = value[len(value)-curve.PointSize:]
 		point := requireValue(new(edwards25519.Point).SetBytes(value))
 		copy(value, point.Add(point, point).Bytes())
 	case isWellFormed:

@@ -36,11 +36,14 @@ type meterNode struct {
 	hasMoved      bool
 	// isSourceStalled means that the running meter gets no readings.
 	isSourceStalled bool
+	// lacksReactive means that its readings have no reactive energy, although the other meters' have.
+	lacksReactive bool
 }
 
 // reading is what became of one reading.
 type reading struct {
 	wh         int64
+	varh       *int64
 	recordedAt time.Duration
 	// availableAt is the first time at which the meter had the reading and was not dark.
 	availableAt time.Duration
@@ -95,6 +98,7 @@ func (m *meterNode) isInstalled() bool { return m.config.Route != nil }
 
 func (m *meterNode) startProgram() bool {
 	m.config.Timeline = meter.Timeline{ID: 1, Offset: m.startedAt}
+	m.config.MeasuresReactive = m.measuresReactive()
 	m.machine = requireValue(meter.New(m.config))
 	m.announceAddress()
 	m.tickMachine()
@@ -138,13 +142,13 @@ func (m *meterNode) recordReading(interval uint32) {
 }
 
 func (m *meterNode) recordValue(interval uint32, wh int64) {
-	s := m.sim
+	s, varh := m.sim, m.deriveVarh(wh)
 	m.callMachine(func(now meter.Time, output *meter.Output) error {
 		err := m.machine.Record(now, meter.Reading{
-			Interval: interval, Wh: wh, Duration: s.Timing.Interval,
+			Interval: interval, Wh: wh, Varh: varh, Duration: s.Timing.Interval,
 			ClosedAt: s.getCloseTime(interval) - m.clockSkew - m.startedAt,
 		}, output)
-		m.readings[interval] = &reading{wh: wh, recordedAt: s.now, availableAt: max(s.now, m.darkUntil)}
+		m.readings[interval] = &reading{wh: wh, varh: varh, recordedAt: s.now, availableAt: max(s.now, m.darkUntil)}
 		return err
 	})
 }

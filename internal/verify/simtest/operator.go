@@ -167,7 +167,7 @@ func (s *simulation) startEpoch(current *roster.Roster, schemeID scheme.ID, amen
 		Neighborhood: current.Neighborhood, NeighborhoodID: current.NeighborhoodID, Epoch: current.Epoch + 1,
 		Version: current.Version + 1,
 		Scheme:  schemeID, FirstInterval: amendment.Interval, ExpiryInterval: current.ExpiryInterval,
-		Members: members, Labels: labels,
+		Members: members, Labels: labels, HasReactive: s.hasReactive(current.Neighborhood, schemeID),
 	}, s.entropy))
 }
 

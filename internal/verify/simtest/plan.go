@@ -21,6 +21,8 @@ type Plan struct {
 	MeshCount, ReplicaCount, FogCount, CenterCount int
 	// LabelCounts has the number of subtotals of the first neighborhoods.
 	LabelCounts []int
+	// HasReactive says for the first neighborhoods whether their epochs under elgamal have reactive energy.
+	HasReactive []bool
 	// SetupIntervalCount is the number of intervals before the first roster is in force.
 	SetupIntervalCount int
 	// IntervalCount is the number of intervals that close before the faults heal.

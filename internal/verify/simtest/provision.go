@@ -180,6 +180,7 @@ func (s *simulation) createNeighborhood(meterCount int) *neighborhood {
 		Neighborhood: definition.Number, NeighborhoodID: definition.Id, Epoch: 1, Version: 1, Scheme: s.Scheme,
 		FirstInterval:  s.getFirstRosterInterval(),
 		ExpiryInterval: firstInterval + cmp.Or(s.ValidIntervalCount, 2*s.Timing.CountRetainedIntervals()),
+		HasReactive:    s.hasReactive(definition.Number, s.Scheme),
 	}
 	for range meterCount {
 		spec.Members = append(spec.Members, s.createMeter().getMember())

@@ -76,7 +76,7 @@ func newIdealPlan(plan Plan) Plan {
 	ideal := NewFaultFreePlan(0)
 	ideal.Timing, ideal.MeterCounts, ideal.MeshCount = plan.Timing, plan.MeterCounts, plan.MeshCount
 	ideal.FogCount, ideal.CenterCount, ideal.Scheme = plan.FogCount, plan.CenterCount, plan.Scheme
-	ideal.LabelCounts = plan.LabelCounts
+	ideal.LabelCounts, ideal.HasReactive = plan.LabelCounts, plan.HasReactive
 	if ideal.LinkLimitTime = permanent; plan.Mesh.isMultihop() {
 		m := plan.Mesh.Multihop // A meter states in its key setup whether it has alternate parents.
 		ideal.Mesh.Multihop = radio.Multihop{

@@ -33,6 +33,7 @@ var (
 		"2 to 5 partition from all, fog nodes, center or meters, 6 none")
 	isLimitedAtStart = flag.Bool("limited-start", false, "limit the link of TestRadio from the start of the meters")
 	hasSubtotals     = flag.Bool("subtotals", false, "give each neighborhood of TestRadio three phases")
+	hasReactive      = flag.Bool("reactive", false, "give each neighborhood of TestRadio reactive energy")
 	hasTimeline      = flag.Bool("timeline", false, "run only the first seed of TestRadio, and print its progress")
 	loggedDelay      = flag.Duration("log-after", permanent, "also log the totals of TestRadio that take longer")
 	hasTrafficTables = flag.Bool("traffic", false, "print the traffic of TestRadio by datagram type")
@@ -64,6 +65,9 @@ func (c radioCase) applyFlags(meterCount int) radioCase {
 	}
 	if *hasSubtotals {
 		useSubtotals(&c.plan)
+	}
+	if *hasReactive {
+		useReactive(&c.plan)
 	}
 	if link := &c.plan.Mesh; link.isMultihop() {
 		link.Multihop.Neighbors = cmp.Or(*neighborList, link.Multihop.Neighbors)

@@ -27,7 +27,7 @@ func formatNeighborhoodID(number uint32) string { return fmt.Sprint("n", number)
 
 // listReadingRecords returns the readings of the meters of id, whose interval has the number offset in the record.
 func (h *history) listReadingRecords(id totalID, offset int) (lines []record.Reading) {
-	labels := h.indexLabels(id)
+	labels, hasReactive := h.indexLabels(id), h.findRoster(id).HasReactive
 	for _, m := range h.listEnrolledMeters(id) {
 		r := m.readings[id.interval]
 		if r == nil {
@@ -36,6 +36,9 @@ func (h *history) listReadingRecords(id totalID, offset int) (lines []record.Rea
 		line := record.Reading{
 			Neighborhood: formatNeighborhoodID(id.neighborhood), Meter: m.name, Interval: offset, Wh: r.wh,
 			AvailableMs: convertTime(r.availableAt), Label: labels[m.name],
+		}
+		if hasReactive {
+			line.Varh = r.varh
 		}
 		if r.report != nil && r.neighborhood == id.neighborhood {
 			line.FirstSentMs = line.AvailableMs
@@ -73,6 +76,9 @@ func (t *total) buildRecord(offset int) record.Total {
 	}
 	for _, m := range t.meters {
 		line.Included = append(line.Included, m.name)
+	}
+	if t.record.Reactive.IsPresent {
+		line.TotalVarh = &t.record.Reactive.TotalVarh
 	}
 	if subtotals := &t.record.Subtotals; subtotals.IsReleased() {
 		for index, label := range subtotals.ListLabels() {

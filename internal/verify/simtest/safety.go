@@ -77,6 +77,9 @@ func (pc *promiseChecker) checkOutcome(t *total) {
 	} else if subtotals.IsPresent() {
 		s.counts["subtotals/withheld"]++
 	}
+	if t.record.Reactive.IsPresent {
+		s.counts["reactive_totals"]++
+	}
 	if len(t.record.FaultyHolders) > 0 && !s.hasFaultyParticipant() {
 		s.failf(Exactness, "%s: the correct holders %v are named as faulty", t, t.record.FaultyHolders)
 	}

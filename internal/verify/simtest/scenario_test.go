@@ -137,7 +137,7 @@ func buildScenarioPlan(s *scenario.Scenario, start scenarioStart) Plan {
 	p.MeshCount, p.MeterCounts = 0, nil
 	for _, n := range s.ListNeighborhoods() {
 		p.MeterCounts, p.MeshCount = append(p.MeterCounts, n.MeterCount), max(p.MeshCount, n.GetMeshNumber())
-		p.LabelCounts = append(p.LabelCounts, n.LabelCount)
+		p.LabelCounts, p.HasReactive = append(p.LabelCounts, n.LabelCount), append(p.HasReactive, n.HasReactive)
 	}
 	for _, n := range s.ListNeighborhoods() {
 		if n.Fog[0] != n.Number%p.MeshCount {
