@@ -212,7 +212,7 @@ type FogNode struct {
 	Node          uint32 `json:"node"`
 	Name          string `json:"name"`
 	FailureDomain string `json:"failure_domain"`
-	// State is serving, degraded, down, idle or unregistered.
+	// State is serving, degraded, down, idle, unregistered or unknown.
 	State string `json:"state"`
 	// Neighborhoods lists those of which the node is a replica.
 	Neighborhoods []string `json:"neighborhoods"`

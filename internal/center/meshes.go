@@ -24,8 +24,9 @@ func (n *node) collectCollectorMetrics(output chan<- prometheus.Metric) {
 			description := prometheus.NewDesc(metricPrefix+"collector_"+name, help, nil, labels)
 			output <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value)
 		}
-		emitGauge("reports_per_second", "The rate that the mesh's leader has measured, or 0.",
+		emitGauge("reports_per_second", "The highest rate at which it carried reports in its latest interval, or 0.",
 			float64(collector.ReportsPerSecond))
+		emitGauge("limited", "1 if its link was at its capacity then.", float64(convertBool(collector.IsLimited)))
 		emitGauge("deadline_ratio",
 			"The longest time from a close to the last total in the last four intervals, divided by the deadline.",
 			collector.ComputeDeadlineRatio())

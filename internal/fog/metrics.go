@@ -106,8 +106,13 @@ func emitCollector(metrics chan<- prometheus.Metric, stats node.CollectorStats) 
 		metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, stats.Mesh, stats.Prefix)
 	}
 	emit("meters", "Meters behind a collector.", float64(stats.MeterCount))
-	emit("reports_per_second", "Rate that a collector has carried, in requested reports.",
+	emit("reports_per_second", "Highest rate at which a collector has carried reports since the last close.",
 		float64(stats.ReportsPerSecond))
+	limited := 0.0
+	if stats.IsLimited {
+		limited = 1
+	}
+	emit("limited", "1 if a collector's link has been at its capacity since the last close.", limited)
 	emit("round_trip_seconds", "Smoothed round trip to a collector's meters.", float64(stats.RoundTripMs)/1000)
 	emit("window", "Congestion window of a collector, in requests.", stats.Window)
 	emit("round_seconds", "Time that a collector needs for one report of each meter.", stats.RoundTime.Seconds())

@@ -11,6 +11,7 @@ func (s *server) serveCollectors(c *call) error {
 			Mesh: status.Mesh, Prefix: status.Prefix, State: status.State,
 			Start: s.timing.StartTime(status.Interval), MeterCount: int(status.MeterCount),
 			ReportsPerSecond: status.ReportsPerSecond, RoundTripMs: int(status.RoundTripMs),
+			ReportCount: int(status.ReportCount), Limited: status.IsLimited, WithheldCount: int(status.WithheldCount),
 			IntervalCount: int(status.IntervalCount), LateCount: int(status.LateCount),
 			CompletionMs: int(status.CompletionMs), DeadlineMs: int(status.DeadlineMs),
 		}

@@ -53,6 +53,8 @@ func classifyFogNode(status *rpc.FogNodeStatus) string {
 		return "down"
 	case status.MemberCount < status.ReplicaCount:
 		return "degraded"
+	case status.LastContactUnixMs == 0: // The center has restarted, and the ledger predates that.
+		return "unknown"
 	}
 	return "serving"
 }

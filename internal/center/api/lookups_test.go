@@ -64,6 +64,7 @@ func TestCollectorsCarryTheirMeasurements(t *testing.T) {
 	state.Collectors = []*rpc.CollectorStatus{{
 		Mesh: "north", Prefix: "nat", MeterCount: 400, ReportsPerSecond: 7.1, RoundTripMs: 900, Interval: firstInterval,
 		IntervalCount: 4, LateCount: 1, CompletionMs: 130000, DeadlineMs: 120000, State: "late",
+		ReportCount: 390, IsLimited: true,
 	}}
 	cluster := apitest.StartCluster(t, 1, state)
 	collectors, err := cluster.Client.ListCollectors(t.Context())
@@ -71,8 +72,13 @@ func TestCollectorsCarryTheirMeasurements(t *testing.T) {
 	checkEqual(t, "state", "late", collectors[0].State)
 	checkResponse(t, cluster, apitest.Token, "/v1/collectors", http.StatusOK,
 		`{"mesh":"north","prefix":"nat","state":"late","interval_start":"2027-01-04T00:00:00Z","meter_count":400,`+
-			`"reports_per_second":7.1,"round_trip_ms":900,"interval_count":4,"late_count":1,"completion_ms":130000,`+
-			`"deadline_ms":120000}`)
+			`"report_count":390,"reports_per_second":7.1,"limited":true,"round_trip_ms":900,"interval_count":4,`+
+			`"late_count":1,"completion_ms":130000,"deadline_ms":120000,"withheld_count":0}`)
+}
+
+func TestFogNodeWithoutContactSinceARestartIsNotServing(t *testing.T) {
+	checkResponse(t, apitest.StartCluster(t, 1, newSampleState()), apitest.Token, "/v1/fog-nodes", http.StatusOK,
+		`"node":2,"name":"","failure_domain":"","state":"unknown"`)
 }
 
 func TestFindingsCountTheMetersOfUnlistedFindings(t *testing.T) {

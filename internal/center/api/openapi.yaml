@@ -468,16 +468,19 @@ components:
         max_missing_permille: {type: integer}
     Collector:
       type: object
-      required: [mesh, prefix, state, interval_start, meter_count, reports_per_second, round_trip_ms, interval_count, late_count, completion_ms, deadline_ms]
+      required: [mesh, prefix, state, interval_start, meter_count, report_count, reports_per_second, limited, round_trip_ms, interval_count, late_count, withheld_count, completion_ms, deadline_ms]
       properties:
         mesh: {type: string}
-        prefix: {type: string, description: "The source prefix of its meters, or nat."}
-        state: {type: string, enum: [on_time, close, late], description: close begins at 80% of the deadline.}
-        interval_start: {type: string, format: date-time, description: "The latest measured interval, which the next three fields describe."}
+        prefix: {type: string, description: "The source prefix of its meters, or nat. Empty if no collector of the mesh is known."}
+        state: {type: string, enum: [on_time, close, withheld, late], description: close begins at 80% of the deadline.}
+        interval_start: {type: string, format: date-time, description: "The latest interval, which the next five fields describe."}
         meter_count: {type: integer}
-        reports_per_second: {type: number, description: Zero if unknown.}
+        report_count: {type: integer, description: The reports that arrived. Zero also if the interval was not measured.}
+        reports_per_second: {type: number, description: The highest rate at which they arrived.}
+        limited: {type: boolean, description: The link was at its capacity. Otherwise that rate is only the demand.}
         round_trip_ms: {type: integer}
-        interval_count: {type: integer, description: The number of recent intervals that the next two fields cover.}
+        interval_count: {type: integer, description: The number of recent intervals that the next three fields cover.}
+        withheld_count: {type: integer, description: The number of them with a provisional total.}
         late_count: {type: integer, description: The number of them that missed the deadline.}
         completion_ms: {type: integer, description: The longest time from a close to the last total. A lower bound if a total was still missing.}
         deadline_ms: {type: integer, description: That of the mesh.}
@@ -522,8 +525,8 @@ components:
         failure_domain: {type: string}
         state:
           type: string
-          enum: [serving, degraded, down, idle, unregistered]
-          description: A node is serving, degraded or down if it serves all, some or none of its neighborhoods. It is also down after two missed polls of the center.
+          enum: [serving, degraded, down, idle, unregistered, unknown]
+          description: A node is serving, degraded or down if it serves all, some or none of its neighborhoods. It is also down after two missed polls of the center. After a restart of the center, it is unknown until its first request.
         neighborhoods: {type: array, items: {type: string}}
         member_count: {type: integer}
         leader_count: {type: integer}

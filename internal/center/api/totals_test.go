@@ -29,6 +29,7 @@ func newSampleState() apitest.State {
 	state.Neighborhoods[0].Replicas, state.Neighborhoods[1].Replicas = []uint32{0}, []uint32{0}
 	state.FogNodes = []*rpc.FogNodeStatus{
 		{Incarnation: 1, ReplicaCount: 2, MemberCount: 1}, {Node: &rpc.FogNode{Node: 1}},
+		{Node: &rpc.FogNode{Node: 2}, Incarnation: 1, ReplicaCount: 2, MemberCount: 2},
 	}
 	state.Findings = []*rpc.Finding{{Kind: "silent_meters", NeighborhoodId: "n0", MeterIds: []string{"meter-0-19"}}}
 	state.OverdueIntervals = map[uint32][]uint32{0: {firstInterval + 1}}

@@ -24,8 +24,8 @@ const (
 		"cutoff or the deadline (fogsum mesh set)."
 )
 
-// ListCollectors returns the collectors that have a recent measurement or a recent late total,
-// by mesh number and prefix.
+// ListCollectors returns the collectors that have a recent measurement, or a recent total that is late or
+// provisional, by mesh number and prefix.
 func (s *Service) ListCollectors(reader keyvalue.Reader, now time.Time) (list []*rpc.CollectorStatus) {
 	state := s.ledger.GetState()
 	for _, mesh := range state.Meshes() {
@@ -34,53 +34,103 @@ func (s *Service) ListCollectors(reader keyvalue.Reader, now time.Time) (list []
 	return list
 }
 
-// describeCollectors sums up the latest recentIntervalCount intervals that were measured or late, among those
-// whose deadline has not passed and the recentIntervalCount before them.
+// describeCollectors sums up the latest recentIntervalCount intervals that were measured, late or provisional, among
+// those whose deadline has not passed and the recentIntervalCount before them.
 func (s *Service) describeCollectors(
 	reader keyvalue.Reader, state *ledger.State, mesh *rpc.Mesh, now time.Time,
 ) (list []*rpc.CollectorStatus) {
 	timing, history := mesh.ApplyTiming(s.config.Deployment.Timing), s.measurements.getHistory(mesh.Number)
-	if len(history) == 0 {
-		return nil
-	}
-	byPrefix := make(map[string]*rpc.CollectorStatus)
+	byPrefix, groups := make(map[string]*rpc.CollectorStatus), state.ListMeshGroups(mesh.Number)
 	dueEnd, deadlineMs := timing.IntervalAt(now.Add(-timing.Deadline)), uint32(timing.Deadline.Milliseconds())
-	end, intervalCount := max(dueEnd, history[len(history)-1].Interval+1), 0
+	end, intervalCount := dueEnd, 0
+	if len(history) > 0 {
+		end = max(dueEnd, history[len(history)-1].Interval+1)
+	}
 	for ; end+recentIntervalCount > dueEnd && end > 0 && intervalCount < recentIntervalCount; end-- {
-		interval := end - 1
-		findCompletionMs := sync.OnceValue(func() uint32 {
-			return findMeshCompletionMs(reader, state.ListMeshGroups(mesh.Number), timing, interval, now)
+		result := meshInterval{interval: end - 1, deadlineMs: deadlineMs, isDue: end <= dueEnd}
+		result.isProvisional = slices.ContainsFunc(groups,
+			func(group *ledger.Group) bool { return group.IsProvisional(result.interval) })
+		result.findCompletionMs = sync.OnceValue(func() uint32 {
+			return findMeshCompletionMs(reader, groups, timing, result.interval, now)
 		})
-		index, isMeasured := findMeasurement(history, interval)
-		if !isMeasured {
-			// A leader that is down measures nothing, so the ledger decides for the collectors that it last had.
-			if interval >= dueEnd || index == 0 || findCompletionMs() <= deadlineMs {
-				continue
-			}
-			index--
+		measurement := result.selectMeasurement(history)
+		if measurement == nil {
+			continue
 		}
 		intervalCount++
-		for _, collector := range history[index].Collectors {
+		for _, collector := range measurement.Collectors {
 			status := byPrefix[collector.Prefix]
 			if status == nil {
 				status = &rpc.CollectorStatus{
 					Mesh: mesh.Name, Prefix: collector.Prefix, MeterCount: collector.MeterCount,
-					ReportsPerSecond: collector.ReportsPerSecond, RoundTripMs: collector.RoundTripMs,
-					Interval: history[index].Interval, DeadlineMs: deadlineMs,
+					ReportCount: collector.ReportCount, ReportsPerSecond: collector.ReportsPerSecond,
+					IsLimited: collector.IsLimited, RoundTripMs: collector.RoundTripMs,
+					Interval: measurement.Interval, DeadlineMs: deadlineMs,
 				}
 				list, byPrefix[collector.Prefix] = append(list, status), status
 			}
-			if !isMeasured || collector.IsIncomplete {
-				// An incomplete measurement ends at the deadline.
-				collector = &rpc.CollectorMeasurement{
-					IsIncomplete: true, CompletionMs: max(collector.CompletionMs, findCompletionMs()),
-				}
-			}
-			addInterval(status, collector)
+			result.addTo(status, collector)
 		}
 	}
 	slices.SortFunc(list, func(a, b *rpc.CollectorStatus) int { return strings.Compare(a.Prefix, b.Prefix) })
 	return list
+}
+
+// meshInterval is what the ledger has of one interval of a mesh.
+type meshInterval struct {
+	interval, deadlineMs uint32
+	// isDue means that the deadline has passed, and isProvisional that a total is withheld provisionally.
+	isDue, isProvisional bool
+	findCompletionMs     func() uint32
+}
+
+// selectMeasurement returns the measurement of the interval, or nil if it has none and no total is late or provisional.
+// A leader that is down or has heard no meter measures nothing. The result then has the collectors of the nearest
+// measurement without their figures, or one without a prefix.
+func (m *meshInterval) selectMeasurement(history []storedMeasurement) *rpc.LinkMeasurement {
+	index, isMeasured := findMeasurement(history, m.interval)
+	if isMeasured {
+		return history[index].LinkMeasurement
+	} else if !m.isDue || !m.isProvisional && (len(history) == 0 || m.findCompletionMs() <= m.deadlineMs) {
+		return nil
+	}
+	known := []*rpc.CollectorMeasurement{{}}
+	if len(history) > 0 {
+		known = history[max(index-1, 0)].Collectors
+	}
+	substitute := &rpc.LinkMeasurement{Interval: m.interval}
+	for _, collector := range known {
+		substitute.Collectors = append(substitute.Collectors, &rpc.CollectorMeasurement{
+			Prefix: collector.Prefix, MeterCount: collector.MeterCount, HasUnpublishedTotal: true,
+		})
+	}
+	return substitute
+}
+
+// addTo adds the measurement of a collector to its status.
+func (m *meshInterval) addTo(status *rpc.CollectorStatus, measurement *rpc.CollectorMeasurement) {
+	completionMs := measurement.CompletionMs
+	if measurement.IsIncomplete || measurement.HasUnpublishedTotal { // The measurement ends at the deadline.
+		completionMs = max(completionMs, m.findCompletionMs())
+		if m.isProvisional {
+			status.WithheldCount++
+		}
+	}
+	status.IntervalCount++
+	status.CompletionMs = max(status.CompletionMs, completionMs)
+	if measurement.IsIncomplete || completionMs > m.deadlineMs {
+		status.LateCount++
+	}
+	switch {
+	case status.LateCount > 0:
+		status.State = rpc.CollectorLate
+	case status.WithheldCount > 0:
+		status.State = rpc.CollectorWithheld
+	case status.ComputeDeadlineRatio() >= closeDeadlineRatio:
+		status.State = rpc.CollectorClose
+	default:
+		status.State = rpc.CollectorOnTime
+	}
 }
 
 // findMeshCompletionMs returns the time from the close of interval until the last total of groups was
@@ -121,25 +171,9 @@ func findMeasurement(history []storedMeasurement, interval uint32) (index int, i
 		func(stored storedMeasurement, interval uint32) int { return cmp.Compare(stored.Interval, interval) })
 }
 
-func addInterval(status *rpc.CollectorStatus, measurement *rpc.CollectorMeasurement) {
-	status.IntervalCount++
-	status.CompletionMs = max(status.CompletionMs, measurement.CompletionMs)
-	if measurement.IsIncomplete || measurement.CompletionMs > status.DeadlineMs {
-		status.LateCount++
-	}
-	switch {
-	case status.LateCount > 0:
-		status.State = rpc.CollectorLate
-	case status.ComputeDeadlineRatio() >= closeDeadlineRatio:
-		status.State = rpc.CollectorClose
-	default:
-		status.State = rpc.CollectorOnTime
-	}
-}
-
 // compareSlowness orders collectors from the one that misses its deadline most often.
 func compareSlowness(a, b *rpc.CollectorStatus) int {
-	return cmp.Or(cmp.Compare(b.LateCount, a.LateCount),
+	return cmp.Or(cmp.Compare(b.LateCount, a.LateCount), cmp.Compare(b.WithheldCount, a.WithheldCount),
 		cmp.Compare(b.ComputeDeadlineRatio(), a.ComputeDeadlineRatio()))
 }
 
@@ -151,10 +185,15 @@ func (b *statusBuilder) checkCollectors(reader keyvalue.Reader) {
 	b.response.Collectors = collectors[:min(b.response.CollectorCount, b.findingLimit)]
 	isReported := make(map[string]bool)
 	for _, collector := range collectors {
-		if collector.State != rpc.CollectorOnTime && !isReported[collector.Mesh] {
+		reason := rpc.CollectorLate
+		if collector.LateCount == 0 {
+			reason = rpc.CollectorClose
+		}
+		isSlow := collector.LateCount > 0 || collector.ComputeDeadlineRatio() >= closeDeadlineRatio
+		if isSlow && !isReported[collector.Mesh] {
 			isReported[collector.Mesh] = true
 			b.appendFinding(&rpc.Finding{
-				Kind: "slow_mesh", Subject: "mesh " + collector.Mesh, Reason: collector.State,
+				Kind: "slow_mesh", Subject: "mesh " + collector.Mesh, Reason: reason,
 				Detail: describeSlowCollector(collector),
 			})
 		}

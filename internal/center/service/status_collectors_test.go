@@ -172,3 +172,27 @@ func TestExplainBlamesNoMeterOnACongestedLink(t *testing.T) {
 		}
 	}
 }
+
+func TestMeshWithoutReportsStaysListedAndItsLateTotalCounts(t *testing.T) {
+	for name, measurements := range map[string][]*rpc.LinkMeasurement{
+		"": nil,
+		"nat": {{Mesh: 1, Interval: 100, Collectors: []*rpc.CollectorMeasurement{
+			{Prefix: "nat", MeterCount: 10, HasUnpublishedTotal: true},
+		}}},
+	} {
+		c := newServingCenter(10)
+		centertest.RequireOK(c.RunOperation(0, 0, &rpc.Count{Fence: c.GetMesh(0).Fence, Interval: 100, Epoch: 1}))
+		c.SetClock(100, 3*time.Minute)
+		c.RecordMeasurements(0, measurements, c.Now)
+		list := c.ListCollectors(c.Store, c.Now)
+		if len(list) != 1 || list[0].Prefix != name || list[0].State != "withheld" || describeSlowMeshes(c) != "" {
+			t.Fatalf("the collectors are %v, expected %q as withheld, and not as slow", list, name)
+		}
+		c.SetClock(100, 5*time.Minute)
+		c.PublishInterval(0, 0, 100, schemetest.NewSlotRange(0, 10))
+		list = c.ListCollectors(c.Store, c.Now)
+		if name != "" && (list[0].State != "late" || list[0].CompletionMs != 300_000) {
+			t.Errorf("the collectors are %v, expected one that was late with 300 s", list)
+		}
+	}
+}

@@ -16,6 +16,8 @@ type Collector struct {
 	MeterCount int
 	// Completion is the time from the last close until the last total with these meters was settled.
 	Completion time.Duration
+	// Throughput covers the time since the last close.
+	Throughput Throughput
 
 	mesh    *Mesh
 	gateway collectorGateway

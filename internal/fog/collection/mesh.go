@@ -99,7 +99,7 @@ func (m *Mesh) SetTime(now time.Duration, origin time.Time, centerTimeout time.D
 		if c.Completion = 0; m.policy.NeedsBinding() && m.reportedAt > m.now-m.Timing.Interval {
 			c.EndCollection(m.policy.GetSpread(c.getLoad()) > m.Timing.Burst())
 		}
-		c.sample = treeSample{}
+		c.sample, c.Throughput = treeSample{}, Throughput{}
 	}
 	m.Scheduler.StartInterval()
 	m.policy.StartInterval()

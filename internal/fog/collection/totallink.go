@@ -48,6 +48,7 @@ func (t *TotalLink) HandleReport(slot int, isFirstAttempt, wasBelowFloor bool) (
 	hasReturned := meter.liveness.HasMissedAfterBackoff() && wasBelowFloor
 	m.policy.RecordReport(t, slot)
 	t.addArrival()
+	m.countReport(meter)
 	t.setDarkCount(0)
 	meter.liveness.ResetMisses()
 	if m.reportedAt = m.now; !t.IsOverdue() {

@@ -28,3 +28,14 @@ func TestStatsNameWhatATotalWaitsForAndWhyItWasSealed(t *testing.T) {
 		}
 	}
 }
+
+func TestCollectorRateIsWhatItCarried(t *testing.T) {
+	h := newHarness(t, meterCount, nil)
+	h.respond = h.answerSlotsBelow(meterCount - 1)
+	h.runUntil(h.hasFreeze, nil)
+	const sampleSeconds = 10
+	if c := h.GetStats().Collectors[0]; c.ReportCount != meterCount-1 || c.IsLimited ||
+		c.ReportsPerSecond != float32(meterCount-1)/sampleSeconds {
+		t.Errorf("the collector has %v, expected %d reports in one sample of an idle link", c, meterCount-1)
+	}
+}

@@ -36,10 +36,12 @@ func (r *MeasurementReporter) Report(m *Mesh) {
 			return isOpen(t) && (m.GetEpoch(t.Epoch).FindTotal(t.Interval).IsBehind() || c.IsCongested()) &&
 				m.GetEpoch(t.Epoch).IsIn(c)
 		})
+		entry.HasUnpublishedTotal = slices.ContainsFunc(m.Totals.GetAll(),
+			func(t *total.Total) bool { return isOpen(t) && m.GetEpoch(t.Epoch).IsIn(c) })
 		if entry.IsIncomplete {
 			entry.CompletionMs = uint32((m.Timer.Now - m.Collection.GetCloseTime(interval)).Milliseconds())
 		}
-		if entry.MeterCount > 0 && entry.CompletionMs > 0 {
+		if entry.MeterCount > 0 && (entry.CompletionMs > 0 || entry.HasUnpublishedTotal) {
 			measurement.Collectors = append(measurement.Collectors, entry)
 		}
 	}
@@ -55,7 +57,8 @@ func DescribeCollector(c *collection.Collector) *rpc.CollectorMeasurement {
 		prefix = c.Prefix.String()
 	}
 	return &rpc.CollectorMeasurement{
-		Prefix: prefix, MeterCount: uint32(c.MeterCount), ReportsPerSecond: float32(c.GetRate()),
+		Prefix: prefix, MeterCount: uint32(c.MeterCount), IsLimited: c.HasQueuedInInterval(),
+		ReportCount: uint32(c.Throughput.ReportCount), ReportsPerSecond: float32(c.Throughput.PeakRate),
 		RoundTripMs: uint32(c.GetRoundTrip().Milliseconds()), CompletionMs: uint32(c.Completion.Milliseconds()),
 	}
 }

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 
@@ -13,17 +14,22 @@ func writeCollectors(output io.Writer, collectors []*rpc.CollectorStatus) error 
 		return nil
 	}
 	fmt.Fprintln(output)
-	table := newTable(output, "MESH", "COLLECTOR", "METERS", "REPORTS/S", "ROUND TRIP", "SLOWEST TOTAL", "STATE")
+	table := newTable(output, "MESH", "COLLECTOR", "METERS", "REPORTS", "REPORTS/S", "LINK", "ROUND TRIP",
+		"SLOWEST TOTAL", "STATE")
 	for _, c := range collectors {
-		rate, state := "-", c.State
+		rate, link, state := "-", "-", c.State
 		if c.ReportsPerSecond > 0 {
-			rate = fmt.Sprintf("%.1f", c.ReportsPerSecond)
+			rate, link = fmt.Sprintf("%.1f", c.ReportsPerSecond), "not full"
 		}
-		if c.LateCount > 0 {
-			state += fmt.Sprintf(" (%d of %d intervals)", c.LateCount, c.IntervalCount)
+		if c.IsLimited {
+			link = "full"
 		}
-		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%d ms\t%.1f s (%.0f%% of the deadline)\t%s\n", c.Mesh, c.Prefix,
-			c.MeterCount, rate, c.RoundTripMs, float64(c.CompletionMs)/1000, 100*c.ComputeDeadlineRatio(), state)
+		if count := cmp.Or(c.LateCount, c.WithheldCount); count > 0 {
+			state += fmt.Sprintf(" (%d of %d intervals)", count, c.IntervalCount)
+		}
+		fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%s\t%s\t%d ms\t%.1f s (%.0f%% of the deadline)\t%s\n", c.Mesh,
+			cmp.Or(c.Prefix, "-"), c.MeterCount, c.ReportCount, rate, link, c.RoundTripMs,
+			float64(c.CompletionMs)/1000, 100*c.ComputeDeadlineRatio(), state)
 	}
 	return table.Flush()
 }

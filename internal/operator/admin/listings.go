@@ -38,7 +38,11 @@ func (c *Client) ListNodes(ctx context.Context) (*Table, error) {
 	}
 	for _, fog := range topology.FogNodes {
 		softwareVersion, _ := clusterversion.ParseProgram(fog.Version)
-		table.addRow(newFogIdentity(fog.Node.Node).String(), describeFogState(fog), fog.Node.RpcAddress,
+		state := describeFogState(fog)
+		if state == fogStateUp && fog.LastContactUnixMs == 0 {
+			state = "unknown" // The center has restarted, and the ledger predates that.
+		}
+		table.addRow(newFogIdentity(fog.Node.Node).String(), state, fog.Node.RpcAddress,
 			fog.Node.Name, fog.Node.FailureDomain, fog.ReplicaCount, fog.MemberCount, fog.LeaderCount,
 			softwareVersion, makeTimeCell(fog.LastContactUnixMs))
 	}

@@ -1327,10 +1327,12 @@ type CollectorStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The name of its mesh.
 	Mesh string `protobuf:"bytes,1,opt,name=mesh,proto3" json:"mesh,omitempty"`
-	// These five are from the latest measurement.
+	// These seven are from the latest measurement. Without any, they are empty.
 	Prefix           string  `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	MeterCount       uint32  `protobuf:"varint,3,opt,name=meter_count,json=meterCount,proto3" json:"meter_count,omitempty"`
+	ReportCount      uint32  `protobuf:"varint,12,opt,name=report_count,json=reportCount,proto3" json:"report_count,omitempty"`
 	ReportsPerSecond float32 `protobuf:"fixed32,4,opt,name=reports_per_second,json=reportsPerSecond,proto3" json:"reports_per_second,omitempty"`
+	IsLimited        bool    `protobuf:"varint,13,opt,name=is_limited,json=isLimited,proto3" json:"is_limited,omitempty"`
 	RoundTripMs      uint32  `protobuf:"varint,5,opt,name=round_trip_ms,json=roundTripMs,proto3" json:"round_trip_ms,omitempty"`
 	Interval         uint32  `protobuf:"varint,6,opt,name=interval,proto3" json:"interval,omitempty"`
 	// The number of recent intervals, at most 4, that the remaining fields cover.
@@ -1341,7 +1343,9 @@ type CollectorStatus struct {
 	DeadlineMs uint32 `protobuf:"varint,9,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
 	// The number of intervals that missed the deadline.
 	LateCount uint32 `protobuf:"varint,10,opt,name=late_count,json=lateCount,proto3" json:"late_count,omitempty"`
-	// "late", "close" from 80% of the deadline on, or "on_time".
+	// The number of intervals with a total that is withheld provisionally.
+	WithheldCount uint32 `protobuf:"varint,14,opt,name=withheld_count,json=withheldCount,proto3" json:"withheld_count,omitempty"`
+	// "late", "withheld", "close" from 80% of the deadline on, or "on_time".
 	State         string `protobuf:"bytes,11,opt,name=state,proto3" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1398,11 +1402,25 @@ func (x *CollectorStatus) GetMeterCount() uint32 {
 	return 0
 }
 
+func (x *CollectorStatus) GetReportCount() uint32 {
+	if x != nil {
+		return x.ReportCount
+	}
+	return 0
+}
+
 func (x *CollectorStatus) GetReportsPerSecond() float32 {
 	if x != nil {
 		return x.ReportsPerSecond
 	}
 	return 0
+}
+
+func (x *CollectorStatus) GetIsLimited() bool {
+	if x != nil {
+		return x.IsLimited
+	}
+	return false
 }
 
 func (x *CollectorStatus) GetRoundTripMs() uint32 {
@@ -1443,6 +1461,13 @@ func (x *CollectorStatus) GetDeadlineMs() uint32 {
 func (x *CollectorStatus) GetLateCount() uint32 {
 	if x != nil {
 		return x.LateCount
+	}
+	return 0
+}
+
+func (x *CollectorStatus) GetWithheldCount() uint32 {
+	if x != nil {
+		return x.WithheldCount
 	}
 	return 0
 }
@@ -3503,13 +3528,16 @@ const file_admin_proto_rawDesc = "" +
 	"\x05fence\x18\x05 \x01(\x04R\x05fence\x12:\n" +
 	"\n" +
 	"collectors\x18\x06 \x03(\v2\x1a.fogsum.v1.CollectorStatusR\n" +
-	"collectors\"\xee\x02\n" +
+	"collectors\"\xd7\x03\n" +
 	"\x0fCollectorStatus\x12\x12\n" +
 	"\x04mesh\x18\x01 \x01(\tR\x04mesh\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x1f\n" +
 	"\vmeter_count\x18\x03 \x01(\rR\n" +
-	"meterCount\x12,\n" +
-	"\x12reports_per_second\x18\x04 \x01(\x02R\x10reportsPerSecond\x12\"\n" +
+	"meterCount\x12!\n" +
+	"\freport_count\x18\f \x01(\rR\vreportCount\x12,\n" +
+	"\x12reports_per_second\x18\x04 \x01(\x02R\x10reportsPerSecond\x12\x1d\n" +
+	"\n" +
+	"is_limited\x18\r \x01(\bR\tisLimited\x12\"\n" +
 	"\rround_trip_ms\x18\x05 \x01(\rR\vroundTripMs\x12\x1a\n" +
 	"\binterval\x18\x06 \x01(\rR\binterval\x12%\n" +
 	"\x0einterval_count\x18\a \x01(\rR\rintervalCount\x12#\n" +
@@ -3518,7 +3546,8 @@ const file_admin_proto_rawDesc = "" +
 	"deadlineMs\x12\x1d\n" +
 	"\n" +
 	"late_count\x18\n" +
-	" \x01(\rR\tlateCount\x12\x14\n" +
+	" \x01(\rR\tlateCount\x12%\n" +
+	"\x0ewithheld_count\x18\x0e \x01(\rR\rwithheldCount\x12\x14\n" +
 	"\x05state\x18\v \x01(\tR\x05state\"b\n" +
 	"\x18ListNeighborhoodsRequest\x12#\n" +
 	"\x04page\x18\x01 \x01(\v2\x0f.fogsum.v1.PageR\x04page\x12!\n" +

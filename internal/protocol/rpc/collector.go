@@ -2,9 +2,10 @@ package rpc
 
 // The values of CollectorStatus.State.
 const (
-	CollectorOnTime = "on_time"
-	CollectorClose  = "close"
-	CollectorLate   = "late"
+	CollectorOnTime   = "on_time"
+	CollectorClose    = "close"
+	CollectorWithheld = "withheld"
+	CollectorLate     = "late"
 )
 
 // ComputeDeadlineRatio returns CompletionMs as a fraction of DeadlineMs.

@@ -90,9 +90,14 @@ type CollectorMeasurement struct {
 	// The meters' source prefix, such as "2001:db8:1::/64" or "10.1.0.0/16", or "nat".
 	Prefix     string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	MeterCount uint32 `protobuf:"varint,2,opt,name=meter_count,json=meterCount,proto3" json:"meter_count,omitempty"`
-	// The measured rate. Zero if unknown.
-	ReportsPerSecond float32 `protobuf:"fixed32,3,opt,name=reports_per_second,json=reportsPerSecond,proto3" json:"reports_per_second,omitempty"`
-	RoundTripMs      uint32  `protobuf:"varint,4,opt,name=round_trip_ms,json=roundTripMs,proto3" json:"round_trip_ms,omitempty"`
+	// The reports that the leader has received in the interval after the close, and their highest rate.
+	ReportCount      uint32  `protobuf:"varint,10,opt,name=report_count,json=reportCount,proto3" json:"report_count,omitempty"`
+	ReportsPerSecond float32 `protobuf:"fixed32,11,opt,name=reports_per_second,json=reportsPerSecond,proto3" json:"reports_per_second,omitempty"`
+	// The link was at its capacity, so that rate is not only the demand.
+	IsLimited bool `protobuf:"varint,12,opt,name=is_limited,json=isLimited,proto3" json:"is_limited,omitempty"`
+	// A total with meters of this collector was not published by the deadline, for any reason.
+	HasUnpublishedTotal bool   `protobuf:"varint,13,opt,name=has_unpublished_total,json=hasUnpublishedTotal,proto3" json:"has_unpublished_total,omitempty"`
+	RoundTripMs         uint32 `protobuf:"varint,4,opt,name=round_trip_ms,json=roundTripMs,proto3" json:"round_trip_ms,omitempty"`
 	// From the close until the last total with meters of this collector was
 	// published, or the time so far if is_incomplete.
 	CompletionMs uint32 `protobuf:"varint,5,opt,name=completion_ms,json=completionMs,proto3" json:"completion_ms,omitempty"`
@@ -147,11 +152,32 @@ func (x *CollectorMeasurement) GetMeterCount() uint32 {
 	return 0
 }
 
+func (x *CollectorMeasurement) GetReportCount() uint32 {
+	if x != nil {
+		return x.ReportCount
+	}
+	return 0
+}
+
 func (x *CollectorMeasurement) GetReportsPerSecond() float32 {
 	if x != nil {
 		return x.ReportsPerSecond
 	}
 	return 0
+}
+
+func (x *CollectorMeasurement) GetIsLimited() bool {
+	if x != nil {
+		return x.IsLimited
+	}
+	return false
+}
+
+func (x *CollectorMeasurement) GetHasUnpublishedTotal() bool {
+	if x != nil {
+		return x.HasUnpublishedTotal
+	}
+	return false
 }
 
 func (x *CollectorMeasurement) GetRoundTripMs() uint32 {
@@ -186,15 +212,20 @@ const file_link_proto_rawDesc = "" +
 	"\binterval\x18\x02 \x01(\rR\binterval\x12?\n" +
 	"\n" +
 	"collectors\x18\x03 \x03(\v2\x1f.fogsum.v1.CollectorMeasurementR\n" +
-	"collectors\"\xeb\x01\n" +
+	"collectors\"\xe7\x02\n" +
 	"\x14CollectorMeasurement\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1f\n" +
 	"\vmeter_count\x18\x02 \x01(\rR\n" +
-	"meterCount\x12,\n" +
-	"\x12reports_per_second\x18\x03 \x01(\x02R\x10reportsPerSecond\x12\"\n" +
+	"meterCount\x12!\n" +
+	"\freport_count\x18\n" +
+	" \x01(\rR\vreportCount\x12,\n" +
+	"\x12reports_per_second\x18\v \x01(\x02R\x10reportsPerSecond\x12\x1d\n" +
+	"\n" +
+	"is_limited\x18\f \x01(\bR\tisLimited\x122\n" +
+	"\x15has_unpublished_total\x18\r \x01(\bR\x13hasUnpublishedTotal\x12\"\n" +
 	"\rround_trip_ms\x18\x04 \x01(\rR\vroundTripMs\x12#\n" +
 	"\rcompletion_ms\x18\x05 \x01(\rR\fcompletionMs\x12#\n" +
-	"\ris_incomplete\x18\x06 \x01(\bR\fisIncompleteB-Z+fogsum.example/fogsum/internal/protocol/rpcb\x06proto3"
+	"\ris_incomplete\x18\x06 \x01(\bR\fisIncompleteJ\x04\b\x03\x10\x04B-Z+fogsum.example/fogsum/internal/protocol/rpcb\x06proto3"
 
 var (
 	file_link_proto_rawDescOnce sync.Once

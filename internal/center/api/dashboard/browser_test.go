@@ -62,6 +62,7 @@ func generateFleet(neighborhoodCount, neighborhoodsPerFeeder int) apitest.State 
 	for node := range fogNodeCount {
 		state.FogNodes = append(state.FogNodes, &rpc.FogNodeStatus{
 			Node: &rpc.FogNode{Node: uint32(node)}, Incarnation: 1, ReplicaCount: 12, MemberCount: 12,
+			LastContactUnixMs: state.Now.UnixMilli(),
 		})
 	}
 	for _, node := range state.FogNodes[fogNodeCount-3:] {

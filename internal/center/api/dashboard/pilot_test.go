@@ -85,6 +85,7 @@ func generatePilot() apitest.State {
 			Node: &rpc.FogNode{Node: node}, Incarnation: 1, ReplicaCount: 2, MemberCount: 2, Silent: node > 0,
 		})
 	}
+	state.FogNodes[0].LastContactUnixMs = state.Now.UnixMilli()
 	state.Neighborhoods[4].Replicas, state.Neighborhoods[5].Replicas = []uint32{0, 1, 2}, []uint32{0, 1, 2}
 	state.Findings = []*rpc.Finding{
 		{Kind: "silent_meters", NeighborhoodId: "n0", MeterIds: []string{"a", "b", "c", "d"}},
