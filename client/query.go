@@ -166,6 +166,12 @@ func (c *Client) ListOverdue(ctx context.Context) ([]Overdue, error) {
 	return result.Rows, err
 }
 
+// ListProvisional returns the neighborhoods that have provisional totals, of any interval.
+func (c *Client) ListProvisional(ctx context.Context) ([]Overdue, error) {
+	result, err := getJSON[page[Overdue]](ctx, c, request{path: "/v1/provisional"}, retryTimeout)
+	return result.Rows, err
+}
+
 // ListFindings returns up to 100 findings of each kind. It needs the scope "health".
 func (c *Client) ListFindings(ctx context.Context) ([]Finding, error) {
 	result, err := getJSON[page[Finding]](ctx, c, request{path: "/v1/findings"}, retryTimeout)

@@ -138,6 +138,15 @@ type Rollup struct {
 	TotalVarh     *int64   `json:"total_varh,omitzero" parquet:"total_varh"`
 	PublishedVarh *int64   `json:"published_varh,omitzero" parquet:"published_varh"`
 	PowerFactor   *float64 `json:"power_factor,omitzero" parquet:"power_factor"`
+	// AverageKW is PublishedWh over the duration of the intervals that have a published total. PeakKW and MinKW are
+	// the highest and the lowest mean power of one such interval. Like PublishedWh, they omit each total that is not
+	// published, and are nil if none is.
+	AverageKW *float64 `json:"average_kw" parquet:"average_kw"`
+	PeakKW    *float64 `json:"peak_kw" parquet:"peak_kw"`
+	MinKW     *float64 `json:"min_kw" parquet:"min_kw"`
+	// PeakStart begins the first interval with PeakKW, and PeakCoveragePercent is the coverage of that interval.
+	PeakStart           time.Time `json:"peak_start,omitzero" parquet:"peak_start,optional,timestamp(microsecond)"`
+	PeakCoveragePercent *float64  `json:"peak_coverage_percent" parquet:"peak_coverage_percent"`
 }
 
 // Gap is a run of consecutive totals of one neighborhood that a Rollup lacks.
@@ -183,7 +192,7 @@ type Site struct {
 	Substation string    `json:"substation"`
 }
 
-// Overdue describes a neighborhood's totals that are pending past their deadline.
+// Overdue describes a neighborhood's totals that are pending past their deadline, or those that are provisional.
 type Overdue struct {
 	Neighborhood  string    `json:"neighborhood"`
 	IntervalCount int       `json:"interval_count"`

@@ -15,7 +15,7 @@ import (
 
 func init() {
 	rootCommand.AddCommand(cli.NewParentCommand("feeder", "Rate and rename feeders, and rank them by their load",
-		newFeederListCommand(), newFeederRateCommand(), newFeederRenameCommand()))
+		newFeederListCommand(), newFeederLoadCommand(), newFeederRateCommand(), newFeederRenameCommand()))
 }
 
 func newFeederListCommand() *cobra.Command {

@@ -31,7 +31,7 @@ func newTotalsCommand() *cobra.Command {
 		Short: "Query or export the totals of a running cluster",
 		Long: `Query or export the totals of a running cluster: by default, the latest closed
 interval of every neighborhood. --period or --group-by sums the published totals,
-and lists what each sum lacks.`,
+gives their average and peak kW, and lists what each sum lacks.`,
 		Example: `  fogsum totals --config operator-0/config.yaml
   fogsum totals --config operator-0/config.yaml --from 2027-01-01 --to 2027-02-01 --output january.parquet
   fogsum totals --url https://center-0:7412 --ca ca.pem --group-by feeder --period day --time-zone Europe/Zurich`,

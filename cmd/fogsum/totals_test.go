@@ -46,7 +46,7 @@ func TestTotalsAndVerifyCommands(t *testing.T) {
 	t.Setenv(tokenVariable, apitest.Token)
 	checkOutput(newTotalsCommand(), connection+" --from 01/02/2027", "Error: --from")
 	checkOutput(newTotalsCommand(), connection+" -o day.xlsx", "Error: --output is day.xlsx")
-	checkOutput(newTotalsCommand(), connection+" --group-by fleet --period day", "(no_roster); and 4 more\n")
+	checkOutput(newTotalsCommand(), connection+" --group-by fleet --period day", "(no_roster); and more\n")
 	checkOutput(newTotalsCommand(), connection+" --group-by feeder --period day --time-zone Europe/Zurich --format csv",
 		",f0,2027-01-04T00:00:00+01:00,2027-01-05T00:00:00+01:00,96,false,,-4321,192,1,1,190,19,20,")
 	checkOutput(newTotalsCommand(), connection+" --from 2027-01-04 --time-zone Europe/Zurich --included -o day.parquet",

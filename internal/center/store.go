@@ -160,6 +160,14 @@ func (s *apiStore) CountOverdue(neighborhood uint32) (count, oldestInterval uint
 	return group.CountOverdue(timing.IntervalAt(s.now().Add(-timing.Deadline)))
 }
 
+func (s *apiStore) CountProvisional(neighborhood uint32) (count, oldestInterval uint32) {
+	intervals := s.getState().GetGroup(neighborhood).ListProvisional(s.config.Deployment.Timing.IntervalAt(s.now()))
+	if len(intervals) == 0 {
+		return 0, 0
+	}
+	return uint32(len(intervals)), intervals[0]
+}
+
 func (s *apiStore) GetStatus(findingLimit uint32) (*rpc.GetStatusResponse, error) {
 	return s.service.GetStatus(s.getReader(), findingLimit, s.now())
 }

@@ -30,6 +30,9 @@ type accumulator struct {
 	emittedCount int
 	// omitMissing leaves only the counts of what each roll-up lacks.
 	omitMissing bool
+	// maxGapCount, unless it is zero, is the number of gaps after which a roll-up's list ends.
+	maxGapCount int
+	loads       loadWindow
 	// splitBy is the kind of subtotals for which each label gets its own roll-up, or None.
 	splitBy partition.Kind
 	// earliestChange is the first interval from which a neighborhood can still join a group.
@@ -46,8 +49,10 @@ type group struct {
 	names client.Rollup
 	// isNamed means that the filter names one of its spans in the period.
 	isNamed bool
-	// uncoveredCount is scratch space of readSummaries.
-	uncoveredCount int64
+	// uncoveredCount is scratch space of readSummaries, which also counts its series and holes in sourceCount.
+	uncoveredCount, sourceCount int64
+	// window has its load in each interval of the accumulator's loadWindow, or is empty.
+	window []intervalLoad
 	periodSums
 }
 
@@ -60,6 +65,9 @@ type periodSums struct {
 	// unsettledReadingCount is the number of readings that those two should have.
 	unsettledReadingCount int64
 	missing               []client.Gap
+	// load covers the totals that are not split, and loadByLabel the others.
+	load        loadExtremes
+	loadByLabel map[string]*labelLoad
 }
 
 // membership assigns a span to a group.
@@ -119,7 +127,7 @@ func (a *accumulator) beginPeriod(interval uint32) {
 	previousFrom := a.from
 	a.from, a.to = a.periods.findPeriod(interval)
 	for _, g := range a.groups {
-		g.periodSums = periodSums{}
+		g.periodSums = periodSums{missing: g.missing[:0]}
 	}
 	if previousFrom > 0 && !a.hasBoundary(previousFrom, a.to) {
 		return // The spans are those of the previous period. A year has 8,760 hours, and a fleet 48,000 spans.
@@ -174,21 +182,28 @@ func (a *accumulator) addUnenrolled(m *membership) {
 func (a *accumulator) addRow(s *span, row *outcome.Outcome) {
 	m := &a.memberships[s.index]
 	if row.IsFinal() {
-		summary.Split(row, func(label summary.Label, sums summary.Sums) { a.addSums(m.group, label, &sums) })
-	} else if m.group.unsettledReadingCount += int64(row.EnrolledCount); row.IsProvisional {
-		m.group.provisionalCount++
+		summary.Split(row, func(label summary.Label, sums summary.Sums) {
+			a.addSums(m.group, row.Interval, label, &sums)
+		})
 	} else {
-		m.group.pendingCount++
+		m.group.unsettledReadingCount += int64(row.EnrolledCount)
+		a.loads.findLoad(m.group, row.Interval).readingCount += int64(row.EnrolledCount)
+		if row.IsProvisional {
+			m.group.provisionalCount++
+		} else {
+			m.group.pendingCount++
+		}
 	}
 	if row.Status != outcome.Published {
 		a.addGap(m, row.Interval, row.Interval+1, row)
 	}
 }
 
-// addSums adds final outcomes of the current period to a series of g, without the gaps of the withheld ones.
-func (a *accumulator) addSums(g *group, label summary.Label, sums *summary.Sums) {
+// addSums adds final outcomes of one interval of a.loads to a series of g, without the gaps of the withheld ones.
+func (a *accumulator) addSums(g *group, interval uint32, label summary.Label, sums *summary.Sums) {
 	if label.Kind == partition.None {
 		g.final.Add(sums)
+		a.loads.findLoad(g, interval).add(sums)
 	} else if label.Kind == a.splitBy && sums[summary.PublishedCount] > 0 {
 		if g.byLabel == nil {
 			g.byLabel = map[string]*summary.Sums{}
@@ -197,6 +212,7 @@ func (a *accumulator) addSums(g *group, label summary.Label, sums *summary.Sums)
 			g.byLabel[label.Name] = &summary.Sums{}
 		}
 		g.byLabel[label.Name].Add(sums)
+		a.loads.findLabelLoad(g, interval, label.Name).add(sums)
 	}
 }
 
@@ -226,6 +242,9 @@ func (a *accumulator) addGap(m *membership, from, to uint32, row *outcome.Outcom
 	g, latest := m.group, m.latestGap
 	gap := client.Gap{Status: row.Status.String(), Reason: row.Reason.String(), Final: row.IsFinal()}
 	if latest.end != from || from == a.from || !hasSameCause(&g.missing[latest.index], &gap) {
+		if a.maxGapCount > 0 && len(g.missing) >= a.maxGapCount {
+			return
+		}
 		gap.Neighborhood, gap.Start = m.neighborhood.ID, a.periods.getStartTime(from)
 		latest.index = len(g.missing)
 		g.missing = append(g.missing, gap)
@@ -239,6 +258,7 @@ func hasSameCause(a, b *client.Gap) bool {
 
 // emitPeriod emits each group that has an interval in the current period.
 func (a *accumulator) emitPeriod(emit func(*client.Rollup) error) error {
+	a.loads.moveTo(0, 0)
 	// A group whose neighborhoods have all left has no gap, but others can join it.
 	// A closed neighborhood can open again until the period ends.
 	isMembershipFinal := a.groupBy == "neighborhood" && a.to <= a.openInterval ||
@@ -283,6 +303,7 @@ func (a *accumulator) emitLabels(g *group, rollup *client.Rollup, emit func(*cli
 		if rollup.Complete {
 			rollup.TotalWh = &sums[summary.TotalWh]
 		}
+		a.addLoad(rollup, g.findExtremes(label), sums[summary.TotalWh])
 		a.emittedCount++
 		return emit(rollup)
 	}

@@ -88,10 +88,15 @@ func (s *server) serveFindings(c *call) error {
 	})
 }
 
-func (s *server) serveOverdue(c *call) error {
+func (s *server) serveOverdue(c *call) error { return s.sendUnsettled(c, s.Store.CountOverdue) }
+
+func (s *server) serveProvisional(c *call) error { return s.sendUnsettled(c, s.Store.CountProvisional) }
+
+// sendUnsettled lists the neighborhoods for which countIntervals finds any.
+func (s *server) sendUnsettled(c *call, countIntervals func(neighborhood uint32) (count, oldest uint32)) error {
 	var rows []*client.Overdue
 	for _, neighborhood := range s.Store.ListNeighborhoods() {
-		if count, oldestInterval := s.Store.CountOverdue(neighborhood.Number); count > 0 {
+		if count, oldestInterval := countIntervals(neighborhood.Number); count > 0 {
 			reason, _, err := s.Store.DescribePending(neighborhood.Number, oldestInterval)
 			if err != nil {
 				return err

@@ -159,6 +159,43 @@ paths:
                   rows: {type: array, items: {$ref: "#/components/schemas/Overdue"}}
                   next_cursor: {$ref: "#/components/schemas/NextCursor"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/provisional:
+    get:
+      operationId: listProvisional
+      summary: The neighborhoods with totals that are withheld provisionally, of any interval
+      description: Needs the scope `totals`.
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [rows, next_cursor]
+                properties:
+                  rows: {type: array, items: {$ref: "#/components/schemas/Overdue"}}
+                  next_cursor: {$ref: "#/components/schemas/NextCursor"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/feeders:
+    get:
+      operationId: listFeederLoads
+      summary: Each feeder's highest load against its rating, the most urgent first
+      description: Needs the scope `totals`. Without `to`, the range ends with the latest interval whose deadline has passed.
+      parameters:
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [rows, next_cursor]
+                properties:
+                  rows: {type: array, items: {$ref: "#/components/schemas/FeederLoad"}}
+                  next_cursor: {$ref: "#/components/schemas/NextCursor"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/findings:
     get:
       operationId: listFindings
@@ -367,7 +404,7 @@ components:
         enrolled_count: {type: integer}
     Rollup:
       type: object
-      required: [neighborhood, feeder, period_start, period_end, interval_count, complete, total_wh, published_wh, expected_count, published_count, withheld_count, pending_count, included_count, enrolled_count, missing, name, substation, coverage_percent, provisional_count, final, label, unsplit_count]
+      required: [neighborhood, feeder, period_start, period_end, interval_count, complete, total_wh, published_wh, expected_count, published_count, withheld_count, pending_count, included_count, enrolled_count, missing, name, substation, coverage_percent, provisional_count, final, label, unsplit_count, average_kw, peak_kw, min_kw, peak_coverage_percent]
       properties:
         neighborhood: {type: string, description: Empty unless grouped by neighborhood.}
         name: {type: string, description: The neighborhood's last name in the period.}
@@ -380,6 +417,11 @@ components:
         complete: {type: boolean, description: "Every total is published, and no neighborhood can still join the group in the period. The totals may still lack meters: see coverage_percent."}
         total_wh: {type: integer, format: int64, nullable: true, description: Null unless complete.}
         published_wh: {type: integer, format: int64, nullable: true, description: The sum of the published totals. Null if there is none.}
+        average_kw: {type: number, nullable: true, description: published_wh over the duration of the intervals that have a published total.}
+        peak_kw: {type: number, nullable: true, description: "The highest mean power of one such interval. Like published_wh, it omits the totals that are not published."}
+        min_kw: {type: number, nullable: true, description: "The lowest, which is negative for a net export."}
+        peak_start: {type: string, format: date-time, description: The start of the first interval with peak_kw. Absent if that is null.}
+        peak_coverage_percent: {type: number, nullable: true, description: The coverage_percent of that interval.}
         expected_count: {type: integer, format: int64, description: The sum of the next three counts.}
         published_count: {type: integer, format: int64}
         withheld_count: {type: integer, format: int64}
@@ -439,6 +481,20 @@ components:
         interval_count: {type: integer}
         oldest_interval_start: {type: string, format: date-time}
         reason: {$ref: "#/components/schemas/Reason"}
+    FeederLoad:
+      type: object
+      required: [feeder, state, load_kw, rating_kw, loading_percent, coverage_percent, interval_count, overloaded_count, incomplete_count]
+      properties:
+        feeder: {type: string, description: Its name in the last interval of the range.}
+        state: {type: string, enum: [overloaded, incomplete, high, normal, unrated], description: "The first that holds for any interval. high begins at 80% of the rating."}
+        interval_start: {type: string, format: date-time, description: "The interval with the highest loading, which the next four fields describe. An incomplete one counts only from 80% on. Absent if none counts."}
+        load_kw: {type: number, nullable: true, description: Negative for a net export.}
+        rating_kw: {type: number, nullable: true, description: "If no interval counts, that of the last."}
+        loading_percent: {type: number, nullable: true, description: The magnitude of load_kw against rating_kw.}
+        coverage_percent: {type: number, nullable: true}
+        interval_count: {type: integer, description: The intervals in which the feeder has a neighborhood.}
+        overloaded_count: {type: integer, description: Those in which its published totals exceed its rating.}
+        incomplete_count: {type: integer, description: Those in which a total is withheld or pending.}
     Finding:
       type: object
       required: [kind, subject, detail, remedy, kind_count, kind_meter_count]

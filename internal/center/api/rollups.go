@@ -54,19 +54,26 @@ func (s *server) serveRollups(c *call) error {
 	if sums.splitBy, err = partition.ParseKind(splitName); err != nil {
 		return err
 	}
-	// The range is extended to whole periods.
-	scan := &rollupScan{server: s, call: c, selected: selected, sums: sums, limit: limit}
-	if _, periodEnd := periods.findPeriod(selected.to - 1); selected.to > 0 && selected.from < periodEnd {
-		scan.from, _ = periods.findPeriod(selected.from)
-		scan.to = min(periodEnd, max(selected.to, s.getOpenInterval()))
+	if format != nil {
+		sums.maxGapCount = format.MaxGapCount
 	}
-	if err := s.checkHistory(c, scan.from, scan.to); err != nil {
+	scan, err := s.newRollupScan(c, selected, sums, limit)
+	if err != nil {
 		return err
-	}
-	if format == nil {
+	} else if format == nil {
 		return sendPage(c, scan.emitRollups)
 	}
 	return sendFile(c, format, "rollups", format.NewRollupWriter, scan.emitRollups)
+}
+
+// newRollupScan extends the selected range to whole periods.
+func (s *server) newRollupScan(c *call, selected selection, sums *accumulator, limit int) (*rollupScan, error) {
+	scan := &rollupScan{server: s, call: c, selected: selected, sums: sums, limit: limit}
+	if _, periodEnd := sums.periods.findPeriod(selected.to - 1); selected.to > 0 && selected.from < periodEnd {
+		scan.from, _ = sums.periods.findPeriod(selected.from)
+		scan.to = min(periodEnd, max(selected.to, s.getOpenInterval()))
+	}
+	return scan, s.checkHistory(c, scan.from, scan.to)
 }
 
 // rollupScan is the execution of one request for roll-ups.
@@ -77,6 +84,8 @@ type rollupScan struct {
 	sums     *accumulator
 	// groupsByKey has the groups of sums, sorted.
 	groupsByKey []*group
+	// firstSpanIndexes maps each neighborhood to the index of its first span. findSpan builds it.
+	firstSpanIndexes map[uint32]int
 	// The intervals from <= t < to are read. Both are zero if no period overlaps the selection.
 	from, to uint32
 	limit    int
@@ -121,6 +130,7 @@ func (r *rollupScan) addRow(rowSpan *span, row *outcome.Outcome) error {
 	if err := r.enterPeriod(row.Interval); err != nil {
 		return err
 	}
+	r.sums.loads.moveTo(row.Interval, row.Interval+1)
 	r.sums.addRow(rowSpan, row)
 	return nil
 }

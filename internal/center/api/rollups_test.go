@@ -132,6 +132,9 @@ func checkRollup(t *testing.T, state *apitest.State, actual client.Rollup, withP
 		Neighborhood: actual.Neighborhood, Feeder: actual.Feeder, Start: actual.Start, End: actual.End,
 		IntervalCount: int(to - from), Missing: actual.Missing, Name: actual.Name, Substation: actual.Substation,
 	}
+	// TestLoadOfAPeriodFollowsFromItsIntervals checks these.
+	expected.AverageKW, expected.PeakKW, expected.MinKW = actual.AverageKW, actual.PeakKW, actual.MinKW
+	expected.PeakStart, expected.PeakCoveragePercent = actual.PeakStart, actual.PeakCoveragePercent
 	expectedGaps, actualGaps := map[cell]string{}, map[cell]string{}
 	for _, n := range state.Neighborhoods {
 		if actual.Neighborhood != "" && actual.Neighborhood != n.ID || n.FirstInterval >= to {

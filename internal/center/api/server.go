@@ -70,6 +70,8 @@ var endpoints = []endpoint{
 	{"/v1/collectors", ScopeHealth, nil, (*server).serveCollectors},
 	{"/v1/findings", ScopeHealth, nil, (*server).serveFindings},
 	{"/v1/overdue", ScopeTotals, nil, (*server).serveOverdue},
+	{"/v1/provisional", ScopeTotals, nil, (*server).serveProvisional},
+	{"/v1/feeders", ScopeTotals, []string{"from", "to"}, (*server).serveFeeders},
 	{"/v1/thresholds", ScopeTotals, []string{"from"}, (*server).serveThresholds},
 	{"/v1/meter", ScopeMeters, []string{"id"}, (*server).serveMeter},
 	{"/v1/totals", ScopeTotals, append([]string{"included"}, rangeParameters...), (*server).serveTotals},

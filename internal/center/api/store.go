@@ -30,6 +30,8 @@ type Store interface {
 	// ListNeighborhoods returns the neighborhoods in ascending order of Number.
 	// The caller does not modify the slice, so a Store may return a cached one.
 	ListNeighborhoods() []Neighborhood
+	// GetFeeders returns the names and ratings of the feeders.
+	GetFeeders() site.Feeders
 	// ScanOutcomes calls visit, in any order, for each stored outcome of
 	// neighborhoods (ascending numbers) with from <= Interval < to. It may repeat one. visit neither
 	// blocks nor retains its argument. A scan covers about 20,000 outcomes at
@@ -72,6 +74,8 @@ type Store interface {
 	// CountOverdue returns the number of a neighborhood's intervals that are pending
 	// past their deadline, and the oldest of them.
 	CountOverdue(neighborhood uint32) (count, oldestInterval uint32)
+	// CountProvisional is CountOverdue for the totals that are withheld provisionally.
+	CountProvisional(neighborhood uint32) (count, oldestInterval uint32)
 	// GetStatus returns the status, with up to findingLimit findings of each kind.
 	GetStatus(findingLimit uint32) (*rpc.GetStatusResponse, error)
 	// GetRemedy returns what an operator can do about reason, or "".

@@ -6,7 +6,6 @@ package api
 // contradict the directory, its intervals are scanned.
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -16,9 +15,9 @@ import (
 	"fogsum.example/fogsum/internal/protocol/partition"
 )
 
-// holeWindowLength is the number of intervals whose holes are scanned together. A scan reads every interval of
+// windowLength is the number of intervals whose series and holes are added together. A scan reads every interval of
 // each neighborhood that has a hole in it.
-const holeWindowLength = 16
+const windowLength = 16
 
 var groupKinds = map[string]summary.GroupKind{
 	"fleet": summary.Fleet, "feeder": summary.Feeder, "substation": summary.Substation,
@@ -75,7 +74,7 @@ func (r *rollupScan) addRange(from, to uint32) error {
 // readSummaries returns nil if the counts of parts, which have the same intervals, contradict the spans.
 func (r *rollupScan) readSummaries(parts []summary.Part) (*summarizedRange, error) {
 	cells := parts[0].Cells
-	summarized := &summarizedRange{from: cells.From, to: cells.To}
+	summarized := &summarizedRange{from: cells.From, to: cells.To, series: make([]groupSeries, 0, len(r.groupsByKey))}
 	for index, part := range parts {
 		if err := r.readPart(part, summarized); err != nil {
 			return nil, err
@@ -86,7 +85,7 @@ func (r *rollupScan) readSummaries(parts []summary.Part) (*summarizedRange, erro
 	slices.SortFunc(summarized.withheld, summary.Gap.Compare)
 	// uncoveredCount has the rows of each group that are neither in a summary nor in a hole.
 	for _, g := range r.sums.groups {
-		g.uncoveredCount = 0
+		g.uncoveredCount, g.sourceCount = 0, 0
 	}
 	for index := range r.sums.memberships {
 		m := &r.sums.memberships[index]
@@ -94,6 +93,7 @@ func (r *rollupScan) readSummaries(parts []summary.Part) (*summarizedRange, erro
 	}
 	for _, series := range summarized.series {
 		if series.Kind == partition.None {
+			series.group.sourceCount++
 			series.group.uncoveredCount -= series.Total[summary.PublishedCount] + series.Total[summary.WithheldCount]
 		}
 	}
@@ -108,6 +108,7 @@ func (r *rollupScan) readSummaries(parts []summary.Part) (*summarizedRange, erro
 				hole.from, hole.to = from, to
 				summarized.holes = append(summarized.holes, hole)
 				m.group.uncoveredCount -= int64(to - from)
+				m.group.sourceCount++
 			}
 		}
 	}
@@ -164,27 +165,47 @@ func (r *rollupScan) addSummarized(s *summarizedRange, from, to uint32) error {
 				return err
 			}
 		}
-		if err := r.addSeries(s, end-from); err != nil {
-			return err
+		if end-from == s.to-s.from && r.sums.splitBy == partition.None {
+			r.addWholeSeries(s)
 		}
-		if err := r.addExceptions(s, from, end); err != nil {
-			return err
+		for first := from; first < end; first += windowLength {
+			windowEnd := min(first+windowLength, end)
+			r.sums.loads.moveTo(first, windowEnd)
+			if err := r.addSeries(s, first, windowEnd); err != nil {
+				return err
+			} else if err := r.addExceptions(s, first, windowEnd); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
-// addSeries adds the next intervalCount intervals of each series to the current period.
-func (r *rollupScan) addSeries(s *summarizedRange, intervalCount uint32) (err error) {
+// addWholeSeries adds and removes each series of s that has all totals of its group, so that its extremes are the
+// group's. The current period has all intervals of s.
+func (r *rollupScan) addWholeSeries(s *summarizedRange) {
+	r.sums.loads.moveTo(0, 0)
+	s.series = slices.DeleteFunc(s.series, func(series groupSeries) bool {
+		if series.group.sourceCount > 1 {
+			return false
+		}
+		series.group.final.Add(&series.Total)
+		series.group.load.addSummary(s.from, &series.Extremes)
+		return true
+	})
+}
+
+// addSeries adds the next intervals of each series, which are from <= t < to, to the current period.
+func (r *rollupScan) addSeries(s *summarizedRange, from, to uint32) error {
 	for index := range s.series {
 		series := &s.series[index]
-		sums := series.Total
-		if intervalCount < s.to-s.from {
-			if sums, err = series.ReadNext(intervalCount); err != nil {
+		for interval := from; interval < to; interval++ {
+			sums, err := series.ReadInterval()
+			if err != nil {
 				return err
 			}
+			r.sums.addSums(series.group, interval, series.Label, sums)
 		}
-		r.sums.addSums(series.group, series.Label, &sums)
 	}
 	return nil
 }
@@ -196,17 +217,14 @@ func (r *rollupScan) addExceptions(s *summarizedRange, from, to uint32) error {
 		r.sums.addRow(hole, row)
 		return err
 	}
-	for ; from < to && len(s.holes) > 0; from += holeWindowLength {
-		end := min(from+holeWindowLength, to)
-		var holes []span
-		for _, hole := range s.holes {
-			if hole.from < end && from < hole.to {
-				holes = append(holes, hole)
-			}
+	var holes []span
+	for _, hole := range s.holes {
+		if hole.from < to && from < hole.to {
+			holes = append(holes, hole)
 		}
-		if err := r.scanRows(holes, from, end, addHole); err != nil {
-			return err
-		}
+	}
+	if err := r.scanRows(holes, from, to, addHole); err != nil {
+		return err
 	}
 	return r.listWithheld(s, summary.Gap{Interval: to})
 }
@@ -215,10 +233,7 @@ func (r *rollupScan) addExceptions(s *summarizedRange, from, to uint32) error {
 func (r *rollupScan) listWithheld(s *summarizedRange, end summary.Gap) error {
 	for ; len(s.withheld) > 0 && s.withheld[0].Compare(end) < 0; s.withheld = s.withheld[1:] {
 		gap := s.withheld[0]
-		index, found := slices.BinarySearchFunc(r.selected.spans, gap, func(selected span, gap summary.Gap) int {
-			return cmp.Or(cmp.Compare(selected.neighborhood.Number, gap.Neighborhood),
-				cmp.Compare(min(max(gap.Interval, selected.from), selected.to-1), gap.Interval))
-		})
+		index, found := r.findSpan(gap)
 		if !found {
 			return fmt.Errorf("a summary has interval %d of neighborhood %d, which is not in its group",
 				gap.Interval, gap.Neighborhood)
@@ -227,4 +242,22 @@ func (r *rollupScan) listWithheld(s *summarizedRange, end summary.Gap) error {
 			&outcome.Outcome{Status: outcome.Withheld, Reason: gap.Reason})
 	}
 	return nil
+}
+
+// findSpan returns the index of the selected span that has gap.
+func (r *rollupScan) findSpan(gap summary.Gap) (index int, found bool) {
+	spans := r.selected.spans
+	if r.firstSpanIndexes == nil {
+		r.firstSpanIndexes = make(map[uint32]int, len(spans))
+		for index := range slices.Backward(spans) {
+			r.firstSpanIndexes[spans[index].neighborhood.Number] = index
+		}
+	}
+	first, found := r.firstSpanIndexes[gap.Neighborhood]
+	for index = first; found && index < len(spans) && spans[index].neighborhood == spans[first].neighborhood; index++ {
+		if spans[index].from <= gap.Interval && gap.Interval < spans[index].to {
+			return index, true
+		}
+	}
+	return 0, false
 }

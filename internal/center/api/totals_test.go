@@ -53,7 +53,7 @@ func newLargeState(neighborhoodCount, intervalCount int) apitest.State {
 	return state
 }
 
-func formatNullable(value *int64) string {
+func formatNullable[Number int64 | float64](value *Number) string {
 	if value == nil {
 		return "null"
 	}

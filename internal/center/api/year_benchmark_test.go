@@ -1,7 +1,6 @@
 package api_test
 
 import (
-	"context"
 	"flag"
 	"math/rand/v2"
 	"testing"
@@ -72,7 +71,7 @@ func BenchmarkYearOfRollups(b *testing.B) {
 			query.From, query.TimeZone = firstStart, "Europe/Zurich"
 			for b.Loop() {
 				size = 0
-				apitest.RequireNoError(b, cluster.Client.ExportRollups(context.Background(), query, request.format, &size))
+				apitest.RequireNoError(b, cluster.Client.ExportRollups(b.Context(), query, request.format, &size))
 			}
 			b.ReportMetric(float64(size)/1e6, "MB")
 		})

@@ -303,7 +303,7 @@ func TestNothingIsSealedBeforeTheFinalization(t *testing.T) {
 func TestDigestIsStable(t *testing.T) {
 	f := newFixture(1)
 	f.addIntervals(first, first+13)
-	const expected = "6c5f29b62190538b239d48049562008d87a6664de9be3d7421136a86f207c051"
+	const expected = "2d016e5ba458bbd82bee78ed95a368c88087c778a3ecff7ed440384deceb37a3"
 	if actual := fmt.Sprintf("%x", f.planCommand(0).GetSegment().GetPropose().Digest); actual != expected {
 		t.Errorf("the digest is %s, expected %s", actual, expected)
 	}

@@ -12,6 +12,7 @@ import (
 	"fogsum.example/fogsum/internal/center/api"
 	"fogsum.example/fogsum/internal/center/segment/summary"
 	"fogsum.example/fogsum/internal/center/service"
+	"fogsum.example/fogsum/internal/center/site"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/roster"
@@ -22,6 +23,7 @@ import (
 type State struct {
 	Now           time.Time
 	Neighborhoods []api.Neighborhood
+	Feeders       site.Feeders
 	FogNodes      []*rpc.FogNodeStatus
 	Findings      []*rpc.Finding
 	Tokens        []*rpc.Token
@@ -193,6 +195,23 @@ func (s *Store) CountOverdue(neighborhood uint32) (count, oldestInterval uint32)
 	}
 	return uint32(len(intervals)), intervals[0]
 }
+
+// CountProvisional implements api.Store.
+func (s *Store) CountProvisional(neighborhood uint32) (count, oldestInterval uint32) {
+	state := s.GetState()
+	for _, provisional := range slices.Backward(state.Provisional) {
+		isSettled := func(o outcome.Outcome) bool {
+			return o.Neighborhood == neighborhood && o.Interval == provisional.Interval
+		}
+		if provisional.Neighborhood == neighborhood && !slices.ContainsFunc(state.Outcomes, isSettled) {
+			count, oldestInterval = count+1, provisional.Interval
+		}
+	}
+	return count, oldestInterval
+}
+
+// GetFeeders implements api.Store.
+func (s *Store) GetFeeders() site.Feeders { return s.GetState().Feeders }
 
 // GetStatus implements api.Store.
 func (s *Store) GetStatus(uint32) (*rpc.GetStatusResponse, error) {

@@ -1,7 +1,6 @@
 package export
 
 import (
-	"fmt"
 	"slices"
 	"strconv"
 	"time"
@@ -57,7 +56,7 @@ var totalColumns = slices.Concat([]column[client.Total]{
 	{"closing", cellToken, func(b []byte, t *client.Total) []byte { return strconv.AppendBool(b, t.Closing) }},
 }, listSubtotalColumns(), reactiveColumns)
 
-var rollupColumns = []column[client.Rollup]{
+var rollupColumns = append([]column[client.Rollup]{
 	{"neighborhood", cellText, func(b []byte, r *client.Rollup) []byte { return append(b, r.Neighborhood...) }},
 	{"feeder", cellText, func(b []byte, r *client.Rollup) []byte { return append(b, r.Feeder...) }},
 	{"period_start", cellToken, func(b []byte, r *client.Rollup) []byte { return appendTime(b, r.Start) }},
@@ -114,7 +113,7 @@ var rollupColumns = []column[client.Rollup]{
 	{"power_factor", cellNumber, func(b []byte, r *client.Rollup) []byte {
 		return appendPowerFactor(b, r.PowerFactor)
 	}},
-}
+}, loadColumns...)
 
 // maxGapsInTable keeps a row of the table short. The other formats list every gap.
 const maxGapsInTable = 2
@@ -124,12 +123,13 @@ var (
 	totalTableColumns = append(selectColumns(totalColumns, "name", "feeder", "interval_start", "status", "reason",
 		"total_wh", "total_varh", "power_factor", "included_count", "enrolled_count", "coverage_percent", "final"),
 		column[client.Total]{"subtotals", cellText, appendSubtotalSummary})
-	rollupTableColumns = append(selectColumns(rollupColumns, "name", "feeder", "substation", "period_start",
-		"label", "published_wh", "published_varh", "power_factor", "coverage_percent", "expected_count",
-		"withheld_count", "pending_count", "final"),
-		column[client.Rollup]{"missing", cellText, func(b []byte, r *client.Rollup) []byte {
+	rollupTableColumns = slices.Concat(
+		selectColumns(rollupColumns, "name", "feeder", "substation", "period_start", "label", "published_wh",
+			"published_varh", "power_factor", "coverage_percent"),
+		loadTableColumns, selectColumns(rollupColumns, "expected_count", "withheld_count", "pending_count", "final"),
+		[]column[client.Rollup]{{"missing", cellText, func(b []byte, r *client.Rollup) []byte {
 			return appendGaps(b, r.Missing, maxGapsInTable)
-		}})
+		}}})
 )
 
 func selectColumns[Row any](columns []column[Row], names ...string) (selected []column[Row]) {
@@ -158,16 +158,35 @@ func appendTime(dst []byte, instant time.Time) []byte {
 	return instant.AppendFormat(dst, time.RFC3339Nano)
 }
 
+// formattedTime caches the text of a time, because consecutive gaps mostly have the same interval.
+type formattedTime struct {
+	instant time.Time
+	text    string
+}
+
+func (f *formattedTime) format(instant time.Time) string {
+	if !instant.Equal(f.instant) {
+		f.instant, f.text = instant, string(appendTime(nil, instant))
+	}
+	return f.text
+}
+
 func appendGaps(dst []byte, gaps []client.Gap, limit int) []byte {
-	for index, gap := range gaps {
+	var start, end formattedTime
+	for index := range gaps {
+		gap := &gaps[index]
 		if index > 0 {
 			dst = append(dst, "; "...)
 		}
 		if index == limit {
-			return fmt.Appendf(dst, "and %d more", len(gaps)-limit)
+			return append(dst, "and more"...)
 		}
-		dst = fmt.Appendf(dst, "%s %s/%s %s (%s)",
-			gap.Neighborhood, appendTime(nil, gap.Start), appendTime(nil, gap.End), gap.Status, gap.Reason)
+		for _, text := range [...]string{
+			gap.Neighborhood, " ", start.format(gap.Start), "/", end.format(gap.End), " ",
+			gap.Status, " (", gap.Reason, ")",
+		} {
+			dst = append(dst, text...)
+		}
 		if gap.Status == client.StatusWithheld && !gap.Final {
 			dst = append(dst, " provisionally"...)
 		}

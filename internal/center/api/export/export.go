@@ -39,6 +39,8 @@ type Format struct {
 	HoldsIncluded bool
 	// ByNeighborhood reports whether each neighborhood's totals must be adjacent.
 	ByNeighborhood bool
+	// MaxGapCount, unless it is zero, is the number of a roll-up's gaps that the format needs.
+	MaxGapCount int
 	// NewTotalWriter returns a Writer for the totals of one deployment.
 	NewTotalWriter func(output io.Writer, options Options) Writer[client.Total]
 	// NewRollupWriter is nil if the format cannot say what a roll-up lacks.
@@ -47,7 +49,7 @@ type Format struct {
 
 var formats = []Format{
 	{
-		Name: "table", Extension: ".txt", ContentType: "text/plain; charset=utf-8",
+		Name: "table", Extension: ".txt", ContentType: "text/plain; charset=utf-8", MaxGapCount: maxGapsInTable + 1,
 		NewTotalWriter: func(w io.Writer, _ Options) Writer[client.Total] {
 			return newTableWriter(w, totalTableColumns)
 		},

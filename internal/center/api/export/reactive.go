@@ -22,10 +22,7 @@ func isReactiveColumn(name string) bool {
 }
 
 func appendPowerFactor(dst []byte, powerFactor *float64) []byte {
-	if powerFactor == nil {
-		return dst
-	}
-	return strconv.AppendFloat(dst, *powerFactor, 'f', 4, 64)
+	return appendDecimal(dst, powerFactor, 4)
 }
 
 // parseCSVReactive sets the reactive energy of total. parseInteger records its own errors.

@@ -18,7 +18,10 @@ const tableBlockRows = 1000
 var headingReplacer = strings.NewReplacer("_count", "", "_percent", "%", "name", "neighborhood")
 
 // optionalTableColumns are shown only once a row has filled them.
-var optionalTableColumns = []string{"subtotals", "label", "total_varh", "published_varh", "power_factor"}
+var optionalTableColumns = []string{
+	"subtotals", "label", "total_varh", "published_varh", "power_factor", "peak_kw", "peak_start",
+	"peak_coverage_percent", "load",
+}
 
 // tableWriter writes aligned columns for a terminal.
 type tableWriter[Row any] struct {

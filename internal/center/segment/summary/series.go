@@ -106,10 +106,12 @@ func addDifference(sums *Sums, encoded []byte) (rest []byte, err error) {
 	return rest, nil
 }
 
-// seriesWriter encodes the total of a series, and then the Sums of each interval as their difference from the previous.
+// seriesWriter encodes the total and the Extremes of a series, and then the Sums of each interval as their
+// difference from the previous.
 type seriesWriter struct {
 	encoded         []byte
 	previous, total Sums
+	extremes        Extremes
 	// window has the intervals from offset on, which are not yet encoded.
 	window [WindowLength]Sums
 	offset uint32
@@ -121,6 +123,7 @@ func (w *seriesWriter) advance(offset uint32) {
 		for index := range w.window {
 			w.encoded, w.previous = appendDifference(w.encoded, &w.previous, &w.window[index]), w.window[index]
 			w.total.Add(&w.previous)
+			w.extremes.addInterval(w.offset+uint32(index), &w.previous)
 		}
 		clear(w.window[:])
 	}
@@ -129,16 +132,23 @@ func (w *seriesWriter) advance(offset uint32) {
 // finish returns the series of length intervals.
 func (w *seriesWriter) finish(length uint32) []byte {
 	w.advance(length)
-	return append(appendDifference(nil, &Sums{}, &w.total), w.encoded...)
+	return append(w.extremes.appendTo(appendDifference(nil, &Sums{}, &w.total)), w.encoded...)
 }
 
 // Series iterates over the Sums of each interval of a summary.
 type Series struct {
 	Label
-	// Total is the sum of all intervals. Most days of a long period need only that.
-	Total   Sums
-	encoded []byte
-	current Sums
+	// Total and Extremes cover all intervals. Most days of a long period need only these.
+	Total    Sums
+	Extremes Extremes
+	encoded  []byte
+	current  Sums
+}
+
+// ReadInterval is ReadNext(1) without a copy. The result is valid until the next call.
+func (s *Series) ReadInterval() (_ *Sums, err error) {
+	s.encoded, err = addDifference(&s.current, s.encoded)
+	return &s.current, err
 }
 
 // ReadNext returns the sum of the next intervalCount intervals.

@@ -195,6 +195,9 @@ func ReadSeries(records keyvalue.Reader, group Group, kind partition.Kind) (seri
 	scanErr := records.Scan(lower, append(group.makeKey(), byte(kind)+1), func(key, value []byte) bool {
 		next := Series{Label: Label{kind, string(key[len(lower):])}}
 		next.encoded, err = addDifference(&next.Total, bytes.Clone(value))
+		if err == nil {
+			next.encoded, err = next.Extremes.cut(next.encoded)
+		}
 		series = append(series, next)
 		return err == nil
 	})

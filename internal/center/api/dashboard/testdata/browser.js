@@ -98,7 +98,7 @@ describe("dashboard", () => {
     await page.fill("#time", "2027-01-06T22:05");
     await waitForText(page, "#interval-label", /Jan 6, 22:00\s–\s22:15/);
     await waitForText(page, "#history-note", "Of 11 intervals");
-    assert.match(await downloadCSV(page), /\n,,2027-01-06T22:00:00Z,.*,s2,[\d.]+,0,true,,0\n$/);
+    assert.match(await downloadCSV(page), /\n,,2027-01-06T22:00:00Z,.*,s2,[\d.]+,0,true,,0,.*,2027-01-06T22:00:00Z,[\d.]+\n$/);
   });
 
   testPage("finds parts of names, and shows long ones whole", SMALL_FLEET_URL, async (page) => {
