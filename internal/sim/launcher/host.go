@@ -18,7 +18,7 @@ func ReadHostSample() record.HostSample {
 	}
 	if stat, err := system.Stat(); err == nil {
 		cpu := stat.CPUTotal
-		sample.CoreCount = len(stat.CPU)
+		sample.CoreCount, sample.StealS = len(stat.CPU), cpu.Steal
 		sample.UserS, sample.KernelS = cpu.User+cpu.Nice, cpu.System+cpu.IRQ+cpu.SoftIRQ
 	}
 	readStall := func(resource string) float64 {

@@ -13,7 +13,7 @@ import (
 // load is the use of some hosts during a time window. Its times are summed over the hosts.
 type load struct {
 	hostCount                                     int
-	hostS, coreS, collectorS                      float64
+	hostS, coreS, collectorS, stealS              float64
 	userS, kernelS, cpuWaitS, diskWaitS, sentBits float64
 	// peakBusyFraction is the highest share of one host's cores that was busy between two samples.
 	peakBusyFraction float64
@@ -31,6 +31,7 @@ func (l *load) addHost(samples []record.HostSample) {
 		l.hostS, l.coreS = l.hostS+seconds, l.coreS+coreS
 		l.collectorS += seconds * float64(after.CollectorCount)
 		l.userS, l.kernelS = l.userS+userS, l.kernelS+kernelS
+		l.stealS += after.StealS - before.StealS
 		l.cpuWaitS += after.CPUWaitS - before.CPUWaitS
 		l.diskWaitS += after.DiskWaitS - before.DiskWaitS
 		l.sentBits += 8 * (float64(after.SentBytes) - float64(before.SentBytes))
@@ -64,13 +65,14 @@ func (r *Run) measureLoads(startMs, endMs int64) map[string]*load {
 
 func (r *Run) printLoad(w io.Writer, startMs, endMs int64) {
 	loads := r.measureLoads(startMs, endMs)
-	printHeader(w, "Machines, until 90%", "Computing", "In the kernel", "Idle", "Busiest second",
+	printHeader(w, "Machines, until 90%", "Computing", "In the kernel", "Stolen", "Idle", "Busiest second",
 		"A thread awaits a core", "A thread awaits a disk", "Mbit/s sent by each")
 	var links *load
 	for _, tiers := range slices.Sorted(maps.Keys(loads)) {
 		l := loads[tiers]
 		printRow(w, fmt.Sprintf("%d %s", l.hostCount, tiers), formatPercent(l.userS/l.coreS),
-			formatPercent(l.kernelS/l.coreS), formatPercent(1-(l.userS+l.kernelS)/l.coreS),
+			formatPercent(l.kernelS/l.coreS), formatPercent(l.stealS/l.coreS),
+			formatPercent(1-(l.userS+l.kernelS+l.stealS)/l.coreS),
 			formatPercent(l.peakBusyFraction), formatPercent(l.cpuWaitS/l.hostS), formatPercent(l.diskWaitS/l.hostS),
 			fmt.Sprintf("%.1f", l.sentBits/l.hostS/1e6))
 		if len(l.carriedS) > 0 && (links == nil || l.collectorS > links.collectorS) {

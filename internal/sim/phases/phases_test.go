@@ -40,7 +40,8 @@ func writeRecord(t *testing.T, hasTimelines bool) (directory string) {
 		busyS := float64(min(second, 90)) // The host is idle during the long tail, which must not count.
 		samples = append(samples, record.HostSample{
 			TimeMs: closeMs + int64(second)*1000, Tiers: []scenario.Tier{scenario.TierMeters}, CoreCount: 4,
-			UserS: 2 * busyS, KernelS: busyS, DiskWaitS: busyS / 10, SentBytes: uint64(busyS * 1e6), CollectorCount: 2,
+			UserS: 2 * busyS, KernelS: busyS, StealS: busyS / 5, DiskWaitS: busyS / 10,
+			SentBytes: uint64(busyS * 1e6), CollectorCount: 2,
 			Airtime: record.Airtime{CarriedS: map[record.TrafficClass]float64{record.ClassAcks: busyS}},
 		})
 	}
@@ -77,7 +78,7 @@ func TestTablesHaveTheFiguresOfTheRecord(t *testing.T) {
 		"| A client has read it | 50.0 | 90.0 | 99.0 | 100.0 | 10.0 |",
 		"| Seconds waiting: timeouts | 45.5 | 95.0 | 99.5 |",
 		"| A fault hit a replica | 0.0% | 9.1% | 50.0% |",
-		"| 1 [meters] | 50.0% | 25.0% | 25.0% | 75.0% | 0.0% | 10.0% | 8.0 |",
+		"| 1 [meters] | 50.0% | 25.0% | 5.0% | 20.0% | 75.0% | 0.0% | 10.0% | 8.0 |",
 		"| acks | 50.0% |",
 	} {
 		if !strings.Contains(output.String(), expected) {

@@ -22,9 +22,10 @@ type HostSample struct {
 	// Tiers lists what the host runs.
 	Tiers     []scenario.Tier `json:"tiers"`
 	CoreCount int             `json:"core_count"`
-	// UserS and KernelS are summed over the cores.
+	// UserS, KernelS and StealS are summed over the cores. StealS is what a hypervisor gave to other machines.
 	UserS   float64 `json:"user_s"`
 	KernelS float64 `json:"kernel_s"`
+	StealS  float64 `json:"steal_s"`
 	// CPUWaitS and DiskWaitS are the times during which some thread waited for a core, or for a disk.
 	CPUWaitS  float64 `json:"cpu_wait_s"`
 	DiskWaitS float64 `json:"disk_wait_s"`
