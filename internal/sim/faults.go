@@ -153,15 +153,14 @@ func describeFault(fault *nodeFault, meterEffects []record.MeterFault) string {
 
 func (i *injector) resolveTargets(ctx context.Context, fault *nodeFault) (err error) {
 	var response coordination.Response
-	if slices.Contains(fault.Center, scenario.Leader) ||
-		fault.Peers != nil && slices.Contains(fault.Peers.Center, scenario.Leader) {
+	if fault.DependsOnLeader() || fault.Peers != nil && fault.Peers.DependsOnLeader() {
 		response, err = i.run.callCoordinator(ctx, coordination.Request{
 			Kind: coordination.FindLeader, FaultIndex: fault.index,
 		})
 	}
-	fault.targets = fault.ListNodes(response.Leader)
+	fault.targets = i.run.Scenario.ListNodes(fault.NodeSet, response.Leader)
 	if fault.Peers != nil {
-		fault.peers = fault.Peers.ListNodes(response.Leader)
+		fault.peers = i.run.Scenario.ListNodes(*fault.Peers, response.Leader)
 	} else if fault.Action == scenario.Partition {
 		fault.peers = slices.DeleteFunc(listNodes(i.run.Scenario), func(node scenario.Node) bool {
 			return !slices.Contains(fault.From, node.Tier)
@@ -249,12 +248,13 @@ func (i *injector) getDiskCopyPath(fault *nodeFault, p *launcher.Process) string
 // copyDisks copies the disk of every node that the fault may hit.
 func (i *injector) copyDisks(fault *nodeFault) error {
 	candidates := scenario.NodeSet{Fog: fault.Fog, Center: slices.Clone(fault.Center)}
-	if slices.Contains(fault.Center, scenario.Leader) {
+	if fault.DependsOnLeader() {
 		for index := range i.run.Scenario.CenterNodes {
 			candidates.Center = append(candidates.Center, scenario.CenterTarget(index))
 		}
 	}
-	return launcher.ApplyConcurrently(i.listLocalProcesses(candidates.ListNodes(0)), func(p *launcher.Process) error {
+	processes := i.listLocalProcesses(i.run.Scenario.ListNodes(candidates, 0))
+	return launcher.ApplyConcurrently(processes, func(p *launcher.Process) error {
 		return p.CopyDisk(i.getDiskCopyPath(fault, p))
 	})
 }

@@ -1,6 +1,6 @@
 # 10 million meters in 20,000 uneven neighborhoods, at 5-minute intervals, with a center on three sites.
 # Most border routers have 1,000 relaying meters, and a few up to 4,000. In the second interval a storm strikes
-# during the collection, 5% of the fog nodes crash, and a center site is lost just before the cutoff.
+# during the collection, 5% of the fog nodes crash, and the center loses the site of its leader at the cutoff.
 seed: 5000
 neighborhoods: # Each line adds one neighborhood to each mesh of one size.
   - {count: 25, meters: 3000, subtotals: 3}
@@ -35,7 +35,7 @@ backhaul: {round_trip: 40ms}
 faults:
   - {action: meters_dark, fraction: 0.04, interval: 1, at: 8s}
   - {action: meters_dark, fraction: 0.04, interval: 1, at: 24s}
-  - {action: kill, center: [0, 3], interval: 1, at: 44s}
+  - {action: kill, center: [leader_site], interval: 1, at: 44s}
   - action: kill
     interval: 1
     at: 15s

@@ -18,6 +18,9 @@ func (t *totalState) measureArrivals(enrolledCount int, cutoffMs int64) {
 		if r.availableMs <= cutoffMs {
 			t.result.LiveCount++
 			t.result.LiveIncludedCount += includedCount
+			if r.darkMs <= cutoffMs {
+				t.result.DarkOmittedCount += 1 - includedCount
+			}
 		}
 		if r.receiptedMs <= cutoffMs {
 			t.result.ReceiptedCount++

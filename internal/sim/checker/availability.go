@@ -86,7 +86,7 @@ func (h *faultHistory) listReplicas(neighborhood *record.Neighborhood, timeMs in
 			indexes[position] = *fault.Replacement
 		}
 	}
-	return scenario.NodeSet{Fog: indexes}.ListNodes(0)
+	return scenario.ListFogNodes(indexes)
 }
 
 // countNodes counts the members of group with an outage that matches.

@@ -23,9 +23,9 @@ const never = math.MaxInt64
 
 // reading is the compact form of record.Reading: a fleet has millions.
 type reading struct {
-	taken, hasVarh                                     bool
-	varh                                               int32
-	wh, availableMs, firstSentMs, receiptedMs, ackedMs int64
+	taken, hasVarh                                             bool
+	varh                                                       int32
+	wh, availableMs, firstSentMs, receiptedMs, ackedMs, darkMs int64
 }
 
 type neighborhoodState struct {
@@ -158,7 +158,7 @@ func (n *neighborhoodState) addReading(total *totalState, line *record.Reading) 
 	availableMs := getTime(cmp.Or(line.AvailableMs, line.FirstSentMs))
 	total.readings[index] = reading{
 		taken: true, wh: line.Wh, availableMs: availableMs, firstSentMs: getTime(line.FirstSentMs),
-		receiptedMs: getTime(line.ReceiptedMs), ackedMs: getTime(line.AckedMs),
+		receiptedMs: getTime(line.ReceiptedMs), ackedMs: getTime(line.AckedMs), darkMs: getTime(line.DarkMs),
 	}
 	if line.Varh != nil {
 		if *line.Varh != int64(int32(*line.Varh)) {

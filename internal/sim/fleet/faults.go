@@ -85,7 +85,7 @@ func (m *simulatedMeter) isDark() bool {
 
 // applyDarkState follows every event that can change the result of isDark.
 func (m *simulatedMeter) applyDarkState() {
-	m.markReadingsAvailable()
+	m.updateReadingTimes()
 	if m.linkNumber >= 0 {
 		m.shard.advanceRadio()
 		m.collector.SetDark(int(m.linkNumber), m.isDark())

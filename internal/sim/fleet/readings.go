@@ -16,7 +16,7 @@ type openReading struct {
 	wh         int64
 	varh       *int64
 	// The times are 0 until their event.
-	availableMs, firstSentMs, receiptedMs int64
+	availableMs, firstSentMs, receiptedMs, darkMs int64
 }
 
 func (m *simulatedMeter) takeReading(scenarioInterval int, closeTime time.Duration) {
@@ -44,7 +44,7 @@ func (m *simulatedMeter) takeReading(scenarioInterval int, closeTime time.Durati
 		if index := m.findReading(interval); index >= 0 {
 			m.readings[index].hasArrived = true
 		}
-		m.markReadingsAvailable()
+		m.updateReadingTimes()
 		m.stepMachine(func(machine *meter.Meter, now meter.Time, output *meter.Output) error {
 			return machine.Record(now, meter.Reading{
 				Interval: interval, Wh: wh, Varh: varh, Duration: timing.Interval, ClosedAt: localCloseTime,
@@ -53,10 +53,12 @@ func (m *simulatedMeter) takeReading(scenarioInterval int, closeTime time.Durati
 	})
 }
 
-func (m *simulatedMeter) markReadingsAvailable() {
+func (m *simulatedMeter) updateReadingTimes() {
 	for index := range m.readings {
 		if reading := &m.readings[index]; reading.hasArrived && reading.availableMs == 0 && !m.isDark() {
 			reading.availableMs = time.Now().UnixMilli()
+		} else if reading.availableMs != 0 && reading.darkMs == 0 && m.isDark() {
+			reading.darkMs = time.Now().UnixMilli()
 		}
 	}
 }
@@ -81,6 +83,9 @@ func (m *simulatedMeter) finishReading(index int, isAcked bool) {
 	}
 	if reading.receiptedMs != 0 {
 		line.ReceiptedMs = &reading.receiptedMs
+	}
+	if reading.darkMs != 0 {
+		line.DarkMs = &reading.darkMs
 	}
 	if isAcked {
 		line.AckedMs = new(time.Now().UnixMilli())

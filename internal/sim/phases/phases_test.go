@@ -28,7 +28,8 @@ func writeRecord(t *testing.T, hasTimelines bool) (directory string) {
 			record.Neighborhood{ID: id, MeterCount: 100, Fog: []int{number}})
 		results = append(results, record.Result{
 			Neighborhood: id, Status: record.StatusPublished, LiveCount: 100, LiveIncludedCount: 100 - (100-number)/100,
-			ReadyMs: new(int64(closeMs + 500)), ObservedMs: new(closeMs + readMs),
+			DarkOmittedCount: (100 - number) / 100,
+			ReadyMs:          new(int64(closeMs + 500)), ObservedMs: new(closeMs + readMs),
 		})
 		timelines = append(timelines, record.Timeline{
 			Neighborhood: number, Interval: firstInterval, SealReason: "silent",
@@ -74,6 +75,7 @@ func TestTablesHaveTheFiguresOfTheRecord(t *testing.T) {
 	}
 	for _, expected := range []string{
 		"100 totals were published, and 0 were not. 94 passed", // Five are late, and the first lacks a live meter.
+		"95 passed if a meter that went dark",
 		"| Sealed | 49.6 | 89.6 | 98.6 | 99.6 | 10.0 |",
 		"| A client has read it | 50.0 | 90.0 | 99.0 | 100.0 | 10.0 |",
 		"| Seconds waiting: timeouts | 45.5 | 95.0 | 99.5 |",

@@ -25,8 +25,12 @@ func (r *Run) Print(output io.Writer) error {
 	w := bufio.NewWriter(output)
 	for interval, totals := range r.totals {
 		fmt.Fprintf(w, "## Interval %d\n\n%d totals were published, and %d were not. %d passed: within the deadline, "+
-			"with 99.5%% of their live meters.\n\n", interval, len(totals), r.unpublishedCounts[interval],
-			countFunc(totals, r.isPassing))
+			"with 99.5%% of their live meters.\n%d passed if a meter that went dark after its reading is not live.\n\n",
+			interval, len(totals), r.unpublishedCounts[interval],
+			countFunc(totals, func(t total) bool { return r.isPassing(t, t.result.LiveCount) }),
+			countFunc(totals, func(t total) bool {
+				return r.isPassing(t, t.result.LiveCount-t.result.DarkOmittedCount)
+			}))
 		if len(totals) == 0 {
 			continue
 		}
@@ -38,8 +42,8 @@ func (r *Run) Print(output io.Writer) error {
 	return w.Flush()
 }
 
-func (r *Run) isPassing(t total) bool {
-	return t.readMs <= r.topology.DeadlineMs && 1000*t.result.LiveIncludedCount >= 995*t.result.LiveCount
+func (r *Run) isPassing(t total, liveCount int) bool {
+	return t.readMs <= r.topology.DeadlineMs && 1000*t.result.LiveIncludedCount >= 995*liveCount
 }
 
 func countFunc(totals []total, matches func(total) bool) (count int) {

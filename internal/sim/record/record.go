@@ -85,6 +85,8 @@ type Reading struct {
 	FirstSentMs *int64 `json:"first_sent_ms"`
 	ReceiptedMs *int64 `json:"receipted_ms,omitempty"`
 	AckedMs     *int64 `json:"acked_ms"`
+	// DarkMs is the first instant between AvailableMs and AckedMs at which the meter went dark.
+	DarkMs *int64 `json:"dark_ms,omitempty"`
 }
 
 // Total is one outcome, as a client read it from the public API. TotalsFile has the final

@@ -88,7 +88,9 @@ type Result struct {
 	// LiveIncludedCount the included ones among them.
 	LiveCount         int `json:"live_count"`
 	LiveIncludedCount int `json:"live_included_count"`
-	// These count the same for the reports with a receipt by the cutoff.
+	// DarkOmittedCount counts the live readings that are not included, and whose meters went dark by the cutoff.
+	DarkOmittedCount int `json:"dark_omitted_count"`
+	// These count the reports with a receipt by the cutoff, and the included ones among them.
 	ReceiptedCount         int `json:"receipted_count"`
 	ReceiptedIncludedCount int `json:"receipted_included_count"`
 	// ReadyMs is nil if too few readings were ever available, ObservedMs without a final

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
@@ -70,21 +71,25 @@ type Node struct {
 
 func (n Node) String() string { return fmt.Sprintf("%s-%d", n.Tier, n.Index) }
 
-// CenterTarget is the index of a center node, or Leader.
+// CenterTarget is the index of a center node, Leader or LeaderSite.
 type CenterTarget int
 
-// Leader stands for the center node that leads when the fault starts.
-const Leader CenterTarget = -1
+// Leader stands for the center node that leads when the fault starts, and LeaderSite for every node of its site.
+const (
+	Leader     CenterTarget = -1
+	LeaderSite CenterTarget = -2
+)
 
 // UnmarshalYAML implements yaml.Unmarshaler.
 func (t *CenterTarget) UnmarshalYAML(node *yaml.Node) error {
-	if node.Value == "leader" {
-		*t = Leader
+	if target, found := map[string]CenterTarget{"leader": Leader, "leader_site": LeaderSite}[node.Value]; found {
+		*t = target
 		return nil
 	}
 	index, err := strconv.ParseUint(node.Value, 10, 16)
 	if err != nil {
-		return fmt.Errorf("line %d: center has %q, expected a node number or leader", node.Line, node.Value)
+		return fmt.Errorf("line %d: center has %q, expected a node number, leader or leader_site",
+			node.Line, node.Value)
 	}
 	*t = CenterTarget(index)
 	return nil
@@ -96,24 +101,41 @@ type NodeSet struct {
 	Center []CenterTarget `yaml:"center"`
 }
 
-// ListNodes returns the members of the set, with leader in place of Leader.
-func (s NodeSet) ListNodes(leader int) []Node {
-	var nodes []Node
-	seen := map[Node]bool{}
-	add := func(node Node) {
-		if !seen[node] {
-			seen[node] = true
-			nodes = append(nodes, node)
-		}
+// DependsOnLeader reports whether the set has Leader or LeaderSite.
+func (s NodeSet) DependsOnLeader() bool {
+	return slices.Contains(s.Center, Leader) || slices.Contains(s.Center, LeaderSite)
+}
+
+// ListFogNodes returns each fog node of indexes once.
+func ListFogNodes(indexes []int) (nodes []Node) {
+	for _, index := range indexes {
+		nodes = appendUnique(nodes, Node{TierFog, index})
 	}
-	for _, index := range s.Fog {
-		add(Node{TierFog, index})
+	return nodes
+}
+
+func appendUnique(nodes []Node, node Node) []Node {
+	if slices.Contains(nodes, node) {
+		return nodes
 	}
-	for _, target := range s.Center {
-		if target == Leader {
-			target = CenterTarget(leader)
+	return append(nodes, node)
+}
+
+// ListNodes returns the members of set while leader leads the center.
+func (s *Scenario) ListNodes(set NodeSet, leader int) []Node {
+	nodes := ListFogNodes(set.Fog)
+	add := func(node Node) { nodes = appendUnique(nodes, node) }
+	for _, target := range set.Center {
+		switch siteCount := max(s.CenterSites.Count, 1); target {
+		case Leader:
+			add(Node{TierCenter, leader})
+		case LeaderSite:
+			for index := leader % siteCount; index < s.CenterNodes; index += siteCount {
+				add(Node{TierCenter, index})
+			}
+		default:
+			add(Node{TierCenter, int(target)})
 		}
-		add(Node{TierCenter, int(target)})
 	}
 	return nodes
 }

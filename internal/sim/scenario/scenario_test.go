@@ -162,7 +162,7 @@ func TestFaultTargets(t *testing.T) {
 	if offset := s.GetStartOffset(last); len(s.Faults) != 5 || offset != 15*time.Minute+9*time.Second {
 		t.Errorf("the last of %d faults starts at %s", len(s.Faults), offset)
 	}
-	if nodes := last.ListNodes(2); !slices.Equal(nodes, []Node{{TierCenter, 2}}) {
+	if nodes := s.ListNodes(last.NodeSet, 2); !slices.Equal(nodes, []Node{{TierCenter, 2}}) {
 		t.Errorf("nodes are %v, expected the leader once", nodes)
 	}
 }
@@ -240,4 +240,12 @@ func FuzzLoad(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestLeaderSiteIsEveryNodeOfTheLeadersSite(t *testing.T) {
+	s := Scenario{CenterNodes: 6, CenterSites: CenterSites{Count: 3}}
+	nodes := s.ListNodes(NodeSet{Center: []CenterTarget{LeaderSite}}, 4)
+	if !slices.Equal(nodes, []Node{{TierCenter, 1}, {TierCenter, 4}}) {
+		t.Errorf("the nodes are %v, expected center nodes 1 and 4", nodes)
+	}
 }

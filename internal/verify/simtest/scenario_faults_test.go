@@ -96,7 +96,7 @@ func (r *scenarioRun) resolveNodes(set scenario.NodeSet) []scenario.Node {
 			voteCounts[c.raft.GetStatus().Leader]++
 		}
 	}
-	return set.ListNodes(slices.Index(voteCounts, slices.Max(voteCounts)))
+	return r.scenario.ListNodes(set, slices.Index(voteCounts, slices.Max(voteCounts)))
 }
 
 func (r *scenarioRun) findServer(node scenario.Node) (*process, *diskLatency) {
