@@ -2,6 +2,7 @@
 
 import hashlib
 import ipaddress
+import secrets
 import struct
 
 from link import DATAGRAM_HEADER, VERSION, Address, Flag, Type
@@ -16,16 +17,20 @@ MAX_ENTRY_COUNT = 1024
 MAX_PATH_LENGTH = 24
 HEAD_ATTEMPT_COUNT = 2
 TREE_VERSION = 4
-OFFER_FLAG, FULL_FLAG = 0x80, 0x80
+OFFER_FLAG, FULL_FLAG, ELECTED_FLAG = 0x80, 0x80, 0x80
+MAX_SAMPLE_EXPONENT = 7
 UNKNOWN, ROOTED, STRANDED = range(3)
 HANDOFF = struct.Struct(f">{DATAGRAM_HEADER.size}sIH")
 PACKED_HANDOFF = struct.Struct(">BIH")
 PATH_ACK = struct.Struct(f">BIHB{DATAGRAM_HEADER.size}s")
+PARENT_QUERY = struct.Struct(">BIBB2s")
 HANDOFF_BYTE, HANDOFF_ACK_BYTE = (VERSION << 4 | value for value in (Type.HANDOFF, Type.HANDOFF_ACK))
-PACKED_HANDOFF_BYTE, PATH_ACK_BYTE, FORWARD_BYTE = (
-    TREE_VERSION << 4 | value for value in (Type.HANDOFF, Type.HANDOFF_ACK, Type.FETCH)
+TREE_BYTES = tuple(
+    TREE_VERSION << 4 | value
+    for value in (Type.HANDOFF, Type.HANDOFF_ACK, Type.FETCH, Type.REPORT_REQUEST, Type.ANSWER)
 )
-LINK_LOCAL_BYTES = (HANDOFF_BYTE, HANDOFF_ACK_BYTE, PACKED_HANDOFF_BYTE, PATH_ACK_BYTE, FORWARD_BYTE)
+PACKED_HANDOFF_BYTE, PATH_ACK_BYTE, FORWARD_BYTE, PARENT_QUERY_BYTE, ADVERTISEMENT_BYTE = TREE_BYTES
+LINK_LOCAL_BYTES = (HANDOFF_BYTE, HANDOFF_ACK_BYTE, *TREE_BYTES)
 TAKES_FETCHES = DATAGRAM_HEADER.pack(VERSION << 4 | Type.FETCH, 0, 0, 0)
 
 Outgoing = list[tuple[bytes, Address]]
@@ -108,7 +113,11 @@ class Relay:
         return PATH_ACK.pack(PATH_ACK_BYTE, self.interval, end, flags, self.get_head_name(own_header)) + path
 
     def handle_datagram(self, source: Address, datagram: bytes, own_header: bytes) -> Outgoing:
-        """Takes a handoff or an ack for the selected interval. own_header is that of the meter's handoffs."""
+        """Takes any datagram but a forward, for the selected interval. own_header is that of the meter's handoffs."""
+        if datagram[0] == ADVERTISEMENT_BYTE:
+            return []
+        if datagram[0] == PARENT_QUERY_BYTE:
+            return self.handle_parent_query(source, datagram, own_header)
         if datagram[0] == PACKED_HANDOFF_BYTE:
             return [(self.handle_packed_handoff(source, datagram, own_header), source)]
         if datagram[0] == PATH_ACK_BYTE:
@@ -127,6 +136,18 @@ class Relay:
         elif self.hold_entries(reports):
             return [(HANDOFF.pack(self.get_head_name(own_header), interval, end), source)]
         return []
+
+    def handle_parent_query(self, source: Address, datagram: bytes, own_header: bytes) -> Outgoing:
+        require(len(datagram) == PARENT_QUERY.size, f"the parent_query has {len(datagram)} bytes")
+        _, _, max_path_length, selector, avoided_id = PARENT_QUERY.unpack(datagram)
+        require(selector & ~ELECTED_FLAG <= MAX_SAMPLE_EXPONENT, f"the parent_query has the selector {selector:#x}")
+        ack = self.build_path_ack(own_header, 0)
+        flags, ids = PATH_ACK.unpack_from(ack)[3], split_bytes(ack[PATH_ACK.size :], 2)
+        is_match = flags == ROOTED and len(ids) <= max_path_length and not {avoided_id, compute_id(source)} & set(ids)
+        if not is_match or selector & ELECTED_FLAG or secrets.randbelow(1 << selector) > 0:
+            return []
+        self.child_ends.pop(source, None)
+        return [(ack, source)]
 
     def handle_packed_handoff(self, source: Address, datagram: bytes, own_header: bytes) -> bytes:
         _, _, end = PACKED_HANDOFF.unpack_from(datagram)

@@ -70,20 +70,14 @@ type Topology interface {
 	GetParent() (parent netip.AddrPort, ok bool)
 }
 
-// NeighborTable is a Topology whose stack also names other neighbors. The meter then replaces a silent parent within
-// seconds, where the stack's own repair can take most of a minute.
-type NeighborTable interface {
+// MulticastTopology is a Topology whose stack also carries link-local multicast: it sends a Datagram for ff02::1, or
+// for 255.255.255.255, to all neighbors, and gives theirs to Meter.ReceiveFrom. The meter then replaces a silent parent
+// within seconds, where the stack's own repair can take most of a minute. The fog relies on that.
+type MulticastTopology interface {
 	Topology
-	// GetLinkLocalAddress returns the address by which the neighbors know this meter.
-	GetLinkLocalAddress() netip.Addr
-	// ListNeighbors returns the link-local addresses, with the fogsum port, to which the stack can send. The best
-	// candidates for a parent come first. The list may have dead neighbors, children, the parent and meters that do not
-	// relay. It is called only while the meter looks for a parent.
-	ListNeighbors() []netip.AddrPort
-	// IsComplete reports whether ListNeighbors has the stack's whole table, and not only a secondary parent. The fog
-	// then relies on the meter to find a path, and the children of the border router elect few heads. The result must
-	// not change.
-	IsComplete() bool
+	// GetLinkLocalAddress returns the address and fogsum port by which the neighbors know this meter, or the zero value
+	// while it has none. Multicast datagrams get its family, zone and port.
+	GetLinkLocalAddress() netip.AddrPort
 }
 
 // Config configures a Meter.
@@ -109,7 +103,7 @@ type Config struct {
 	MeasuresReactive bool
 	// Timeline is the timer on which readings are stamped. Firmware must give one that runs without power.
 	Timeline Timeline
-	// Topology is optional. With it, the meter relays its neighbors' reports. It should be a NeighborTable.
+	// Topology is optional. With it, the meter relays its neighbors' reports. It should be a MulticastTopology.
 	Topology Topology
 
 	// Cache is optional, and useful only to a process that runs many meters.

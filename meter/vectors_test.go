@@ -230,6 +230,14 @@ func (r *recorder) runPackedRelay(parent, child *device, reports wire.Bundle) {
 	}
 	deliver("parent", parent, ack.Encode())
 	deliver("child", child, wire.PackedHandoff{Interval: secondInterval, End: 5}.Encode())
+	for _, query := range []wire.ParentQuery{ // Only the last matches.
+		{MaxPathLength: 1}, {MaxPathLength: 2, AvoidedID: 0x1234}, {MaxPathLength: 2, IsForElected: true},
+		{MaxPathLength: 2},
+	} {
+		query.Interval = secondInterval
+		deliver("child", child, query.Encode())
+	}
+	deliver("parent", parent, wire.Advertisement{Interval: secondInterval}.Encode())
 	forward := wire.Forward{HopLimit: 3}
 	for _, d := range r.network.devices[58:64] { // The last two have no route.
 		forward.Entries = append(forward.Entries, makeAck(d))

@@ -21,26 +21,15 @@ type meterNetworkFlags struct {
 	listenAddress string
 	isRelay       bool
 	borderRouters []net.IP
-	neighborPath  string
 }
 
 func (f *meterNetworkFlags) openSocket(process *meterinput.Process) error {
 	if len(f.borderRouters) > 0 && !f.isRelay {
 		return errors.New("--border-router needs --relay")
 	}
-	if f.neighborPath != "" && !f.isRelay {
-		return errors.New("--neighbors needs --relay")
-	}
 	address, err := net.ResolveUDPAddr("udp", f.listenAddress)
-	var router *nexthop.DefaultRouter
 	if err == nil && f.isRelay {
-		router, err = nexthop.NewDefaultRouter(address, f.borderRouters)
-		process.Config.Topology = router
-	}
-	if err == nil && f.neighborPath != "" {
-		if err := router.UseNeighborFile(f.neighborPath); err != nil {
-			return fmt.Errorf("--neighbors: %w", err)
-		}
+		process.Config.Topology, err = nexthop.NewDefaultRouter(address, f.borderRouters)
 	}
 	if err == nil {
 		process.Socket, err = meter.ListenUDP(process.Config.Storage, address)
@@ -124,8 +113,6 @@ Events are printed as JSON lines.`,
 		"bundle reports along the mesh, with the default router as the parent; needs the same --listen port on all")
 	flags.IPSliceVar(&network.borderRouters, "border-router", nil,
 		"with --relay, next-hop `addresses` that run no meter and so are not a parent")
-	flags.StringVar(&network.neighborPath, "neighbors", "",
-		"with --relay, a `file` in which the routing daemon lists the addresses of all neighbors")
 	flags.DurationVar(&process.Config.ReportSpread, "spread", 0,
 		"until a fog node assigns a time, send each report within this period after the close "+
 			"(default: 2/3 of the cutoff)")

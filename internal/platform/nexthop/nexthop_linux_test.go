@@ -1,13 +1,11 @@
 package nexthop
 
 import (
-	"fmt"
 	"net"
-	"os"
-	"path/filepath"
+	"net/netip"
 	"runtime"
-	"strings"
 	"testing"
+	"time"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -21,6 +19,7 @@ func enterMeshNamespace(t *testing.T) *netlink.Veth {
 	if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
 		t.Skipf("create a network namespace: %v", err)
 	}
+	schemetest.Must(0, netlink.LinkSetUp(schemetest.Must(netlink.LinkByName("lo")))) // Package net probes IPv6 on it.
 	link := &netlink.Veth{LinkAttrs: netlink.LinkAttrs{Name: "mesh0"}, PeerName: "peer0"}
 	schemetest.Must(0, netlink.LinkAdd(link))
 	schemetest.Must(0, netlink.LinkSetUp(link))
@@ -66,35 +65,31 @@ func TestListenAddressMustBeReachableByNeighbors(t *testing.T) {
 	}
 }
 
-func TestNeighborsAreTheOtherRoutersAndThoseInTheFile(t *testing.T) {
-	link, path := enterMeshNamespace(t), filepath.Join(t.TempDir(), "neighbors")
-	var routes []*netlink.Route
-	for metric, gateway := range []string{"10.1.0.2", "10.1.0.3", "10.1.0.1"} {
-		routes = append(routes, &netlink.Route{LinkIndex: link.Index, Gw: net.ParseIP(gateway), Priority: 1 + metric})
-		schemetest.Must(0, netlink.RouteAdd(routes[metric]))
+// The kernel loops a multicast datagram back to the sockets that would receive a neighbor's.
+func TestListeningSocketReceivesMulticastFromTheLinkLocalAddress(t *testing.T) {
+	link := enterMeshNamespace(t)
+	ownAddress := schemetest.Must(netlink.ParseAddr("fe80::9/64"))
+	ownAddress.Flags = unix.IFA_F_NODAD
+	schemetest.Must(0, netlink.AddrAdd(link, ownAddress))
+	listenAddress := &net.UDPAddr{Port: 7500}
+	router := schemetest.Must(NewDefaultRouter(listenAddress, nil))
+	if address := router.GetLinkLocalAddress(); address.IsValid() {
+		t.Errorf("without a default route the address is %s, expected none", address)
 	}
-	router := schemetest.Must(NewDefaultRouter(&net.UDPAddr{Port: 7500}, []net.IP{net.ParseIP("10.1.0.1")}))
-	expectTable := func(expected string) {
-		t.Helper()
-		parent, _ := router.GetParent()
-		actual := fmt.Sprint(router.GetLinkLocalAddress(), parent, router.ListNeighbors(), router.IsComplete())
-		if actual = strings.ReplaceAll(actual, "10.1.0.", ""); actual != expected {
-			t.Errorf("the table is %q, expected %q", actual, expected)
+	socket := schemetest.Must(net.ListenUDP("udp", listenAddress))
+	defer socket.Close()
+	for _, step := range []struct{ gateway, group, expected string }{
+		{"10.1.0.2", "255.255.255.255:7500", "10.1.0.9:7500"},
+		{"fe80::2", "[ff02::1%mesh0]:7500", "[fe80::9%mesh0]:7500"},
+	} {
+		schemetest.Must(0, netlink.RouteAdd(&netlink.Route{LinkIndex: link.Index, Gw: net.ParseIP(step.gateway)}))
+		router.GetParent()
+		schemetest.Must(socket.WriteToUDPAddrPort([]byte{1}, netip.MustParseAddrPort(step.group)))
+		schemetest.Must(0, socket.SetReadDeadline(time.Now().Add(20*time.Second)))
+		_, source, err := socket.ReadFromUDPAddrPort(make([]byte, 1))
+		address := router.GetLinkLocalAddress()
+		if err != nil || address.String() != step.expected || source.Addr().Unmap().As16() != address.Addr().As16() {
+			t.Errorf("%+v: the address is %s, and the socket received from %s with error %v", step, address, source, err)
 		}
-	}
-	expectTable("9 2:7500 [2:7500 3:7500] false")
-	if router.UseNeighborFile(path) == nil {
-		t.Error("a missing file was accepted")
-	}
-	schemetest.Must(0, os.WriteFile(path, []byte("\ufeff10.1.0.4\r\n\r\nfe80::5 10.1.0.1\r\n"), 0o600))
-	schemetest.Must(0, router.UseNeighborFile(path))
-	expectTable("9 2:7500 [2:7500 3:7500 4:7500 [fe80::5%mesh0]:7500] true")
-	schemetest.Must(0, os.WriteFile(path, []byte("10.1.0.6\n10.1."), 0o600))
-	for _, route := range routes {
-		schemetest.Must(0, netlink.RouteDel(route))
-	}
-	expectTable("9 2:7500 [4:7500 [fe80::5%mesh0]:7500] true")
-	if err := router.UseNeighborFile(path); err == nil || !strings.Contains(err.Error(), `"10.1."`) {
-		t.Errorf("the error is %v, expected one that names the invalid address", err)
 	}
 }

@@ -19,17 +19,20 @@ const (
 	MaxFetchedBundles = 4
 	// MaxRelayedPollCount is the largest number of intervals in a poll that travels in a bundle.
 	MaxRelayedPollCount = 4
+	// MaxSampleExponent bounds ParentQuery.SampleExponent.
+	MaxSampleExponent = 7
 
 	// offerFlag is set in Header.Slot of a Handoff whose sender takes a PathAck.
 	offerFlag = 1 << 15
-	// fullFlag is PathAck.IsFull, and pollsFlag Fetched.ExpectsPolls.
-	fullFlag, pollsFlag = 0x80, 0x80
+	// fullFlag is PathAck.IsFull, pollsFlag Fetched.ExpectsPolls, and electedFlag ParentQuery.IsForElected.
+	fullFlag, pollsFlag, electedFlag = 0x80, 0x80, 0x80
 )
 
 // GetType returns the type of a datagram of any version, which is not empty.
 func GetType(datagram []byte) Type { return Type(datagram[0] & 0x0f) }
 
-// IsTreeDatagram reports whether datagram is a PackedHandoff, a PathAck or a Forward. GetType tells which.
+// IsTreeDatagram reports whether datagram is a PackedHandoff, a PathAck, a Forward, a ParentQuery or an
+// Advertisement. GetType tells which.
 func IsTreeDatagram(datagram []byte) bool { return len(datagram) > 0 && datagram[0]>>4 == treeVersion }
 
 // AddOffer returns the header of a Handoff that a parent may answer with a PathAck.
@@ -120,6 +123,55 @@ func ParsePathAck(datagram []byte) (a PathAck, err error) {
 		return PathAck{}, fmt.Errorf("path ack of %d bytes with the flags %#x is malformed", len(datagram), flags)
 	}
 	return a, nil
+}
+
+// ParentQuery is multicast by a meter that needs a parent. A neighbor that matches it answers with a PathAck.
+type ParentQuery struct {
+	Interval uint32
+	// MaxPathLength bounds the length of PathAck.Path.
+	MaxPathLength uint8
+	// A matching neighbor answers with the probability 2^-SampleExponent. That is at most MaxSampleExponent.
+	SampleExponent uint8
+	// IsForElected means that only elected heads match.
+	IsForElected bool
+	// AvoidedID is that of a failed parent, or else the sender's own. No path with it matches.
+	AvoidedID uint16
+}
+
+// Encode returns the whole datagram.
+func (q ParentQuery) Encode() []byte {
+	datagram := binary.BigEndian.AppendUint32([]byte{treeVersion<<4 | byte(TypeReportRequest)}, q.Interval)
+	datagram = append(datagram, q.MaxPathLength, q.SampleExponent|selectFlag(electedFlag, q.IsForElected))
+	return binary.BigEndian.AppendUint16(datagram, q.AvoidedID)
+}
+
+// ParseParentQuery decodes a tree datagram of TypeReportRequest.
+func ParseParentQuery(datagram []byte) (ParentQuery, error) {
+	const size = 1 + intervalSize + 4
+	if len(datagram) != size || datagram[6]&^electedFlag > MaxSampleExponent {
+		return ParentQuery{}, fmt.Errorf("parent query of %d bytes is malformed", len(datagram))
+	}
+	return ParentQuery{
+		Interval: binary.BigEndian.Uint32(datagram[1:]), MaxPathLength: datagram[5],
+		SampleExponent: datagram[6] &^ electedFlag, IsForElected: datagram[6]&electedFlag != 0,
+		AvoidedID: binary.BigEndian.Uint16(datagram[7:]),
+	}, nil
+}
+
+// Advertisement is multicast by an elected head, once in each interval.
+type Advertisement struct{ Interval uint32 }
+
+// Encode returns the whole datagram.
+func (a Advertisement) Encode() []byte {
+	return binary.BigEndian.AppendUint32([]byte{treeVersion<<4 | byte(TypeAnswer)}, a.Interval)
+}
+
+// ParseAdvertisement decodes a tree datagram of TypeAnswer.
+func ParseAdvertisement(datagram []byte) (Advertisement, error) {
+	if len(datagram) != 1+intervalSize {
+		return Advertisement{}, fmt.Errorf("advertisement has %d bytes, expected %d", len(datagram), 1+intervalSize)
+	}
+	return Advertisement{Interval: binary.BigEndian.Uint32(datagram[1:])}, nil
 }
 
 // Forward passes the fog's datagrams to a child, for that child and the meters below it.

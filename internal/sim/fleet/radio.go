@@ -129,17 +129,26 @@ func (m *simulatedMeter) sendToFog(datagram meter.Datagram, data []byte) {
 }
 
 func (m *simulatedMeter) sendToNeighbor(address netip.AddrPort, data []byte) {
+	source := radio.GetNeighborAddress(int(m.linkNumber))
+	deliver := func(neighbor *simulatedMeter) bool {
+		return neighbor.scheduleInput(func(machine *meter.Meter, now meter.Time, output *meter.Output) error {
+			return machine.ReceiveFrom(now, source, data, output)
+		})
+	}
+	if address.Addr().IsMulticast() {
+		m.shard.advanceRadio()
+		sent := m.collector.Multicast(int(m.linkNumber), len(data), func(neighbor *simulatedMeter) { deliver(neighbor) })
+		if class := m.countTraffic(data); sent.Airtime > 0 {
+			m.collector.airtime.addTransmission(class, sent)
+		}
+		return
+	}
 	neighbor, path, err := m.collector.FindNeighborPath(int(m.linkNumber), address)
 	if err != nil {
 		m.shard.fleet.Fail(fmt.Errorf("meter %s: %w", m.id, err))
 		return
 	}
-	source := radio.GetNeighborAddress(int(m.linkNumber))
-	m.transmitDatagram(data, path, func() bool {
-		return neighbor.scheduleInput(func(machine *meter.Meter, now meter.Time, output *meter.Output) error {
-			return machine.ReceiveFrom(now, source, data, output)
-		})
-	})
+	m.transmitDatagram(data, path, func() bool { return deliver(neighbor) })
 }
 
 // transmitDatagram sends a datagram to or from m on path, and counts it. deliver is called

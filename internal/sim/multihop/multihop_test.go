@@ -137,3 +137,26 @@ func TestAddedMeterIsReachable(t *testing.T) {
 		}
 	}
 }
+
+func TestBroadcastReachesOnlyNeighborsAndCollides(t *testing.T) {
+	const meterCount = 500
+	measureDelivery := func(senderCount int) float64 {
+		m, loop := newTestMesh(Config{MeterCount: meterCount}, 1)
+		neighborCount, deliveredCount := 0, 0
+		for sender := 1; sender <= senderCount; sender++ {
+			neighbors := m.ListNeighbors(sender)
+			neighborCount += len(neighbors)
+			m.SendToAllNeighbors(sender, reportSize, func(receiver int) {
+				offset := (loop.Now() + m.broadcastPhase) % broadcastInterval
+				if deliveredCount++; !slices.Contains(neighbors, receiver) || offset > dwellInterval+10*time.Millisecond {
+					t.Errorf("meter %d received from %d, %s into the broadcast interval", receiver, sender, offset)
+				}
+			})
+		}
+		loop.RunUntil(time.Minute)
+		return float64(deliveredCount) / float64(neighborCount)
+	}
+	if alone, together := measureDelivery(1), measureDelivery(meterCount); alone < 0.85 || together > alone-0.2 {
+		t.Errorf("%.2f of the neighbors receive one broadcast, and %.2f those of all meters at once", alone, together)
+	}
+}

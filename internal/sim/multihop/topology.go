@@ -3,7 +3,6 @@ package multihop
 // This file is the network layer: positions, link quality, the tree and its repair.
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -173,33 +172,4 @@ func (m *Mesh) replaceParent(n *node) {
 		m.config.OnParentChange(int(n.number))
 	}
 	m.scheduleAfter(m.drawDuration(0, maxAnnouncementDelay), func() { n.announcedParent = n.parent })
-}
-
-// candidateCount is the number of neighbors whose rank a stack keeps.
-const candidateCount = 5
-
-// ListNeighbors returns the meters in range of meter, with the dark ones. Up to candidateCount with a lower rank come
-// first, by the cost of the path through them. The others follow by distance, as a stack knows only their signal level.
-func (m *Mesh) ListNeighbors(meter int) (neighbors []int) {
-	n := m.nodes[meter]
-	var candidates []int
-	for _, other := range m.nodes[1:] {
-		if areNeighbors(n, other) {
-			if neighbors = append(neighbors, int(other.number)); other.rank < n.rank {
-				candidates = append(candidates, int(other.number))
-			}
-		}
-	}
-	computeCost := func(number int) float64 {
-		// The hash replaces the error in drawLinkCost, so that a call changes no later random draw.
-		estimateError := float64((uint64(meter)<<20+uint64(number))*0x9e3779b97f4a7c15>>40) / (1 << 25)
-		return m.nodes[number].rank + 1/(1-computeErrorRate(n, m.nodes[number], referenceFrameSize)) + estimateError
-	}
-	slices.SortFunc(candidates, func(a, b int) int { return cmp.Compare(computeCost(a), computeCost(b)) })
-	candidates = candidates[:min(len(candidates), candidateCount)]
-	neighbors = slices.DeleteFunc(neighbors, func(number int) bool { return slices.Contains(candidates, number) })
-	slices.SortFunc(neighbors, func(a, b int) int {
-		return cmp.Compare(computeDistance(n, m.nodes[a]), computeDistance(n, m.nodes[b]))
-	})
-	return append(candidates, neighbors...)
 }

@@ -35,35 +35,16 @@ func (t Topology) GetParent() (netip.AddrPort, bool) {
 	return netip.AddrPort{}, false
 }
 
-// NeighborTable implements meter.NeighborTable for a meter whose stack lists more than its parent.
-type NeighborTable struct{ Topology }
+// MulticastTopology implements meter.MulticastTopology.
+type MulticastTopology struct{ Topology }
+
+// GetLinkLocalAddress returns the meter's own address.
+func (t MulticastTopology) GetLinkLocalAddress() netip.AddrPort { return GetNeighborAddress(t.Meter) }
 
 // NewTopology returns the meter.Topology of a meter that can relay, by Multihop.Neighbors.
 func (l *Link) NewTopology(meter int) interface{ GetParent() (netip.AddrPort, bool) } {
 	if l.config.Multihop.Neighbors == NeighborsNone {
 		return Topology{l, meter}
 	}
-	return NeighborTable{Topology{l, meter}}
-}
-
-// GetLinkLocalAddress returns the meter's own address.
-func (t NeighborTable) GetLinkLocalAddress() netip.Addr { return GetNeighborAddress(t.Meter).Addr() }
-
-// IsComplete reports whether ListNeighbors returns more than a secondary parent.
-func (t NeighborTable) IsComplete() bool {
-	return t.Link.config.Multihop.Neighbors != NeighborsSecondary
-}
-
-// ListNeighbors returns link-local addresses, best first, without that of the parent.
-func (t NeighborTable) ListNeighbors() (addresses []netip.AddrPort) {
-	parent, _ := t.GetParent()
-	for _, node := range t.Link.hops.ListNeighbors(t.Meter + 1) {
-		if address := GetNeighborAddress(node - 1); address != parent {
-			addresses = append(addresses, address)
-		}
-	}
-	if !t.IsComplete() {
-		return addresses[:min(len(addresses), 1)]
-	}
-	return addresses
+	return MulticastTopology{Topology{l, meter}}
 }

@@ -79,3 +79,9 @@ func (c *Collector[M]) Send(path Path, size int, deliver func(airtime time.Durat
 	}
 	return sent
 }
+
+// Multicast sends size bytes of UDP payload from sender to all its neighbors. It calls deliver in a later event, for
+// each relay that receives them.
+func (c *Collector[M]) Multicast(sender, size int, deliver func(neighbor M)) Transmission {
+	return c.sendToAllNeighbors(sender, size, func(number int) { deliver(c.Meters[number]) })
+}

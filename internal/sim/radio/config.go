@@ -34,8 +34,7 @@ const (
 
 // The values of Multihop.Neighbors.
 const (
-	NeighborsAll       = "all"
-	NeighborsSecondary = "secondary_parent"
+	NeighborsMulticast = "multicast"
 	NeighborsNone      = "none"
 )
 
@@ -48,7 +47,7 @@ type Multihop struct {
 	Relays bool `yaml:"relays"`
 	// NonRelayFraction of the meters cannot do that, despite Relays.
 	NonRelayFraction float64 `yaml:"non_relay_fraction"`
-	// Neighbors is what a relay's stack lists beside the parent. It is NeighborsAll if it is empty.
+	// Neighbors is how a relay finds other neighbors than its parent. It is NeighborsMulticast if it is empty.
 	Neighbors   string `yaml:"neighbors"`
 	Interleaved bool   `yaml:"interleaved"`
 	// Repair is RepairMeasured if it is empty.

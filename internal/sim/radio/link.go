@@ -188,6 +188,24 @@ func (l *Link) sendToNeighbor(meter, neighbor, size int, deliver func()) Transmi
 	return Transmission{Airtime: l.computeHopAirtime(size, false)}
 }
 
+// sendToAllNeighbors calls deliver for each relay that receives a link-local multicast datagram of meter.
+func (l *Link) sendToAllNeighbors(meter, size int, deliver func(neighbor int)) Transmission {
+	deliverToRelay := func(node int) {
+		if l.CanRelay(node - 1) {
+			deliver(node - 1)
+		}
+	}
+	if !l.usesHops() {
+		return l.sendOnChannel(size, func() {
+			for _, node := range l.hops.ListNeighbors(meter + 1) {
+				deliverToRelay(node)
+			}
+		})
+	}
+	l.hops.SendToAllNeighbors(meter+1, size, deliverToRelay)
+	return Transmission{Airtime: l.computeHopAirtime(size, false)}
+}
+
 func (l *Link) computeHopAirtime(size int, isRouted bool) time.Duration {
 	return l.hops.ComputeHopAirtime(size, isRouted) / time.Duration(max(l.config.Multihop.Speedup, 1))
 }

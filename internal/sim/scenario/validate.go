@@ -141,8 +141,8 @@ func validateMultihop(m *radio.Multihop) error {
 		checkCondition(m.Relays || m.NonRelayFraction == 0, "radio.multihop.non_relay_fraction requires relays"),
 		checkChoice("radio.multihop.repair", cmp.Or(m.Repair, radio.RepairMeasured),
 			radio.RepairMeasured, radio.RepairFixed),
-		checkChoice("radio.multihop.neighbors", cmp.Or(m.Neighbors, radio.NeighborsAll),
-			radio.NeighborsAll, radio.NeighborsSecondary, radio.NeighborsNone),
+		checkChoice("radio.multihop.neighbors", cmp.Or(m.Neighbors, radio.NeighborsMulticast),
+			radio.NeighborsMulticast, radio.NeighborsNone),
 		checkRange("radio.multihop.speedup", cmp.Or(m.Speedup, 1), 1, maxSpeedup))
 }
 

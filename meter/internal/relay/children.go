@@ -76,7 +76,7 @@ func (r *Relay) hold(entries []wire.Entry, origin uint8) bool {
 	return true
 }
 
-// handleOffer answers a query, or the first handoff of a child. A child that has restarted has new indexes.
+// handleOffer answers a wire.ParentQuery, or the first handoff of a child. A child that has restarted has new indexes.
 func (r *Relay) handleOffer(host Host, source netip.AddrPort) {
 	ack, index := r.describePath(host), r.children.findIndex(source)
 	if index >= 0 {

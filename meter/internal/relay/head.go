@@ -160,7 +160,7 @@ func (r *Relay) needsNotice(host Host) bool {
 		// Without an election all children of the border router are heads, and their notices would collide. The fog
 		// finds them through the last interval, or through their children.
 		return r.isClustering && count > 0
-	case r.table == nil: // startRepair has sent a single report.
+	case !r.HasAlternateParents(): // startRepair has sent a single report.
 		return count > max(1, r.parent.ackedCount)
 	}
 	return count > 0
@@ -190,9 +190,9 @@ func (r *Relay) sendNotice(host Host) {
 }
 
 // getNoticeDoublingCount limits the backoff of a head that the fog takes for drained, while a seal may still follow.
-// Notices often collide with the answers of other heads, and without a neighbor table no poll replaces them.
+// Notices often collide with the answers of other heads, and without alternate parents no poll replaces them.
 func (r *Relay) getNoticeDoublingCount(host Host) int {
-	if r.table == nil && r.head.wasAsked && r.getAge(host) < host.GetTiming().RetryLimit() {
+	if !r.HasAlternateParents() && r.head.wasAsked && r.getAge(host) < host.GetTiming().RetryLimit() {
 		return min(r.head.noticeCount, 1)
 	}
 	return r.head.noticeCount
@@ -232,7 +232,7 @@ func (r *Relay) sendUnaskedReport(host Host) {
 // sendRouted sends the meter's own report, if it has one, and the number of entries that it holds.
 func (r *Relay) sendRouted(host Host) {
 	h, answer := &r.head, wire.Answer{Interval: r.interval}
-	if r.log.count() > 1 || h.wasAsked || !r.parent.address.IsValid() || r.table != nil {
+	if r.log.count() > 1 || h.wasAsked || !r.parent.address.IsValid() || r.HasAlternateParents() {
 		answer.HeldCount = uint16(h.cursorOffset + r.log.count())
 		answer.TakesFetches = answer.HeldCount > 0
 	}

@@ -17,11 +17,9 @@ type Topology interface {
 	GetParent() (parent netip.AddrPort, ok bool)
 }
 
-// NeighborTable is meter.NeighborTable.
-type NeighborTable interface {
-	GetLinkLocalAddress() netip.Addr
-	ListNeighbors() []netip.AddrPort
-	IsComplete() bool
+// MulticastTopology is meter.MulticastTopology.
+type MulticastTopology interface {
+	GetLinkLocalAddress() netip.AddrPort
 }
 
 // Host is the rest of the meter, at one instant. A Relay never retains it.

@@ -81,6 +81,7 @@ func (r *Relay) followStackParent() {
 	if address == r.stackParent {
 		return
 	}
+	r.readAddress()
 	hasAlternate := r.parent.address != r.stackParent && r.parent.isWorking() && r.parent.state == wire.PathRooted
 	if r.stackParent, r.isMember, r.isClustering = address, false, false; !hasAlternate || !ok {
 		r.setParent(address)
@@ -148,9 +149,9 @@ func (r *Relay) encodeOffer(host Host, end int, reports wire.Bundle) []byte {
 	return wire.Handoff{Interval: r.interval, End: uint16(end), Reports: reports}.Append(wire.AppendHeader(nil, header))
 }
 
-// startRepair follows the timeout of a handoff. A meter with a table has probeStackParent instead.
+// startRepair follows the timeout of a handoff. A meter with alternate parents has probeStackParent instead.
 func (r *Relay) startRepair(host Host) {
-	if r.table == nil && r.parent.attemptCount-1 <= routedCount {
+	if !r.HasAlternateParents() && r.parent.attemptCount-1 <= routedCount {
 		r.sendRouted(host)
 	}
 }
@@ -160,7 +161,7 @@ func (r *Relay) startRepair(host Host) {
 // below that do not relay. The delay keeps the datagrams of a storm from collapsing a slow mesh.
 func (r *Relay) probeStackParent(host Host) {
 	isBypassed := r.parent.address != r.stackParent || !r.parent.isWorking()
-	if r.table == nil || !r.stackParent.IsValid() || !isBypassed || r.stackProbeAt == never {
+	if !r.HasAlternateParents() || !r.stackParent.IsValid() || !isBypassed || r.stackProbeAt == never {
 		return
 	}
 	if r.stackProbeAt == 0 {
@@ -176,7 +177,6 @@ func (r *Relay) probeStackParent(host Host) {
 func (r *Relay) handleFixedAck(host Host, source netip.AddrPort, headName wire.Header, end int) {
 	p := &r.parent
 	if source != p.address {
-		r.search.removeQuery(source)
 		return
 	}
 	if p.isPacked || end > r.log.count() || end < p.ackedCount || end == p.ackedCount && p.attemptCount == 0 {
@@ -217,19 +217,19 @@ func (r *Relay) handlePathAck(host Host, source netip.AddrPort, ack wire.PathAck
 // isLoop reports whether path, which is that of neighbor, is too long, or leads back to neighbor or to this meter.
 func (r *Relay) isLoop(neighbor netip.AddrPort, path []uint16) bool {
 	return len(path) == wire.MaxPathLength || slices.Contains(path, computeID(neighbor.Addr())) ||
-		r.table != nil && slices.Contains(path, computeID(r.table.GetLinkLocalAddress()))
+		r.HasAlternateParents() && slices.Contains(path, computeID(r.address.Addr()))
 }
 
 // finishHandoff follows an ack of the entries before end.
 func (r *Relay) finishHandoff(host Host, end int) {
 	p, timing, delayTicks := &r.parent, host.GetTiming(), idleProbeTicks
-	if end > p.ackedCount && r.log.reportEnd > p.ackedCount && r.table != nil {
+	if end > p.ackedCount && r.log.reportEnd > p.ackedCount && r.HasAlternateParents() {
 		delayTicks = probeTicks
 	}
 	p.ackedCount, p.attemptCount, p.refusalCount, p.handoffAt = end, 0, 0, 0
 	p.probeAt = host.GetTime() + drawTicks(host, float64(delayTicks), 0)
 	lastProbeAge := timing.Cutoff
-	if r.table != nil && host.GetOwnPayload(r.interval) != nil {
+	if r.HasAlternateParents() && host.GetOwnPayload(r.interval) != nil {
 		lastProbeAge = timing.RetryLimit()
 	}
 	if p.probeAt > getCloseTime(host, r.interval)+lastProbeAge {

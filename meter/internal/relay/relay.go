@@ -21,8 +21,9 @@ const startTicks = 2
 // Relay is one meter's part of the tree. It is volatile, and only its choice of a parent outlasts an interval.
 type Relay struct {
 	topology Topology
-	// table is nil if topology lists no neighbors.
-	table NeighborTable
+	// multicast is nil if topology is no MulticastTopology. address is its last result.
+	multicast MulticastTopology
+	address   netip.AddrPort
 	// stackParent is the last result of GetParent. It is not valid at a child of the border router.
 	stackParent netip.AddrPort
 
@@ -30,6 +31,7 @@ type Relay struct {
 	log      entryLog
 	parent   parentLink
 	search   search
+	election election
 	children children
 	head     headState
 	// stackProbeAt is 0 before probeStackParent has scheduled its datagram, and never after it has sent that.
@@ -43,16 +45,16 @@ type Relay struct {
 
 // New returns a relay that holds no entries.
 func New(topology Topology) *Relay {
-	table, _ := topology.(NeighborTable)
-	return &Relay{topology: topology, table: table}
+	multicast, _ := topology.(MulticastTopology)
+	return &Relay{topology: topology, multicast: multicast}
 }
 
 // HasAlternateParents reports whether the meter can hand its entries to any neighbor. r may be nil.
-func (r *Relay) HasAlternateParents() bool { return r != nil && r.table != nil && r.table.IsComplete() }
+func (r *Relay) HasAlternateParents() bool { return r != nil && r.multicast != nil }
 
 // TakesShareRequests reports whether the fog can send them through the tree. r may be nil.
 func (r *Relay) TakesShareRequests(host Host) bool {
-	return r != nil && r.table != nil && host.HasUpgradedServers()
+	return r.HasAlternateParents() && host.HasUpgradedServers()
 }
 
 // WasIsolated reports whether neither a parent nor the fog has taken the reports of interval. Even an outage of
@@ -101,10 +103,11 @@ func (r *Relay) selectInterval(host Host, interval uint32) bool {
 func (r *Relay) startInterval(host Host, interval uint32) {
 	isLarge := r.hasLeftHead && r.log.count() >= largeSubtreeCount
 	*r = Relay{
-		topology: r.topology, table: r.table, stackParent: r.stackParent, interval: interval,
+		topology: r.topology, multicast: r.multicast, stackParent: r.stackParent, interval: interval,
 		parent: r.parent.getSuccessor(), head: r.head.getSuccessor(host, interval, r.isHead()),
 	}
 	r.followStackParent()
+	r.readAddress()
 	r.reviewParent(host, isLarge)
 	if poll := host.MakeOverduePoll(interval); poll != nil && host.HasUpgradedServers() {
 		r.log.add(wire.Entry{Datagram: poll}, noChild)
@@ -126,6 +129,16 @@ func (r *Relay) Receive(host Host, source netip.AddrPort, datagram []byte) (own 
 	case wire.TypeHandoffAck:
 		if ack, err := wire.ParsePathAck(datagram); err == nil && r.selectInterval(host, ack.Interval) {
 			r.handlePathAck(host, source, ack)
+			return nil, true
+		}
+	case wire.TypeReportRequest:
+		if query, err := wire.ParseParentQuery(datagram); err == nil && r.selectInterval(host, query.Interval) {
+			r.handleQuery(host, source, query)
+			return nil, true
+		}
+	case wire.TypeAnswer:
+		if parsed, err := wire.ParseAdvertisement(datagram); err == nil && r.selectInterval(host, parsed.Interval) {
+			r.handleAdvertisement(host, source)
 			return nil, true
 		}
 	case wire.TypeFetch:
@@ -175,6 +188,7 @@ func (r *Relay) Send(host Host) {
 		host.RelayStoredReport(r.interval)
 	}
 	r.sendHandoff(host)
+	r.sendAdvertisement(host)
 	r.sendQuery(host)
 	r.probeStackParent(host)
 	r.sendPathUpdates(host)

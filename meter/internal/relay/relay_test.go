@@ -29,9 +29,12 @@ type mesh struct {
 	random   *rand.Rand
 	nodes    []*node
 	inFlight []func()
+	// sentCount includes every copy of a multicast datagram.
+	sentCount           int
+	dropsAdvertisements bool
 }
 
-// node implements relay.Host and relay.NeighborTable.
+// node implements relay.Host and relay.MulticastTopology.
 type node struct {
 	*mesh
 	*relay.Relay
@@ -71,8 +74,7 @@ func getAddress(number int) netip.AddrPort {
 func (n *node) GetParent() (netip.AddrPort, bool) {
 	return getAddress(n.parent), n.parent != borderRouter
 }
-func (n *node) GetLinkLocalAddress() netip.Addr      { return getAddress(n.number).Addr() }
-func (n *node) IsComplete() bool                     { return true }
+func (n *node) GetLinkLocalAddress() netip.AddrPort  { return getAddress(n.number) }
 func (n *node) GetTime() time.Duration               { return n.now + time.Hour }
 func (n *node) GetWallTime() time.Time               { return timing.CloseTime(firstInterval).Add(n.now) }
 func (n *node) GetTiming() deployment.Timing         { return timing }
@@ -91,18 +93,20 @@ func (n *node) DrawJitter(limit time.Duration) time.Duration {
 	return time.Duration(n.random.Int64N(int64(limit) + 1))
 }
 
-func (n *node) ListNeighbors() (addresses []netip.AddrPort) {
-	for _, number := range n.neighbors {
-		addresses = append(addresses, getAddress(number))
-	}
-	return addresses
-}
-
 func (n *node) MakeHeader(_ uint32, datagramType wire.Type) wire.Header {
 	return wire.Header{Type: datagramType, Slot: uint16(n.number)}
 }
 
 func (n *node) SendLinkLocal(address netip.AddrPort, datagram []byte, _ uint32) {
+	if address == netip.AddrPortFrom(netip.IPv6LinkLocalAllNodes(), 4000) {
+		for _, number := range append(slices.Clone(n.neighbors), n.number) { // A stack may loop it back.
+			n.SendLinkLocal(getAddress(number), datagram, 0)
+		}
+		return
+	}
+	if n.sentCount++; n.dropsAdvertisements && wire.GetType(datagram) == wire.TypeAnswer {
+		return
+	}
 	neighbor := n.nodes[address.Addr().As16()[15]]
 	n.inFlight = append(n.inFlight, func() {
 		switch header, body, err := wire.ParseHeader(datagram); {
@@ -186,12 +190,13 @@ func (n *node) expectSlots(expected ...int) {
 
 func TestAlternateReplacesADarkParentWithinSeconds(t *testing.T) {
 	m := newMesh(t, borderRouter, 0, 1, 2, 3, 0)
-	m.nodes[2].neighbors = []int{4, 3, 5} // Its descendants come first.
+	m.nodes[2].neighbors = []int{4, 3, 5} // The first two are its descendants.
 	m.runFor(5 * time.Second)
 	m.nodes[1].isDark = true
 	m.addReports(wire.RelayedReportSize)
 	m.runFor(12 * time.Second)
 	m.nodes[0].expectSlots(0, 2, 3, 4, 5)
+	m.runFor(timing.Burst())
 	if routed := m.nodes[2].routed; len(routed) != 1 || routed[0].HeldCount != 0 {
 		t.Errorf("the orphan sent %+v routed, expected one datagram for the stack's repair, and no notice", routed)
 	}
@@ -242,7 +247,7 @@ func TestChildrenOfTheBorderRouterElectFewHeadsInTurn(t *testing.T) {
 	var termCounts [nodeCount]int
 	for range cycleIntervals {
 		m.addReports(wire.RelayedReportSize)
-		m.runFor(3 * time.Second)
+		m.runFor(7 * time.Second)
 		headCount, reportCount := 0, 0
 		for _, n := range m.nodes {
 			if slots, last := n.fetch(); last != nil {
@@ -258,6 +263,49 @@ func TestChildrenOfTheBorderRouterElectFewHeadsInTurn(t *testing.T) {
 	}
 	if slices.Min(termCounts[:]) != 16 || slices.Max(termCounts[:]) != 16 {
 		t.Errorf("the meters were heads in %v intervals, expected 16 each", termCounts)
+	}
+}
+
+func TestMembersQueryForTheHeadsWhoseAdvertisementIsLost(t *testing.T) {
+	const nodeCount = 48
+	m := newMesh(t, slices.Repeat([]int{borderRouter}, nodeCount)...)
+	m.dropsAdvertisements = true
+	m.addReports(wire.RelayedReportSize)
+	m.runFor(10 * time.Second)
+	headCount := 0
+	for _, n := range m.nodes {
+		if _, last := n.fetch(); last != nil {
+			headCount++
+		}
+	}
+	if headCount > nodeCount/3 {
+		t.Errorf("the mesh has %d heads, expected at most %d", headCount, nodeCount/3)
+	}
+}
+
+func TestOnlyASampleOfTheMatchingNeighborsAnswersAQuery(t *testing.T) {
+	const childCount = 80
+	m := newMesh(t, append([]int{borderRouter}, make([]int, childCount)...)...)
+	for _, n := range m.nodes {
+		n.hasOldServers = true
+	}
+	m.runFor(5 * time.Second)
+	for _, test := range []struct {
+		query              wire.ParentQuery
+		minCount, maxCount int
+	}{
+		{wire.ParentQuery{MaxPathLength: 1}, childCount + 1, childCount + 1},
+		{wire.ParentQuery{MaxPathLength: 1, SampleExponent: 2}, 10, 30},
+		{wire.ParentQuery{}, 1, 1},
+		{wire.ParentQuery{MaxPathLength: 1, IsForElected: true}, 0, 0},
+	} {
+		test.query.Interval, m.sentCount = m.interval, 0
+		for _, n := range m.nodes {
+			n.Receive(n, netip.AddrPortFrom(netip.AddrFrom16([16]byte{0: 0xfe, 15: 1}), 1), test.query.Encode())
+		}
+		if m.sentCount < test.minCount || m.sentCount > test.maxCount {
+			t.Errorf("%+v: %d neighbors answered", test, m.sentCount)
+		}
 	}
 }
 
@@ -333,10 +381,10 @@ func TestHeadExpectsNoPollsBeforeHeadsAreElected(t *testing.T) {
 	}
 }
 
-// parentOnly hides the relay.NeighborTable of a node.
+// parentOnly hides the relay.MulticastTopology of a node.
 type parentOnly struct{ relay.Topology }
 
-func TestHeadWithoutATableRepeatsItsNoticeUntilTheRetryLimit(t *testing.T) {
+func TestHeadWithoutMulticastRepeatsItsNoticeUntilTheRetryLimit(t *testing.T) {
 	m := newMesh(t, borderRouter, 0)
 	head := m.nodes[0]
 	head.Relay = relay.New(parentOnly{head})
@@ -350,7 +398,7 @@ func TestHeadWithoutATableRepeatsItsNoticeUntilTheRetryLimit(t *testing.T) {
 	}
 }
 
-func TestUnaskedHeadWithoutATableWaitsLongerOnlyWithUpgradedServers(t *testing.T) {
+func TestUnaskedHeadWithoutMulticastWaitsLongerOnlyWithUpgradedServers(t *testing.T) {
 	for _, hasOldServers := range []bool{false, true} {
 		m := newMesh(t, borderRouter)
 		head := m.nodes[0]

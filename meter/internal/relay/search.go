@@ -1,8 +1,7 @@
 package relay
 
-// A meter with a NeighborTable chooses its own parent in two cases. If that of the network stack fails, any neighbor
-// with a rooted path replaces it within seconds, where the stack's repair takes up to 43 s. And most children of the
-// border router join a neighbor that is elected as a head, so that the fog has few heads to poll.
+// A meter with a MulticastTopology asks its neighbors for another parent if its own fails. Any with a rooted path
+// replaces that within seconds, where the stack's repair takes up to 43 s. See journal/parent-queries.md.
 
 import (
 	"crypto/sha256"
@@ -15,52 +14,43 @@ import (
 )
 
 const (
-	// A meter is elected for termIntervals of every cycleIntervals. Its ID shifts that term, so that few heads change
-	// at a time, and all children of the border router carry the load in turn.
-	termIntervals, cycleIntervals = 16, 128
-
-	// A member with backlogCount entries that its head has refused for leavingRefusalCount times becomes a head too. It
-	// stays one while it has largeSubtreeCount entries in an interval.
-	backlogCount        = 56
-	leavingRefusalCount = 2
-	largeSubtreeCount   = 150
-
-	// orderedCount is the number of best neighbors that are queried first. The others follow in random order, because
-	// the best ones are near each other and fail together.
-	orderedCount = 2
-	// A member whose head has failed also tries spareCandidateCount neighbors that are not elected. As heads of their
-	// own, such members would collapse a slow mesh with their notices.
-	spareCandidateCount = 6
-	// promisingQueryCount is the number of queries after which a meter is stranded.
-	promisingQueryCount = 12
-	// The least delays, in ticks, between two queries, and before the second round of them.
-	queryTicks = 0.4
-	roundTicks = 4
+	// The least delays, in ticks, after an offer to an advertiser and after a multicast query. The latter waits up to a
+	// second for the stack's broadcast schedule.
+	offerTicks, queryTicks = 0.4, 1.2
+	// sameDepth admits no longer path than that of the failed parent, and anyDepth every path.
+	sameDepth, anyDepth = -1, wire.MaxPathLength - 1
 )
 
-// search is a series of empty handoffs to candidates for a parent. The zero value is idle.
+// queryStep selects the neighbors that answer one wire.ParentQuery.
+type queryStep struct {
+	// maxPathLength may be sameDepth.
+	maxPathLength  int
+	sampleExponent uint8
+	isForElected   bool
+}
+
+// The steps of a search. A meter may have a hundred neighbors or one, so each step admits more. A meter that has made
+// them all is stranded, and repeats the last of orphanSteps with backoff.
+var (
+	orphanSteps = []queryStep{{sameDepth, 2, false}, {anyDepth, 2, false}, {anyDepth, 0, false}, {anyDepth, 0, false}}
+	// A member's first steps find the heads whose advertisement it has missed. It makes the others only if its head has
+	// failed. As heads of their own, such members would collapse a slow mesh with their notices.
+	memberSteps = []queryStep{{0, 1, true}, {0, 0, true}, {1, 3, false}, {1, 1, false}}
+)
+
+// search is a series of queries for a parent. The zero value is idle.
 type search struct {
 	isActive bool
-	// failedParent is the parent at the start. A candidate below it is no alternative.
+	// failedParent is the parent at the start, and failedDepth the length of its path.
 	failedParent netip.AddrPort
-	// candidates are yet to be queried in this round. silent have been, and have not answered.
-	candidates, silent     []netip.AddrPort
-	queryCount, roundCount int
-	queryAt                time.Duration
+	failedDepth  int
+	// queryCount is the index of the next step. isExhausted means that every step has been made in vain.
+	queryCount  int
+	isExhausted bool
+	queryAt     time.Duration
 }
 
-func (s *search) isPromising() bool {
-	return s.isActive && s.roundCount == 0 && s.queryCount <= promisingQueryCount
-}
-
-// removeQuery reports whether neighbor had an unanswered query.
-func (s *search) removeQuery(neighbor netip.AddrPort) bool {
-	index := slices.Index(s.silent, neighbor)
-	if index >= 0 {
-		s.silent = slices.Delete(s.silent, index, index+1)
-	}
-	return index >= 0
-}
+func (s *search) isPromising() bool { return s.isActive && !s.isExhausted }
 
 // computeID returns the name of a neighbor in a path. Two meters with the same ID only reject each other as parents.
 func computeID(address netip.Addr) uint16 {
@@ -69,105 +59,112 @@ func computeID(address netip.Addr) uint16 {
 	return binary.BigEndian.Uint16(digest[:])
 }
 
-func isElected(address netip.Addr, interval uint32) bool {
-	return (uint32(computeID(address))+interval)%cycleIntervals < termIntervals
+func (r *Relay) readAddress() {
+	if r.HasAlternateParents() {
+		r.address = r.multicast.GetLinkLocalAddress()
+	}
 }
 
-// reviewParent decides at the start of an interval whether the last one's choice of a parent stays.
-func (r *Relay) reviewParent(host Host, isLarge bool) {
-	if r.table == nil {
+// sendMulticast sends nothing while the meter has no address.
+func (r *Relay) sendMulticast(host Host, datagram []byte) {
+	if r.readAddress(); !r.address.IsValid() {
 		return
 	}
-	own, isKept := r.table.GetLinkLocalAddress(), r.parent.isPacked
-	if r.stackParent.IsValid() { // The stack's parent may work again, and its choice is better informed.
-		isKept = isKept && (uint32(computeID(own))+r.interval)%termIntervals != 0
-	} else {
-		// Servers of an earlier release do not poll, and fetch at most wire.MaxHeldCount reports from a head.
-		r.isClustering = host.HasUpgradedServers() && r.table.IsComplete()
-		r.hasLeftHead = isLarge
-		r.isMember = r.isClustering && !isLarge && !isElected(own, r.interval)
-		isKept = isKept && r.isMember && isElected(r.parent.address.Addr(), r.interval)
+	group := netip.IPv6LinkLocalAllNodes().WithZone(r.address.Addr().Zone())
+	if r.address.Addr().Is4() { // A dual-stack socket of Linux does not receive 224.0.0.1.
+		group = netip.AddrFrom4([4]byte{255, 255, 255, 255})
 	}
-	if !isKept {
-		r.setParent(r.stackParent)
-	}
-}
-
-// leaveFullHead follows a refusal. A few large subtrees can choose one head, and exceed wire.MaxEntryCount there.
-func (r *Relay) leaveFullHead() {
-	p := &r.parent
-	if r.isMember && p.refusalCount >= leavingRefusalCount && r.log.count()-p.ackedCount >= backlogCount {
-		r.head.skippedCount, r.isMember, r.hasLeftHead = p.ackedCount, false, true
-		r.setParent(netip.AddrPort{})
-	}
+	host.SendLinkLocal(netip.AddrPortFrom(group, r.address.Port()), datagram, 0)
 }
 
 func (r *Relay) needsSearch() bool {
 	if !r.stackParent.IsValid() {
 		return r.isMember && r.isHead()
 	}
-	return r.table != nil && (r.isHead() || r.parent.state == wire.PathStranded)
+	return r.HasAlternateParents() && (r.isHead() || r.parent.state == wire.PathStranded)
 }
 
-// sendQuery does not wait for the timeout of the last query, because most neighbors may be dark.
+// sendQuery sends a member's offer to the next advertiser, or else the next multicast query.
 func (r *Relay) sendQuery(host Host) {
-	s := &r.search
+	s, e, now := &r.search, &r.election, host.GetTime()
 	if !r.needsSearch() {
 		*s = search{}
 		return
 	}
 	if !s.isActive {
-		*s = search{isActive: true, failedParent: r.parent.address, candidates: r.listCandidates(host)}
+		*s = search{isActive: true, failedParent: r.parent.address, failedDepth: len(r.parent.path)}
+		if s.queryAt = e.listenUntil; r.stackParent.IsValid() && !r.parent.isPacked {
+			s.queryCount = 1 // The first step needs the parent's depth.
+		}
 	}
 	if !expireOrArmTimer(host, s.queryAt) {
 		return
 	}
-	if len(s.candidates) > 0 {
-		candidate := s.candidates[0]
-		if s.candidates, s.queryCount = s.candidates[1:], s.queryCount+1; !slices.Contains(s.silent, candidate) {
-			s.silent = append(s.silent, candidate)
-		}
-		host.SendLinkLocal(candidate, r.encodeOffer(host, 0, nil), 0)
-		s.queryAt = host.GetTime() + drawTicks(host, queryTicks, s.roundCount)
-	} else if r.stackParent.IsValid() && r.getAge(host) < host.GetTiming().RetryLimit() {
-		s.queryAt = host.GetTime() + drawTicks(host, roundTicks, s.roundCount)
-		s.candidates, s.roundCount = r.listCandidates(host), s.roundCount+1
+	e.advertisers = slices.DeleteFunc(e.advertisers, func(a netip.AddrPort) bool { return a == s.failedParent })
+	if len(e.advertisers) > 0 {
+		host.SendLinkLocal(e.advertisers[0], r.encodeOffer(host, 0, nil), 0)
+		e.advertisers, s.queryAt = e.advertisers[1:], now+drawTicks(host, offerTicks, 0)
+	} else if step, repeatCount, found := r.selectQueryStep(host); found {
+		s.queryCount, s.queryAt = s.queryCount+1, now+drawTicks(host, queryTicks, repeatCount)
+		s.isExhausted = repeatCount > 0
+		r.sendMulticast(host, r.makeQuery(step).Encode())
 	} else {
-		s.queryAt, s.roundCount = never, s.roundCount+1
+		s.isExhausted, s.queryAt = true, never
 	}
 	host.ScheduleWakeup(s.queryAt)
 }
 
-func (r *Relay) listCandidates(host Host) (candidates []netip.AddrPort) {
-	spareCount := 0
-	for _, neighbor := range slices.Concat([]netip.AddrPort{r.stackParent}, r.table.ListNeighbors()) {
-		isEligible := r.stackParent.IsValid() || isElected(neighbor.Addr(), r.interval)
-		if neighbor.IsValid() && isEligible && neighbor != r.parent.address && !slices.Contains(candidates, neighbor) {
-			candidates = append(candidates, neighbor)
-		}
+// selectQueryStep also returns how often that step has been made before.
+func (r *Relay) selectQueryStep(host Host) (step queryStep, repeatCount int, found bool) {
+	s := &r.search
+	if r.stackParent.IsValid() {
+		index := min(s.queryCount, len(orphanSteps)-1)
+		repeatCount = s.queryCount - index
+		return orphanSteps[index], repeatCount, repeatCount == 0 || r.getAge(host) < host.GetTiming().RetryLimit()
 	}
-	for _, neighbor := range r.table.ListNeighbors() {
-		hasLostHead := !r.stackParent.IsValid() && r.parent.address.IsValid() && neighbor != r.parent.address
-		if hasLostHead && !isElected(neighbor.Addr(), r.interval) && spareCount < spareCandidateCount {
-			candidates, spareCount = append(candidates, neighbor), spareCount+1
-		}
+	if s.queryCount == len(memberSteps) {
+		return step, 0, false
 	}
-	for index := orderedCount; index < len(candidates) && r.stackParent.IsValid(); index++ {
-		other := index + int(host.DrawJitter(time.Duration(len(candidates)-1-index)))
-		candidates[index], candidates[other] = candidates[other], candidates[index]
-	}
-	return candidates
+	step = memberSteps[s.queryCount]
+	return step, 0, step.isForElected || s.failedParent.IsValid()
 }
 
-// adoptCandidate makes source the parent, and returns true, if ack answers a query with a path that will do.
+func (r *Relay) makeQuery(step queryStep) wire.ParentQuery {
+	s, avoided := &r.search, r.address
+	if s.failedParent.IsValid() && !s.isExhausted {
+		avoided = s.failedParent
+	}
+	if step.maxPathLength == sameDepth {
+		step.maxPathLength = s.failedDepth
+	}
+	return wire.ParentQuery{
+		Interval: r.interval, MaxPathLength: uint8(step.maxPathLength), SampleExponent: step.sampleExponent,
+		IsForElected: step.isForElected, AvoidedID: computeID(avoided.Addr()),
+	}
+}
+
+// handleQuery answers a sample of the queries whose sender would adopt this meter.
+func (r *Relay) handleQuery(host Host, source netip.AddrPort, query wire.ParentQuery) {
+	if source == r.address || query.IsForElected && !r.isElectedHead() {
+		return
+	}
+	ack := r.describePath(host)
+	isAvoided := slices.Contains(ack.Path, query.AvoidedID) || slices.Contains(ack.Path, computeID(source.Addr()))
+	isMatch := ack.State == wire.PathRooted && len(ack.Path) <= int(query.MaxPathLength) && !isAvoided
+	if isMatch && host.DrawJitter(1<<query.SampleExponent-1) == 0 && !r.log.isFull(r.countDelivered()) {
+		r.handleOffer(host, source)
+	}
+}
+
+// adoptCandidate makes source the parent, and returns true, if the meter is searching and ack has a path that will do.
 func (r *Relay) adoptCandidate(source netip.AddrPort, ack wire.PathAck) bool {
 	s := &r.search
-	if !s.removeQuery(source) || ack.State != wire.PathRooted || ack.IsFull || r.isLoop(source, ack.Path) {
+	if !s.isActive || ack.End != 0 || ack.State != wire.PathRooted || ack.IsFull || r.isLoop(source, ack.Path) {
 		return false
 	}
 	isBelowFailed := s.failedParent.IsValid() && slices.Contains(ack.Path, computeID(s.failedParent.Addr()))
 	isTooFar := len(ack.Path) > 1 || len(ack.Path) == 1 && isElected(source.Addr(), r.interval)
-	if isBelowFailed && s.roundCount == 0 || !r.stackParent.IsValid() && isTooFar {
+	if isBelowFailed && !s.isExhausted || !r.stackParent.IsValid() && isTooFar {
 		return false
 	}
 	r.setParent(source)
