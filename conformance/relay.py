@@ -131,11 +131,15 @@ class Relay:
             if source == self.parent and is_new and not self.is_packed:
                 self.ancestor, self.acked_count, self.attempt_count = header, end, 0
         elif header[7] & OFFER_FLAG:
-            self.child_ends.pop(source, None)
+            self.reset_child_end(source)
             return [(self.build_path_ack(own_header, 0), source)]
         elif self.hold_entries(reports):
             return [(HANDOFF.pack(self.get_head_name(own_header), interval, end), source)]
         return []
+
+    def reset_child_end(self, source: Address) -> None:
+        if source in self.child_ends:
+            self.child_ends[source] = 0
 
     def handle_parent_query(self, source: Address, datagram: bytes, own_header: bytes) -> Outgoing:
         require(len(datagram) == PARENT_QUERY.size, f"the parent_query has {len(datagram)} bytes")
@@ -144,9 +148,10 @@ class Relay:
         ack = self.build_path_ack(own_header, 0)
         flags, ids = PATH_ACK.unpack_from(ack)[3], split_bytes(ack[PATH_ACK.size :], 2)
         is_match = flags == ROOTED and len(ids) <= max_path_length and not {avoided_id, compute_id(source)} & set(ids)
+        is_match &= source not in self.child_ends or avoided_id == compute_id(source)
         if not is_match or selector & ELECTED_FLAG or secrets.randbelow(1 << selector) > 0:
             return []
-        self.child_ends.pop(source, None)
+        self.reset_child_end(source)
         return [(ack, source)]
 
     def handle_packed_handoff(self, source: Address, datagram: bytes, own_header: bytes) -> bytes:

@@ -72,7 +72,7 @@ neighborhoods: [{count: 1, meters: 600, subtotals: 2}]
 fog_nodes: 3
 intervals: 2
 timing: {interval: 130s, cutoff: 45s, deadline: 120s}
-radio: {multihop: {phy_kbps: 150, relays: true, interleaved: true, non_relay_fraction: 0.2, neighbors: secondary_parent}}
+radio: {multihop: {phy_kbps: 150, relays: true, interleaved: true, non_relay_fraction: 0.2}}  # then with neighbors: secondary_parent
 faults:
   - {interval: 0, at: 0s, for: 30s, action: meters_reboot, fraction: 0.15, after_ack: true}
   - {interval: 1, at: -2s, for: 50s, action: meters_dark, fraction: 0.09}

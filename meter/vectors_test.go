@@ -3,6 +3,8 @@ package meter_test
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
 	"encoding/json"
 	"flag"
 	"math/rand/v2"
@@ -230,9 +232,11 @@ func (r *recorder) runPackedRelay(parent, child *device, reports wire.Bundle) {
 	}
 	deliver("parent", parent, ack.Encode())
 	deliver("child", child, wire.PackedHandoff{Interval: secondInterval, End: 5}.Encode())
+	childID := sha256.Sum256(new(child.address.Addr().As16())[:])
 	for _, query := range []wire.ParentQuery{ // Only the last matches.
-		{MaxPathLength: 1}, {MaxPathLength: 2, AvoidedID: 0x1234}, {MaxPathLength: 2, IsForElected: true},
-		{MaxPathLength: 2},
+		{MaxPathLength: 2}, {MaxPathLength: 1, AvoidedID: binary.BigEndian.Uint16(childID[:])},
+		{MaxPathLength: 2, AvoidedID: binary.BigEndian.Uint16(childID[:]), IsForElected: true},
+		{MaxPathLength: 2, AvoidedID: binary.BigEndian.Uint16(childID[:])},
 	} {
 		query.Interval = secondInterval
 		deliver("child", child, query.Encode())

@@ -107,6 +107,9 @@ func TestTreeDatagramsAreUnchanged(t *testing.T) {
 	check(handoff)(ParsePackedHandoff(handoff.Encode()))
 	check(ack)(ParsePathAck(ack.Encode()))
 	check(forward)(ParseForward(forward.Encode()))
+	query := ParentQuery{Interval: 7, MaxPathLength: 3, SampleExponent: MaxSampleExponent, IsForElected: true, AvoidedID: 9}
+	check(query)(ParseParentQuery(query.Encode()))
+	check(Advertisement{Interval: 7})(ParseAdvertisement(Advertisement{Interval: 7}.Encode()))
 	check(fetch)(ParseFetch(fetch.Append(nil)))
 	check(answer)(ParseAnswer(answer.Append(nil), 1))
 	check([]uint32{5, 3})(ParseRelayedPoll(AppendRelayedPoll(nil, []uint32{5, 3})))
@@ -118,6 +121,7 @@ func FuzzTreeDatagram(f *testing.F) {
 	f.Add(PackedHandoff{End: 2, Entries: entries}.Encode())
 	f.Add(PathAck{Head: Header{Type: TypeHandoffAck}, Path: []uint16{1}}.Encode())
 	f.Add(Forward{Entries: entries}.Encode())
+	f.Add(ParentQuery{SampleExponent: 1}.Encode())
 	f.Add(Fetch{Entries: entries}.Append(nil))
 	f.Fuzz(func(t *testing.T, datagram []byte) {
 		if len(datagram) == 0 {
@@ -125,6 +129,9 @@ func FuzzTreeDatagram(f *testing.F) {
 		}
 		if ack, err := ParsePathAck(datagram); err == nil && !bytes.Equal(ack.Encode()[1:], datagram[1:]) {
 			t.Errorf("%+v has another encoding", ack)
+		}
+		if query, err := ParseParentQuery(datagram); err == nil && !bytes.Equal(query.Encode()[1:], datagram[1:]) {
+			t.Errorf("%+v has another encoding", query)
 		}
 		handoff, _ := ParsePackedHandoff(datagram)
 		forward, _ := ParseForward(datagram)

@@ -121,7 +121,11 @@ func (r *Relay) sendHandoff(host Host) {
 		ownInterval = r.interval
 	}
 	host.SendLinkLocal(p.address, datagram, ownInterval)
-	p.handoffAt = host.GetTime() + drawTicks(host, retryTicks, p.attemptCount-1)
+	doublingCount := p.attemptCount - 1
+	if len(entries) >= wire.MaxBundleCount { // Long frames often need seconds, and a new parent needs them all again.
+		doublingCount++
+	}
+	p.handoffAt = host.GetTime() + drawTicks(host, retryTicks, doublingCount)
 	host.ScheduleWakeup(p.handoffAt)
 }
 
@@ -223,7 +227,9 @@ func (r *Relay) isLoop(neighbor netip.AddrPort, path []uint16) bool {
 // finishHandoff follows an ack of the entries before end.
 func (r *Relay) finishHandoff(host Host, end int) {
 	p, timing, delayTicks := &r.parent, host.GetTiming(), idleProbeTicks
-	if end > p.ackedCount && r.log.reportEnd > p.ackedCount && r.HasAlternateParents() {
+	// A head keeps the reports until a poll, and any other parent passes them on at once.
+	isKeptByHead := r.log.reportEnd > 0 && len(p.path) == 0 && r.getAge(host) < timing.Cutoff
+	if (end > p.ackedCount && r.log.reportEnd > p.ackedCount || isKeptByHead) && r.HasAlternateParents() {
 		delayTicks = probeTicks
 	}
 	p.ackedCount, p.attemptCount, p.refusalCount, p.handoffAt = end, 0, 0, 0

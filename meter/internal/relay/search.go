@@ -148,8 +148,10 @@ func (r *Relay) handleQuery(host Host, source netip.AddrPort, query wire.ParentQ
 	if source == r.address || query.IsForElected && !r.isElectedHead() {
 		return
 	}
-	ack := r.describePath(host)
-	isAvoided := slices.Contains(ack.Path, query.AvoidedID) || slices.Contains(ack.Path, computeID(source.Addr()))
+	ack, senderID := r.describePath(host), computeID(source.Addr())
+	// A parent whose acks are only slow would discard the child's progress with its answer.
+	isAvoided := slices.Contains(ack.Path, query.AvoidedID) || slices.Contains(ack.Path, senderID) ||
+		r.children.findIndex(source) >= 0 && query.AvoidedID != senderID
 	isMatch := ack.State == wire.PathRooted && len(ack.Path) <= int(query.MaxPathLength) && !isAvoided
 	if isMatch && host.DrawJitter(1<<query.SampleExponent-1) == 0 && !r.log.isFull(r.countDelivered()) {
 		r.handleOffer(host, source)
