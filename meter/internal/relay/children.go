@@ -122,8 +122,11 @@ func (r *Relay) sendPathUpdates(host Host) {
 		return
 	}
 	ack := r.describePath(host)
-	// No meter adopts a path that is not rooted, so the next regular ack is soon enough for that.
-	if ack.State == c.stated.State && (ack.State != wire.PathRooted || slices.Equal(ack.Path, c.stated.Path)) {
+	// No meter adopts a path that is not rooted, so the next regular ack is soon enough for that. It also is for a new
+	// head, whose updates would flood the subtree, and delay the handoffs to that head beyond their timeout.
+	hasNewAncestor := slices.ContainsFunc(ack.Path[:max(len(ack.Path)-1, 0)],
+		func(id uint16) bool { return !slices.Contains(c.stated.Path, id) })
+	if ack.State == c.stated.State && (ack.State != wire.PathRooted || !hasNewAncestor) {
 		c.updateAt = 0
 		return
 	}
