@@ -60,7 +60,7 @@ func (meter *Meter) finishRequestOf(
 		if m.answeredAt = m.now; c.AddAnswer(isInTime) {
 			c.recoverFromOutage(wasDown)
 		}
-		c.answeredAt = m.now
+		c.answeredAt, c.sample.confirmedCount = m.now, c.sample.timeoutCount
 		return r, sentAt, true
 	}
 	return scheduler.Request{}, 0, false
@@ -73,7 +73,7 @@ func (c *Collector) recoverFromOutage(wasMeshDown bool) {
 	if wasMeshDown {
 		m.downSince, m.upSince = m.lastReceivedAt, m.now
 	}
-	c.sample.timeoutCount = 0
+	c.sample.timeoutCount = c.sample.confirmedCount
 	c.resumeHeads()
 	for _, e := range m.epochs {
 		if e.IsIn(c) {

@@ -33,7 +33,8 @@ const (
 
 // treeSample is the result of one interval's requests to the meters of one collector that use the tree.
 type treeSample struct {
-	timeoutCount int
+	// The first confirmedCount of its timeouts have been followed by an answer, so no outage explains them.
+	timeoutCount, confirmedCount int
 	// answered lists the meters whose report a request has brought first.
 	answered []*Meter
 }

@@ -24,6 +24,8 @@ type Head struct {
 	// isInterrupted means that the rest of an answer has not arrived. Requests are then for single bundles.
 	isInterrupted     bool
 	unproductiveCount int
+	// hasPlaceholder means that some entry before the cursor did not fit a wire.Bundle.
+	hasPlaceholder bool
 }
 
 // GetCursor returns the number of entries that have been fetched.
@@ -75,6 +77,8 @@ type Bundle struct {
 	IsLast bool
 	// IsRequested is true for the first bundle of an answer, and HasNewEntry if the leader lacked one of its entries.
 	IsRequested, HasNewEntry bool
+	// HasPlaceholder means that one of its entries did not fit a wire.Bundle.
+	HasPlaceholder bool
 }
 
 // HandleBundle reports whether bundle belongs to the answer to a request, and whether more of that is in flight.
@@ -89,6 +93,7 @@ func (h *Head) HandleBundle(bundle Bundle) (isAccepted, isContinuing bool) {
 	if !bundle.IsRequested {
 		h.remainingCount--
 	}
+	h.hasPlaceholder = h.hasPlaceholder || bundle.HasPlaceholder
 	// A late answer and that to its retry state the same cursor. Adding both counts would skip entries.
 	heldCount := min(bundle.HeldCount, limit)
 	h.heldCount = max(h.heldCount, heldCount)
@@ -117,9 +122,14 @@ func (h *Head) HandleNotice(heldCount uint16) (isNew bool) {
 }
 
 // StartFetches follows the first sign that the meter takes fetches. The leader has no route for the entries before the
-// cursor, and may lack some: those that the previous leader had not replicated, or that did not fit a wire.Bundle. So
-// it starts again, with their names.
-func (h *Head) StartFetches() { h.TakesFetches, h.nameEnd, h.cursor = true, h.cursor, 0 }
+// cursor, and may lack those that the previous leader had not replicated. So it starts again, with their names, or with
+// the whole entries if one did not fit a wire.Bundle.
+func (h *Head) StartFetches() {
+	if !h.hasPlaceholder {
+		h.nameEnd = h.cursor
+	}
+	h.TakesFetches, h.cursor = true, 0
+}
 
 // Inherit continues from the previous leader's cursor.
 func (h *Head) Inherit(cursor, heldCount uint32) {
