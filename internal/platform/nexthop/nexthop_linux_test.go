@@ -89,7 +89,7 @@ func TestListeningSocketReceivesMulticastFromTheLinkLocalAddress(t *testing.T) {
 		_, source, err := socket.ReadFromUDPAddrPort(make([]byte, 1))
 		address := router.GetLinkLocalAddress()
 		if err != nil || address.String() != step.expected || source.Addr().Unmap().As16() != address.Addr().As16() {
-			t.Errorf("%+v: the address is %s, and the socket received from %s with error %v", step, address, source, err)
+			t.Errorf("%+v: the address is %s, and the source %s, with error %v", step, address, source, err)
 		}
 	}
 }

@@ -107,7 +107,7 @@ func TestTreeDatagramsAreUnchanged(t *testing.T) {
 	check(handoff)(ParsePackedHandoff(handoff.Encode()))
 	check(ack)(ParsePathAck(ack.Encode()))
 	check(forward)(ParseForward(forward.Encode()))
-	query := ParentQuery{Interval: 7, MaxPathLength: 3, SampleExponent: MaxSampleExponent, IsForElected: true, AvoidedID: 9}
+	query := ParentQuery{Interval: 7, MaxPathLength: 3, SampleExponent: 7, IsForElected: true, AvoidedID: 9}
 	check(query)(ParseParentQuery(query.Encode()))
 	check(Advertisement{Interval: 7})(ParseAdvertisement(Advertisement{Interval: 7}.Encode()))
 	check(fetch)(ParseFetch(fetch.Append(nil)))

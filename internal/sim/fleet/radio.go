@@ -137,7 +137,7 @@ func (m *simulatedMeter) sendToNeighbor(address netip.AddrPort, data []byte) {
 	}
 	if address.Addr().IsMulticast() {
 		m.shard.advanceRadio()
-		sent := m.collector.Multicast(int(m.linkNumber), len(data), func(neighbor *simulatedMeter) { deliver(neighbor) })
+		sent := m.collector.Multicast(int(m.linkNumber), len(data), func(other *simulatedMeter) { deliver(other) })
 		if class := m.countTraffic(data); sent.Airtime > 0 {
 			m.collector.airtime.addTransmission(class, sent)
 		}

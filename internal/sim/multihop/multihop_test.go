@@ -148,7 +148,8 @@ func TestBroadcastReachesOnlyNeighborsAndCollides(t *testing.T) {
 			neighborCount += len(neighbors)
 			m.SendToAllNeighbors(sender, reportSize, func(receiver int) {
 				offset := (loop.Now() + m.broadcastPhase) % broadcastInterval
-				if deliveredCount++; !slices.Contains(neighbors, receiver) || offset > dwellInterval+10*time.Millisecond {
+				deliveredCount++
+				if !slices.Contains(neighbors, receiver) || offset > dwellInterval+10*time.Millisecond {
 					t.Errorf("meter %d received from %d, %s into the broadcast interval", receiver, sender, offset)
 				}
 			})
