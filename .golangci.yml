@@ -200,6 +200,7 @@ linters:
             - fogsum.example/fogsum/client
             - fogsum.example/fogsum/meter
             - fogsum.example/fogsum/internal/center/api
+            - fogsum.example/fogsum/internal/center/audit
             - fogsum.example/fogsum/internal/center/keyvalue
             - fogsum.example/fogsum/internal/center/segment/cellset
             - fogsum.example/fogsum/internal/center/segment/summary

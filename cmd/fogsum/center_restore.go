@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/user"
 	"path/filepath"
 	"strings"
 	"time"
@@ -81,6 +82,7 @@ Every API token is revoked, unless you pass --keep-tokens.`,
 		if flags.Changed("until") && options.UntilIndex == 0 {
 			return errors.New("--until is 0, expected a log index from fogsum backup list")
 		}
+		options.User = describeLocalUser()
 		var result *restore.Result
 		restoreNode := func(c *config.Center) (err error) {
 			if result, err = restore.Run(c, host.System(), arguments[0], options); err != nil {
@@ -99,6 +101,16 @@ Every API token is revoked, unless you pass --keep-tokens.`,
 		return err
 	}
 	return command
+}
+
+// describeLocalUser returns user@host. A part that the system does not state is empty.
+func describeLocalUser() string {
+	name := os.Getenv("SUDO_USER") // The manual runs a restore as the node's user.
+	if current, err := user.Current(); name == "" && err == nil {
+		name = current.Username
+	}
+	hostname, _ := os.Hostname()
+	return name + "@" + hostname
 }
 
 // readSignedFiles returns each part of each file. They stay open until the program ends.

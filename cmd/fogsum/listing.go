@@ -21,14 +21,18 @@ func addListing(command *cobra.Command, fetch func(operatorCall) (listing, error
 	printsJSON := command.Flags().Bool("json", false, "print JSON")
 	return addOperatorFlags(command, func(call operatorCall) error {
 		result, err := fetch(call)
-		switch {
-		case err != nil:
+		if err != nil {
 			return err
-		case *printsJSON:
-			return writeJSON(call.OutOrStdout(), result)
 		}
-		return result.WriteText(call.OutOrStdout())
+		return call.writeListing(result, *printsJSON)
 	})
+}
+
+func (c operatorCall) writeListing(result listing, printsJSON bool) error {
+	if printsJSON {
+		return writeJSON(c.OutOrStdout(), result)
+	}
+	return result.WriteText(c.OutOrStdout())
 }
 
 func newListCommand(

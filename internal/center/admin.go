@@ -123,7 +123,7 @@ func (s *adminServer) applyChange(ctx context.Context, change *rpc.ApplyRequest)
 		return err
 	}
 	uploadID := uint64(s.now().Add(rand.N(time.Hour)).UnixNano())
-	rosterCount, err := s.service.ApplyChange(ctx, s.proposeCommand, change, uploadID)
+	rosterCount, err := s.commitChange(ctx, change, uploadID)
 	if err != nil {
 		return err
 	}

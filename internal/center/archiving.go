@@ -218,6 +218,6 @@ func (s *archiveServer) ReportProgress(
 
 func (n *node) registerArchive(ctx context.Context) error {
 	n.logger.Info("an archive has reported, so operators' changes now wait for it")
-	_, err := n.service.ApplyChange(ctx, n.proposeCommand, &rpc.ApplyRequest{HasArchive: new(true)}, 0)
+	_, err := n.commitChange(ctx, &rpc.ApplyRequest{HasArchive: new(true)}, 0)
 	return err
 }

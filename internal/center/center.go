@@ -75,7 +75,9 @@ func runService(
 		return err
 	}
 	admitHandshake := func() func() { return workers.Acquire(admission.Handshake) }
-	rpcServer, err := transport.NewAdmittingServer(c.TLS, admitHandshake, grpc.WaitForHandlers(true))
+	auditor := newAuditor()
+	rpcServer, err := transport.NewAdmittingServer(c.TLS, admitHandshake, grpc.WaitForHandlers(true),
+		grpc.ChainUnaryInterceptor(auditor.interceptUnary), grpc.ChainStreamInterceptor(auditor.interceptStream))
 	if err != nil {
 		return err
 	}
@@ -104,7 +106,7 @@ func runService(
 		service: service.New(serviceConfig), queryGate: newQueryGate(), archive: newArchiveTracker(),
 		segments: segment.NewStore(h.FS, c.DataDirectory),
 	}
-	n.keys = newKeyPreparer(n, secrets)
+	n.keys, auditor.node = newKeyPreparer(n, secrets), n
 	if err := n.loadLaterHistory(); err != nil {
 		return err
 	}
@@ -131,7 +133,7 @@ func runService(
 	})
 	group.Go(func() error {
 		return api.Serve(groupCtx, apiListener, api.Config{
-			Store: &apiStore{node: n, history: segments}, Signer: n.service.Signer(),
+			Store: &apiStore{node: n, history: segments, auditor: auditor}, Signer: n.service.Signer(),
 			TLS: credentials.NewHTTPSConfig(), Now: n.now, Logger: logger, Registry: registry,
 		})
 	})

@@ -73,6 +73,7 @@ func (n *node) checkReady() error {
 
 // proposeCommand is the node's service.ProposeFunc.
 func (n *node) proposeCommand(ctx context.Context, command *ledgerpb.Command) (*ledger.Result, error) {
+	n.attachRecords(ctx, command)
 	applied, err := n.raft.Propose(ctx, n.service.Ledger().EncodeCommand(command, n.now()))
 	if err != nil {
 		return nil, err

@@ -20,6 +20,7 @@ import (
 type apiStore struct {
 	*node
 	history   *segmentService
+	auditor   *auditor
 	directory atomic.Pointer[directory]
 }
 

@@ -1,6 +1,9 @@
 package api
 
-import "slices"
+import (
+	"maps"
+	"slices"
+)
 
 // ListParametersByPath returns the sorted parameter names of each endpoint.
 func ListParametersByPath() map[string][]string {
@@ -15,3 +18,6 @@ func ListParametersByPath() map[string][]string {
 func FormatFeedCursor(history, sequence uint64) string {
 	return formatCursor(feedCursorPrefix, feedCursor{history, sequence})
 }
+
+// ListClassifiedPaths returns the sorted paths for which the audit log has a rule.
+func ListClassifiedPaths() []string { return slices.Sorted(maps.Keys(disclosures)) }

@@ -199,6 +199,9 @@ func (s *server) runCall(c *call, e endpoint) (err error) {
 	if _, err := s.authenticate(c.request); err != nil {
 		return err
 	}
+	if err := s.recordDisclosure(c, e.path); err != nil {
+		return err
+	}
 	return e.handle(s, c)
 }
 

@@ -13,7 +13,7 @@ import (
 )
 
 // Store is one center node's copy of the ledger. Every method is safe for
-// concurrent use, and only Barrier communicates with other nodes.
+// concurrent use, and only Barrier and RecordRead communicate with other nodes.
 //
 // Queries must not delay publication, so no method may hold a lock that the
 // ledger's writer needs while it reads the disk.
@@ -21,6 +21,8 @@ type Store interface {
 	// Barrier returns nil once this copy contains every write that was committed
 	// before the call. The API calls it before it reports anything as absent.
 	Barrier(ctx context.Context) error
+	// RecordRead returns nil once the audit log has record, or an earlier one with its key in this hour.
+	RecordRead(ctx context.Context, record *rpc.AuditRecord) error
 	// IsClockSynchronized reports whether a majority of the nodes has confirmed this node's time.
 	IsClockSynchronized() bool
 	// YieldToPublication blocks while this node is in a burst of publication, for

@@ -36,6 +36,8 @@ const (
 	// sequence of a segment's last feed entry: its digest, or nothing if those entries are deleted
 	prefixSealedFeed      = 0x33
 	prefixProposedSegment = 0x34 // ledgerpb.Segment
+	prefixAudit           = 0x38 // history, sequence: rpc.AuditRecord
+	prefixAuditRead       = 0x39 // hour, read key: nothing
 )
 
 // outcomeBlockLength is the number of consecutive intervals whose outcomes are

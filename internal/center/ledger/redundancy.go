@@ -47,20 +47,23 @@ func (m Manifest) ListSegments() []*ledgerpb.Segment {
 type Holdings struct {
 	Manifest Manifest
 	// HasFile reports whether the disk has an intact file of a segment.
-	HasFile func(digest []byte) bool
+	HasFile  func(digest []byte) bool
+	Segments SegmentOpener
 	// Database is nil for an archive or a backup.
 	Database keyvalue.Reader
 }
 
-// IsRedundant reports whether each outcome and roster of file, which h.Manifest does not list, is also in h, or is
-// deleted by the retention. It passes the size of each record that it reads to pace.
+// IsRedundant reports whether each outcome, roster and audit record of file, which h.Manifest does not list, is also
+// in h, or is deleted by the retention. It passes the size of each record that it reads to pace.
 func (h Holdings) IsRedundant(file keyvalue.Reader, pace func(byteCount int) error) (bool, error) {
 	header, err := readSegmentHeader(file)
 	if header == nil {
 		return false, err
 	}
 	prefix, hasRecord := byte(prefixRoster), h.hasRoster
-	if !IsRosterSegment(header) {
+	if header.Audit != nil {
+		prefix, hasRecord = prefixAudit, h.hasAuditRecord
+	} else if !IsRosterSegment(header) {
 		var stored []cellset.Set
 		var deletedBefore uint32
 		for _, listed := range h.Manifest {
@@ -117,6 +120,11 @@ func (h Holdings) hasOutcome(key []byte, stored []cellset.Set, deletedBefore uin
 	}
 	_, found, err := h.Database.Get(key)
 	return found, err
+}
+
+func (h Holdings) hasAuditRecord(key, value []byte) (bool, error) {
+	stored, err := findAuditValue(h.Database, AttachSegments(nil, h.Segments), h.Manifest, key)
+	return bytes.Equal(stored, value), err
 }
 
 func (h Holdings) hasRoster(key, encoded []byte) (bool, error) {

@@ -38,7 +38,9 @@ var errRosterSealed = &Rejection{
 }
 
 // IsRosterSegment reports whether segment has rosters, and no outcomes.
-func IsRosterSegment(segment *ledgerpb.Segment) bool { return segment.To == 0 }
+func IsRosterSegment(segment *ledgerpb.Segment) bool {
+	return lacksOutcomes(segment) && segment.Audit == nil
+}
 
 // storedEpoch is one epoch of a neighborhood. At least one of its fields is set.
 type storedEpoch struct {

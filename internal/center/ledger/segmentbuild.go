@@ -1,7 +1,7 @@
 package ledger
 
 // A segment has the keys and values that its outcomes and feed entries had in the database, and then a summary.
-// One of rosters has their keys and values alone.
+// One of rosters or of audit records has their keys and values alone.
 
 import (
 	"cmp"
@@ -89,10 +89,15 @@ func (s *State) BuildSegment(
 		From: plan.From, To: plan.To, Sequence: plan.Sequence, FeedAfter: plan.FeedAfter,
 		LacksMeterLists: plan.LacksMeterLists,
 	}
+	if plan.Audit != nil {
+		built.Audit = &ledgerpb.AuditRange{}
+	}
 	if err := add(segmentHeaderKey, appendMessage([]byte{segmentFormat}, built)); err != nil {
 		return nil, err
 	}
-	if IsRosterSegment(plan) {
+	if plan.Audit != nil {
+		return built, copyAuditRecords(reader, plan.Audit, built.Audit, add)
+	} else if IsRosterSegment(plan) {
 		return built, copyRosters(reader, plan, built, add)
 	} else if plan.LacksMeterLists {
 		return copyWithoutMeterLists(reader, plan, add)

@@ -61,6 +61,9 @@ func DecodeCells(segment *ledgerpb.Segment) cellset.Set {
 // isDeleted reports whether segment is the manifest's entry for the intervals that the retention has deleted.
 func isDeleted(segment *ledgerpb.Segment) bool { return len(segment.Digest) == 0 }
 
+// lacksOutcomes reports whether segment has rosters or audit records. Those come first in the manifest.
+func lacksOutcomes(segment *ledgerpb.Segment) bool { return segment.To == 0 }
+
 // readManifest returns the entries that have an interval from <= t < to, ascending.
 func readManifest(reader keyvalue.Reader, from, to uint32) ([]*ledgerpb.Segment, error) {
 	if from >= to {
@@ -84,7 +87,7 @@ func scanManifest(
 	return segments, cmp.Or(scanErr, err)
 }
 
-// ListSegments returns the manifest: the segments of rosters, and then the others in ascending order of interval.
+// ListSegments returns the manifest: the segments without outcomes, and then the others in ascending order of interval.
 func ListSegments(reader keyvalue.Reader) ([]*ledgerpb.Segment, error) {
 	manifest, err := LoadManifest(reader)
 	return manifest.ListSegments(), err
@@ -96,7 +99,7 @@ func ListNeededSegments(reader keyvalue.Reader, from, to uint32, withRosters boo
 	segments, err := readManifest(reader, from, to)
 	if withRosters && len(segments) > 0 && err == nil {
 		var rosters []*ledgerpb.Segment
-		rosters, err = scanManifest(reader, 0, IsRosterSegment)
+		rosters, err = scanManifest(reader, 0, lacksOutcomes)
 		segments = append(segments, slices.DeleteFunc(rosters,
 			func(s *ledgerpb.Segment) bool { return s.RostersTo <= from || s.RostersFrom >= to })...)
 	}
@@ -184,7 +187,9 @@ func (u segmentUpdate) proposeSegment(segment *ledgerpb.Segment) error {
 // validateSegment checks what the manifest's invariants need. The nodes that confirm segment check its content.
 func (u segmentUpdate) validateSegment(segment *ledgerpb.Segment) error {
 	state := u.Metadata.Segments
-	if IsRosterSegment(segment) && len(segment.Digest) == sha256.Size {
+	if segment.Audit != nil && len(segment.Digest) == sha256.Size {
+		return auditUpdate(u).validateSegment(segment)
+	} else if IsRosterSegment(segment) && len(segment.Digest) == sha256.Size {
 		return u.validateRosterSegment(segment)
 	}
 	if segment.From >= segment.To || segment.To > u.Metadata.LatestInterval || len(segment.Digest) != sha256.Size ||
@@ -219,7 +224,9 @@ func (u segmentUpdate) commitSegment(voters []uint32) error {
 	if err != nil {
 		return err
 	}
-	if IsRosterSegment(segment) {
+	if segment.Audit != nil {
+		auditUpdate(u).deleteSealedRecords(segment.Audit)
+	} else if IsRosterSegment(segment) {
 		u.replaceSealedRosters(segment)
 	} else if segment.LacksMeterLists {
 		state.MeterListsDeletedBefore = max(state.MeterListsDeletedBefore, segment.To)

@@ -68,8 +68,13 @@ func (u *update) applyEntry(entry []byte) error {
 	if err := u.setTime(command); err != nil {
 		return err
 	}
-	u.activateRestore()
-	return u.applyCommand(command)
+	if command.GetAudit() == nil { // A read must not start the time in which fog nodes return their copies.
+		u.activateRestore()
+	}
+	if err := u.applyCommand(command); err != nil {
+		return err
+	}
+	return auditUpdate{u}.appendRecords(command.AuditRecords...)
 }
 
 func decodeCommand(entry []byte, minFormat uint32) (*ledgerpb.Command, error) {
@@ -105,7 +110,9 @@ func (u *update) applyCommand(command *ledgerpb.Command) error {
 			return err
 		}
 		u.result.Additions = selectAdditions(change)
-		if err := u.changeRecovery(change); err != nil {
+		if err := (auditUpdate{u}).appendRecords(change.AuditRecords...); err != nil {
+			return err
+		} else if err := u.changeRecovery(change); err != nil {
 			return err
 		} else if err := (segmentUpdate{u}).changeHistoryPolicy(change.HistoryPolicy); err != nil {
 			return err
@@ -127,6 +134,8 @@ func (u *update) applyV5Command(command *ledgerpb.Command) error {
 	switch command.Kind.(type) {
 	case *ledgerpb.Command_Finalize:
 		return nil // The version of its entry has already converted the records.
+	case *ledgerpb.Command_Audit:
+		return nil
 	case *ledgerpb.Command_Segment:
 		return segmentUpdate{u}.applySegmentCommand(command.GetSegment())
 	default:

@@ -68,7 +68,7 @@ func describeChange(upload *ledgerpb.Upload) string {
 	message := request.ProtoReflect()
 	for position := range message.Descriptor().Fields().Len() {
 		switch field := message.Descriptor().Fields().Get(position); {
-		case !message.Has(field):
+		case !message.Has(field) || field.Name() == "audit_records":
 		case field.IsList():
 			names = append(names, fmt.Sprintf("%s (%d)", field.Name(), message.Get(field).List().Len()))
 		default:

@@ -4,9 +4,9 @@
 //	load     The snapshot becomes the state machine.
 //	replay   The archived entries that follow it are applied, up to Options.UntilIndex.
 //	restore  The ledger gets a new history, and holds every interval that the previous center may have settled.
-//	salvage  The later rosters and outcomes are added, which cannot be undone: with Options.UntilIndex those of
-//	         the rest of the archive, and after a backup file the rosters of Options.SignedFiles. Then come the
-//	         outcomes of any segment that the restored ledger does not list.
+//	salvage  The later rosters, outcomes and audit records are added, which cannot be undone: with Options.UntilIndex
+//	         those of the rest of the archive, and after a backup file the rosters of Options.SignedFiles. Then come
+//	         the records of any segment that the restored ledger does not list.
 //
 // The ledger is then in ledger.PhaseRestored, and the running center takes it through the other phases.
 package restore
@@ -43,6 +43,9 @@ type Options struct {
 	SignedFiles []SignedFile
 	// SegmentParents are further directories whose segments/ may have outcomes that the source lacks.
 	SegmentParents []string
+	// User, such as "root@host", and sourcePath are for the audit log.
+	User       string
+	sourcePath string
 }
 
 // SignedFile is a file of signed rosters.
@@ -189,6 +192,8 @@ func (r *Replica) Finish(options Options, later *Replica, issueHistory HistoryIs
 		return nil, err
 	} else if err := r.importUnlisted(result); err != nil {
 		return nil, err
+	} else if err := r.recordRestore(options, restoration, result); err != nil {
+		return nil, err
 	}
 	if result.State = r.service.Ledger().GetState(); later != nil || result.SalvagedCount > 0 {
 		result.Count = 0
@@ -201,6 +206,8 @@ func (r *Replica) Finish(options Options, later *Replica, issueHistory HistoryIs
 
 func (r *Replica) salvageOutcomes(before *ledger.State, later *Replica, result *Result) error {
 	if err := checkRosters(r.service.Ledger().GetState(), later.service.Ledger().GetState()); err != nil {
+		return err
+	} else if err := r.salvageAudit(before.GetAuditHead(), later, result); err != nil {
 		return err
 	}
 	salvaged, err := r.service.SalvageOutcomes(r.tx, before, later.service, later.tx)

@@ -73,6 +73,7 @@ func Run(c *config.Center, h host.Host, sourcePath string, options Options) (*Re
 			return nil, fmt.Errorf("--segments is %s, expected a directory that contains segments/: %w", parent, err)
 		}
 	}
+	options.sourcePath = sourcePath
 	j, isArchive := job{c, h, options}, info.IsDir() && !backup.IsDirectory(sourcePath)
 	switch {
 	case options.AfterHistory > ledger.MaxHistory:

@@ -77,7 +77,7 @@ func (r *Replica) importSegments() (warnings []string, err error) {
 	return warnings, err
 }
 
-// importUnlisted adds the outcomes of each segment that the ledger does not list, such as one that was sealed after
+// importUnlisted adds the records of each segment that the ledger does not list, such as one that was sealed after
 // a backup. They enter the database, and the center seals them again.
 func (r *Replica) importUnlisted(result *Result) error {
 	segments, err := ledger.ListSegments(r.tx)
@@ -100,7 +100,7 @@ func (r *Replica) importUnlisted(result *Result) error {
 			}
 			file, err := store.OpenSegment(digest[:])
 			if err == nil {
-				err = errors.Join(importer.ImportFile(file), file.Close())
+				err = errors.Join(importer.ImportFile(file), r.importAuditFile(file), file.Close())
 			}
 			if isDone[digest] = err == nil; errors.Is(err, segment.ErrDamaged) {
 				result.Warnings = append(result.Warnings, fmt.Sprintf("%s, which the restored ledger does not list, "+

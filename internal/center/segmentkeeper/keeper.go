@@ -145,6 +145,9 @@ func (k *Keeper) planNext(state *ledger.State, role Role, now time.Time) (*ledge
 	if plan == nil && err == nil {
 		plan, err = k.planReplacement(state, now)
 	}
+	if plan == nil && err == nil {
+		plan = state.PlanAuditSegment()
+	}
 	// That reads a key of every neighborhood, and mostly has another result only after another day is sealed.
 	if revision := state.GetSegmentState().Revision; plan == nil && err == nil && revision != k.rostersSealedRevision {
 		if plan, err = state.PlanRosterSegment(k.Database, k.getRosterDelay(state)); plan == nil && err == nil {
@@ -156,7 +159,8 @@ func (k *Keeper) planNext(state *ledger.State, role Role, now time.Time) (*ledge
 	}
 	built, err := build(state, ledger.AttachSegments(k.Database, k.Store), plan, k.Store, k.Pace)
 	k.hasBuilt = k.hasBuilt || built != nil
-	if len(built.GetCells())+len(built.GetRosters()) == 0 { // Its outcomes are newer than state.
+	if len(built.GetCells())+len(built.GetRosters()) == 0 && built.GetAudit().GetFirst() == nil {
+		// Its outcomes are newer than state.
 		return nil, err
 	}
 	return &ledgerpb.SegmentCommand{Kind: &ledgerpb.SegmentCommand_Propose{Propose: built}}, err
@@ -251,9 +255,10 @@ func DeleteRedundant(
 	store *segment.Store, candidates []segment.Digest, manifest ledger.Manifest, database keyvalue.Reader,
 	pace segment.PaceFunc,
 ) (keptCount int, err error) {
-	holdings := ledger.Holdings{Manifest: manifest, Database: database, HasFile: func(digest []byte) bool {
-		return store.HasIntact(segment.Digest(digest))
-	}}
+	holdings := ledger.Holdings{
+		Manifest: manifest, Segments: store, Database: database,
+		HasFile: func(digest []byte) bool { return store.HasIntact(segment.Digest(digest)) },
+	}
 	isListed := make(map[string]bool, len(manifest))
 	for _, listed := range manifest {
 		isListed[string(listed.Digest)] = true

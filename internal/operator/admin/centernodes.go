@@ -86,6 +86,8 @@ func (c *Client) FetchStatus(ctx context.Context, findingLimit uint32) (*rpc.Get
 func isMoreCurrent(a, b *rpc.GetStatusResponse) bool {
 	if a.Ready != b.Ready {
 		return a.Ready
+	} else if a.Ready && a.RestoredUnixMs == b.RestoredUnixMs && a.OmitsMeterIds != b.OmitsMeterIds {
+		return b.OmitsMeterIds
 	}
 	return cmp.Or(cmp.Compare(a.RestoredUnixMs, b.RestoredUnixMs), cmp.Compare(a.AppliedIndex, b.AppliedIndex)) > 0
 }

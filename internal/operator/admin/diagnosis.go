@@ -61,6 +61,9 @@ func (c *Client) WriteStatus(ctx context.Context, output io.Writer, status *rpc.
 	fmt.Fprintf(output, "Totals:         %d published, %d withheld, %d overdue, %d withheld provisionally\n",
 		status.PublishedCount, status.WithheldCount, status.OverdueCount, status.ProvisionalCount)
 	fmt.Fprintf(output, "Silent meters:  %d\n", status.SilentMeterCount)
+	if status.OmitsMeterIds {
+		fmt.Fprintf(output, "  Note: %s.\n", omittedMetersNotice)
+	}
 	fmt.Fprintf(output, "Collectors:     %d measured\n", status.CollectorCount)
 	_ = writeCollectors(output, status.Collectors)
 	if count := int(status.CollectorCount) - len(status.Collectors); count > 0 {

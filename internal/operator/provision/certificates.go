@@ -29,7 +29,8 @@ func (d *Directory) rotateCertificates(validity time.Duration) error {
 		if err != nil {
 			return err
 		}
-		pair, err := d.ca.Issue(identity, d.addAPIHost(identity, pki.ListHosts(previous)), validity)
+		pair, err := d.ca.IssueNamed(identity, pki.GetName(previous), d.addAPIHost(identity, pki.ListHosts(previous)),
+			validity)
 		if err != nil {
 			return err
 		}

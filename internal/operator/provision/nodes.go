@@ -56,12 +56,6 @@ func (d *Directory) LoadFogPublicKey(node uint32) (keys.Public, error) {
 	return key.Public(), nil
 }
 
-// AddOperator creates the subdirectory of an operator, with a new certificate.
-func (d *Directory) AddOperator(number uint32) error {
-	return d.createIdentity(pki.Identity{Role: pki.RoleOperator, Node: number}, nil,
-		config.OperatorFile{CommonFile: commonFile, Centers: d.listCenterAddresses(), APIURLs: d.listAPIURLs()})
-}
-
 func (d *Directory) createCenter(node CenterNode) error {
 	apiHost, _, err := config.SplitAddress(node.APIAddress)
 	if err != nil {
@@ -79,6 +73,10 @@ func (d *Directory) createIdentity(identity pki.Identity, hosts []string, config
 	if err != nil {
 		return err
 	}
+	return d.writeIdentity(identity, pair, configFile, extraFiles...)
+}
+
+func (d *Directory) writeIdentity(identity pki.Identity, pair pki.KeyPair, configFile any, extraFiles ...file) error {
 	return atomicfile.CreateDirectory(d.GetIdentityPath(identity), func(temporaryPath string) error {
 		return writeFiles(temporaryPath, append(extraFiles,
 			newPublicFile(deploymentName, yamlfile.Encode(d.Deployment)),

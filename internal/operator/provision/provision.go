@@ -168,7 +168,7 @@ func (d *Directory) writeInitialFiles(fogs []FogNode) error {
 			newIssuerFile(d.ca),
 			newSecretFile(centerSecretsName, d.Secrets.Encode()))
 	})
-	group.Go(func() error { return d.AddOperator(0) })
+	group.Go(func() error { return d.createOperator(0, "") })
 	for _, center := range d.Centers {
 		group.Go(func() error { return d.createCenter(center) })
 	}

@@ -69,6 +69,11 @@ func ParseCA(pair KeyPair) (*CA, error) {
 // Issue generates a key and a certificate for identity. hosts lists the DNS
 // names and IP addresses under which HTTPS clients reach the node.
 func (ca *CA) Issue(identity Identity, hosts []string, validity time.Duration) (KeyPair, error) {
+	return ca.IssueNamed(identity, "", hosts, validity)
+}
+
+// IssueNamed is Issue with the result of GetName, which may be empty.
+func (ca *CA) IssueNamed(identity Identity, name string, hosts []string, validity time.Duration) (KeyPair, error) {
 	if _, err := ParseIdentity(identity.String()); err != nil {
 		return KeyPair{}, err
 	}
@@ -77,6 +82,12 @@ func (ca *CA) Issue(identity Identity, hosts []string, validity time.Duration) (
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 		DNSNames:    []string{identity.ServerName(), Identity{Role: identity.Role, Node: AnyNode}.ServerName()},
+	}
+	if name != "" {
+		if err := ValidateName(name); err != nil {
+			return KeyPair{}, err
+		}
+		template.Subject.ExtraNames = []pkix.AttributeTypeAndValue{{Type: nameAttribute, Value: name}}
 	}
 	if identity.Role != RoleOperator {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)

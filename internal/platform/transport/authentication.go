@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"net"
 	"syscall"
@@ -15,14 +16,22 @@ import (
 	"fogsum.example/fogsum/internal/platform/pki"
 )
 
+// GetCallerCertificate returns the verified certificate of the caller, or nil.
+func GetCallerCertificate(ctx context.Context) *x509.Certificate {
+	if chains := getCallerInfo(ctx).State.VerifiedChains; len(chains) > 0 {
+		return chains[0][0]
+	}
+	return nil
+}
+
 // RequireRole returns the node number in the caller's certificate, or a gRPC
 // status error unless the certificate has the given role.
 func RequireRole(ctx context.Context, role pki.Role) (node uint32, err error) {
-	info := getCallerInfo(ctx)
-	if len(info.State.VerifiedChains) == 0 {
+	certificate := GetCallerCertificate(ctx)
+	if certificate == nil {
 		return 0, status.Error(codes.Unauthenticated, "the caller has no verified certificate")
 	}
-	identity, err := pki.GetIdentity(info.State.VerifiedChains[0][0])
+	identity, err := pki.GetIdentity(certificate)
 	if err != nil {
 		return 0, status.Error(codes.Unauthenticated, err.Error())
 	}

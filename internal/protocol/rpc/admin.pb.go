@@ -107,6 +107,8 @@ type ApplyRequest struct {
 	Standby    *AddressList `protobuf:"bytes,71,opt,name=standby,proto3" json:"standby,omitempty"`
 	// Needs cluster version 5, and replaces the whole policy.
 	HistoryPolicy *HistoryPolicy `protobuf:"bytes,100,opt,name=history_policy,json=historyPolicy,proto3" json:"history_policy,omitempty"`
+	// The center node replaces this, so that the records are committed with the change.
+	AuditRecords  []*AuditRecord `protobuf:"bytes,101,rep,name=audit_records,json=auditRecords,proto3" json:"audit_records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -242,6 +244,13 @@ func (x *ApplyRequest) GetStandby() *AddressList {
 func (x *ApplyRequest) GetHistoryPolicy() *HistoryPolicy {
 	if x != nil {
 		return x.HistoryPolicy
+	}
+	return nil
+}
+
+func (x *ApplyRequest) GetAuditRecords() []*AuditRecord {
+	if x != nil {
+		return x.AuditRecords
 	}
 	return nil
 }
@@ -2457,6 +2466,8 @@ type GetStatusResponse struct {
 	FindingCounts   map[string]uint32 `protobuf:"bytes,16,rep,name=finding_counts,json=findingCounts,proto3" json:"finding_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	Findings        []*Finding        `protobuf:"bytes,17,rep,name=findings,proto3" json:"findings,omitempty"`
 	NextFindingPage *Page             `protobuf:"bytes,81,opt,name=next_finding_page,json=nextFindingPage,proto3" json:"next_finding_page,omitempty"`
+	// The findings lack their meter_ids, because the node could not record this read in the audit log.
+	OmitsMeterIds bool `protobuf:"varint,101,opt,name=omits_meter_ids,json=omitsMeterIds,proto3" json:"omits_meter_ids,omitempty"`
 	// The number of collectors with a recent measurement, and the finding_limit of them
 	// that came closest to their deadline, the closest first.
 	CollectorCount uint32             `protobuf:"varint,62,opt,name=collector_count,json=collectorCount,proto3" json:"collector_count,omitempty"`
@@ -2717,6 +2728,13 @@ func (x *GetStatusResponse) GetNextFindingPage() *Page {
 		return x.NextFindingPage
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetOmitsMeterIds() bool {
+	if x != nil {
+		return x.OmitsMeterIds
+	}
+	return false
 }
 
 func (x *GetStatusResponse) GetCollectorCount() uint32 {
@@ -3429,7 +3447,7 @@ var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
 	"\n" +
-	"\vadmin.proto\x12\tfogsum.v1\x1a\fcenter.proto\x1a\rfeeders.proto\x1a\x0esegments.proto\"\xb3\x06\n" +
+	"\vadmin.proto\x12\tfogsum.v1\x1a\vaudit.proto\x1a\fcenter.proto\x1a\rfeeders.proto\x1a\x0esegments.proto\"\xf0\x06\n" +
 	"\fApplyRequest\x12/\n" +
 	"\tfog_nodes\x18\x01 \x03(\v2\x12.fogsum.v1.FogNodeR\bfogNodes\x12=\n" +
 	"\rneighborhoods\x18\x02 \x03(\v2\x17.fogsum.v1.NeighborhoodR\rneighborhoods\x12\x18\n" +
@@ -3446,7 +3464,8 @@ const file_admin_proto_rawDesc = "" +
 	"\vhas_archive\x18F \x01(\bH\x01R\n" +
 	"hasArchive\x88\x01\x01\x120\n" +
 	"\astandby\x18G \x01(\v2\x16.fogsum.v1.AddressListR\astandby\x12?\n" +
-	"\x0ehistory_policy\x18d \x01(\v2\x18.fogsum.v1.HistoryPolicyR\rhistoryPolicyB\x18\n" +
+	"\x0ehistory_policy\x18d \x01(\v2\x18.fogsum.v1.HistoryPolicyR\rhistoryPolicy\x12;\n" +
+	"\raudit_records\x18e \x03(\v2\x16.fogsum.v1.AuditRecordR\fauditRecordsB\x18\n" +
 	"\x16_expected_change_countB\x0e\n" +
 	"\f_has_archiveJ\x04\b\x04\x10\x05\"+\n" +
 	"\vAddressList\x12\x1c\n" +
@@ -3599,7 +3618,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x10GetStatusRequest\x12#\n" +
 	"\rfinding_limit\x18\x01 \x01(\rR\ffindingLimit\x12!\n" +
 	"\ffinding_kind\x18P \x01(\tR\vfindingKind\x122\n" +
-	"\ffinding_page\x18Q \x01(\v2\x0f.fogsum.v1.PageR\vfindingPage\"\x97\f\n" +
+	"\ffinding_page\x18Q \x01(\v2\x0f.fogsum.v1.PageR\vfindingPage\"\xbf\f\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1b\n" +
 	"\x06leader\x18\x02 \x01(\rH\x00R\x06leader\x88\x01\x01\x12\x14\n" +
@@ -3633,7 +3652,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x11center_key_serial\x18# \x01(\rR\x0fcenterKeySerial\x12V\n" +
 	"\x0efinding_counts\x18\x10 \x03(\v2/.fogsum.v1.GetStatusResponse.FindingCountsEntryR\rfindingCounts\x12.\n" +
 	"\bfindings\x18\x11 \x03(\v2\x12.fogsum.v1.FindingR\bfindings\x12;\n" +
-	"\x11next_finding_page\x18Q \x01(\v2\x0f.fogsum.v1.PageR\x0fnextFindingPage\x12'\n" +
+	"\x11next_finding_page\x18Q \x01(\v2\x0f.fogsum.v1.PageR\x0fnextFindingPage\x12&\n" +
+	"\x0fomits_meter_ids\x18e \x01(\bR\romitsMeterIds\x12'\n" +
 	"\x0fcollector_count\x18> \x01(\rR\x0ecollectorCount\x12:\n" +
 	"\n" +
 	"collectors\x18? \x03(\v2\x1a.fogsum.v1.CollectorStatusR\n" +
@@ -3777,10 +3797,11 @@ var file_admin_proto_goTypes = []any{
 	(*Mesh)(nil),                      // 48: fogsum.v1.Mesh
 	(*FeederChange)(nil),              // 49: fogsum.v1.FeederChange
 	(*HistoryPolicy)(nil),             // 50: fogsum.v1.HistoryPolicy
-	(*Radio)(nil),                     // 51: fogsum.v1.Radio
-	(*StoreEpochKey)(nil),             // 52: fogsum.v1.StoreEpochKey
-	(*HistoryStatus)(nil),             // 53: fogsum.v1.HistoryStatus
-	(*GroupState)(nil),                // 54: fogsum.v1.GroupState
+	(*AuditRecord)(nil),               // 51: fogsum.v1.AuditRecord
+	(*Radio)(nil),                     // 52: fogsum.v1.Radio
+	(*StoreEpochKey)(nil),             // 53: fogsum.v1.StoreEpochKey
+	(*HistoryStatus)(nil),             // 54: fogsum.v1.HistoryStatus
+	(*GroupState)(nil),                // 55: fogsum.v1.GroupState
 }
 var file_admin_proto_depIdxs = []int32{
 	9,  // 0: fogsum.v1.ApplyRequest.fog_nodes:type_name -> fogsum.v1.FogNode
@@ -3792,42 +3813,43 @@ var file_admin_proto_depIdxs = []int32{
 	7,  // 6: fogsum.v1.ApplyRequest.site_withdrawals:type_name -> fogsum.v1.SiteWithdrawal
 	2,  // 7: fogsum.v1.ApplyRequest.standby:type_name -> fogsum.v1.AddressList
 	50, // 8: fogsum.v1.ApplyRequest.history_policy:type_name -> fogsum.v1.HistoryPolicy
-	51, // 9: fogsum.v1.FogNode.radio:type_name -> fogsum.v1.Radio
-	12, // 10: fogsum.v1.ListFogNodesRequest.page:type_name -> fogsum.v1.Page
-	15, // 11: fogsum.v1.ListFogNodesResponse.nodes:type_name -> fogsum.v1.FogNodeStatus
-	12, // 12: fogsum.v1.ListFogNodesResponse.next_page:type_name -> fogsum.v1.Page
-	9,  // 13: fogsum.v1.FogNodeStatus.node:type_name -> fogsum.v1.FogNode
-	12, // 14: fogsum.v1.ListMeshesRequest.page:type_name -> fogsum.v1.Page
-	18, // 15: fogsum.v1.ListMeshesResponse.meshes:type_name -> fogsum.v1.MeshStatus
-	12, // 16: fogsum.v1.ListMeshesResponse.next_page:type_name -> fogsum.v1.Page
-	48, // 17: fogsum.v1.MeshStatus.mesh:type_name -> fogsum.v1.Mesh
-	19, // 18: fogsum.v1.MeshStatus.collectors:type_name -> fogsum.v1.CollectorStatus
-	12, // 19: fogsum.v1.ListNeighborhoodsRequest.page:type_name -> fogsum.v1.Page
-	22, // 20: fogsum.v1.ListNeighborhoodsResponse.neighborhoods:type_name -> fogsum.v1.NeighborhoodStatus
-	12, // 21: fogsum.v1.ListNeighborhoodsResponse.next_page:type_name -> fogsum.v1.Page
-	10, // 22: fogsum.v1.NeighborhoodStatus.neighborhood:type_name -> fogsum.v1.Neighborhood
-	6,  // 23: fogsum.v1.NeighborhoodStatus.site_changes:type_name -> fogsum.v1.SiteChange
-	0,  // 24: fogsum.v1.ListRostersRequest.selection:type_name -> fogsum.v1.RosterSelection
-	52, // 25: fogsum.v1.ListEpochKeysResponse.keys:type_name -> fogsum.v1.StoreEpochKey
-	11, // 26: fogsum.v1.ListTokensResponse.tokens:type_name -> fogsum.v1.Token
-	12, // 27: fogsum.v1.GetStatusRequest.finding_page:type_name -> fogsum.v1.Page
-	39, // 28: fogsum.v1.GetStatusResponse.center_nodes:type_name -> fogsum.v1.CenterNode
-	3,  // 29: fogsum.v1.GetStatusResponse.recovery:type_name -> fogsum.v1.Recovery
-	53, // 30: fogsum.v1.GetStatusResponse.history:type_name -> fogsum.v1.HistoryStatus
-	47, // 31: fogsum.v1.GetStatusResponse.finding_counts:type_name -> fogsum.v1.GetStatusResponse.FindingCountsEntry
-	40, // 32: fogsum.v1.GetStatusResponse.findings:type_name -> fogsum.v1.Finding
-	12, // 33: fogsum.v1.GetStatusResponse.next_finding_page:type_name -> fogsum.v1.Page
-	19, // 34: fogsum.v1.GetStatusResponse.collectors:type_name -> fogsum.v1.CollectorStatus
-	54, // 35: fogsum.v1.ExplainResponse.state:type_name -> fogsum.v1.GroupState
-	18, // 36: fogsum.v1.ExplainResponse.mesh:type_name -> fogsum.v1.MeshStatus
-	40, // 37: fogsum.v1.ExplainResponse.quarantine:type_name -> fogsum.v1.Finding
-	46, // 38: fogsum.v1.FindMeterResponse.enrollments:type_name -> fogsum.v1.EnrollmentPeriod
-	45, // 39: fogsum.v1.FindMeterResponse.recent_totals:type_name -> fogsum.v1.MeterTotal
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	51, // 9: fogsum.v1.ApplyRequest.audit_records:type_name -> fogsum.v1.AuditRecord
+	52, // 10: fogsum.v1.FogNode.radio:type_name -> fogsum.v1.Radio
+	12, // 11: fogsum.v1.ListFogNodesRequest.page:type_name -> fogsum.v1.Page
+	15, // 12: fogsum.v1.ListFogNodesResponse.nodes:type_name -> fogsum.v1.FogNodeStatus
+	12, // 13: fogsum.v1.ListFogNodesResponse.next_page:type_name -> fogsum.v1.Page
+	9,  // 14: fogsum.v1.FogNodeStatus.node:type_name -> fogsum.v1.FogNode
+	12, // 15: fogsum.v1.ListMeshesRequest.page:type_name -> fogsum.v1.Page
+	18, // 16: fogsum.v1.ListMeshesResponse.meshes:type_name -> fogsum.v1.MeshStatus
+	12, // 17: fogsum.v1.ListMeshesResponse.next_page:type_name -> fogsum.v1.Page
+	48, // 18: fogsum.v1.MeshStatus.mesh:type_name -> fogsum.v1.Mesh
+	19, // 19: fogsum.v1.MeshStatus.collectors:type_name -> fogsum.v1.CollectorStatus
+	12, // 20: fogsum.v1.ListNeighborhoodsRequest.page:type_name -> fogsum.v1.Page
+	22, // 21: fogsum.v1.ListNeighborhoodsResponse.neighborhoods:type_name -> fogsum.v1.NeighborhoodStatus
+	12, // 22: fogsum.v1.ListNeighborhoodsResponse.next_page:type_name -> fogsum.v1.Page
+	10, // 23: fogsum.v1.NeighborhoodStatus.neighborhood:type_name -> fogsum.v1.Neighborhood
+	6,  // 24: fogsum.v1.NeighborhoodStatus.site_changes:type_name -> fogsum.v1.SiteChange
+	0,  // 25: fogsum.v1.ListRostersRequest.selection:type_name -> fogsum.v1.RosterSelection
+	53, // 26: fogsum.v1.ListEpochKeysResponse.keys:type_name -> fogsum.v1.StoreEpochKey
+	11, // 27: fogsum.v1.ListTokensResponse.tokens:type_name -> fogsum.v1.Token
+	12, // 28: fogsum.v1.GetStatusRequest.finding_page:type_name -> fogsum.v1.Page
+	39, // 29: fogsum.v1.GetStatusResponse.center_nodes:type_name -> fogsum.v1.CenterNode
+	3,  // 30: fogsum.v1.GetStatusResponse.recovery:type_name -> fogsum.v1.Recovery
+	54, // 31: fogsum.v1.GetStatusResponse.history:type_name -> fogsum.v1.HistoryStatus
+	47, // 32: fogsum.v1.GetStatusResponse.finding_counts:type_name -> fogsum.v1.GetStatusResponse.FindingCountsEntry
+	40, // 33: fogsum.v1.GetStatusResponse.findings:type_name -> fogsum.v1.Finding
+	12, // 34: fogsum.v1.GetStatusResponse.next_finding_page:type_name -> fogsum.v1.Page
+	19, // 35: fogsum.v1.GetStatusResponse.collectors:type_name -> fogsum.v1.CollectorStatus
+	55, // 36: fogsum.v1.ExplainResponse.state:type_name -> fogsum.v1.GroupState
+	18, // 37: fogsum.v1.ExplainResponse.mesh:type_name -> fogsum.v1.MeshStatus
+	40, // 38: fogsum.v1.ExplainResponse.quarantine:type_name -> fogsum.v1.Finding
+	46, // 39: fogsum.v1.FindMeterResponse.enrollments:type_name -> fogsum.v1.EnrollmentPeriod
+	45, // 40: fogsum.v1.FindMeterResponse.recent_totals:type_name -> fogsum.v1.MeterTotal
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -3835,6 +3857,7 @@ func file_admin_proto_init() {
 	if File_admin_proto != nil {
 		return
 	}
+	file_audit_proto_init()
 	file_center_proto_init()
 	file_feeders_proto_init()
 	file_segments_proto_init()

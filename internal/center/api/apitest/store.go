@@ -60,6 +60,9 @@ type State struct {
 	Retention    api.Retention
 	// ScanError makes ScanOutcomes fail.
 	ScanError error
+	// Reads has the argument of each call of RecordRead, which fails with AuditError.
+	Reads      []*rpc.AuditRecord
+	AuditError error
 	// OnYield, if not nil, is called by YieldToPublication.
 	OnYield func()
 }
@@ -93,6 +96,12 @@ func (s *Store) Barrier(context.Context) (err error) {
 			state.CatchUp = nil
 		}
 	})
+	return err
+}
+
+// RecordRead implements api.Store.
+func (s *Store) RecordRead(_ context.Context, record *rpc.AuditRecord) (err error) {
+	s.Update(func(state *State) { state.Reads, err = append(slices.Clip(state.Reads), record), state.AuditError })
 	return err
 }
 

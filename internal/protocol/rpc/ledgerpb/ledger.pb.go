@@ -39,10 +39,13 @@ type Command struct {
 	//	*Command_Expire
 	//	*Command_Finalize
 	//	*Command_Segment
+	//	*Command_Audit
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
 	// From the proposer's deployment file. The first command that is applied stores them for good.
-	DeploymentId  []byte  `protobuf:"bytes,8,opt,name=deployment_id,json=deploymentId,proto3" json:"deployment_id,omitempty"`
-	Timing        *Timing `protobuf:"bytes,9,opt,name=timing,proto3" json:"timing,omitempty"`
+	DeploymentId []byte  `protobuf:"bytes,8,opt,name=deployment_id,json=deploymentId,proto3" json:"deployment_id,omitempty"`
+	Timing       *Timing `protobuf:"bytes,9,opt,name=timing,proto3" json:"timing,omitempty"`
+	// From cluster version 5 on, they enter the audit log unless the command is rejected.
+	AuditRecords  []*rpc.AuditRecord `protobuf:"bytes,102,rep,name=audit_records,json=auditRecords,proto3" json:"audit_records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -154,6 +157,15 @@ func (x *Command) GetSegment() *SegmentCommand {
 	return nil
 }
 
+func (x *Command) GetAudit() *Audit {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Audit); ok {
+			return x.Audit
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetDeploymentId() []byte {
 	if x != nil {
 		return x.DeploymentId
@@ -164,6 +176,13 @@ func (x *Command) GetDeploymentId() []byte {
 func (x *Command) GetTiming() *Timing {
 	if x != nil {
 		return x.Timing
+	}
+	return nil
+}
+
+func (x *Command) GetAuditRecords() []*rpc.AuditRecord {
+	if x != nil {
+		return x.AuditRecords
 	}
 	return nil
 }
@@ -201,6 +220,10 @@ type Command_Segment struct {
 	Segment *SegmentCommand `protobuf:"bytes,100,opt,name=segment,proto3,oneof"`
 }
 
+type Command_Audit struct {
+	Audit *Audit `protobuf:"bytes,101,opt,name=audit,proto3,oneof"`
+}
+
 func (*Command_Exchange) isCommand_Kind() {}
 
 func (*Command_Stage) isCommand_Kind() {}
@@ -215,6 +238,109 @@ func (*Command_Finalize) isCommand_Kind() {}
 
 func (*Command_Segment) isCommand_Kind() {}
 
+func (*Command_Audit) isCommand_Kind() {}
+
+// Audit has no effect beyond Command.audit_records.
+type Audit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Audit) Reset() {
+	*x = Audit{}
+	mi := &file_ledgerpb_ledger_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Audit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Audit) ProtoMessage() {}
+
+func (x *Audit) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerpb_ledger_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Audit.ProtoReflect.Descriptor instead.
+func (*Audit) Descriptor() ([]byte, []int) {
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{1}
+}
+
+// AuditState is the part of Metadata about the audit log.
+type AuditState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the latest record.
+	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The size of the records in the database.
+	UnsealedBytes uint64 `protobuf:"varint,2,opt,name=unsealed_bytes,json=unsealedBytes,proto3" json:"unsealed_bytes,omitempty"`
+	// The hour since the Unix epoch whose read keys the database has.
+	ReadHour      uint32 `protobuf:"varint,3,opt,name=read_hour,json=readHour,proto3" json:"read_hour,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditState) Reset() {
+	*x = AuditState{}
+	mi := &file_ledgerpb_ledger_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditState) ProtoMessage() {}
+
+func (x *AuditState) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerpb_ledger_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditState.ProtoReflect.Descriptor instead.
+func (*AuditState) Descriptor() ([]byte, []int) {
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *AuditState) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *AuditState) GetUnsealedBytes() uint64 {
+	if x != nil {
+		return x.UnsealedBytes
+	}
+	return 0
+}
+
+func (x *AuditState) GetReadHour() uint32 {
+	if x != nil {
+		return x.ReadHour
+	}
+	return 0
+}
+
 // Timing is that of a deployment file.
 type Timing struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -227,7 +353,7 @@ type Timing struct {
 
 func (x *Timing) Reset() {
 	*x = Timing{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[1]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -239,7 +365,7 @@ func (x *Timing) String() string {
 func (*Timing) ProtoMessage() {}
 
 func (x *Timing) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[1]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -252,7 +378,7 @@ func (x *Timing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timing.ProtoReflect.Descriptor instead.
 func (*Timing) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{1}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Timing) GetIntervalNs() int64 {
@@ -293,7 +419,7 @@ type Exchange struct {
 
 func (x *Exchange) Reset() {
 	*x = Exchange{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[2]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -305,7 +431,7 @@ func (x *Exchange) String() string {
 func (*Exchange) ProtoMessage() {}
 
 func (x *Exchange) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[2]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -318,7 +444,7 @@ func (x *Exchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exchange.ProtoReflect.Descriptor instead.
 func (*Exchange) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{2}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Exchange) GetNode() uint32 {
@@ -391,7 +517,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[3]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -403,7 +529,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[3]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -416,7 +542,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{3}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Write) GetNeighborhood() uint32 {
@@ -590,7 +716,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[4]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +728,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[4]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +741,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{4}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Settle) GetInterval() uint32 {
@@ -666,7 +792,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[5]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +804,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[5]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +817,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{5}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Upload) GetId() uint64 {
@@ -738,7 +864,7 @@ type Expire struct {
 
 func (x *Expire) Reset() {
 	*x = Expire{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[6]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +876,7 @@ func (x *Expire) String() string {
 func (*Expire) ProtoMessage() {}
 
 func (x *Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[6]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +889,7 @@ func (x *Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expire.ProtoReflect.Descriptor instead.
 func (*Expire) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{6}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 // Finalize raises the cluster version to that of its log entry.
@@ -775,7 +901,7 @@ type Finalize struct {
 
 func (x *Finalize) Reset() {
 	*x = Finalize{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[7]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +913,7 @@ func (x *Finalize) String() string {
 func (*Finalize) ProtoMessage() {}
 
 func (x *Finalize) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[7]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +926,7 @@ func (x *Finalize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finalize.ProtoReflect.Descriptor instead.
 func (*Finalize) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{7}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 type ImportOutcomes struct {
@@ -812,7 +938,7 @@ type ImportOutcomes struct {
 
 func (x *ImportOutcomes) Reset() {
 	*x = ImportOutcomes{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[8]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +950,7 @@ func (x *ImportOutcomes) String() string {
 func (*ImportOutcomes) ProtoMessage() {}
 
 func (x *ImportOutcomes) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[8]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +963,7 @@ func (x *ImportOutcomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportOutcomes.ProtoReflect.Descriptor instead.
 func (*ImportOutcomes) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{8}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ImportOutcomes) GetOutcomes() []*ImportedOutcome {
@@ -862,7 +988,7 @@ type ImportedOutcome struct {
 
 func (x *ImportedOutcome) Reset() {
 	*x = ImportedOutcome{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +1000,7 @@ func (x *ImportedOutcome) String() string {
 func (*ImportedOutcome) ProtoMessage() {}
 
 func (x *ImportedOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +1013,7 @@ func (x *ImportedOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportedOutcome.ProtoReflect.Descriptor instead.
 func (*ImportedOutcome) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ImportedOutcome) GetNeighborhood() uint32 {
@@ -962,6 +1088,7 @@ type Metadata struct {
 	// The latest interval in which a fog node may have had a response. 0 before cluster version 5.
 	OpenInterval uint32        `protobuf:"varint,12,opt,name=open_interval,json=openInterval,proto3" json:"open_interval,omitempty"`
 	Segments     *SegmentState `protobuf:"bytes,100,opt,name=segments,proto3" json:"segments,omitempty"`
+	Audit        *AuditState   `protobuf:"bytes,101,opt,name=audit,proto3" json:"audit,omitempty"`
 	// Absent until a command of format 4 is applied.
 	Timing *Timing `protobuf:"bytes,20,opt,name=timing,proto3" json:"timing,omitempty"`
 	// By serial, from the first roster with that serial since format 4. Empty for another serial.
@@ -972,7 +1099,7 @@ type Metadata struct {
 
 func (x *Metadata) Reset() {
 	*x = Metadata{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1111,7 @@ func (x *Metadata) String() string {
 func (*Metadata) ProtoMessage() {}
 
 func (x *Metadata) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1124,7 @@ func (x *Metadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Metadata.ProtoReflect.Descriptor instead.
 func (*Metadata) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Metadata) GetFormatVersion() uint32 {
@@ -1119,6 +1246,13 @@ func (x *Metadata) GetSegments() *SegmentState {
 	return nil
 }
 
+func (x *Metadata) GetAudit() *AuditState {
+	if x != nil {
+		return x.Audit
+	}
+	return nil
+}
+
 func (x *Metadata) GetTiming() *Timing {
 	if x != nil {
 		return x.Timing
@@ -1151,7 +1285,7 @@ type FogNode struct {
 
 func (x *FogNode) Reset() {
 	*x = FogNode{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1297,7 @@ func (x *FogNode) String() string {
 func (*FogNode) ProtoMessage() {}
 
 func (x *FogNode) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1310,7 @@ func (x *FogNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FogNode.ProtoReflect.Descriptor instead.
 func (*FogNode) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FogNode) GetDefinition() *rpc.FogNode {
@@ -1248,7 +1382,7 @@ type Mesh struct {
 
 func (x *Mesh) Reset() {
 	*x = Mesh{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1260,7 +1394,7 @@ func (x *Mesh) String() string {
 func (*Mesh) ProtoMessage() {}
 
 func (x *Mesh) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1273,7 +1407,7 @@ func (x *Mesh) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mesh.ProtoReflect.Descriptor instead.
 func (*Mesh) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Mesh) GetDefinition() *rpc.Mesh {
@@ -1364,7 +1498,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1510,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1523,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Group) GetNumber() uint32 {
@@ -1613,7 +1747,7 @@ type Closure struct {
 
 func (x *Closure) Reset() {
 	*x = Closure{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1625,7 +1759,7 @@ func (x *Closure) String() string {
 func (*Closure) ProtoMessage() {}
 
 func (x *Closure) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1638,7 +1772,7 @@ func (x *Closure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closure.ProtoReflect.Descriptor instead.
 func (*Closure) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Closure) GetFrom() uint32 {
@@ -1668,7 +1802,7 @@ type Count struct {
 
 func (x *Count) Reset() {
 	*x = Count{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1680,7 +1814,7 @@ func (x *Count) String() string {
 func (*Count) ProtoMessage() {}
 
 func (x *Count) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1693,7 +1827,7 @@ func (x *Count) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Count.ProtoReflect.Descriptor instead.
 func (*Count) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Count) GetEpoch() uint32 {
@@ -1728,7 +1862,7 @@ type Withheld struct {
 
 func (x *Withheld) Reset() {
 	*x = Withheld{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1740,7 +1874,7 @@ func (x *Withheld) String() string {
 func (*Withheld) ProtoMessage() {}
 
 func (x *Withheld) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1753,7 +1887,7 @@ func (x *Withheld) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withheld.ProtoReflect.Descriptor instead.
 func (*Withheld) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Withheld) GetInterval() uint32 {
@@ -1789,7 +1923,7 @@ type RosterVersion struct {
 
 func (x *RosterVersion) Reset() {
 	*x = RosterVersion{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1801,7 +1935,7 @@ func (x *RosterVersion) String() string {
 func (*RosterVersion) ProtoMessage() {}
 
 func (x *RosterVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1814,7 +1948,7 @@ func (x *RosterVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterVersion.ProtoReflect.Descriptor instead.
 func (*RosterVersion) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RosterVersion) GetEpoch() uint32 {
@@ -1863,7 +1997,7 @@ type OutcomeDetail struct {
 
 func (x *OutcomeDetail) Reset() {
 	*x = OutcomeDetail{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1875,7 +2009,7 @@ func (x *OutcomeDetail) String() string {
 func (*OutcomeDetail) ProtoMessage() {}
 
 func (x *OutcomeDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1888,7 +2022,7 @@ func (x *OutcomeDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeDetail.ProtoReflect.Descriptor instead.
 func (*OutcomeDetail) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *OutcomeDetail) GetEpoch() uint32 {
@@ -1965,7 +2099,7 @@ var File_ledgerpb_ledger_proto protoreflect.FileDescriptor
 
 const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x15ledgerpb/ledger.proto\x12\x10fogsum.ledger.v1\x1a\vadmin.proto\x1a\fcenter.proto\x1a\x0fdiagnosis.proto\x1a\x17ledgerpb/segments.proto\x1a\x16ledgerpb/upgrade.proto\x1a\x0eversions.proto\"\xa7\x04\n" +
+	"\x15ledgerpb/ledger.proto\x12\x10fogsum.ledger.v1\x1a\vaudit.proto\x1a\vadmin.proto\x1a\fcenter.proto\x1a\x0fdiagnosis.proto\x1a\x17ledgerpb/segments.proto\x1a\x16ledgerpb/upgrade.proto\x1a\x0eversions.proto\"\x95\x05\n" +
 	"\aCommand\x12\x1e\n" +
 	"\vnow_unix_ms\x18\x01 \x01(\x03R\tnowUnixMs\x128\n" +
 	"\bexchange\x18\x02 \x01(\v2\x1a.fogsum.ledger.v1.ExchangeH\x00R\bexchange\x120\n" +
@@ -1975,10 +2109,18 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x06expire\x18\a \x01(\v2\x18.fogsum.ledger.v1.ExpireH\x00R\x06expire\x128\n" +
 	"\bfinalize\x18\n" +
 	" \x01(\v2\x1a.fogsum.ledger.v1.FinalizeH\x00R\bfinalize\x12<\n" +
-	"\asegment\x18d \x01(\v2 .fogsum.ledger.v1.SegmentCommandH\x00R\asegment\x12#\n" +
+	"\asegment\x18d \x01(\v2 .fogsum.ledger.v1.SegmentCommandH\x00R\asegment\x12/\n" +
+	"\x05audit\x18e \x01(\v2\x17.fogsum.ledger.v1.AuditH\x00R\x05audit\x12#\n" +
 	"\rdeployment_id\x18\b \x01(\fR\fdeploymentId\x120\n" +
-	"\x06timing\x18\t \x01(\v2\x18.fogsum.ledger.v1.TimingR\x06timingB\x06\n" +
-	"\x04kindJ\x04\b\x05\x10\x06\"g\n" +
+	"\x06timing\x18\t \x01(\v2\x18.fogsum.ledger.v1.TimingR\x06timing\x12;\n" +
+	"\raudit_records\x18f \x03(\v2\x16.fogsum.v1.AuditRecordR\fauditRecordsB\x06\n" +
+	"\x04kindJ\x04\b\x05\x10\x06\"\a\n" +
+	"\x05Audit\"l\n" +
+	"\n" +
+	"AuditState\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12%\n" +
+	"\x0eunsealed_bytes\x18\x02 \x01(\x04R\runsealedBytes\x12\x1b\n" +
+	"\tread_hour\x18\x03 \x01(\rR\breadHour\"g\n" +
 	"\x06Timing\x12\x1f\n" +
 	"\vinterval_ns\x18\x01 \x01(\x03R\n" +
 	"intervalNs\x12\x1b\n" +
@@ -2030,7 +2172,7 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x06feeder\x18\x05 \x01(\tR\x06feeder\x12\x1e\n" +
 	"\n" +
 	"substation\x18\x06 \x01(\tR\n" +
-	"substation\"\xd0\x06\n" +
+	"substation\"\x84\a\n" +
 	"\bMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\x04R\ahistory\x12'\n" +
@@ -2049,7 +2191,8 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x17import_deadline_unix_ms\x18  \x01(\x03R\x14importDeadlineUnixMs\x12/\n" +
 	"\brecovery\x18F \x01(\v2\x13.fogsum.v1.RecoveryR\brecovery\x12#\n" +
 	"\ropen_interval\x18\f \x01(\rR\fopenInterval\x12:\n" +
-	"\bsegments\x18d \x01(\v2\x1e.fogsum.ledger.v1.SegmentStateR\bsegments\x120\n" +
+	"\bsegments\x18d \x01(\v2\x1e.fogsum.ledger.v1.SegmentStateR\bsegments\x122\n" +
+	"\x05audit\x18e \x01(\v2\x1c.fogsum.ledger.v1.AuditStateR\x05audit\x120\n" +
 	"\x06timing\x18\x14 \x01(\v2\x18.fogsum.ledger.v1.TimingR\x06timing\x12.\n" +
 	"\x13center_signing_keys\x18\x15 \x03(\fR\x11centerSigningKeys\"\xe5\x02\n" +
 	"\aFogNode\x122\n" +
@@ -2144,86 +2287,92 @@ func file_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 	return file_ledgerpb_ledger_proto_rawDescData
 }
 
-var file_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_ledgerpb_ledger_proto_goTypes = []any{
 	(*Command)(nil),               // 0: fogsum.ledger.v1.Command
-	(*Timing)(nil),                // 1: fogsum.ledger.v1.Timing
-	(*Exchange)(nil),              // 2: fogsum.ledger.v1.Exchange
-	(*Write)(nil),                 // 3: fogsum.ledger.v1.Write
-	(*Settle)(nil),                // 4: fogsum.ledger.v1.Settle
-	(*Upload)(nil),                // 5: fogsum.ledger.v1.Upload
-	(*Expire)(nil),                // 6: fogsum.ledger.v1.Expire
-	(*Finalize)(nil),              // 7: fogsum.ledger.v1.Finalize
-	(*ImportOutcomes)(nil),        // 8: fogsum.ledger.v1.ImportOutcomes
-	(*ImportedOutcome)(nil),       // 9: fogsum.ledger.v1.ImportedOutcome
-	(*Metadata)(nil),              // 10: fogsum.ledger.v1.Metadata
-	(*FogNode)(nil),               // 11: fogsum.ledger.v1.FogNode
-	(*Mesh)(nil),                  // 12: fogsum.ledger.v1.Mesh
-	(*Group)(nil),                 // 13: fogsum.ledger.v1.Group
-	(*Closure)(nil),               // 14: fogsum.ledger.v1.Closure
-	(*Count)(nil),                 // 15: fogsum.ledger.v1.Count
-	(*Withheld)(nil),              // 16: fogsum.ledger.v1.Withheld
-	(*RosterVersion)(nil),         // 17: fogsum.ledger.v1.RosterVersion
-	(*OutcomeDetail)(nil),         // 18: fogsum.ledger.v1.OutcomeDetail
-	(*SegmentCommand)(nil),        // 19: fogsum.ledger.v1.SegmentCommand
-	(*rpc.Freeze)(nil),            // 20: fogsum.v1.Freeze
-	(*Format2_Withhold)(nil),      // 21: fogsum.ledger.v1.Format2.Withhold
-	(*rpc.Lead)(nil),              // 22: fogsum.v1.Lead
-	(*rpc.Count)(nil),             // 23: fogsum.v1.Count
-	(*rpc.SetDiagnosis)(nil),      // 24: fogsum.v1.SetDiagnosis
-	(*rpc.StoreEpochKey)(nil),     // 25: fogsum.v1.StoreEpochKey
-	(*rpc.AddressBackup)(nil),     // 26: fogsum.v1.AddressBackup
-	(*rpc.StoreCapabilities)(nil), // 27: fogsum.v1.StoreCapabilities
-	(*Format1_Clock)(nil),         // 28: fogsum.ledger.v1.Format1.Clock
-	(*rpc.Recovery)(nil),          // 29: fogsum.v1.Recovery
-	(*SegmentState)(nil),          // 30: fogsum.ledger.v1.SegmentState
-	(*rpc.FogNode)(nil),           // 31: fogsum.v1.FogNode
-	(*rpc.Mesh)(nil),              // 32: fogsum.v1.Mesh
-	(*rpc.Member)(nil),            // 33: fogsum.v1.Member
-	(*rpc.GroupState)(nil),        // 34: fogsum.v1.GroupState
-	(*Format1_GroupState)(nil),    // 35: fogsum.ledger.v1.Format1.GroupState
-	(*rpc.SiteChange)(nil),        // 36: fogsum.v1.SiteChange
-	(*rpc.SuppliedReports)(nil),   // 37: fogsum.v1.SuppliedReports
+	(*Audit)(nil),                 // 1: fogsum.ledger.v1.Audit
+	(*AuditState)(nil),            // 2: fogsum.ledger.v1.AuditState
+	(*Timing)(nil),                // 3: fogsum.ledger.v1.Timing
+	(*Exchange)(nil),              // 4: fogsum.ledger.v1.Exchange
+	(*Write)(nil),                 // 5: fogsum.ledger.v1.Write
+	(*Settle)(nil),                // 6: fogsum.ledger.v1.Settle
+	(*Upload)(nil),                // 7: fogsum.ledger.v1.Upload
+	(*Expire)(nil),                // 8: fogsum.ledger.v1.Expire
+	(*Finalize)(nil),              // 9: fogsum.ledger.v1.Finalize
+	(*ImportOutcomes)(nil),        // 10: fogsum.ledger.v1.ImportOutcomes
+	(*ImportedOutcome)(nil),       // 11: fogsum.ledger.v1.ImportedOutcome
+	(*Metadata)(nil),              // 12: fogsum.ledger.v1.Metadata
+	(*FogNode)(nil),               // 13: fogsum.ledger.v1.FogNode
+	(*Mesh)(nil),                  // 14: fogsum.ledger.v1.Mesh
+	(*Group)(nil),                 // 15: fogsum.ledger.v1.Group
+	(*Closure)(nil),               // 16: fogsum.ledger.v1.Closure
+	(*Count)(nil),                 // 17: fogsum.ledger.v1.Count
+	(*Withheld)(nil),              // 18: fogsum.ledger.v1.Withheld
+	(*RosterVersion)(nil),         // 19: fogsum.ledger.v1.RosterVersion
+	(*OutcomeDetail)(nil),         // 20: fogsum.ledger.v1.OutcomeDetail
+	(*SegmentCommand)(nil),        // 21: fogsum.ledger.v1.SegmentCommand
+	(*rpc.AuditRecord)(nil),       // 22: fogsum.v1.AuditRecord
+	(*rpc.Freeze)(nil),            // 23: fogsum.v1.Freeze
+	(*Format2_Withhold)(nil),      // 24: fogsum.ledger.v1.Format2.Withhold
+	(*rpc.Lead)(nil),              // 25: fogsum.v1.Lead
+	(*rpc.Count)(nil),             // 26: fogsum.v1.Count
+	(*rpc.SetDiagnosis)(nil),      // 27: fogsum.v1.SetDiagnosis
+	(*rpc.StoreEpochKey)(nil),     // 28: fogsum.v1.StoreEpochKey
+	(*rpc.AddressBackup)(nil),     // 29: fogsum.v1.AddressBackup
+	(*rpc.StoreCapabilities)(nil), // 30: fogsum.v1.StoreCapabilities
+	(*Format1_Clock)(nil),         // 31: fogsum.ledger.v1.Format1.Clock
+	(*rpc.Recovery)(nil),          // 32: fogsum.v1.Recovery
+	(*SegmentState)(nil),          // 33: fogsum.ledger.v1.SegmentState
+	(*rpc.FogNode)(nil),           // 34: fogsum.v1.FogNode
+	(*rpc.Mesh)(nil),              // 35: fogsum.v1.Mesh
+	(*rpc.Member)(nil),            // 36: fogsum.v1.Member
+	(*rpc.GroupState)(nil),        // 37: fogsum.v1.GroupState
+	(*Format1_GroupState)(nil),    // 38: fogsum.ledger.v1.Format1.GroupState
+	(*rpc.SiteChange)(nil),        // 39: fogsum.v1.SiteChange
+	(*rpc.SuppliedReports)(nil),   // 40: fogsum.v1.SuppliedReports
 }
 var file_ledgerpb_ledger_proto_depIdxs = []int32{
-	2,  // 0: fogsum.ledger.v1.Command.exchange:type_name -> fogsum.ledger.v1.Exchange
-	5,  // 1: fogsum.ledger.v1.Command.stage:type_name -> fogsum.ledger.v1.Upload
-	5,  // 2: fogsum.ledger.v1.Command.change:type_name -> fogsum.ledger.v1.Upload
-	8,  // 3: fogsum.ledger.v1.Command.import_outcomes:type_name -> fogsum.ledger.v1.ImportOutcomes
-	6,  // 4: fogsum.ledger.v1.Command.expire:type_name -> fogsum.ledger.v1.Expire
-	7,  // 5: fogsum.ledger.v1.Command.finalize:type_name -> fogsum.ledger.v1.Finalize
-	19, // 6: fogsum.ledger.v1.Command.segment:type_name -> fogsum.ledger.v1.SegmentCommand
-	1,  // 7: fogsum.ledger.v1.Command.timing:type_name -> fogsum.ledger.v1.Timing
-	3,  // 8: fogsum.ledger.v1.Exchange.writes:type_name -> fogsum.ledger.v1.Write
-	20, // 9: fogsum.ledger.v1.Write.freeze:type_name -> fogsum.v1.Freeze
-	21, // 10: fogsum.ledger.v1.Write.format2_withhold:type_name -> fogsum.ledger.v1.Format2.Withhold
-	4,  // 11: fogsum.ledger.v1.Write.settle:type_name -> fogsum.ledger.v1.Settle
-	22, // 12: fogsum.ledger.v1.Write.lead:type_name -> fogsum.v1.Lead
-	23, // 13: fogsum.ledger.v1.Write.count:type_name -> fogsum.v1.Count
-	24, // 14: fogsum.ledger.v1.Write.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
-	25, // 15: fogsum.ledger.v1.Write.store_epoch_key:type_name -> fogsum.v1.StoreEpochKey
-	26, // 16: fogsum.ledger.v1.Write.store_addresses:type_name -> fogsum.v1.AddressBackup
-	27, // 17: fogsum.ledger.v1.Write.store_capabilities:type_name -> fogsum.v1.StoreCapabilities
-	9,  // 18: fogsum.ledger.v1.ImportOutcomes.outcomes:type_name -> fogsum.ledger.v1.ImportedOutcome
-	28, // 19: fogsum.ledger.v1.Metadata.format1_clocks:type_name -> fogsum.ledger.v1.Format1.Clock
-	29, // 20: fogsum.ledger.v1.Metadata.recovery:type_name -> fogsum.v1.Recovery
-	30, // 21: fogsum.ledger.v1.Metadata.segments:type_name -> fogsum.ledger.v1.SegmentState
-	1,  // 22: fogsum.ledger.v1.Metadata.timing:type_name -> fogsum.ledger.v1.Timing
-	31, // 23: fogsum.ledger.v1.FogNode.definition:type_name -> fogsum.v1.FogNode
-	32, // 24: fogsum.ledger.v1.Mesh.definition:type_name -> fogsum.v1.Mesh
-	33, // 25: fogsum.ledger.v1.Mesh.members:type_name -> fogsum.v1.Member
-	34, // 26: fogsum.ledger.v1.Group.state:type_name -> fogsum.v1.GroupState
-	17, // 27: fogsum.ledger.v1.Group.roster_versions:type_name -> fogsum.ledger.v1.RosterVersion
-	35, // 28: fogsum.ledger.v1.Group.format1:type_name -> fogsum.ledger.v1.Format1.GroupState
-	36, // 29: fogsum.ledger.v1.Group.site_changes:type_name -> fogsum.v1.SiteChange
-	16, // 30: fogsum.ledger.v1.Group.last_withheld:type_name -> fogsum.ledger.v1.Withheld
-	14, // 31: fogsum.ledger.v1.Group.closures:type_name -> fogsum.ledger.v1.Closure
-	37, // 32: fogsum.ledger.v1.OutcomeDetail.unconfirmed_reports:type_name -> fogsum.v1.SuppliedReports
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	4,  // 0: fogsum.ledger.v1.Command.exchange:type_name -> fogsum.ledger.v1.Exchange
+	7,  // 1: fogsum.ledger.v1.Command.stage:type_name -> fogsum.ledger.v1.Upload
+	7,  // 2: fogsum.ledger.v1.Command.change:type_name -> fogsum.ledger.v1.Upload
+	10, // 3: fogsum.ledger.v1.Command.import_outcomes:type_name -> fogsum.ledger.v1.ImportOutcomes
+	8,  // 4: fogsum.ledger.v1.Command.expire:type_name -> fogsum.ledger.v1.Expire
+	9,  // 5: fogsum.ledger.v1.Command.finalize:type_name -> fogsum.ledger.v1.Finalize
+	21, // 6: fogsum.ledger.v1.Command.segment:type_name -> fogsum.ledger.v1.SegmentCommand
+	1,  // 7: fogsum.ledger.v1.Command.audit:type_name -> fogsum.ledger.v1.Audit
+	3,  // 8: fogsum.ledger.v1.Command.timing:type_name -> fogsum.ledger.v1.Timing
+	22, // 9: fogsum.ledger.v1.Command.audit_records:type_name -> fogsum.v1.AuditRecord
+	5,  // 10: fogsum.ledger.v1.Exchange.writes:type_name -> fogsum.ledger.v1.Write
+	23, // 11: fogsum.ledger.v1.Write.freeze:type_name -> fogsum.v1.Freeze
+	24, // 12: fogsum.ledger.v1.Write.format2_withhold:type_name -> fogsum.ledger.v1.Format2.Withhold
+	6,  // 13: fogsum.ledger.v1.Write.settle:type_name -> fogsum.ledger.v1.Settle
+	25, // 14: fogsum.ledger.v1.Write.lead:type_name -> fogsum.v1.Lead
+	26, // 15: fogsum.ledger.v1.Write.count:type_name -> fogsum.v1.Count
+	27, // 16: fogsum.ledger.v1.Write.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
+	28, // 17: fogsum.ledger.v1.Write.store_epoch_key:type_name -> fogsum.v1.StoreEpochKey
+	29, // 18: fogsum.ledger.v1.Write.store_addresses:type_name -> fogsum.v1.AddressBackup
+	30, // 19: fogsum.ledger.v1.Write.store_capabilities:type_name -> fogsum.v1.StoreCapabilities
+	11, // 20: fogsum.ledger.v1.ImportOutcomes.outcomes:type_name -> fogsum.ledger.v1.ImportedOutcome
+	31, // 21: fogsum.ledger.v1.Metadata.format1_clocks:type_name -> fogsum.ledger.v1.Format1.Clock
+	32, // 22: fogsum.ledger.v1.Metadata.recovery:type_name -> fogsum.v1.Recovery
+	33, // 23: fogsum.ledger.v1.Metadata.segments:type_name -> fogsum.ledger.v1.SegmentState
+	2,  // 24: fogsum.ledger.v1.Metadata.audit:type_name -> fogsum.ledger.v1.AuditState
+	3,  // 25: fogsum.ledger.v1.Metadata.timing:type_name -> fogsum.ledger.v1.Timing
+	34, // 26: fogsum.ledger.v1.FogNode.definition:type_name -> fogsum.v1.FogNode
+	35, // 27: fogsum.ledger.v1.Mesh.definition:type_name -> fogsum.v1.Mesh
+	36, // 28: fogsum.ledger.v1.Mesh.members:type_name -> fogsum.v1.Member
+	37, // 29: fogsum.ledger.v1.Group.state:type_name -> fogsum.v1.GroupState
+	19, // 30: fogsum.ledger.v1.Group.roster_versions:type_name -> fogsum.ledger.v1.RosterVersion
+	38, // 31: fogsum.ledger.v1.Group.format1:type_name -> fogsum.ledger.v1.Format1.GroupState
+	39, // 32: fogsum.ledger.v1.Group.site_changes:type_name -> fogsum.v1.SiteChange
+	18, // 33: fogsum.ledger.v1.Group.last_withheld:type_name -> fogsum.ledger.v1.Withheld
+	16, // 34: fogsum.ledger.v1.Group.closures:type_name -> fogsum.ledger.v1.Closure
+	40, // 35: fogsum.ledger.v1.OutcomeDetail.unconfirmed_reports:type_name -> fogsum.v1.SuppliedReports
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_ledgerpb_ledger_proto_init() }
@@ -2241,8 +2390,9 @@ func file_ledgerpb_ledger_proto_init() {
 		(*Command_Expire)(nil),
 		(*Command_Finalize)(nil),
 		(*Command_Segment)(nil),
+		(*Command_Audit)(nil),
 	}
-	file_ledgerpb_ledger_proto_msgTypes[3].OneofWrappers = []any{
+	file_ledgerpb_ledger_proto_msgTypes[5].OneofWrappers = []any{
 		(*Write_Freeze)(nil),
 		(*Write_Format2Withhold)(nil),
 		(*Write_Settle)(nil),
@@ -2253,14 +2403,14 @@ func file_ledgerpb_ledger_proto_init() {
 		(*Write_StoreAddresses)(nil),
 		(*Write_StoreCapabilities)(nil),
 	}
-	file_ledgerpb_ledger_proto_msgTypes[5].OneofWrappers = []any{}
+	file_ledgerpb_ledger_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerpb_ledger_proto_rawDesc), len(file_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

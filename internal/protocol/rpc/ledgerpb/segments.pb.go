@@ -27,11 +27,11 @@ const (
 // Segment is an entry of the manifest. Two segments have either the same intervals, or none in common.
 type Segment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Its outcomes have the intervals from <= t < to. Both are 0 in a segment of rosters.
+	// Its outcomes have the intervals from <= t < to. Both are 0 in a segment of rosters or audit records.
 	From uint32 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
 	To   uint32 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
-	// It has each such outcome up to this feed sequence that no earlier segment has. In a segment of
-	// rosters, this is the revision at its proposal.
+	// It has each such outcome up to this feed sequence that no earlier segment has. In a segment
+	// without outcomes, this is the revision at its proposal.
 	Sequence uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The SHA-256 of its records, which is the name of its file. Empty in the entry of the deleted intervals.
 	Digest []byte `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
@@ -44,8 +44,10 @@ type Segment struct {
 	// Only while a segment of rosters is proposed, and without their field segment.
 	Rosters []*SealedRoster `protobuf:"bytes,9,rep,name=rosters,proto3" json:"rosters,omitempty"`
 	// Its rosters were in force within the intervals rosters_from <= t < rosters_to.
-	RostersFrom   uint32 `protobuf:"varint,10,opt,name=rosters_from,json=rostersFrom,proto3" json:"rosters_from,omitempty"`
-	RostersTo     uint32 `protobuf:"varint,11,opt,name=rosters_to,json=rostersTo,proto3" json:"rosters_to,omitempty"`
+	RostersFrom uint32 `protobuf:"varint,10,opt,name=rosters_from,json=rostersFrom,proto3" json:"rosters_from,omitempty"`
+	RostersTo   uint32 `protobuf:"varint,11,opt,name=rosters_to,json=rostersTo,proto3" json:"rosters_to,omitempty"`
+	// Set in a segment of audit records.
+	Audit         *AuditRange `protobuf:"bytes,12,opt,name=audit,proto3" json:"audit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -157,6 +159,91 @@ func (x *Segment) GetRostersTo() uint32 {
 	return 0
 }
 
+func (x *Segment) GetAudit() *AuditRange {
+	if x != nil {
+		return x.Audit
+	}
+	return nil
+}
+
+// AuditRange bounds the records of a segment. Two ranges overlap only after a restore has imported records.
+type AuditRange struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	First     *rpc.AuditPosition     `protobuf:"bytes,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last      *rpc.AuditPosition     `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"`
+	MinUnixMs int64                  `protobuf:"varint,3,opt,name=min_unix_ms,json=minUnixMs,proto3" json:"min_unix_ms,omitempty"`
+	MaxUnixMs int64                  `protobuf:"varint,4,opt,name=max_unix_ms,json=maxUnixMs,proto3" json:"max_unix_ms,omitempty"`
+	// The sum of the sizes of the encoded records.
+	ByteCount     uint64 `protobuf:"varint,5,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditRange) Reset() {
+	*x = AuditRange{}
+	mi := &file_ledgerpb_segments_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditRange) ProtoMessage() {}
+
+func (x *AuditRange) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerpb_segments_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditRange.ProtoReflect.Descriptor instead.
+func (*AuditRange) Descriptor() ([]byte, []int) {
+	return file_ledgerpb_segments_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *AuditRange) GetFirst() *rpc.AuditPosition {
+	if x != nil {
+		return x.First
+	}
+	return nil
+}
+
+func (x *AuditRange) GetLast() *rpc.AuditPosition {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
+func (x *AuditRange) GetMinUnixMs() int64 {
+	if x != nil {
+		return x.MinUnixMs
+	}
+	return 0
+}
+
+func (x *AuditRange) GetMaxUnixMs() int64 {
+	if x != nil {
+		return x.MaxUnixMs
+	}
+	return 0
+}
+
+func (x *AuditRange) GetByteCount() uint64 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
 // SealedRoster replaces the roster of a past epoch in the database.
 type SealedRoster struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -178,7 +265,7 @@ type SealedRoster struct {
 
 func (x *SealedRoster) Reset() {
 	*x = SealedRoster{}
-	mi := &file_ledgerpb_segments_proto_msgTypes[1]
+	mi := &file_ledgerpb_segments_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -190,7 +277,7 @@ func (x *SealedRoster) String() string {
 func (*SealedRoster) ProtoMessage() {}
 
 func (x *SealedRoster) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_segments_proto_msgTypes[1]
+	mi := &file_ledgerpb_segments_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -203,7 +290,7 @@ func (x *SealedRoster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedRoster.ProtoReflect.Descriptor instead.
 func (*SealedRoster) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_segments_proto_rawDescGZIP(), []int{1}
+	return file_ledgerpb_segments_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SealedRoster) GetNeighborhood() uint32 {
@@ -279,7 +366,7 @@ type Meter struct {
 
 func (x *Meter) Reset() {
 	*x = Meter{}
-	mi := &file_ledgerpb_segments_proto_msgTypes[2]
+	mi := &file_ledgerpb_segments_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -291,7 +378,7 @@ func (x *Meter) String() string {
 func (*Meter) ProtoMessage() {}
 
 func (x *Meter) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_segments_proto_msgTypes[2]
+	mi := &file_ledgerpb_segments_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -304,7 +391,7 @@ func (x *Meter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meter.ProtoReflect.Descriptor instead.
 func (*Meter) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_segments_proto_rawDescGZIP(), []int{2}
+	return file_ledgerpb_segments_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Meter) GetId() string {
@@ -344,7 +431,7 @@ type SegmentState struct {
 
 func (x *SegmentState) Reset() {
 	*x = SegmentState{}
-	mi := &file_ledgerpb_segments_proto_msgTypes[3]
+	mi := &file_ledgerpb_segments_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -356,7 +443,7 @@ func (x *SegmentState) String() string {
 func (*SegmentState) ProtoMessage() {}
 
 func (x *SegmentState) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_segments_proto_msgTypes[3]
+	mi := &file_ledgerpb_segments_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -369,7 +456,7 @@ func (x *SegmentState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentState.ProtoReflect.Descriptor instead.
 func (*SegmentState) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_segments_proto_rawDescGZIP(), []int{3}
+	return file_ledgerpb_segments_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SegmentState) GetPolicy() *rpc.HistoryPolicy {
@@ -454,7 +541,7 @@ type SegmentProposal struct {
 
 func (x *SegmentProposal) Reset() {
 	*x = SegmentProposal{}
-	mi := &file_ledgerpb_segments_proto_msgTypes[4]
+	mi := &file_ledgerpb_segments_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -466,7 +553,7 @@ func (x *SegmentProposal) String() string {
 func (*SegmentProposal) ProtoMessage() {}
 
 func (x *SegmentProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_segments_proto_msgTypes[4]
+	mi := &file_ledgerpb_segments_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -479,7 +566,7 @@ func (x *SegmentProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentProposal.ProtoReflect.Descriptor instead.
 func (*SegmentProposal) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_segments_proto_rawDescGZIP(), []int{4}
+	return file_ledgerpb_segments_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SegmentProposal) GetUnixMs() int64 {
@@ -514,7 +601,7 @@ type SegmentCommand struct {
 
 func (x *SegmentCommand) Reset() {
 	*x = SegmentCommand{}
-	mi := &file_ledgerpb_segments_proto_msgTypes[5]
+	mi := &file_ledgerpb_segments_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -526,7 +613,7 @@ func (x *SegmentCommand) String() string {
 func (*SegmentCommand) ProtoMessage() {}
 
 func (x *SegmentCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_segments_proto_msgTypes[5]
+	mi := &file_ledgerpb_segments_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -539,7 +626,7 @@ func (x *SegmentCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentCommand.ProtoReflect.Descriptor instead.
 func (*SegmentCommand) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_segments_proto_rawDescGZIP(), []int{5}
+	return file_ledgerpb_segments_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SegmentCommand) GetRevision() uint64 {
@@ -650,7 +737,7 @@ type CommitSegment struct {
 
 func (x *CommitSegment) Reset() {
 	*x = CommitSegment{}
-	mi := &file_ledgerpb_segments_proto_msgTypes[6]
+	mi := &file_ledgerpb_segments_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +749,7 @@ func (x *CommitSegment) String() string {
 func (*CommitSegment) ProtoMessage() {}
 
 func (x *CommitSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_segments_proto_msgTypes[6]
+	mi := &file_ledgerpb_segments_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +762,7 @@ func (x *CommitSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitSegment.ProtoReflect.Descriptor instead.
 func (*CommitSegment) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_segments_proto_rawDescGZIP(), []int{6}
+	return file_ledgerpb_segments_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CommitSegment) GetVoters() []uint32 {
@@ -689,7 +776,7 @@ var File_ledgerpb_segments_proto protoreflect.FileDescriptor
 
 const file_ledgerpb_segments_proto_rawDesc = "" +
 	"\n" +
-	"\x17ledgerpb/segments.proto\x12\x10fogsum.ledger.v1\x1a\x0esegments.proto\"\xdd\x02\n" +
+	"\x17ledgerpb/segments.proto\x12\x10fogsum.ledger.v1\x1a\vaudit.proto\x1a\x0esegments.proto\"\x91\x03\n" +
 	"\aSegment\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\rR\x02to\x12\x1a\n" +
@@ -705,7 +792,16 @@ const file_ledgerpb_segments_proto_rawDesc = "" +
 	"\frosters_from\x18\n" +
 	" \x01(\rR\vrostersFrom\x12\x1d\n" +
 	"\n" +
-	"rosters_to\x18\v \x01(\rR\trostersTo\"\xca\x02\n" +
+	"rosters_to\x18\v \x01(\rR\trostersTo\x122\n" +
+	"\x05audit\x18\f \x01(\v2\x1c.fogsum.ledger.v1.AuditRangeR\x05audit\"\xc9\x01\n" +
+	"\n" +
+	"AuditRange\x12.\n" +
+	"\x05first\x18\x01 \x01(\v2\x18.fogsum.v1.AuditPositionR\x05first\x12,\n" +
+	"\x04last\x18\x02 \x01(\v2\x18.fogsum.v1.AuditPositionR\x04last\x12\x1e\n" +
+	"\vmin_unix_ms\x18\x03 \x01(\x03R\tminUnixMs\x12\x1e\n" +
+	"\vmax_unix_ms\x18\x04 \x01(\x03R\tmaxUnixMs\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x05 \x01(\x04R\tbyteCount\"\xca\x02\n" +
 	"\fSealedRoster\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12%\n" +
@@ -757,29 +853,34 @@ func file_ledgerpb_segments_proto_rawDescGZIP() []byte {
 	return file_ledgerpb_segments_proto_rawDescData
 }
 
-var file_ledgerpb_segments_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_ledgerpb_segments_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_ledgerpb_segments_proto_goTypes = []any{
 	(*Segment)(nil),           // 0: fogsum.ledger.v1.Segment
-	(*SealedRoster)(nil),      // 1: fogsum.ledger.v1.SealedRoster
-	(*Meter)(nil),             // 2: fogsum.ledger.v1.Meter
-	(*SegmentState)(nil),      // 3: fogsum.ledger.v1.SegmentState
-	(*SegmentProposal)(nil),   // 4: fogsum.ledger.v1.SegmentProposal
-	(*SegmentCommand)(nil),    // 5: fogsum.ledger.v1.SegmentCommand
-	(*CommitSegment)(nil),     // 6: fogsum.ledger.v1.CommitSegment
-	(*rpc.HistoryPolicy)(nil), // 7: fogsum.v1.HistoryPolicy
+	(*AuditRange)(nil),        // 1: fogsum.ledger.v1.AuditRange
+	(*SealedRoster)(nil),      // 2: fogsum.ledger.v1.SealedRoster
+	(*Meter)(nil),             // 3: fogsum.ledger.v1.Meter
+	(*SegmentState)(nil),      // 4: fogsum.ledger.v1.SegmentState
+	(*SegmentProposal)(nil),   // 5: fogsum.ledger.v1.SegmentProposal
+	(*SegmentCommand)(nil),    // 6: fogsum.ledger.v1.SegmentCommand
+	(*CommitSegment)(nil),     // 7: fogsum.ledger.v1.CommitSegment
+	(*rpc.AuditPosition)(nil), // 8: fogsum.v1.AuditPosition
+	(*rpc.HistoryPolicy)(nil), // 9: fogsum.v1.HistoryPolicy
 }
 var file_ledgerpb_segments_proto_depIdxs = []int32{
-	1, // 0: fogsum.ledger.v1.Segment.rosters:type_name -> fogsum.ledger.v1.SealedRoster
-	2, // 1: fogsum.ledger.v1.SealedRoster.departed:type_name -> fogsum.ledger.v1.Meter
-	7, // 2: fogsum.ledger.v1.SegmentState.policy:type_name -> fogsum.v1.HistoryPolicy
-	4, // 3: fogsum.ledger.v1.SegmentState.proposal:type_name -> fogsum.ledger.v1.SegmentProposal
-	0, // 4: fogsum.ledger.v1.SegmentCommand.propose:type_name -> fogsum.ledger.v1.Segment
-	6, // 5: fogsum.ledger.v1.SegmentCommand.commit:type_name -> fogsum.ledger.v1.CommitSegment
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	2, // 0: fogsum.ledger.v1.Segment.rosters:type_name -> fogsum.ledger.v1.SealedRoster
+	1, // 1: fogsum.ledger.v1.Segment.audit:type_name -> fogsum.ledger.v1.AuditRange
+	8, // 2: fogsum.ledger.v1.AuditRange.first:type_name -> fogsum.v1.AuditPosition
+	8, // 3: fogsum.ledger.v1.AuditRange.last:type_name -> fogsum.v1.AuditPosition
+	3, // 4: fogsum.ledger.v1.SealedRoster.departed:type_name -> fogsum.ledger.v1.Meter
+	9, // 5: fogsum.ledger.v1.SegmentState.policy:type_name -> fogsum.v1.HistoryPolicy
+	5, // 6: fogsum.ledger.v1.SegmentState.proposal:type_name -> fogsum.ledger.v1.SegmentProposal
+	0, // 7: fogsum.ledger.v1.SegmentCommand.propose:type_name -> fogsum.ledger.v1.Segment
+	7, // 8: fogsum.ledger.v1.SegmentCommand.commit:type_name -> fogsum.ledger.v1.CommitSegment
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_ledgerpb_segments_proto_init() }
@@ -787,7 +888,7 @@ func file_ledgerpb_segments_proto_init() {
 	if File_ledgerpb_segments_proto != nil {
 		return
 	}
-	file_ledgerpb_segments_proto_msgTypes[5].OneofWrappers = []any{
+	file_ledgerpb_segments_proto_msgTypes[6].OneofWrappers = []any{
 		(*SegmentCommand_Propose)(nil),
 		(*SegmentCommand_Confirm)(nil),
 		(*SegmentCommand_Commit)(nil),
@@ -800,7 +901,7 @@ func file_ledgerpb_segments_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerpb_segments_proto_rawDesc), len(file_ledgerpb_segments_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -25,7 +25,7 @@ var File_rpcgrpc_admin_proto protoreflect.FileDescriptor
 
 const file_rpcgrpc_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x13rpcgrpc/admin.proto\x12\tfogsum.v1\x1a\vadmin.proto\x1a\rfeeders.proto\x1a\x0eversions.proto2\xa3\v\n" +
+	"\x13rpcgrpc/admin.proto\x12\tfogsum.v1\x1a\vadmin.proto\x1a\vaudit.proto\x1a\rfeeders.proto\x1a\x0eversions.proto2\xeb\v\n" +
 	"\x05Admin\x12L\n" +
 	"\vGetRevision\x12\x1d.fogsum.v1.GetRevisionRequest\x1a\x1e.fogsum.v1.GetRevisionResponse\x12B\n" +
 	"\vApplyStream\x12\x17.fogsum.v1.ApplyRequest\x1a\x18.fogsum.v1.ApplyResponse(\x01\x12O\n" +
@@ -37,7 +37,8 @@ const file_rpcgrpc_admin_proto_rawDesc = "" +
 	"\vListRosters\x12\x1d.fogsum.v1.ListRostersRequest\x1a\x1e.fogsum.v1.ListRostersResponse0\x01\x12T\n" +
 	"\rListEpochKeys\x12\x1f.fogsum.v1.ListEpochKeysRequest\x1a .fogsum.v1.ListEpochKeysResponse0\x01\x12I\n" +
 	"\n" +
-	"ListTokens\x12\x1c.fogsum.v1.ListTokensRequest\x1a\x1d.fogsum.v1.ListTokensResponse\x12R\n" +
+	"ListTokens\x12\x1c.fogsum.v1.ListTokensRequest\x1a\x1d.fogsum.v1.ListTokensResponse\x12F\n" +
+	"\tListAudit\x12\x1b.fogsum.v1.ListAuditRequest\x1a\x1c.fogsum.v1.ListAuditResponse\x12R\n" +
 	"\rAddCenterNode\x12\x1f.fogsum.v1.AddCenterNodeRequest\x1a .fogsum.v1.AddCenterNodeResponse\x12[\n" +
 	"\x10RemoveCenterNode\x12\".fogsum.v1.RemoveCenterNodeRequest\x1a#.fogsum.v1.RemoveCenterNodeResponse\x12X\n" +
 	"\x0fFinalizeUpgrade\x12!.fogsum.v1.FinalizeUpgradeRequest\x1a\".fogsum.v1.FinalizeUpgradeResponse\x12[\n" +
@@ -58,33 +59,35 @@ var file_rpcgrpc_admin_proto_goTypes = []any{
 	(*rpc.ListRostersRequest)(nil),        // 6: fogsum.v1.ListRostersRequest
 	(*rpc.ListEpochKeysRequest)(nil),      // 7: fogsum.v1.ListEpochKeysRequest
 	(*rpc.ListTokensRequest)(nil),         // 8: fogsum.v1.ListTokensRequest
-	(*rpc.AddCenterNodeRequest)(nil),      // 9: fogsum.v1.AddCenterNodeRequest
-	(*rpc.RemoveCenterNodeRequest)(nil),   // 10: fogsum.v1.RemoveCenterNodeRequest
-	(*rpc.FinalizeUpgradeRequest)(nil),    // 11: fogsum.v1.FinalizeUpgradeRequest
-	(*rpc.ListCapabilitiesRequest)(nil),   // 12: fogsum.v1.ListCapabilitiesRequest
-	(*rpc.BackupRequest)(nil),             // 13: fogsum.v1.BackupRequest
-	(*rpc.ConfirmBackupRequest)(nil),      // 14: fogsum.v1.ConfirmBackupRequest
-	(*rpc.GetStatusRequest)(nil),          // 15: fogsum.v1.GetStatusRequest
-	(*rpc.ExplainRequest)(nil),            // 16: fogsum.v1.ExplainRequest
-	(*rpc.FindMeterRequest)(nil),          // 17: fogsum.v1.FindMeterRequest
-	(*rpc.GetRevisionResponse)(nil),       // 18: fogsum.v1.GetRevisionResponse
-	(*rpc.ApplyResponse)(nil),             // 19: fogsum.v1.ApplyResponse
-	(*rpc.ListFogNodesResponse)(nil),      // 20: fogsum.v1.ListFogNodesResponse
-	(*rpc.ListMeshesResponse)(nil),        // 21: fogsum.v1.ListMeshesResponse
-	(*rpc.ListNeighborhoodsResponse)(nil), // 22: fogsum.v1.ListNeighborhoodsResponse
-	(*rpc.ListFeedersResponse)(nil),       // 23: fogsum.v1.ListFeedersResponse
-	(*rpc.ListRostersResponse)(nil),       // 24: fogsum.v1.ListRostersResponse
-	(*rpc.ListEpochKeysResponse)(nil),     // 25: fogsum.v1.ListEpochKeysResponse
-	(*rpc.ListTokensResponse)(nil),        // 26: fogsum.v1.ListTokensResponse
-	(*rpc.AddCenterNodeResponse)(nil),     // 27: fogsum.v1.AddCenterNodeResponse
-	(*rpc.RemoveCenterNodeResponse)(nil),  // 28: fogsum.v1.RemoveCenterNodeResponse
-	(*rpc.FinalizeUpgradeResponse)(nil),   // 29: fogsum.v1.FinalizeUpgradeResponse
-	(*rpc.ListCapabilitiesResponse)(nil),  // 30: fogsum.v1.ListCapabilitiesResponse
-	(*rpc.BackupResponse)(nil),            // 31: fogsum.v1.BackupResponse
-	(*rpc.ConfirmBackupResponse)(nil),     // 32: fogsum.v1.ConfirmBackupResponse
-	(*rpc.GetStatusResponse)(nil),         // 33: fogsum.v1.GetStatusResponse
-	(*rpc.ExplainResponse)(nil),           // 34: fogsum.v1.ExplainResponse
-	(*rpc.FindMeterResponse)(nil),         // 35: fogsum.v1.FindMeterResponse
+	(*rpc.ListAuditRequest)(nil),          // 9: fogsum.v1.ListAuditRequest
+	(*rpc.AddCenterNodeRequest)(nil),      // 10: fogsum.v1.AddCenterNodeRequest
+	(*rpc.RemoveCenterNodeRequest)(nil),   // 11: fogsum.v1.RemoveCenterNodeRequest
+	(*rpc.FinalizeUpgradeRequest)(nil),    // 12: fogsum.v1.FinalizeUpgradeRequest
+	(*rpc.ListCapabilitiesRequest)(nil),   // 13: fogsum.v1.ListCapabilitiesRequest
+	(*rpc.BackupRequest)(nil),             // 14: fogsum.v1.BackupRequest
+	(*rpc.ConfirmBackupRequest)(nil),      // 15: fogsum.v1.ConfirmBackupRequest
+	(*rpc.GetStatusRequest)(nil),          // 16: fogsum.v1.GetStatusRequest
+	(*rpc.ExplainRequest)(nil),            // 17: fogsum.v1.ExplainRequest
+	(*rpc.FindMeterRequest)(nil),          // 18: fogsum.v1.FindMeterRequest
+	(*rpc.GetRevisionResponse)(nil),       // 19: fogsum.v1.GetRevisionResponse
+	(*rpc.ApplyResponse)(nil),             // 20: fogsum.v1.ApplyResponse
+	(*rpc.ListFogNodesResponse)(nil),      // 21: fogsum.v1.ListFogNodesResponse
+	(*rpc.ListMeshesResponse)(nil),        // 22: fogsum.v1.ListMeshesResponse
+	(*rpc.ListNeighborhoodsResponse)(nil), // 23: fogsum.v1.ListNeighborhoodsResponse
+	(*rpc.ListFeedersResponse)(nil),       // 24: fogsum.v1.ListFeedersResponse
+	(*rpc.ListRostersResponse)(nil),       // 25: fogsum.v1.ListRostersResponse
+	(*rpc.ListEpochKeysResponse)(nil),     // 26: fogsum.v1.ListEpochKeysResponse
+	(*rpc.ListTokensResponse)(nil),        // 27: fogsum.v1.ListTokensResponse
+	(*rpc.ListAuditResponse)(nil),         // 28: fogsum.v1.ListAuditResponse
+	(*rpc.AddCenterNodeResponse)(nil),     // 29: fogsum.v1.AddCenterNodeResponse
+	(*rpc.RemoveCenterNodeResponse)(nil),  // 30: fogsum.v1.RemoveCenterNodeResponse
+	(*rpc.FinalizeUpgradeResponse)(nil),   // 31: fogsum.v1.FinalizeUpgradeResponse
+	(*rpc.ListCapabilitiesResponse)(nil),  // 32: fogsum.v1.ListCapabilitiesResponse
+	(*rpc.BackupResponse)(nil),            // 33: fogsum.v1.BackupResponse
+	(*rpc.ConfirmBackupResponse)(nil),     // 34: fogsum.v1.ConfirmBackupResponse
+	(*rpc.GetStatusResponse)(nil),         // 35: fogsum.v1.GetStatusResponse
+	(*rpc.ExplainResponse)(nil),           // 36: fogsum.v1.ExplainResponse
+	(*rpc.FindMeterResponse)(nil),         // 37: fogsum.v1.FindMeterResponse
 }
 var file_rpcgrpc_admin_proto_depIdxs = []int32{
 	0,  // 0: fogsum.v1.Admin.GetRevision:input_type -> fogsum.v1.GetRevisionRequest
@@ -96,35 +99,37 @@ var file_rpcgrpc_admin_proto_depIdxs = []int32{
 	6,  // 6: fogsum.v1.Admin.ListRosters:input_type -> fogsum.v1.ListRostersRequest
 	7,  // 7: fogsum.v1.Admin.ListEpochKeys:input_type -> fogsum.v1.ListEpochKeysRequest
 	8,  // 8: fogsum.v1.Admin.ListTokens:input_type -> fogsum.v1.ListTokensRequest
-	9,  // 9: fogsum.v1.Admin.AddCenterNode:input_type -> fogsum.v1.AddCenterNodeRequest
-	10, // 10: fogsum.v1.Admin.RemoveCenterNode:input_type -> fogsum.v1.RemoveCenterNodeRequest
-	11, // 11: fogsum.v1.Admin.FinalizeUpgrade:input_type -> fogsum.v1.FinalizeUpgradeRequest
-	12, // 12: fogsum.v1.Admin.ListCapabilities:input_type -> fogsum.v1.ListCapabilitiesRequest
-	13, // 13: fogsum.v1.Admin.Backup:input_type -> fogsum.v1.BackupRequest
-	14, // 14: fogsum.v1.Admin.ConfirmBackup:input_type -> fogsum.v1.ConfirmBackupRequest
-	15, // 15: fogsum.v1.Admin.GetStatus:input_type -> fogsum.v1.GetStatusRequest
-	16, // 16: fogsum.v1.Admin.Explain:input_type -> fogsum.v1.ExplainRequest
-	17, // 17: fogsum.v1.Admin.FindMeter:input_type -> fogsum.v1.FindMeterRequest
-	18, // 18: fogsum.v1.Admin.GetRevision:output_type -> fogsum.v1.GetRevisionResponse
-	19, // 19: fogsum.v1.Admin.ApplyStream:output_type -> fogsum.v1.ApplyResponse
-	20, // 20: fogsum.v1.Admin.ListFogNodes:output_type -> fogsum.v1.ListFogNodesResponse
-	21, // 21: fogsum.v1.Admin.ListMeshes:output_type -> fogsum.v1.ListMeshesResponse
-	22, // 22: fogsum.v1.Admin.ListNeighborhoods:output_type -> fogsum.v1.ListNeighborhoodsResponse
-	23, // 23: fogsum.v1.Admin.ListFeeders:output_type -> fogsum.v1.ListFeedersResponse
-	24, // 24: fogsum.v1.Admin.ListRosters:output_type -> fogsum.v1.ListRostersResponse
-	25, // 25: fogsum.v1.Admin.ListEpochKeys:output_type -> fogsum.v1.ListEpochKeysResponse
-	26, // 26: fogsum.v1.Admin.ListTokens:output_type -> fogsum.v1.ListTokensResponse
-	27, // 27: fogsum.v1.Admin.AddCenterNode:output_type -> fogsum.v1.AddCenterNodeResponse
-	28, // 28: fogsum.v1.Admin.RemoveCenterNode:output_type -> fogsum.v1.RemoveCenterNodeResponse
-	29, // 29: fogsum.v1.Admin.FinalizeUpgrade:output_type -> fogsum.v1.FinalizeUpgradeResponse
-	30, // 30: fogsum.v1.Admin.ListCapabilities:output_type -> fogsum.v1.ListCapabilitiesResponse
-	31, // 31: fogsum.v1.Admin.Backup:output_type -> fogsum.v1.BackupResponse
-	32, // 32: fogsum.v1.Admin.ConfirmBackup:output_type -> fogsum.v1.ConfirmBackupResponse
-	33, // 33: fogsum.v1.Admin.GetStatus:output_type -> fogsum.v1.GetStatusResponse
-	34, // 34: fogsum.v1.Admin.Explain:output_type -> fogsum.v1.ExplainResponse
-	35, // 35: fogsum.v1.Admin.FindMeter:output_type -> fogsum.v1.FindMeterResponse
-	18, // [18:36] is the sub-list for method output_type
-	0,  // [0:18] is the sub-list for method input_type
+	9,  // 9: fogsum.v1.Admin.ListAudit:input_type -> fogsum.v1.ListAuditRequest
+	10, // 10: fogsum.v1.Admin.AddCenterNode:input_type -> fogsum.v1.AddCenterNodeRequest
+	11, // 11: fogsum.v1.Admin.RemoveCenterNode:input_type -> fogsum.v1.RemoveCenterNodeRequest
+	12, // 12: fogsum.v1.Admin.FinalizeUpgrade:input_type -> fogsum.v1.FinalizeUpgradeRequest
+	13, // 13: fogsum.v1.Admin.ListCapabilities:input_type -> fogsum.v1.ListCapabilitiesRequest
+	14, // 14: fogsum.v1.Admin.Backup:input_type -> fogsum.v1.BackupRequest
+	15, // 15: fogsum.v1.Admin.ConfirmBackup:input_type -> fogsum.v1.ConfirmBackupRequest
+	16, // 16: fogsum.v1.Admin.GetStatus:input_type -> fogsum.v1.GetStatusRequest
+	17, // 17: fogsum.v1.Admin.Explain:input_type -> fogsum.v1.ExplainRequest
+	18, // 18: fogsum.v1.Admin.FindMeter:input_type -> fogsum.v1.FindMeterRequest
+	19, // 19: fogsum.v1.Admin.GetRevision:output_type -> fogsum.v1.GetRevisionResponse
+	20, // 20: fogsum.v1.Admin.ApplyStream:output_type -> fogsum.v1.ApplyResponse
+	21, // 21: fogsum.v1.Admin.ListFogNodes:output_type -> fogsum.v1.ListFogNodesResponse
+	22, // 22: fogsum.v1.Admin.ListMeshes:output_type -> fogsum.v1.ListMeshesResponse
+	23, // 23: fogsum.v1.Admin.ListNeighborhoods:output_type -> fogsum.v1.ListNeighborhoodsResponse
+	24, // 24: fogsum.v1.Admin.ListFeeders:output_type -> fogsum.v1.ListFeedersResponse
+	25, // 25: fogsum.v1.Admin.ListRosters:output_type -> fogsum.v1.ListRostersResponse
+	26, // 26: fogsum.v1.Admin.ListEpochKeys:output_type -> fogsum.v1.ListEpochKeysResponse
+	27, // 27: fogsum.v1.Admin.ListTokens:output_type -> fogsum.v1.ListTokensResponse
+	28, // 28: fogsum.v1.Admin.ListAudit:output_type -> fogsum.v1.ListAuditResponse
+	29, // 29: fogsum.v1.Admin.AddCenterNode:output_type -> fogsum.v1.AddCenterNodeResponse
+	30, // 30: fogsum.v1.Admin.RemoveCenterNode:output_type -> fogsum.v1.RemoveCenterNodeResponse
+	31, // 31: fogsum.v1.Admin.FinalizeUpgrade:output_type -> fogsum.v1.FinalizeUpgradeResponse
+	32, // 32: fogsum.v1.Admin.ListCapabilities:output_type -> fogsum.v1.ListCapabilitiesResponse
+	33, // 33: fogsum.v1.Admin.Backup:output_type -> fogsum.v1.BackupResponse
+	34, // 34: fogsum.v1.Admin.ConfirmBackup:output_type -> fogsum.v1.ConfirmBackupResponse
+	35, // 35: fogsum.v1.Admin.GetStatus:output_type -> fogsum.v1.GetStatusResponse
+	36, // 36: fogsum.v1.Admin.Explain:output_type -> fogsum.v1.ExplainResponse
+	37, // 37: fogsum.v1.Admin.FindMeter:output_type -> fogsum.v1.FindMeterResponse
+	19, // [19:38] is the sub-list for method output_type
+	0,  // [0:19] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

@@ -29,6 +29,7 @@ const (
 	Admin_ListRosters_FullMethodName       = "/fogsum.v1.Admin/ListRosters"
 	Admin_ListEpochKeys_FullMethodName     = "/fogsum.v1.Admin/ListEpochKeys"
 	Admin_ListTokens_FullMethodName        = "/fogsum.v1.Admin/ListTokens"
+	Admin_ListAudit_FullMethodName         = "/fogsum.v1.Admin/ListAudit"
 	Admin_AddCenterNode_FullMethodName     = "/fogsum.v1.Admin/AddCenterNode"
 	Admin_RemoveCenterNode_FullMethodName  = "/fogsum.v1.Admin/RemoveCenterNode"
 	Admin_FinalizeUpgrade_FullMethodName   = "/fogsum.v1.Admin/FinalizeUpgrade"
@@ -57,6 +58,7 @@ type AdminClient interface {
 	// ListEpochKeys sends the keys that meters have uploaded for their next epoch.
 	ListEpochKeys(ctx context.Context, in *rpc.ListEpochKeysRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[rpc.ListEpochKeysResponse], error)
 	ListTokens(ctx context.Context, in *rpc.ListTokensRequest, opts ...grpc.CallOption) (*rpc.ListTokensResponse, error)
+	ListAudit(ctx context.Context, in *rpc.ListAuditRequest, opts ...grpc.CallOption) (*rpc.ListAuditResponse, error)
 	AddCenterNode(ctx context.Context, in *rpc.AddCenterNodeRequest, opts ...grpc.CallOption) (*rpc.AddCenterNodeResponse, error)
 	RemoveCenterNode(ctx context.Context, in *rpc.RemoveCenterNodeRequest, opts ...grpc.CallOption) (*rpc.RemoveCenterNodeResponse, error)
 	// FinalizeUpgrade raises the cluster version, unless a node may lack support for it.
@@ -192,6 +194,16 @@ func (c *adminClient) ListTokens(ctx context.Context, in *rpc.ListTokensRequest,
 	return out, nil
 }
 
+func (c *adminClient) ListAudit(ctx context.Context, in *rpc.ListAuditRequest, opts ...grpc.CallOption) (*rpc.ListAuditResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(rpc.ListAuditResponse)
+	err := c.cc.Invoke(ctx, Admin_ListAudit_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) AddCenterNode(ctx context.Context, in *rpc.AddCenterNodeRequest, opts ...grpc.CallOption) (*rpc.AddCenterNodeResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(rpc.AddCenterNodeResponse)
@@ -308,6 +320,7 @@ type AdminServer interface {
 	// ListEpochKeys sends the keys that meters have uploaded for their next epoch.
 	ListEpochKeys(*rpc.ListEpochKeysRequest, grpc.ServerStreamingServer[rpc.ListEpochKeysResponse]) error
 	ListTokens(context.Context, *rpc.ListTokensRequest) (*rpc.ListTokensResponse, error)
+	ListAudit(context.Context, *rpc.ListAuditRequest) (*rpc.ListAuditResponse, error)
 	AddCenterNode(context.Context, *rpc.AddCenterNodeRequest) (*rpc.AddCenterNodeResponse, error)
 	RemoveCenterNode(context.Context, *rpc.RemoveCenterNodeRequest) (*rpc.RemoveCenterNodeResponse, error)
 	// FinalizeUpgrade raises the cluster version, unless a node may lack support for it.
@@ -358,6 +371,9 @@ func (UnimplementedAdminServer) ListEpochKeys(*rpc.ListEpochKeysRequest, grpc.Se
 }
 func (UnimplementedAdminServer) ListTokens(context.Context, *rpc.ListTokensRequest) (*rpc.ListTokensResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListTokens not implemented")
+}
+func (UnimplementedAdminServer) ListAudit(context.Context, *rpc.ListAuditRequest) (*rpc.ListAuditResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListAudit not implemented")
 }
 func (UnimplementedAdminServer) AddCenterNode(context.Context, *rpc.AddCenterNodeRequest) (*rpc.AddCenterNodeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AddCenterNode not implemented")
@@ -540,6 +556,24 @@ func _Admin_ListTokens_Handler(srv interface{}, ctx context.Context, dec func(in
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).ListTokens(ctx, req.(*rpc.ListTokensRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_ListAudit_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(rpc.ListAuditRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ListAudit(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ListAudit_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ListAudit(ctx, req.(*rpc.ListAuditRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -729,6 +763,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListTokens",
 			Handler:    _Admin_ListTokens_Handler,
+		},
+		{
+			MethodName: "ListAudit",
+			Handler:    _Admin_ListAudit_Handler,
 		},
 		{
 			MethodName: "AddCenterNode",
