@@ -30,7 +30,7 @@ func (o *operator) configureRadio(ctx context.Context) error {
 	for _, mesh := range o.meshes {
 		mesh.Radio = &rpc.Radio{Nat: o.run.Scenario.Radio.NATTimeout > 0}
 	}
-	if err := o.client.Apply(ctx, &rpc.ApplyRequest{Meshes: o.meshes}); err != nil {
+	if err := o.applyChange(ctx, &rpc.ApplyRequest{Meshes: o.meshes}); err != nil {
 		return fmt.Errorf("configure meshes: %w", err)
 	}
 	return nil
@@ -49,7 +49,7 @@ func (o *operator) replaceFogNodes(ctx context.Context, oldNodes, newNodes []int
 			}
 		}
 	}
-	return o.client.Apply(ctx, &rpc.ApplyRequest{Meshes: o.meshes})
+	return o.applyChange(ctx, &rpc.ApplyRequest{Meshes: o.meshes})
 }
 
 func buildPlacement(neighborhoods []scenario.Neighborhood) *rpc.ApplyRequest {

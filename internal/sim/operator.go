@@ -19,6 +19,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
+	"fogsum.example/fogsum/internal/sim/coordination"
 )
 
 const (
@@ -65,6 +66,16 @@ func newOperator(r *run) (*operator, error) {
 	return o, nil
 }
 
+// applyChange commits request while no other host applies a change.
+func (o *operator) applyChange(ctx context.Context, request *rpc.ApplyRequest) error {
+	if _, err := o.run.callCoordinator(ctx, coordination.Request{Kind: coordination.Lock}); err != nil {
+		return err
+	}
+	err := o.client.Apply(ctx, request)
+	_, unlockErr := o.run.callCoordinator(ctx, coordination.Request{Kind: coordination.Unlock})
+	return errors.Join(err, unlockErr)
+}
+
 // fetchRoutes returns the signed routes, and the first interval that a roster may change.
 func (o *operator) fetchRoutes(ctx context.Context) (routes map[uint32][]byte, earliestChange uint32, err error) {
 	neighborhoods, err := o.client.FetchRoutes(ctx)
@@ -91,7 +102,7 @@ func (o *operator) placeNeighborhoods(ctx context.Context) error {
 			MeterAddress:  fog.MeterAddress.String(), RpcAddress: fog.RPCAddress, Key: key[:],
 		})
 	}
-	if err := o.client.Apply(ctx, request); err != nil {
+	if err := o.applyChange(ctx, request); err != nil {
 		return fmt.Errorf("register fog nodes and neighborhoods: %w", err)
 	}
 	return nil

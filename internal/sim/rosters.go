@@ -16,7 +16,7 @@ import (
 	"fogsum.example/fogsum/internal/sim/scenario"
 )
 
-const maxApplySize = 2 << 20
+const maxApplySize = 8 << 20
 
 // getCurrentInterval returns the authority's time, from which meters time the erasure of an epoch.
 func (o *operator) getCurrentInterval() uint32 {
@@ -51,7 +51,7 @@ func (o *operator) applyRosters(ctx context.Context, rosters []*roster.Roster) e
 		}
 		request.Rosters = append(request.Rosters, encoded)
 		if proto.Size(request) >= maxApplySize || index == len(rosters)-1 {
-			if err := o.client.Apply(ctx, request); err != nil {
+			if err := o.applyChange(ctx, request); err != nil {
 				return fmt.Errorf("apply rosters: %w", err)
 			}
 			request = &rpc.ApplyRequest{}

@@ -222,7 +222,10 @@ func (r *run) setUpMeters(ctx context.Context) error {
 		})
 	}
 	if err == nil {
-		r.initialFenceSum, err = r.operator.sumFences(ctx)
+		err = r.waitUntil(ctx, func() (err error) {
+			r.initialFenceSum, err = r.operator.sumFences(ctx)
+			return err
+		})
 	}
 	r.keySetup = r.fleet.FinishKeySetup()
 	r.keySetup.DurationS = duration.Seconds()

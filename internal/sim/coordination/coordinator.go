@@ -27,6 +27,13 @@ const (
 	Finished Kind = "finished"
 )
 
+// Lock waits until no other host holds the run's lock, and Unlock releases it. The center rejects a change that
+// another has overtaken, so hosts that applied theirs at the same time would mostly retry.
+const (
+	Lock   Kind = "lock"
+	Unlock Kind = "unlock"
+)
+
 // The requests that do not wait for other hosts.
 const (
 	// Join asks for the host's data. A restarted or replaced host repeats it.
@@ -79,6 +86,9 @@ type Coordinator struct {
 	mutex    sync.Mutex
 	barriers map[Kind]*barrier
 	leaders  map[int]func() (int, error)
+	// lockHolder is empty while no host holds the lock. unlocked is closed when it releases that.
+	lockHolder string
+	unlocked   chan struct{}
 }
 
 type barrier struct {
@@ -117,6 +127,10 @@ func (c *Coordinator) Call(ctx context.Context, request Request) (response Respo
 		findLeader := c.leaders[request.FaultIndex]
 		c.mutex.Unlock()
 		response.Leader, err = findLeader()
+	case request.Kind == Lock:
+		err = c.acquireLock(ctx, request.Host)
+	case request.Kind == Unlock:
+		c.releaseLock(request.Host)
 	case request.Kind == Abort:
 		c.abort(fmt.Errorf("host %q ended the run: %s", request.Host, request.Reason))
 	case c.barriers[request.Kind] != nil:
