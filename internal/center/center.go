@@ -117,7 +117,7 @@ func runService(
 	segments := newSegmentService(groupCtx, n, h)
 	n.metrics = registerMetrics(registry, n)
 	n.raft.Register(rpcServer)
-	rpcgrpc.RegisterCenterServer(rpcServer, &exchangeServer{node: n})
+	rpcgrpc.RegisterCenterServer(rpcServer, &exchangeServer{node: n, stages: registerStages(registry, n, workers)})
 	rpcgrpc.RegisterClockServer(rpcServer, &clockServer{node: n})
 	admin := &adminServer{node: n, host: h, startTime: time.Now()}
 	rpcgrpc.RegisterAdminServer(rpcServer, admin)

@@ -32,6 +32,7 @@ const (
 type exchangeServer struct {
 	rpcgrpc.UnimplementedCenterServer
 	*node
+	stages *stageMetrics
 	// requestCounts maps a fog node to its requests in progress, as an *atomic.Int32.
 	requestCounts sync.Map
 }
@@ -70,6 +71,7 @@ func (s *exchangeServer) serveExchange(
 		return nil, status.Errorf(codes.Unavailable, "fog node %d already has %d requests in progress",
 			fogNode, maxExchangesPerFogNode)
 	}
+	timer := s.stages.startTimer(request)
 	s.awaitElection(ctx)
 	if err := cmp.Or(s.checkCurrent(), s.checkNotDrill()); err != nil {
 		return nil, err
@@ -88,16 +90,20 @@ func (s *exchangeServer) serveExchange(
 	if err := s.awaitLedger(ctx, fogNode, request); err != nil {
 		return nil, err
 	}
+	timer.finishStage(stageAwait)
 	command, err := s.service.Prepare(s.getReader(), fogNode, request, s.now)
 	if err != nil {
 		return nil, err
 	}
+	timer.finishStage(stagePrepare)
 	var applied any
 	if command != nil {
 		if applied, err = s.commitExchange(ctx, command); err != nil {
 			return nil, err
 		}
+		timer.finishStage(stageCommit)
 	}
+	defer timer.finishStage(stageRespond)
 	return s.service.Respond(ctx, s.getReader(), fogNode, request, applied)
 }
 

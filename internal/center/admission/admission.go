@@ -32,6 +32,13 @@ const (
 	classCount
 )
 
+var classNames = [classCount]string{"poll", "handshake", "total", "config", "operator", "background"}
+
+func (c Class) String() string { return classNames[c] }
+
+// Usage is the sum over the calls of one class.
+type Usage struct{ WaitTime, RunTime time.Duration }
+
 // timeSlice is the time after which a loop lets other classes use its worker.
 const timeSlice = 5 * time.Millisecond
 
@@ -48,6 +55,14 @@ type queue struct {
 	waiters []chan struct{}
 	// usedTime orders the classes. An idle class does not accumulate a claim: see Pool.clock.
 	usedTime time.Duration
+	// waitTime and runTime are those of Usage, in nanoseconds.
+	waitTime, runTime atomic.Int64
+}
+
+func (q *queue) awaitAdmission(admitted <-chan struct{}) {
+	start := time.Now()
+	<-admitted
+	q.waitTime.Add(int64(time.Since(start)))
 }
 
 // Pool is a semaphore for CPU-bound goroutines. It is safe for concurrent use.
@@ -67,6 +82,15 @@ func CountWorkers() int { return runtime.GOMAXPROCS(0) - runtime.GOMAXPROCS(0)/4
 // NewPool returns a pool of size workers. A spare one serves only polls and handshakes, which are short,
 // so that they need not wait for the end of a long call.
 func NewPool(size int) *Pool { return &Pool{freeCount: size} }
+
+// ListUsage returns the usage since the pool's start, indexed by class.
+func (p *Pool) ListUsage() (usage [classCount]Usage) {
+	for class := range usage {
+		q := &p.queues[class]
+		usage[class] = Usage{time.Duration(q.waitTime.Load()), time.Duration(q.runTime.Load())}
+	}
+	return usage
+}
 
 func (p *Pool) hasWorker(class Class) bool {
 	return p.freeCount > 0 || p.freeCount == 0 && (class == Poll || class == Handshake)
@@ -92,7 +116,7 @@ func (p *Pool) waitForWorker(class Class) {
 	admitted := make(chan struct{})
 	q.waiters = append(q.waiters, admitted)
 	p.mutex.Unlock()
-	<-admitted
+	q.awaitAdmission(admitted)
 }
 
 // yieldWorker offers the caller's worker to the other classes. The caller stays ahead of its own class,
@@ -103,10 +127,11 @@ func (p *Pool) yieldWorker(class Class, elapsed time.Duration) {
 	p.queues[class].waiters = slices.Insert(p.queues[class].waiters, 0, admitted)
 	p.mutex.Unlock()
 	p.releaseWorker(class, elapsed)
-	<-admitted
+	p.queues[class].awaitAdmission(admitted)
 }
 
 func (p *Pool) releaseWorker(class Class, elapsed time.Duration) {
+	p.queues[class].runTime.Add(int64(elapsed))
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.freeCount++

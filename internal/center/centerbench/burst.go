@@ -19,19 +19,22 @@ import (
 type burstResult struct {
 	fogCounts
 	median, maximum time.Duration
+	// usage is what the processes have spent until the last response, without a killed node.
+	usage usageReport
 	// copyDuration is the time after the burst until every replica has its copies, if all poll at once.
 	copyDuration time.Duration
-	// cpuPerTotal is summed over the nodes, includes those polls, and is zero for a burst with a fault.
+	// cpuPerTotal is summed over the nodes, without those polls and a killed node.
 	cpuPerTotal   time.Duration
 	electionCount uint64
 }
 
 func (r burstResult) String() string {
-	text := fmt.Sprintf("p50 %v, max %v, copies after %v more, %d new terms, %d failed exchanges, "+
-		"%d fog nodes without the center", r.median.Round(time.Millisecond), r.maximum.Round(time.Millisecond),
-		r.copyDuration.Round(time.Millisecond), r.electionCount, r.FailedExchangeCount, r.UnreachableCount)
-	if r.cpuPerTotal > 0 {
-		text += fmt.Sprintf(", CPU %v per total on all nodes", r.cpuPerTotal.Round(time.Microsecond))
+	text := fmt.Sprintf("p50 %.2f s, last %.2f s, copies after %.2f s more, %d new terms, %d failed exchanges, "+
+		"%d fog nodes without the center, CPU %v per total", r.median.Seconds(), r.maximum.Seconds(),
+		r.copyDuration.Seconds(), r.electionCount, r.FailedExchangeCount, r.UnreachableCount,
+		r.cpuPerTotal.Round(time.Microsecond))
+	if *printsPhases {
+		text += "\n" + formatLatencies(r.Latencies) + r.usage.String()
 	}
 	return text
 }
@@ -59,6 +62,7 @@ func (f *fleet) runBurst(ctx context.Context, observer *nodeProcess, fault func(
 	c.waitForClock(ctx)
 	publish := func() {
 		var group sync.WaitGroup
+		finishUsage := c.startUsage(ctx)
 		group.Go(func() { result.fogCounts = c.runFogStep(driverRequest{Step: stepPublish}).fogCounts })
 		if fault != nil {
 			group.Go(fault)
@@ -66,19 +70,13 @@ func (f *fleet) runBurst(ctx context.Context, observer *nodeProcess, fault func(
 		latencies := f.followFeed(ctx, observer, cursor, interval)
 		result.median, result.maximum = latencies[len(latencies)/2], latencies[len(latencies)-1]
 		group.Wait()
-		start := time.Now()
-		result.add(c.runFogStep(driverRequest{Step: stepFetchCopies}).fogCounts)
-		result.copyDuration = time.Since(start)
+		result.Latencies[phaseFeed], result.usage = latencies, finishUsage()
+		result.cpuPerTotal = result.usage.sumNodeCPUTime() / time.Duration(f.NeighborhoodCount)
 	}
-	if fault != nil {
-		publish()
-	} else {
-		c.profileNodes(fmt.Sprint("burst", interval), func() {
-			startCPUTime := c.readCPUTime()
-			publish()
-			result.cpuPerTotal = (c.readCPUTime() - startCPUTime) / time.Duration(f.NeighborhoodCount)
-		})
-	}
+	c.profileNodes(fmt.Sprint("burst", interval), publish)
+	start := time.Now()
+	result.add(c.runFogStep(driverRequest{Step: stepFetchCopies}).fogCounts)
+	result.copyDuration = time.Since(start)
 	c.runFogStep(driverRequest{Step: stepCheckCopies})
 	result.electionCount = observer.waitUntilReady(ctx).Term - term
 	return result
@@ -112,7 +110,7 @@ func (f *fleet) measureLeaderFailure(ctx context.Context) {
 	f.measurePhase("  restart until all keys are derived", func() {
 		f.measurePhase("  restart until ready", func() {
 			f.cluster.startNode(ctx, leader)
-			leader.waitUntilReady(ctx)
+			f.cluster.profileNodes("restart", func() { leader.waitUntilReady(ctx) })
 		})
 		leader.waitForKeys(ctx)
 	})

@@ -40,7 +40,7 @@ type cluster struct {
 	now       time.Time
 }
 
-// newCluster takes two ports for each node.
+// newCluster takes three ports for each node.
 func newCluster(directory string, l layout, ports []uint16) *cluster {
 	c := &cluster{directory: directory, layout: l, ca: schemetest.Must(pki.NewCA()), token: api.GenerateToken()}
 	var addresses []string
@@ -50,9 +50,10 @@ func newCluster(directory string, l layout, ports []uint16) *cluster {
 	c.operator = c.issueFiles(pki.Identity{Role: pki.RoleOperator})
 	peers := map[uint32]string{}
 	for node := range uint32(*nodeCount) {
-		peers[node] = addresses[2*node]
+		peers[node] = addresses[3*node]
 		n := &nodeProcess{config: config.Center{
-			Node: node, Peers: peers, RPCListen: peers[node], APIListen: addresses[2*node+1],
+			Node: node, Peers: peers, RPCListen: peers[node], APIListen: addresses[3*node+1],
+			MetricsListen: addresses[3*node+2],
 			DataDirectory: filepath.Join(directory, fmt.Sprint("center", node)),
 			TLS:           c.issueFiles(pki.Identity{Role: pki.RoleCenter, Node: node}),
 		}}
@@ -152,16 +153,6 @@ func (c *cluster) killProcesses() {
 	for _, d := range c.drivers {
 		d.kill()
 	}
-}
-
-// readCPUTime returns the sum over the running center nodes.
-func (c *cluster) readCPUTime() (sum time.Duration) {
-	for _, n := range c.nodes {
-		if n.child != nil {
-			sum += n.readCPUTime()
-		}
-	}
-	return sum
 }
 
 func (c *cluster) applyChange(ctx context.Context, parts ...*rpc.ApplyRequest) {

@@ -59,12 +59,17 @@ type fogCounts struct {
 	ExchangeCount, FailedExchangeCount int
 	// UnreachableCount is the number of fog nodes that took the center for unreachable, and would give up leading.
 	UnreachableCount int
+	// Latencies has the samples of each phase of stepPublish.
+	Latencies [phaseCount][]time.Duration
 }
 
 func (c *fogCounts) add(other fogCounts) {
 	c.ExchangeCount += other.ExchangeCount
 	c.FailedExchangeCount += other.FailedExchangeCount
 	c.UnreachableCount += other.UnreachableCount
+	for phase, samples := range other.Latencies {
+		c.Latencies[phase] = append(c.Latencies[phase], samples...)
+	}
 }
 
 type driver struct {

@@ -45,13 +45,13 @@ func (f *fleet) measurePhase(label string, run func()) {
 	f.figures.PhaseSeconds[name] = max(f.figures.PhaseSeconds[name], roundSeconds(duration))
 }
 
-// profileNodes writes the profiles of each node during run, if -profile is set. No node may stop meanwhile.
+// profileNodes writes the profiles of each node during run, if -profile is set. A killed node writes none.
 func (c *cluster) profileNodes(name string, run func()) {
 	sendRequests := func(endsProfile bool) {
 		for _, n := range c.nodes {
 			if *profileDirectory != "" && n.child != nil {
 				prefix := filepath.Join(*profileDirectory, fmt.Sprintf("%s-%d", name, n.config.Node))
-				n.sendRequest(nodeRequest{Now: c.now, ProfilePrefix: prefix, EndsProfile: endsProfile}, &struct{}{})
+				n.sendRequest(nodeRequest{Now: c.now, ProfilePrefix: prefix, EndsProfile: endsProfile}, &runtimeUsage{})
 			}
 		}
 	}

@@ -41,8 +41,11 @@ type fogNode struct {
 	changed sync.Cond
 	// confirmedAt is the time of the last request that has succeeded.
 	confirmedAt time.Duration
-	assignment  *rpc.Assignment
-	led         []*neighborhood
+	// silentSince is the time of the last response, or of the start of a burst.
+	silentSince, longestSilence time.Duration
+
+	assignment *rpc.Assignment
+	led        []*neighborhood
 
 	copyPage *rpc.CopyPage
 	// copies holds those of copyInterval, by neighborhood.
@@ -122,6 +125,7 @@ func (f *fogNode) handleResponse(id uint64, response *rpc.ExchangeResponse) {
 	}
 	if accepted.IsSuccess {
 		f.confirmedAt = max(f.confirmedAt, accepted.SentAt)
+		f.silentSince, f.longestSilence = f.timer.Now, max(f.longestSilence, f.timer.Now-f.silentSince)
 	}
 	f.client.Finish(accepted)
 }

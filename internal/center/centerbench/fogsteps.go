@@ -159,11 +159,19 @@ func (f *fogNode) checkCapabilities(number uint32, config *rpc.NeighborhoodConfi
 
 // publishInterval freezes each total, and publishes it as soon as it is frozen.
 func (f *fogNode) publishInterval() {
+	recordLatency := func(phase int, start time.Time) {
+		f.counts.Latencies[phase] = append(f.counts.Latencies[phase], time.Since(start))
+	}
 	f.awaitOperations(func() {
+		start := time.Now()
+		f.silentSince, f.longestSilence = f.timer.Now, 0
 		for _, n := range f.led {
 			f.submit(n.number, n.freeze, func(result *rpc.Result) {
+				recordLatency(phaseFreeze, start)
 				n.checkFrozen(result.Frozen)
+				frozenAt := time.Now()
 				f.submit(n.number, n.publish, func(result *rpc.Result) {
+					recordLatency(phasePublish, frozenAt)
 					if !result.State.IsSettled(n.publish.Interval) {
 						panic(fmt.Sprintf("neighborhood %d has the state %v after its total", n.number, result.State))
 					}
@@ -171,6 +179,7 @@ func (f *fogNode) publishInterval() {
 			})
 		}
 	})
+	f.runStep(func() { f.counts.Latencies[phaseSilence] = []time.Duration{f.longestSilence} })
 }
 
 // fetchCopies sends the mesh's measurement, and polls until the node has a copy of each of its totals.

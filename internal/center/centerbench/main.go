@@ -37,9 +37,11 @@ var (
 	pinsProcesses  = flag.Bool("pin", false,
 		"give each center node its own CPUs, from CPU 0 on, and the fog nodes the rest; needs taskset")
 	injectsFaults    = flag.Bool("faults", true, "also kill the leader, and restart nodes with kept and empty disks")
-	killsLeader      = flag.Bool("kill-leader", false, "kill the leader in three bursts, even with -faults=false")
+	killsLeader      = flag.Bool("kill-leader", false, "kill the leader in up to three bursts, even with -faults=false")
+	measuresReads    = flag.Bool("reads", true, "measure queries and backups after the bursts")
 	usesArchive      = flag.Bool("archive", false, "archive the bursts, and then restore the center")
 	profileDirectory = flag.String("profile", "", "directory for the center nodes' CPU and heap profiles")
+	printsPhases     = flag.Bool("phases", false, "print where the time of each burst goes")
 	printsJSON       = flag.Bool("json", false, "print the figures as JSON on the last line")
 	childConfigPath  = flag.String("run-child", "", "internal: run the process with this configuration")
 )
@@ -74,7 +76,7 @@ func newLayout() layout {
 }
 
 func runBenchmark(ctx context.Context, directory string) figures {
-	reservation := schemetest.Must(loopback.ReservePorts(2**nodeCount, nil))
+	reservation := schemetest.Must(loopback.ReservePorts(3**nodeCount, nil))
 	defer reservation.Release()
 	c := newCluster(directory, newLayout(), reservation.Ports)
 	defer c.killProcesses()
@@ -86,6 +88,7 @@ func runBenchmark(ctx context.Context, directory string) figures {
 	c.profileNodes("configs", func() {
 		f.measurePhase("fetch all configs", func() { c.runFogStep(driverRequest{Step: stepFetchConfigs}) })
 	})
+	fmt.Printf("  peak RSS so far: %s MB\n", c.formatPeakMemory())
 	f.measureBursts(ctx)
 	f.figures.ElectionCount = c.nodes[0].waitUntilReady(ctx).Term - term
 	if *usesArchive {
@@ -94,10 +97,12 @@ func runBenchmark(ctx context.Context, directory string) figures {
 	if *exportDuration > 0 {
 		f.measureExportMemory(ctx, c.nodes[0])
 	}
-	f.measureQueries(ctx, c.nodes[0])
-	f.measureBackups(ctx)
+	if *measuresReads {
+		f.measureQueries(ctx, c.nodes[0])
+		f.measureBackups(ctx)
+	}
 	if *injectsFaults || *killsLeader {
-		for range 3 {
+		for range min(*burstCount, 3) {
 			f.measureLeaderFailure(ctx)
 		}
 	}

@@ -44,7 +44,7 @@ func runNode(c nodeConfig) {
 		logger := slog.New(slog.NewTextHandler(os.Stderr, nil))
 		go func() { requireNoError(center.Run(context.Background(), &c.Center, h, logger)) }()
 	})
-	serveParent(func(request nodeRequest) struct{} {
+	serveParent(func(request nodeRequest) runtimeUsage {
 		unixNano.Store(request.Now.UnixNano())
 		switch start(); {
 		case request.EndsProfile:
@@ -53,7 +53,7 @@ func runNode(c nodeConfig) {
 		case request.ProfilePrefix != "":
 			requireNoError(pprof.StartCPUProfile(schemetest.Must(os.Create(request.ProfilePrefix + ".cpu"))))
 		}
-		return struct{}{}
+		return readRuntimeUsage()
 	})
 }
 
@@ -84,7 +84,7 @@ func formatCPUList(first, end int) string {
 
 func (n *nodeProcess) setClock(now time.Time) {
 	if n.child != nil {
-		n.sendRequest(nodeRequest{Now: now}, &struct{}{})
+		n.sendRequest(nodeRequest{Now: now}, &runtimeUsage{})
 	}
 }
 

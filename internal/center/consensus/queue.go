@@ -3,6 +3,8 @@ package consensus
 import (
 	"context"
 	"sync"
+	"sync/atomic"
+	"time"
 )
 
 // queue passes items from the event loop, which must never block, to one worker.
@@ -11,6 +13,8 @@ type queue[T any] struct {
 	mutex    sync.Mutex
 	items    []T
 	nonEmpty chan struct{}
+	// busyTime is the time that the worker has spent on items, in nanoseconds.
+	busyTime atomic.Int64
 }
 
 func newQueue[T any]() *queue[T] { return &queue[T]{nonEmpty: make(chan struct{}, 1)} }
@@ -35,8 +39,10 @@ func (q *queue[T]) consume(ctx context.Context, process func([]T) error) error {
 		items := q.items
 		q.items = nil
 		q.mutex.Unlock()
+		start := time.Now()
 		if err := process(items); err != nil {
 			return err
 		}
+		q.busyTime.Add(int64(time.Since(start)))
 	}
 }

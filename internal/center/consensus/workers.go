@@ -3,11 +3,17 @@ package consensus
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"fogsum.example/fogsum/internal/center/consensus/core"
 )
+
+// GetBusyTimes returns the time that the log writer and the applier have worked. Each is one goroutine.
+func (n *Node) GetBusyTimes() (writeTime, applyTime time.Duration) {
+	return time.Duration(n.writes.busyTime.Load()), time.Duration(n.applies.busyTime.Load())
+}
 
 // runLogWriter commits all writes that queue up during one fsync with the next.
 func (n *Node) runLogWriter(ctx context.Context) error {
