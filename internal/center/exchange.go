@@ -26,6 +26,9 @@ const (
 	// maxProposalCount allows for the broken connection to a leader, the loss of that leader, and the next term.
 	maxProposalCount = 4
 	proposalTimeout  = 10 * time.Second
+	// busyTimePerRequest limits the polls of waiting fog nodes to about 2,000 a second. Otherwise their number grows
+	// with the delay that they add to. See journal/bursts-at-full-size.md.
+	busyTimePerRequest = 500 * time.Microsecond
 )
 
 // exchangeServer serves fog nodes.
@@ -35,6 +38,8 @@ type exchangeServer struct {
 	stages *stageMetrics
 	// requestCounts maps a fog node to its requests in progress, as an *atomic.Int32.
 	requestCounts sync.Map
+	// totalRequestCount is the sum of requestCounts.
+	totalRequestCount atomic.Int64
 }
 
 func (s *exchangeServer) Exchange(ctx context.Context, request *rpc.ExchangeRequest) (*rpc.ExchangeResponse, error) {
@@ -46,13 +51,16 @@ func (s *exchangeServer) Exchange(ctx context.Context, request *rpc.ExchangeRequ
 	s.service.RecordMeasurements(fogNode, request.Measurements, s.now())
 	s.service.RecordClockNotices(fogNode, request.ClockNotices, s.now())
 	start := time.Now()
+	s.totalRequestCount.Add(1)
 	response, err := s.serveExchange(ctx, fogNode, request)
+	busyTime := time.Duration(s.totalRequestCount.Add(-1)) * busyTimePerRequest
 	if err != nil {
 		err = s.convertError(err)
 		s.metrics.exchangeErrors.WithLabelValues(status.Code(err).String()).Inc()
 		return nil, err
 	}
 	response.NowUnixMs, response.History = s.now().UnixMilli(), s.getState().Metadata.History
+	response.BusyMs = uint32(busyTime.Milliseconds())
 	response.StandbyAddresses = s.getState().Metadata.Recovery.GetStandbyAddresses()
 	for _, member := range s.raft.Status().Members {
 		response.CenterAddresses = append(response.CenterAddresses, member.Address)
@@ -98,7 +106,11 @@ func (s *exchangeServer) serveExchange(
 	timer.finishStage(stagePrepare)
 	var applied any
 	if command != nil {
-		if applied, err = s.commitExchange(ctx, command); err != nil {
+		commit := s.commitExchange
+		if len(request.Operations) == 0 && request.Incarnation != 0 {
+			commit = s.commitPoll
+		}
+		if applied, err = commit(ctx, command); err != nil {
 			return nil, err
 		}
 		timer.finishStage(stageCommit)
@@ -110,8 +122,12 @@ func (s *exchangeServer) serveExchange(
 // awaitElection waits for the successor of a leader that was lost just now. A refusal would send the caller
 // to each other node, which knows no leader either. Without a prompt election the barrier fails.
 func (s *exchangeServer) awaitElection(ctx context.Context) {
-	if raftStatus := s.raft.Status(); !raftStatus.HasLeader && raftStatus.CaughtUp && !raftStatus.Gated {
-		_ = s.raft.ReadBarrier(ctx) // checkCurrent follows.
+	for {
+		_, superseded := s.service.Ledger().WatchState()
+		if raftStatus := s.raft.Status(); raftStatus.HasLeader || !raftStatus.CaughtUp || raftStatus.Gated ||
+			awaitProgress(ctx, s.raft.ReadBarrier, superseded) != nil { // checkCurrent follows.
+			return
+		}
 	}
 }
 
@@ -157,6 +173,40 @@ func (s *exchangeServer) commitExchange(ctx context.Context, command []byte) (ap
 		}
 	}
 	return applied, err
+}
+
+// commitPoll proposes the command of a poll, which only adds the present interval to the ledger. Any exchange does
+// that, so the poll does not wait behind a burst for its own entry, and applied may be nil.
+func (s *exchangeServer) commitPoll(ctx context.Context, command []byte) (applied any, err error) {
+	watchInterval := func() (bool, <-chan struct{}) {
+		state, superseded := s.service.Ledger().WatchState()
+		return state.HasOpenInterval(s.config.Deployment.Timing, s.now()), superseded
+	}
+	return commitUnlessRedundant(func() (any, error) { return s.commitExchange(ctx, command) }, watchInterval)
+}
+
+// commitUnlessRedundant returns the result of commit, or nil as soon as watch reports that it is redundant.
+func commitUnlessRedundant(
+	commit func() (any, error), watch func() (isRedundant bool, changed <-chan struct{}),
+) (any, error) {
+	var applied any
+	result := make(chan error, 1)
+	go func() {
+		var err error
+		applied, err = commit()
+		result <- err
+	}()
+	for {
+		isRedundant, changed := watch()
+		if isRedundant {
+			return nil, nil
+		}
+		select {
+		case err := <-result:
+			return applied, err
+		case <-changed:
+		}
+	}
 }
 
 // checkHistory refuses a fog node that knows a later restore: the nodes that it left out may have formed this

@@ -26,3 +26,25 @@ func TestPollIsAnsweredWhileEntriesAreAppliedAndNotOtherwise(t *testing.T) {
 		}
 	})
 }
+
+func TestPollWaitsForItsOwnEntryOnlyWhileNoOtherHasOpenedTheInterval(t *testing.T) {
+	for expected, openAt := range map[any]time.Duration{nil: time.Second, "applied": time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			const commitTime = 3 * time.Second
+			start := time.Now()
+			applied, err := commitUnlessRedundant(func() (any, error) {
+				time.Sleep(commitTime)
+				return "applied", nil
+			}, func() (bool, <-chan struct{}) {
+				changed := make(chan struct{})
+				time.AfterFunc(100*time.Millisecond, func() { close(changed) })
+				return time.Since(start) >= openAt, changed
+			})
+			if elapsed := time.Since(start); applied != expected || err != nil || elapsed != min(openAt, commitTime) {
+				t.Errorf("got %v, %v after %s, expected %v after %s",
+					applied, err, elapsed, expected, min(openAt, commitTime))
+			}
+			time.Sleep(commitTime)
+		})
+	}
+}

@@ -51,6 +51,15 @@ type centerConn struct {
 	*grpc.ClientConn
 	address string
 	traffic *transport.Traffic
+	// busyUntil ends the time for which the node's last response has announced delays.
+	busyUntil *atomic.Pointer[time.Time]
+}
+
+func (c centerConn) getBusyTime() time.Duration {
+	if busyUntil := c.busyUntil.Load(); busyUntil != nil {
+		return max(time.Until(*busyUntil), 0)
+	}
+	return 0
 }
 
 // centerList holds the connections to the center nodes. It is safe for concurrent use.
@@ -121,7 +130,7 @@ func (l *centerList) setMembers(members []string) error {
 			if err != nil {
 				return fmt.Errorf("%q: %w", address, err)
 			}
-			l.conns[address] = centerConn{conn, address, traffic}
+			l.conns[address] = centerConn{conn, address, traffic, new(atomic.Pointer[time.Time])}
 		}
 	}
 	order, preferredIndex := orderMembers(members, l.config.Node), 0

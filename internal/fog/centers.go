@@ -13,11 +13,11 @@ import (
 
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"fogsum.example/fogsum/internal/fog/tuning"
 	"fogsum.example/fogsum/internal/platform/config"
 	"fogsum.example/fogsum/internal/platform/host"
 	"fogsum.example/fogsum/internal/platform/transport"
@@ -70,7 +70,7 @@ func NewCenterPool(c *config.Fog, h host.Host, logger *slog.Logger) (*CenterPool
 	}
 	return &CenterPool{
 		centerList: list, failureLog: rate.Sometimes{Interval: failureLogInterval},
-		hedgeDelay: min(max(c.Deployment.Timing.Cutoff/5, 300*time.Millisecond), time.Second),
+		hedgeDelay: tuning.GetFailureTimeout(c.Deployment.Timing),
 	}, nil
 }
 
@@ -101,7 +101,7 @@ func (p *CenterPool) Exchange(ctx context.Context, request *rpc.ExchangeRequest)
 		var failure sync.Once
 		go func() {
 			start := time.Now()
-			response, err := rpcgrpc.NewCenterClient(conn).Exchange(ctx, request)
+			response, err := p.sendRequest(ctx, conn, request)
 			if err == nil && !p.updateHistory(request.History, response.History) {
 				err = errors.New("a restore has superseded this center")
 			}
@@ -113,7 +113,7 @@ func (p *CenterPool) Exchange(ctx context.Context, request *rpc.ExchangeRequest)
 			p.updateAddresses(conn.address, response.CenterAddresses, response.StandbyAddresses)
 			responses <- response
 		}()
-		defer time.AfterFunc(p.hedgeDelay/3+time.Duration(p.roundTrip.Load()), func() {
+		defer time.AfterFunc(p.hedgeDelay/3+time.Duration(p.roundTrip.Load())+conn.getBusyTime(), func() {
 			err := p.pollUntilFailure(ctx, conn, uploadTime)
 			failure.Do(func() { reportFailure(err) })
 		}).Stop()
@@ -136,13 +136,23 @@ func (p *CenterPool) Exchange(ctx context.Context, request *rpc.ExchangeRequest)
 	return nil
 }
 
+func (p *CenterPool) sendRequest(
+	ctx context.Context, conn centerConn, request *rpc.ExchangeRequest,
+) (*rpc.ExchangeResponse, error) {
+	response, err := rpcgrpc.NewCenterClient(conn).Exchange(ctx, request)
+	if err == nil {
+		conn.busyUntil.Store(new(time.Now().Add(min(time.Duration(response.BusyMs)*time.Millisecond, p.hedgeDelay))))
+	}
+	return response, err
+}
+
 // probeReturn returns to a center node that answers a poll, so that no exchange waits for one that is still down.
 func (p *CenterPool) probeReturn(conn centerConn) {
 	ctx, cancel := context.WithTimeout(context.Background(), pollTimeout)
 	defer cancel()
 	request := rpc.NewPollRequest()
 	request.History = p.getHistory()
-	if _, err := rpcgrpc.NewCenterClient(conn).Exchange(ctx, request); err == nil {
+	if _, err := p.sendRequest(ctx, conn, request); err == nil {
 		p.recordReturn(conn.address)
 	}
 }
@@ -179,12 +189,12 @@ func (p *CenterPool) getNetworkDelay() time.Duration {
 func (p *CenterPool) pollUntilFailure(ctx context.Context, conn centerConn, uploadTime time.Duration) error {
 	for {
 		timeout := 2*p.hedgeDelay/3 + p.getNetworkDelay()
-		expired := time.After(timeout)
+		pollAt := time.Now().Add(timeout)
 		if err := p.awaitPoll(conn, timeout+uploadTime); err != nil {
 			return err
 		}
 		select {
-		case <-expired:
+		case <-time.After(time.Until(pollAt) + conn.getBusyTime()):
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -193,7 +203,7 @@ func (p *CenterPool) pollUntilFailure(ctx context.Context, conn centerConn, uplo
 
 // awaitPoll waits beyond timeout while other bytes arrive, because the response may be queued behind them.
 func (p *CenterPool) awaitPoll(conn centerConn, timeout time.Duration) error {
-	results := p.polls.DoChan(conn.address, func() (any, error) { return nil, p.sendPoll(conn.ClientConn) })
+	results := p.polls.DoChan(conn.address, func() (any, error) { return nil, p.sendPoll(conn) })
 	for remainingCount := 1; remainingCount > 0; remainingCount-- {
 		requiredSize := conn.traffic.GetReadSize() + minDownloadSize
 		select {
@@ -212,11 +222,11 @@ func (p *CenterPool) awaitPoll(conn centerConn, timeout time.Duration) error {
 }
 
 // sendPoll measures the round trip with a request that the center answers without work.
-func (p *CenterPool) sendPoll(conn *grpc.ClientConn) error {
+func (p *CenterPool) sendPoll(conn centerConn) error {
 	ctx, cancel := context.WithTimeout(context.Background(), pollTimeout)
 	defer cancel()
 	start := time.Now()
-	if _, err := rpcgrpc.NewCenterClient(conn).Exchange(ctx, rpc.NewPollRequest()); err != nil {
+	if _, err := p.sendRequest(ctx, conn, rpc.NewPollRequest()); err != nil {
 		return err
 	}
 	limit := min(2*time.Duration(p.roundTrip.Load())+roundTripStep, transport.MaxRoundTrip)

@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -34,7 +35,9 @@ type scriptedCenter struct {
 	members, standby        []string
 	results                 []*rpc.Result
 	history                 uint64
+	busyMs                  uint32
 
+	pollCount   atomic.Int32
 	incarnation uint64
 	// nonces receives the nonce of each request that is not a poll.
 	nonces chan uint64
@@ -45,6 +48,8 @@ func (c *scriptedCenter) Exchange(ctx context.Context, request *rpc.ExchangeRequ
 	if request.Incarnation != math.MaxUint64 {
 		delay = c.requestDelay
 		c.nonces <- request.RegistrationNonce
+	} else {
+		c.pollCount.Add(1)
 	}
 	if request.History > c.history {
 		return nil, status.Error(codes.FailedPrecondition, "superseded")
@@ -55,7 +60,7 @@ func (c *scriptedCenter) Exchange(ctx context.Context, request *rpc.ExchangeRequ
 	case <-time.After(delay):
 		return &rpc.ExchangeResponse{
 			Incarnation: c.incarnation, CenterAddresses: c.members, Results: c.results, History: c.history,
-			StandbyAddresses: c.standby,
+			StandbyAddresses: c.standby, BusyMs: c.busyMs,
 		}, c.err
 	}
 }
@@ -149,6 +154,20 @@ func TestPoolDoesNotCopyARequestWhileABusyNodeAnswersPolls(t *testing.T) {
 		if len(busy.nonces) != 1 || len(idle.nonces) != 0 {
 			t.Errorf("%d requests to the busy node and %d to the idle one, expected 1 and 0",
 				len(busy.nonces), len(idle.nonces))
+		}
+	})
+}
+
+func TestPoolPollsABusyNodeLessOftenAndStillLeavesItWhenItFails(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		busy, idle := &scriptedCenter{requestDelay: 3 * time.Second, busyMs: math.MaxUint32}, &scriptedCenter{}
+		pool := startCenterPool(t, busy, idle)
+		if pool.measureExchange(t, busy); busy.pollCount.Load() != 2 {
+			t.Errorf("%d polls in 3 s, expected those after 0.33 and 2 s", busy.pollCount.Load())
+		}
+		busy.requestDelay, busy.pollDelay = time.Hour, time.Hour
+		if delay := pool.measureExchange(t, idle); delay > 2*time.Second {
+			t.Errorf("failover took %s, expected at most 2s", delay)
 		}
 	})
 }

@@ -62,6 +62,8 @@ type session struct {
 	minRoundTrip time.Duration
 	// waitingSince is the time since which a response has been outstanding, or wakeup.Never.
 	waitingSince time.Duration
+	// busyUntil ends the time for which the last response has announced delays. No wait begins before it.
+	busyUntil time.Duration
 	// clusterVersion is the highest in any response to this incarnation, or 0.
 	clusterVersion clusterversion.Version
 	// respondedAt is the time of the last response, and recoveredAt that of the last one that ended an outage.
@@ -114,7 +116,7 @@ func (c *Client) LimitPollDelay(delay time.Duration) { c.pollAt = min(c.pollAt, 
 // HandleResume restarts the timeout after a pause of the process, in which no response could be read.
 func (c *Client) HandleResume() {
 	if c.RequestPoll(); c.waitingSince != wakeup.Never {
-		c.waitingSince = c.Timer.Now
+		c.waitingSince = max(c.waitingSince, c.Timer.Now)
 	}
 }
 

@@ -107,3 +107,25 @@ func TestTimeIsTheCentersWhateverTheWallClockShows(t *testing.T) {
 		t.Errorf("the time is %s, expected %s", h.GetTime(), expected)
 	}
 }
+
+func TestBusyCenterDelaysThePollAndTheTimeoutByALimitedTime(t *testing.T) {
+	for busyMs, busyTime := range map[uint32]time.Duration{0: 0, 400: 400 * time.Millisecond, 1 << 31: time.Second} {
+		h := newHarness()
+		h.request(centerclient.Key{Kind: centerclient.Freeze})
+		h.Finish(h.HandleResponse(h.TakeExchanges()[0].ID, &rpc.ExchangeResponse{
+			Results: []*rpc.Result{{}}, NowUnixMs: centerTime.UnixMilli(), BusyMs: busyMs,
+		}))
+		h.request(centerclient.Key{Kind: centerclient.Publish})
+		h.TakeExchanges()
+		h.Timer.Now = busyTime + h.GetTimeout()/3 - 1
+		earlyCount := len(h.TakeExchanges())
+		if h.Timer.Now++; earlyCount != 0 || len(h.TakeExchanges()) != 1 {
+			t.Errorf("busy_ms %d: expected the first poll after %s", busyMs, h.Timer.Now)
+		}
+		h.Timer.Now = busyTime + h.GetTimeout() - 1
+		wasUnreachable := h.IsUnreachable()
+		if h.Timer.Now++; wasUnreachable || !h.IsUnreachable() {
+			t.Errorf("busy_ms %d: expected the center to become unreachable after %s", busyMs, h.Timer.Now)
+		}
+	}
+}

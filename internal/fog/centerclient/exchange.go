@@ -98,7 +98,7 @@ func (c *Client) startExchange(kind exchangeKind, operations []queuedOperation) 
 		isIdlePoll: kind == exchangePoll && len(c.inFlight) == 0,
 	}
 	c.inFlightCounts[kind]++
-	c.pollAt, c.waitingSince = c.Timer.Now+c.Delays.IdlePeriod, min(c.waitingSince, c.Timer.Now)
+	c.pollAt, c.waitingSince = c.Timer.Now+c.Delays.IdlePeriod, min(c.waitingSince, max(c.Timer.Now, c.busyUntil))
 	return Exchange{ID: c.lastID, Request: request}
 }
 
@@ -139,6 +139,7 @@ func (c *Client) HandleResponse(id uint64, response *rpc.ExchangeResponse) Respo
 		c.recordFailure()
 		return Response{operations: exchange.operations}
 	}
+	c.busyUntil = c.Timer.Now + min(time.Duration(response.BusyMs)*time.Millisecond, c.Delays.MaxBusyTime)
 	c.recordSuccess(exchange, time.UnixMilli(response.NowUnixMs))
 	c.clusterVersion = max(c.clusterVersion, clusterversion.Decode(response.ClusterVersion))
 	accepted := Response{
@@ -184,7 +185,7 @@ func (c *Client) recordSuccess(exchange pendingExchange, centerTime time.Time) {
 	}
 	c.failureCount, c.retryAt, c.respondedAt, c.waitingSince = 0, 0, c.Timer.Now, wakeup.Never
 	if len(c.inFlight) > 0 {
-		c.waitingSince = c.Timer.Now
+		c.waitingSince = c.busyUntil
 	}
 	// The estimate falls at once and rises slowly, because work and queues only add delay.
 	sample := min(c.Timer.Now-exchange.sentAt, maxRoundTrip)

@@ -17,7 +17,9 @@ type Delays struct {
 	IdlePeriod time.Duration
 	// StallTimeout is the time that a disk or the center may take to respond.
 	StallTimeout time.Duration
-	CenterRetry  time.Duration
+	// MaxBusyTime bounds what a busy center node may add to StallTimeout.
+	MaxBusyTime time.Duration
+	CenterRetry time.Duration
 	// WriteDelay is the time for which records may stay unwritten while no receipt waits for them.
 	WriteDelay time.Duration
 }
@@ -37,6 +39,7 @@ func NewDelays(timing deployment.Timing) Delays {
 		HeartbeatTolerance: failureTimeout - heartbeat,
 		IdlePeriod:         max(failureTimeout, timing.Interval/30),
 		StallTimeout:       3 * failureTimeout / 2,
+		MaxBusyTime:        failureTimeout,
 		CenterRetry:        failureTimeout / 16,
 		WriteDelay:         8 * heartbeat,
 	}

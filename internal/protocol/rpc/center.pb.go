@@ -258,8 +258,10 @@ type ExchangeResponse struct {
 	StandbyAddresses []string `protobuf:"bytes,70,rep,name=standby_addresses,json=standbyAddresses,proto3" json:"standby_addresses,omitempty"`
 	// See package clusterversion. It may lag behind a finalization, and falls only in a restore.
 	ClusterVersion uint32 `protobuf:"varint,40,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The center node has many requests in progress. For this long, the caller neither polls it nor counts its silence.
+	BusyMs        uint32 `protobuf:"varint,110,opt,name=busy_ms,json=busyMs,proto3" json:"busy_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExchangeResponse) Reset() {
@@ -372,6 +374,13 @@ func (x *ExchangeResponse) GetStandbyAddresses() []string {
 func (x *ExchangeResponse) GetClusterVersion() uint32 {
 	if x != nil {
 		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *ExchangeResponse) GetBusyMs() uint32 {
+	if x != nil {
+		return x.BusyMs
 	}
 	return 0
 }
@@ -2435,7 +2444,7 @@ const file_center_proto_rawDesc = "" +
 	"copyCursor\x12A\n" +
 	"\x0freturned_copies\x18\x15 \x01(\v2\x18.fogsum.v1.OutcomeCopiesR\x0ereturnedCopies\x12?\n" +
 	"\x0ecopy_inventory\x18\x16 \x01(\v2\x18.fogsum.v1.CopyInventoryR\rcopyInventory\x12\x18\n" +
-	"\ahistory\x18\x17 \x01(\x04R\ahistoryJ\x04\b\x05\x10\x06\"\xa8\x04\n" +
+	"\ahistory\x18\x17 \x01(\x04R\ahistoryJ\x04\b\x05\x10\x06\"\xc1\x04\n" +
 	"\x10ExchangeResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12+\n" +
 	"\x11stale_incarnation\x18\x02 \x01(\bR\x10staleIncarnation\x125\n" +
@@ -2451,7 +2460,8 @@ const file_center_proto_rawDesc = "" +
 	"\x0emissing_copies\x18\x17 \x01(\v2\x18.fogsum.v1.OutcomeCopiesR\rmissingCopies\x12\x18\n" +
 	"\ahistory\x18\x18 \x01(\x04R\ahistory\x12+\n" +
 	"\x11standby_addresses\x18F \x03(\tR\x10standbyAddresses\x12'\n" +
-	"\x0fcluster_version\x18( \x01(\rR\x0eclusterVersion\"\xc2\x02\n" +
+	"\x0fcluster_version\x18( \x01(\rR\x0eclusterVersion\x12\x17\n" +
+	"\abusy_ms\x18n \x01(\rR\x06busyMs\"\xc2\x02\n" +
 	"\n" +
 	"Assignment\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12E\n" +
