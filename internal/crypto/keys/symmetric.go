@@ -12,7 +12,9 @@ import (
 // DeriveBytes returns length bytes of HKDF-SHA-256 with an empty salt and the
 // info string label || 0x00 || context. Labels are versioned: "fogsum/v1/...".
 func (s Secret) DeriveBytes(label string, context []byte, length int) []byte {
-	output, err := hkdf.Key(sha256.New, s[:], nil, label+"\x00"+string(context), length)
+	pair := digestPairs.Get().(*digestPair)
+	defer digestPairs.Put(pair)
+	output, err := hkdf.Expand(pair.takeDigest, pair.extractKey(s), label+"\x00"+string(context), length)
 	if err != nil {
 		panic(fmt.Sprintf("keys: derive %d bytes: %v", length, err))
 	}
@@ -34,6 +36,8 @@ func (s Secret) DeriveInto(output []byte, label string, context []byte) {
 type digestPair struct {
 	first, second hash.Hash
 	sum           [sha256.Size]byte
+	// extractor is HMAC under the empty salt, or nil. A center node derives 24 million pads when it starts.
+	extractor hash.Hash
 }
 
 var digestPairs = sync.Pool{New: func() any { return &digestPair{first: sha256.New(), second: sha256.New()} }}
@@ -42,6 +46,17 @@ func (p *digestPair) takeDigest() hash.Hash {
 	p.first, p.second = p.second, p.first
 	p.first.Reset()
 	return p.first
+}
+
+// extractKey returns HKDF-Extract of secret, which is valid until the next use of p.
+func (p *digestPair) extractKey(secret Secret) []byte {
+	if p.extractor == nil {
+		p.extractor = hmac.New(sha256.New, nil)
+	}
+	p.sum = secret
+	p.extractor.Reset()
+	p.extractor.Write(p.sum[:])
+	return p.extractor.Sum(p.sum[:0])
 }
 
 // ComputePRF returns HMAC-SHA-256 of message.
