@@ -12,8 +12,11 @@ import (
 )
 
 type decrypter struct {
-	epoch        *epoch
-	pads         masking.SlotPads
+	epoch *epoch
+	pads  masking.SlotPads
+	// paddedSlots has the slots with a pad, and fullPadSum the sum of those pads.
+	paddedSlots  slotset.Set
+	fullPadSum   *edwards25519.Scalar
 	inverseScale *edwards25519.Scalar
 	logarithms   *logarithmTable
 }
@@ -22,12 +25,34 @@ type decrypter struct {
 // total waits for it.
 func (e *epoch) NewDecrypter(secrets scheme.CenterSecrets) (scheme.Decrypter, error) {
 	scale := curve.ReduceScalar(e.DeriveScale(secrets.Scale))
-	return &decrypter{
+	d := &decrypter{
 		epoch:        e,
 		pads:         e.DeriveCenterPads(secrets.Meters),
 		inverseScale: scale.Invert(scale),
 		logarithms:   getLogarithmTable(),
-	}, nil
+	}
+	for slot := range secrets.Meters {
+		if *d.pads.Get(slot) != (masking.Pad{}) {
+			d.paddedSlots.Add(slot)
+		}
+	}
+	var err error
+	d.fullPadSum, err = e.sumPads(d.pads, d.paddedSlots)
+	return d, err
+}
+
+// sumPads reads only the pads that included lacks, if those are fewer. The set is public.
+func (d *decrypter) sumPads(included slotset.Set) (*edwards25519.Scalar, error) {
+	omitted := d.paddedSlots.Subtract(included)
+	includedCount, omittedCount := included.Count(), omitted.Count()
+	if isSubset := includedCount+omittedCount == d.paddedSlots.Count(); !isSubset || includedCount <= omittedCount {
+		return d.epoch.sumPads(d.pads, included)
+	}
+	omittedSum, err := d.epoch.sumPads(d.pads, omitted)
+	if err != nil {
+		return nil, err
+	}
+	return omittedSum.Subtract(d.fullPadSum, omittedSum), nil
 }
 
 func (d *decrypter) GetReactiveDecrypter() scheme.Decrypter {
@@ -42,7 +67,7 @@ func (d *decrypter) GetReactiveDecrypter() scheme.Decrypter {
 func (*decrypter) GetUnmaskedSize() int { return curve.PointSize }
 
 func (d *decrypter) Decrypt(interval uint32, included slotset.Set, unmasked []byte, hintWh int64) (int64, error) {
-	padSum, err := d.epoch.sumPads(d.pads, included)
+	padSum, err := d.sumPads(included)
 	if err != nil {
 		return 0, err
 	}

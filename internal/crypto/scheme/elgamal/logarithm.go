@@ -65,7 +65,12 @@ func newLogarithmTable(stepBits int) *logarithmTable {
 // findLogarithm returns the x with |x| <= bound and target = x*8*G. It searches
 // outward from hint.
 func (t *logarithmTable) findLogarithm(target *edwards25519.Point, hint, bound int64) (int64, bool) {
-	hint = min(max(hint, -bound), bound)
+	start := target
+	if hint = min(max(hint, -bound), bound); max(hint, -hint) < t.stride {
+		hint = 0 // The first batch covers it, and the multiplication would cost more than that batch.
+	} else {
+		start = new(edwards25519.Point).Subtract(target, multiplyBase(hint))
+	}
 	// Each cursor keeps point = target - center*8*G.
 	var cursors [2]struct {
 		center, stride int64
@@ -74,7 +79,7 @@ func (t *logarithmTable) findLogarithm(target *edwards25519.Point, hint, bound i
 	up, down := &cursors[0], &cursors[1]
 	up.center, up.stride, down.center, down.stride = hint, t.stride, hint-t.stride, -t.stride
 	up.step, down.step = *new(edwards25519.Point).Negate(t.giantStep), *t.giantStep
-	up.point.Subtract(target, multiplyBase(hint))
+	up.point.Set(start)
 	down.point.Add(&up.point, t.giantStep)
 
 	var points []edwards25519.Point
