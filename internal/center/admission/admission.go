@@ -183,7 +183,11 @@ func (p *Pool) RunEach(class Class, count int, run func(index int)) {
 	defer helpers.Wait()
 	for p.waitForWorker(class); ; {
 		for spareCount := count - int(claimedCount.Load()) - 1; spareCount > 0 && p.tryAcquire(); spareCount-- {
-			helpers.Go(func() { p.releaseWorker(class, runSlice()) })
+			helpers.Go(func() {
+				for hasWorker := true; hasWorker; hasWorker = int(claimedCount.Load()) < count && p.tryAcquire() {
+					p.releaseWorker(class, runSlice())
+				}
+			})
 		}
 		elapsed := runSlice()
 		if int(claimedCount.Load()) >= count {

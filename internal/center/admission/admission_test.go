@@ -91,3 +91,16 @@ func TestPollDoesNotWaitForALongCall(t *testing.T) {
 		}
 	})
 }
+
+func TestFreeWorkersContinueALoopWhileItsCallerIsInALongCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool, start := NewPool(2), time.Now()
+		pool.RunEach(Background, 40, func(index int) { time.Sleep(time.Duration(10+index%2*80) * time.Millisecond) })
+		if elapsed := time.Since(start); elapsed > 1090*time.Millisecond {
+			t.Errorf("2 s of work took %v on two workers, expected at most 1.09s", elapsed)
+		}
+		if usage := pool.ListUsage()[Background]; usage.RunTime != 2*time.Second {
+			t.Errorf("the usage is %+v, expected a run time of 2s", usage)
+		}
+	})
+}
