@@ -49,7 +49,8 @@ func (n *node) indexRosters(ctx context.Context) {
 			return
 		}
 	}
-	if err := n.service.IndexMoves(n.raft.Reader()); err != nil && ledger.AsRejection(err) == nil {
+	pause := func() { n.queryGate.waitUntilOpen(ctx) }
+	if err := n.service.IndexMoves(n.raft.Reader(), pause); err != nil && ledger.AsRejection(err) == nil {
 		n.logger.Error("move indexing failed", "error", err)
 	}
 }

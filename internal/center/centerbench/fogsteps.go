@@ -172,6 +172,7 @@ func (f *fogNode) publishInterval() {
 				frozenAt := time.Now()
 				f.submit(n.number, n.publish, func(result *rpc.Result) {
 					recordLatency(phasePublish, frozenAt)
+					recordLatency(phaseSettled, start)
 					if !result.State.IsSettled(n.publish.Interval) {
 						panic(fmt.Sprintf("neighborhood %d has the state %v after its total", n.number, result.State))
 					}

@@ -20,7 +20,8 @@ import (
 const (
 	phaseFreeze = iota
 	phasePublish
-	// phaseFeed is the time from the start until the feed has the total.
+	// phaseSettled is the time from the start until the fog node knows of the total, and phaseFeed until a client does.
+	phaseSettled
 	phaseFeed
 	// phaseSilence is the longest time without a response, for each fog node.
 	phaseSilence
@@ -29,7 +30,7 @@ const (
 
 func formatLatencies(latencies [phaseCount][]time.Duration) string {
 	text := "  p50/p90/last s:"
-	for phase, name := range [phaseCount]string{"freeze", "publish", "feed", "silence"} {
+	for phase, name := range [phaseCount]string{"freeze", "publish", "settled", "feed", "silence"} {
 		sorted := slices.Sorted(slices.Values(latencies[phase]))
 		text += fmt.Sprintf(" %s %.2f/%.2f/%.2f", name, sorted[len(sorted)/2].Seconds(),
 			sorted[len(sorted)*9/10].Seconds(), sorted[len(sorted)-1].Seconds())

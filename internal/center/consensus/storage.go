@@ -20,6 +20,8 @@ import (
 const (
 	storageFormat = "fogsum center 1"
 	entryPrefix   = 0x01
+	// maxReusedBatchBytes covers the log writes of a burst, whose buffers would otherwise be garbage.
+	maxReusedBatchBytes = 8 << 20
 )
 
 var (
@@ -104,7 +106,7 @@ type logWriter struct {
 // commitWrites makes writes durable with one fsync.
 func (w *logWriter) commitWrites(writes []core.Write) error {
 	return w.database.mutate(func() error {
-		batch := w.database.pebble.NewBatch()
+		batch := w.database.pebble.NewBatch(pebble.WithMaxRetainedSizeBytes(maxReusedBatchBytes))
 		for _, write := range writes {
 			if err := w.addWrite(batch, write); err != nil {
 				return err

@@ -35,10 +35,8 @@ func checkEnrolled(current *RosterSummary, interval, epoch uint32, slots slotset
 		return Failf(rpc.Code_CODE_INVALID, "epoch is %d, expected %d for interval %d", epoch, current.Epoch, interval)
 	}
 	enrolled := current.Enrolled(interval)
-	for slot := range slots.All() {
-		if !enrolled.Contains(slot) {
-			return Failf(rpc.Code_CODE_INVALID, "slot %d is not enrolled for interval %d", slot, interval)
-		}
+	for slot := range slots.Subtract(enrolled).All() {
+		return Failf(rpc.Code_CODE_INVALID, "slot %d is not enrolled for interval %d", slot, interval)
 	}
 	return nil
 }

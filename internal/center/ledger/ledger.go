@@ -24,10 +24,23 @@ import (
 
 // Ledger implements consensus.StateMachine.
 type Ledger struct {
+	// ForEach runs the reads of Reload, whose reader must permit its concurrency. The default is RunInOrder.
+	ForEach ForEachFunc
+
 	signer outcome.Signer
 	// applied includes commands whose transaction is not yet readable.
 	applied   *State
 	committed atomic.Pointer[committedState]
+}
+
+// ForEachFunc calls run for each index below count, possibly in parallel, and returns when all calls have.
+type ForEachFunc func(count int, run func(index int))
+
+// RunInOrder is the ForEachFunc without goroutines.
+func RunInOrder(count int, run func(index int)) {
+	for index := range count {
+		run(index)
+	}
 }
 
 type committedState struct {
@@ -79,7 +92,7 @@ func Rejectf(format string, arguments ...any) error {
 
 // New returns an empty ledger, which signs withheld outcomes with signer.
 func New(signer outcome.Signer) *Ledger {
-	l := &Ledger{signer: signer, applied: newState()}
+	l := &Ledger{ForEach: RunInOrder, signer: signer, applied: newState()}
 	l.committed.Store(&committedState{state: newState(), superseded: make(chan struct{})})
 	return l
 }
@@ -134,7 +147,7 @@ func (l *Ledger) runUpdate(tx keyvalue.Transaction, run func(*update) error) (*R
 		return nil, err
 	}
 	result := u.result
-	l.applied, result.State = u.clone(), u.State
+	l.applied, result.State = u.cloneTrees(), u.State
 	return &result, nil
 }
 
@@ -153,7 +166,7 @@ func (l *Ledger) Committed(uint64) {
 // Reload implements consensus.StateMachine. It reads no outcome, so its duration
 // does not depend on the length of the history.
 func (l *Ledger) Reload(reader keyvalue.Reader) error {
-	state, err := loadState(reader)
+	state, err := loadState(reader, l.ForEach)
 	if err != nil {
 		return fmt.Errorf("load ledger: %w", err)
 	}

@@ -59,8 +59,15 @@ func newState() *State {
 // clone returns a copy-on-write copy in constant time. It writes to the trees of
 // s, so s must not be visible to another goroutine.
 func (s *State) clone() *State {
+	cloned := s.cloneTrees()
+	cloned.Metadata = proto.CloneOf(s.Metadata)
+	return cloned
+}
+
+// cloneTrees is clone for a copy that is itself only cloned.
+func (s *State) cloneTrees() *State {
 	return &State{
-		Metadata:     proto.CloneOf(s.Metadata),
+		Metadata:     s.Metadata,
 		Tokens:       s.Tokens,
 		Feeders:      s.Feeders,
 		fogNodes:     s.fogNodes.Clone(),
@@ -118,7 +125,7 @@ func (s *State) ListAssignedGroups(node uint32) []*Group {
 	return listRelated(s.groupsByNode, node, s.GetGroup)
 }
 
-func loadState(reader keyvalue.Reader) (*State, error) {
+func loadState(reader keyvalue.Reader, forEach ForEachFunc) (*State, error) {
 	state := newState()
 	var tokens rpc.ListTokensResponse
 	if _, err := readMessage(reader, metadataKey, state.Metadata); err != nil {
@@ -141,9 +148,30 @@ func loadState(reader keyvalue.Reader) (*State, error) {
 	if err := scanRange(reader, makeKey(prefixMesh), makeKey(prefixMesh+1), state.loadMesh); err != nil {
 		return nil, err
 	}
-	return state, scanRange(reader, makeKey(prefixGroup), makeKey(prefixGroup+1), func(_, value []byte) error {
-		return state.loadGroup(reader, value)
+	return state, state.loadGroups(reader, forEach)
+}
+
+// loadGroups reads the rosters through forEach, because those of 24 million meters have 4 GB.
+func (s *State) loadGroups(reader keyvalue.Reader, forEach ForEachFunc) error {
+	var groups []*Group
+	err := scanRange(reader, makeKey(prefixGroup), makeKey(prefixGroup+1), func(_, value []byte) error {
+		groups = append(groups, &Group{Group: &ledgerpb.Group{}})
+		return proto.Unmarshal(value, groups[len(groups)-1].Group)
 	})
+	if err != nil {
+		return err
+	}
+	errs := make([]error, len(groups))
+	forEach(len(groups), func(index int) { errs[index] = s.loadSummaries(reader, groups[index]) })
+	for index, group := range groups {
+		if err = errs[index]; err == nil {
+			err = s.addGroup(group)
+		}
+		if err != nil {
+			return fmt.Errorf("record %x: %w", makeKey(prefixGroup, group.Number), err)
+		}
+	}
+	return nil
 }
 
 func (s *State) loadFogNode(_, value []byte) error {
@@ -170,14 +198,7 @@ func (s *State) loadMesh(_, value []byte) error {
 	return nil
 }
 
-func (s *State) loadGroup(reader keyvalue.Reader, value []byte) error {
-	group := &Group{Group: &ledgerpb.Group{}}
-	if err := proto.Unmarshal(value, group); err != nil {
-		return err
-	}
-	if group.State == nil {
-		return errors.New("group has no state")
-	}
+func (s *State) loadSummaries(reader keyvalue.Reader, group *Group) error {
 	for _, version := range group.RosterVersions {
 		if group.FindEpoch(version.Epoch) == nil {
 			stored, err := readRoster(reader, group.Number, version.Epoch)
@@ -186,6 +207,13 @@ func (s *State) loadGroup(reader keyvalue.Reader, value []byte) error {
 			}
 			group.Rosters = append(group.Rosters, s.summarizeRoster(stored))
 		}
+	}
+	return nil
+}
+
+func (s *State) addGroup(group *Group) error {
+	if group.State == nil {
+		return errors.New("group has no state")
 	}
 	if err := s.decodeFormat1(group); err != nil {
 		return err

@@ -50,7 +50,7 @@ func (m *moveIndex) listPeriods(
 ) ([]enrollmentPeriod, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if err := m.refreshIndex(reader, state); err != nil || isLeavingOnly && m.leavingCounts[key] == 0 {
+	if err := m.refreshIndex(reader, state, func() {}); err != nil || isLeavingOnly && m.leavingCounts[key] == 0 {
 		return nil, err
 	}
 	periods, found := m.periods[key]
@@ -74,8 +74,8 @@ func (m *moveIndex) listPeriods(
 	return periods, nil
 }
 
-// refreshIndex needs m.mutex. After an error, the next call continues.
-func (m *moveIndex) refreshIndex(reader keyvalue.Reader, state *ledger.State) error {
+// refreshIndex needs m.mutex. After an error, the next call continues. It calls pause between the reads of a large change.
+func (m *moveIndex) refreshIndex(reader keyvalue.Reader, state *ledger.State, pause func()) error {
 	// A fleet-wide change takes seconds, and a usual one milliseconds.
 	const maxQuickReadCount = 200
 	if m.groups == nil {
@@ -91,8 +91,10 @@ func (m *moveIndex) refreshIndex(reader keyvalue.Reader, state *ledger.State) er
 		if slices.Equal(previous.rosters, group.Rosters) {
 			continue
 		}
-		readCount++
-		m.isRefreshing.Store(readCount > maxQuickReadCount)
+		if readCount++; readCount > maxQuickReadCount {
+			m.isRefreshing.Store(true)
+			pause()
+		}
 		schedule, err := group.Rosters.Read(reader)
 		if err != nil {
 			return err
@@ -154,8 +156,9 @@ func findPeriods(schedule roster.Schedule, key keys.Public) (periods []enrollmen
 }
 
 // IndexMoves prepares for LocateMeter, which would otherwise first read the rosters that have changed.
-func (s *Service) IndexMoves(reader keyvalue.Reader) error {
+// pause may block while other work needs the processors.
+func (s *Service) IndexMoves(reader keyvalue.Reader, pause func()) error {
 	s.moves.mutex.Lock()
 	defer s.moves.mutex.Unlock()
-	return s.moves.refreshIndex(reader, s.ledger.GetState())
+	return s.moves.refreshIndex(reader, s.ledger.GetState(), pause)
 }

@@ -63,11 +63,7 @@ type ProposeFunc func(ctx context.Context, command *ledgerpb.Command) (*ledger.R
 // New returns a service with an empty ledger.
 func New(c Config) *Service {
 	if c.ForEach == nil {
-		c.ForEach = func(_ admission.Class, count int, run func(int)) {
-			for index := range count {
-				run(index)
-			}
-		}
+		c.ForEach = func(_ admission.Class, count int, run func(int)) { ledger.RunInOrder(count, run) }
 	}
 	if c.SecretCache == nil {
 		c.SecretCache = &memorySecretCache{}
@@ -79,8 +75,10 @@ func New(c Config) *Service {
 	for _, previous := range c.Secrets.Previous {
 		signer.PreviousKeys = append(signer.PreviousKeys, previous.Signing)
 	}
+	machine := ledger.New(signer)
+	machine.ForEach = func(count int, run func(int)) { c.ForEach(admission.Operator, count, run) }
 	return &Service{
-		config: c, signer: signer, ledger: ledger.New(signer),
+		config: c, signer: signer, ledger: machine,
 		keys: keyCache{entries: make(map[epochID]*keyCacheEntry)},
 	}
 }
