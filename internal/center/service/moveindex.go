@@ -74,7 +74,8 @@ func (m *moveIndex) listPeriods(
 	return periods, nil
 }
 
-// refreshIndex needs m.mutex. After an error, the next call continues. It calls pause between the reads of a large change.
+// refreshIndex needs m.mutex. After an error, the next call continues.
+// It calls pause between the reads of a large change.
 func (m *moveIndex) refreshIndex(reader keyvalue.Reader, state *ledger.State, pause func()) error {
 	// A fleet-wide change takes seconds, and a usual one milliseconds.
 	const maxQuickReadCount = 200
