@@ -6,7 +6,7 @@ from enum import IntEnum
 from epoch import AnsweredSet, Epoch
 from primitives import compute_hash, compute_sha256, derive_key, encode_u16, encode_u32, require
 from range_proof import SEED_SIZE, RangeProof
-from schemes import WeightedInputs
+from schemes import REACTIVE, ReactiveInterval, WeightedInputs
 
 REQUEST = struct.Struct(">B8x8sIH")
 MAX_GROUP_COUNT = 32
@@ -25,10 +25,14 @@ def compute_weight(nonce: bytes, slot: int) -> int:
     return int.from_bytes(compute_hash("v3/diagnostic-weight", nonce + encode_u16(slot))[:4], "big") | 1 << 31
 
 
-def create_proof(epoch: Epoch, interval: int, diagnostic_input: bytes) -> RangeProof:
+def create_proofs(epoch: Epoch, interval: int, diagnostic_input: bytes) -> dict[bytes, RangeProof]:
+    """Returns the proof of each quantity of the report, by its input."""
     require(interval in epoch.reports, f"interval {interval} has no report in this epoch")
-    seed = derive_key(epoch.key.private, "v3/range-proof", epoch.roster.header.context + diagnostic_input, SEED_SIZE)
-    return RangeProof(seed, epoch.reports[interval].reading_wh)
+    context, proofs = epoch.roster.header.context, {}
+    for suffix, value in zip((b"", REACTIVE), epoch.reports[interval].values, strict=False):
+        seed = derive_key(epoch.key.private, "v3/range-proof", context + diagnostic_input + suffix, SEED_SIZE)
+        proofs[diagnostic_input + suffix] = RangeProof(seed, value)
+    return proofs
 
 
 def compute_diagnosis_payload(epoch: Epoch, answered_sets: dict[int, AnsweredSet], body: bytes) -> bytes:
@@ -38,14 +42,18 @@ def compute_diagnosis_payload(epoch: Epoch, answered_sets: dict[int, AnsweredSet
     if query in (Query.DIAGNOSTIC, Query.DIAGNOSTIC_WITH_OFFSETS):
         require(len(argument) == 32, f"query {query} lacks a nonce_hash")
         diagnostic_input = encode_u32(interval) + argument
-        proof = create_proof(epoch, interval, diagnostic_input)
-        payload = scheme.encrypt_reading(diagnostic_input, proof.blinding) + proof.compute_commitment()
+        proofs = create_proofs(epoch, interval, diagnostic_input)
+        payload = b"".join(scheme.encrypt_reading(mask_input, proof.blinding) for mask_input, proof in proofs.items())
+        payload += b"".join(proof.compute_commitment() for proof in proofs.values())
         return payload + (scheme.offsets_payload if query == Query.DIAGNOSTIC_WITH_OFFSETS else b"")
     diagnostic_input = encode_u32(interval) + compute_hash("v3/diagnostic-nonce", nonce)
     c = int.from_bytes(compute_hash("v3/diagnostic-challenge", nonce)[:4], "big")
     if query == Query.OPENING:
-        return create_proof(epoch, interval, diagnostic_input).compute_opening(c)
+        return b"".join(proof.compute_opening(c) for proof in create_proofs(epoch, interval, diagnostic_input).values())
     inputs: WeightedInputs = [(1, diagnostic_input), (c, interval)]
+    if roster.header.has_reactive():
+        r = int.from_bytes(compute_hash("v4/diagnostic-reactive", nonce)[:4], "big") | 1 << 31
+        inputs += [(r, diagnostic_input + REACTIVE), (r * c, ReactiveInterval(interval))]
     if query == Query.PAD_DIGESTS:
         require(argument == roster.grant, f"query {query} lacks the meter's grant")
         weight = compute_weight(nonce, roster.slot)

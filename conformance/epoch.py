@@ -7,7 +7,7 @@ from typing import NamedTuple
 from link import Message, Type
 from primitives import KeyPair, compute_tag, compute_x25519, derive_key, encode_u32
 from roster import ELGAMAL, Roster
-from schemes import ElGamal, EpochInputs, KeyMaterial, Paillier
+from schemes import ElGamal, EpochInputs, KeyMaterial, MaskInput, Paillier, ReactiveInterval
 
 
 class AnsweredSet(NamedTuple):
@@ -16,7 +16,8 @@ class AnsweredSet(NamedTuple):
 
 
 class Report(NamedTuple):
-    reading_wh: int
+    # The Wh, and then the varh if the epoch has reactive energy.
+    values: list[int]
     payload: bytes
 
 
@@ -75,9 +76,23 @@ class Epoch:
     def build_report(self, interval: int) -> Message:
         return self.build_message(Type.REPORT, encode_u32(interval) + self.reports[interval].payload)
 
+    def encrypt_values(self, interval: int, values: list[int]) -> Report | None:
+        """Returns None if values lacks a quantity of the epoch, and ignores any other."""
+        inputs: list[MaskInput] = [interval]
+        if self.roster.header.has_reactive():
+            inputs.append(ReactiveInterval(interval))
+        if len(values) < len(inputs):
+            return None
+        return Report(values[: len(inputs)], b"".join(map(self.scheme.encrypt_reading, inputs, values)))
+
     def compute_answer(self, interval: int, slots: list[int]) -> bytes:
         pads = self.scheme.material.holder_pads
+        parts: list[tuple[list[int], MaskInput]] = [
+            (part, interval) for part in self.roster.list_response_sets(interval, slots)
+        ]
+        if self.roster.header.has_reactive():
+            parts.append((slots, ReactiveInterval(interval)))
         return b"".join(
-            self.scheme.compute_response([(1, pads[slot]) for slot in part], [(1, interval)])
-            for part in self.roster.list_response_sets(interval, slots)
+            self.scheme.compute_response([(1, pads[slot]) for slot in part], [(1, mask_input)])
+            for part, mask_input in parts
         )

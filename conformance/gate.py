@@ -6,8 +6,8 @@ from typing import NamedTuple
 
 
 class HeldReading(NamedTuple):
-    # None for a report that a premature ack has returned.
-    reading_wh: int | None
+    # The Wh and any varh, or None for a report that a premature ack has returned.
+    values: list[int] | None
     closed_s: float
 
 

@@ -38,6 +38,7 @@ RETRY_TICKS = 7
 FETCH_PREFIX_SIZE = 16
 MAX_UNANSWERED_COUNT = 6
 CAPABILITIES = 0x0005  # base and subtotals
+CAPABILITY_REACTIVE = 0x0008
 CAPABILITIES_STORED = 0x8000
 OUTCOME_STATUSES = (Status.INCLUDED, Status.EXCLUDED, Status.WITHHELD)
 
@@ -64,6 +65,7 @@ class Meter:
         self.manifest_id: int | None = None
         self.clock_origin_s = 0.0
         self.relay: Relay | None = None
+        self.capabilities = CAPABILITIES
         self.gate = Gate(self.deployment.interval_s)
 
     def create_link(self, data: bytes) -> Link:
@@ -322,7 +324,7 @@ class Meter:
         while len(data) < section_size:
             selector = struct.pack(">BHI", section, section_id, len(data))
             body = self.state.identity.public + selector + signed_key
-            request = Message(Type.SYNC_REQUEST, CAPABILITIES, 0, body)
+            request = Message(Type.SYNC_REQUEST, self.capabilities, 0, body)
             reply = self.send_request(request, Type.SYNC_REPLY, selector)
             data, section_size = data + reply[4:], int.from_bytes(reply[:4], "big")
         return data
@@ -410,15 +412,16 @@ class Meter:
 
     def send_clock_notice(self, error_s: float) -> None:
         body = self.state.identity.public + struct.pack(">BHi", Section.CLOCK_NOTICE, 0, round(error_s))
-        self.link.send_message(self.preferred_index, Message(Type.SYNC_REQUEST, CAPABILITIES, 0, body))
+        self.link.send_message(self.preferred_index, Message(Type.SYNC_REQUEST, self.capabilities, 0, body))
 
-    def report_reading(self, interval: int, reading_wh: int, duration_s: float) -> None:
+    def report_reading(self, interval: int, values: list[int], duration_s: float) -> None:
+        """Takes the Wh of interval, and then any varh."""
         length_s = self.deployment.interval_s
         require(abs(duration_s - length_s) <= length_s / 10, f"duration_s is {duration_s}, expected about {length_s}")
-        require(abs(reading_wh) <= 2**23, f"reading_wh is {reading_wh}, expected a magnitude of at most 2^23")
+        require(max(map(abs, values)) <= 2**23, f"values are {values}, expected magnitudes of at most 2^23")
         self.handle_clock_step()
         require(interval not in self.state.reported_intervals, f"interval {interval} is already reported")
-        reading = HeldReading(reading_wh, closed_s=(interval + 1) * length_s - self.clock_origin_s)
+        reading = HeldReading(values, closed_s=(interval + 1) * length_s - self.clock_origin_s)
         self.gate.hold_reading(interval, reading)
         if not self.gate.is_verified(interval):
             self.fetch_anchor()
@@ -426,18 +429,21 @@ class Meter:
             self.send_clock_notice(self.gate.measure_error(interval))
             self.log_event(f"held {interval}")
         for other, verified in self.gate.release_readings():
-            self.send_report(other, verified.reading_wh)
+            self.send_report(other, verified.values)
 
-    def send_report(self, interval: int, reading_wh: int | None) -> None:
-        """Encrypts and sends a verified reading. Without reading_wh, it sends the stored report again."""
+    def send_report(self, interval: int, values: list[int] | None) -> None:
+        """Encrypts and sends a verified reading. Without values, it sends the stored report again."""
         self.needs_sync |= interval > self.confirmed_interval
         self.needs_sync |= self.link.route.has_nat and self.state.has_fallback_epoch(interval)
         self.complete_setup()
-        if reading_wh is None:
+        if values is None:
             epoch = next(epoch for epoch in self.state.epochs.values() if interval in epoch.reports)
             epoch.unacked_intervals.add(interval)
+        elif stored := self.state.store_report(interval, values):
+            epoch = stored
         else:
-            epoch = self.state.store_report(interval, reading_wh)
+            self.log_event(f"dropped {interval}")
+            return
         report = epoch.build_report(interval)
         if self.link.route.has_nat:
             self.send_request(report, Type.ACK, encode_u32(interval))

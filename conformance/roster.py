@@ -61,6 +61,9 @@ class Header(NamedTuple):
     label_count: int
     option_flags: int
 
+    def has_reactive(self) -> bool:
+        return bool(self.option_flags & 1)
+
 
 def decode_header(deployment: Deployment, data: bytes) -> tuple[Header, bytes]:
     """Returns the verified header at the start of data, and the bytes after it."""
@@ -87,10 +90,11 @@ def validate_header(deployment: Deployment, header: Header) -> None:
     initial_count, file_keys = header.initial_member_count, deployment.center_keys
     if header.scheme == ELGAMAL:
         file_keys = file_keys._replace(paillier=b"")
-    has_labels = header.format == 4
+    has_labels = header.label_count > 0
     require(
-        (header.format == 3 or (has_labels and header.label_count in (2, 3) and header.committee_size == 64))
-        and header.option_flags == 0
+        header.format == (4 if has_labels or header.has_reactive() else 3)
+        and (not has_labels or (header.label_count in (2, 3) and header.committee_size == 64))
+        and (header.option_flags == 0 or (header.option_flags == 1 and header.scheme == ELGAMAL))
         and min(header.epoch, header.roster_version) >= 1
         and header.scheme in (PAILLIER, ELGAMAL)
         and 0 < (header.expiry_interval - header.first_interval) * deployment.interval_s <= 45 * 86400

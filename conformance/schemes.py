@@ -31,8 +31,16 @@ from primitives import (
 
 MASK_MODULUS = (1 << 127) - 1
 
-# An interval, or the 36-byte input of a diagnostic.
-MaskInput = int | bytes
+# The quantity that follows the interval, or the input of a diagnostic, for reactive energy.
+REACTIVE = b"\x01"
+
+
+class ReactiveInterval(NamedTuple):
+    interval: int
+
+
+# An interval, its reactive energy, or the input of a diagnostic.
+MaskInput = int | ReactiveInterval | bytes
 # Pairs of a weight and pad material. Every weight of a real answer is 1.
 WeightedPads = list[tuple[int, bytes]]
 # Pairs of a factor and an input. A real answer has only its interval, with the factor 1.
@@ -108,6 +116,8 @@ class ElGamal:
     def derive_point(self, mask_input: MaskInput) -> Point:
         if isinstance(mask_input, int):
             return hash_to_point("v1/interval-point", self.material.context + encode_u32(mask_input))
+        if isinstance(mask_input, ReactiveInterval):
+            return hash_to_point("v4/channel-point", self.material.context + encode_u32(mask_input.interval) + REACTIVE)
         return hash_to_point("v3/diagnostic", self.material.context + mask_input)
 
     def encrypt_reading(self, mask_input: MaskInput, reading_wh: int) -> bytes:
@@ -121,6 +131,8 @@ class ElGamal:
 
 
 def derive_value(material: bytes, mask_input: MaskInput) -> int:
+    if isinstance(mask_input, ReactiveInterval):
+        raise ProtocolError("paillier has no reactive energy")
     data = encode_u32(mask_input) if isinstance(mask_input, int) else prepend_label("v3/diagnostic", mask_input)
     return int.from_bytes(compute_prf(material[:32], data)[:16], "big") % MASK_MODULUS
 

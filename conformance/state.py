@@ -3,7 +3,7 @@
 import time
 
 from deployment import Deployment
-from epoch import AnsweredSet, Epoch, Report
+from epoch import AnsweredSet, Epoch
 from primitives import KeyPair, ProtocolError, generate_key_pair, require
 from roster import Roster, verify_amendment
 
@@ -138,12 +138,15 @@ class State:
         require(epoch.roster.entry.is_enrolled(interval), f"the meter is not enrolled for interval {interval}")
         return epoch
 
-    def store_report(self, interval: int, reading_wh: int) -> Epoch:
+    def store_report(self, interval: int, values: list[int]) -> Epoch | None:
+        """Returns None if the reading lacks the reactive energy that its epoch needs. That uses the interval too."""
         require(interval not in self.reported_intervals, f"interval {interval} is already reported")
         epoch = self.find_epoch(interval)
         self.reported_intervals.add(interval)
+        if (report := epoch.encrypt_values(interval, values)) is None:
+            return None
         epoch.unacked_intervals.add(interval)
-        epoch.reports[interval] = Report(reading_wh, epoch.scheme.encrypt_reading(interval, reading_wh))
+        epoch.reports[interval] = report
         return epoch
 
     def store_answer(self, epoch: Epoch, interval: int, slots: list[int], authorization: bytes) -> bytes:

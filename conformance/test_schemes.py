@@ -21,11 +21,12 @@ def create_epoch(name: str, vector: Any) -> mock.Mock:
     key = derive_key_pair(private_key)
     material = KeyMaterial(key, center_secret, inputs)
     modulus = bytes.fromhex(vector.get("center_paillier_key", ""))
+    header = mock.Mock(context=context, has_reactive=lambda: False)
     return mock.Mock(
         key=key,
         scheme=Paillier(material, modulus) if name == "paillier" else ElGamal(material),
-        reports={vector["interval"]: mock.Mock(reading_wh=vector["reading_wh"])},
-        roster=mock.Mock(header=mock.Mock(context=context), grant=b"", slot=inputs.slot, epoch_keys=inputs.members),
+        reports={vector["interval"]: mock.Mock(values=[vector["reading_wh"]])},
+        roster=mock.Mock(header=header, grant=b"", slot=inputs.slot, epoch_keys=inputs.members),
     )
 
 

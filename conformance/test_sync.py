@@ -62,7 +62,7 @@ class SyncVectorTest(unittest.TestCase):
                 while fog.inbox:
                     meter.serve_datagram(timeout_s=1)
                 if reading := step.get("reading"):
-                    meter.report_reading(reading["interval"], reading["wh"], meter.deployment.interval_s)
+                    meter.report_reading(reading["interval"], [reading["wh"]], meter.deployment.interval_s)
                 fog.apply_clock_step()
                 meter.complete_setup()
                 while fog.inbox:

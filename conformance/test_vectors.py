@@ -12,7 +12,7 @@ from unittest import mock
 
 from deployment import CenterKeys, Deployment, Root, build_enrollment_record
 from link import Address, Flag, Type
-from meter import Meter
+from meter import CAPABILITY_REACTIVE, Meter
 from packed import Entry
 from primitives import TAG_SIZE, KeyPair, ProtocolError, compute_tag, derive_key_pair
 from relay import MAX_LOG_SIZE, RELAYED_REPORT_SIZE, Relay
@@ -50,6 +50,8 @@ def create_meter(vectors: Any, vector: Any) -> tuple[Meter, mock.Mock]:
     udp_socket.recvfrom.side_effect = list_datagrams(vector, "from")
     meter = Meter(udp_socket, create_state(vectors, vector), bytes.fromhex(vectors["epoch"]["route"]), mock.Mock())
     meter.relay = Relay() if vector["is_relay"] else None
+    if any("varh" in entry for entry in vector["transcript"]):
+        meter.capabilities |= CAPABILITY_REACTIVE
     return meter, udp_socket
 
 
@@ -86,7 +88,8 @@ def replay_transcript(vectors: Any, vector: Any) -> tuple[Meter, mock.Mock]:
                     clock.return_value = entry["unix_ms"] / 1000
                     meter.complete_setup()
                 case {"event": "reading"}:
-                    meter.report_reading(entry["interval"], entry["wh"], meter.deployment.interval_s)
+                    values = [entry[key] for key in ("wh", "varh") if key in entry]
+                    meter.report_reading(entry["interval"], values, meter.deployment.interval_s)
                 case {"event": "parent"} if meter.relay:
                     meter.relay.set_parent(ADDRESSES["parent"] if entry["has_parent"] else None)
                 case {"event": "handoff_timer"}:
@@ -112,11 +115,13 @@ class VectorTest(unittest.TestCase):
                 self.assertEqual(meter.link.relay_key.hex(), vector["relay_key"])
                 self.assertEqual(meter.state.epochs[1].unacked_intervals, set())
 
-    def test_holder_with_labels(self) -> None:
-        vectors = read_vectors("subtotals.json")
-        (vector,) = vectors["meters"]
-        udp_socket = replay_transcript(vectors, vector)[1]
-        self.assertEqual([call.args for call in udp_socket.sendto.call_args_list], list_datagrams(vector, "to"))
+    def test_holder_with_labels_and_reactive_energy(self) -> None:
+        for name in ("subtotals.json", "reactive.json"):
+            with self.subTest(name):
+                vectors = read_vectors(name)
+                (vector,) = vectors["meters"]
+                udp_socket = replay_transcript(vectors, vector)[1]
+                self.assertEqual([call.args for call in udp_socket.sendto.call_args_list], list_datagrams(vector, "to"))
 
     def test_relay_holds_at_most_16_kb(self) -> None:
         relay = Relay()
@@ -198,7 +203,7 @@ class VectorTest(unittest.TestCase):
         meter, _ = create_meter(vectors, vectors["meters"][0])
         for duration_s in (809, 991, float("nan")):
             with self.subTest(duration_s), self.assertRaisesRegex(ProtocolError, "duration_s"):
-                meter.report_reading(vectors["interval"]["number"], 1, duration_s)
+                meter.report_reading(vectors["interval"]["number"], [1], duration_s)
 
     def test_clock_step_back_requires_a_sync(self) -> None:
         vectors = read_vectors("protocol.json")
@@ -215,5 +220,5 @@ class VectorTest(unittest.TestCase):
             mock.patch("time.monotonic", return_value=3 * 900),
             mock.patch.object(meter, "sync_rosters") as sync_rosters,
         ):
-            meter.report_reading(interval + 2, 1, 900)
+            meter.report_reading(interval + 2, [1], 900)
         sync_rosters.assert_called_once()

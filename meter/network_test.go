@@ -85,8 +85,10 @@ type device struct {
 	// timeline, if set, replaces the persistent timeline of the next start.
 	timeline *meter.Timeline
 	isDark   bool
-	wakeup   time.Duration
-	events   []meter.Event
+	// measuresReactive gives the readings Varh.
+	measuresReactive bool
+	wakeup           time.Duration
+	events           []meter.Event
 	// handleError, if set, receives the errors that would otherwise fail the test.
 	handleError func(error)
 	// observeReceipt, if set, sees every datagram just before the meter does.
@@ -234,6 +236,7 @@ func (d *device) startMeter() {
 	d.Meter = requireValue(meter.New(meter.Config{
 		Deployment: n.deployment, Route: d.route, Storage: d.storage, Cache: n.cache, Hook: n.hook,
 		Random: cmp.Or[io.Reader](d.random, n.entropy), Topology: d.topology, Timeline: d.getTimeline(),
+		MeasuresReactive: d.measuresReactive,
 	}))
 	if d.localAddress.IsValid() {
 		d.setAddress(d.localAddress)
@@ -313,9 +316,13 @@ func (d *device) receiveDatagram(datagram []byte) {
 
 // makeReading returns a reading that depends on the device and on interval.
 func (d *device) makeReading(interval uint32) meter.Reading {
-	return meter.Reading{
+	reading := meter.Reading{
 		Interval: interval, Wh: int64(d.key[0])*int64(interval%13) - 500, Duration: d.network.timing.Interval,
 	}
+	if d.measuresReactive {
+		reading.Varh = new(-1 - int64(d.key[1]))
+	}
+	return reading
 }
 
 func (d *device) recordReading(reading meter.Reading) error {

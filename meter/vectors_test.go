@@ -85,8 +85,13 @@ func (r *recorder) addClockEvent() {
 
 func (r *recorder) addReading(interval uint32) {
 	r.addClockEvent()
-	r.addEvent("reading", object{"interval": interval, "wh": r.makeReading(interval).Wh})
-	requireNoError(r.recordReading(r.makeReading(interval)))
+	reading := r.makeReading(interval)
+	fields := object{"interval": interval, "wh": reading.Wh}
+	if reading.Varh != nil {
+		fields["varh"] = *reading.Varh
+	}
+	r.addEvent("reading", fields)
+	requireNoError(r.recordReading(reading))
 }
 
 func (r *recorder) deliverFromFog(datagramType wire.Type, body []byte) {

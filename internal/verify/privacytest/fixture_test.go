@@ -73,8 +73,9 @@ type device struct {
 	storage *faultyStorage
 	// counter is nil without a hardware monotonic counter.
 	counter meter.Counter
-	// wh, duration and outage are the result of the next measurement.
+	// wh, varh, duration and outage are the result of the next measurement.
 	wh               int64
+	varh             *int64
 	duration, outage time.Duration
 
 	linkKey keys.Symmetric
@@ -242,7 +243,7 @@ func (f *fixture) recordReading(d *device, interval uint32) {
 
 func (f *fixture) recordUnconfirmedReading(d *device, interval uint32) {
 	reading := meter.Reading{
-		Interval: interval, Wh: d.wh, Duration: d.duration, Outage: d.outage, ClosedAt: f.now.Monotonic,
+		Interval: interval, Wh: d.wh, Varh: d.varh, Duration: d.duration, Outage: d.outage, ClosedAt: f.now.Monotonic,
 	}
 	f.callMeter(d, func(out *meter.Output) error {
 		return errors.Join(d.meter.Record(f.now, reading, out), d.meter.Tick(f.now, out))

@@ -123,6 +123,10 @@ var mutations = []struct{ rule, directory, pattern, replacement string }{
 		"«h.Limits.Permit(slots.Count(), split.Enrolled[index].Count())»", "true",
 	},
 	{"label-threshold", "internal/protocol/roster", "return «partition.Threshold»", "43"},
+	{"point-binds-quantity", "internal/crypto/scheme/elgamal", "if «e.quantity != scheme.Active»", "false"},
+	{"input-binds-quantity", "internal/crypto/scheme", "if «i.Quantity != Active»", "false"},
+	{"no-substituted-varh", "meter/internal/intake", "e.Header.HasReactive && «!energy.HasVarh»", "false"},
+	{"no-substituted-varh", "meter/internal/state", "hasReactive && «e.HasVarh»", "true"},
 	{"bind-epoch", "internal/protocol/roster", "AppendUint16(message, «h.Epoch»)", "0"},
 	{
 		"bind-neighborhood", "internal/protocol/roster", "labelMessage(contextLabel, deploymentID), «h.Neighborhood»",
