@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -35,14 +36,32 @@ func TestConformanceVectors(t *testing.T) {
 	}
 }
 
-func TestConformanceMeter(test *testing.T) {
+func TestConformanceMeter(test *testing.T) { runConformanceMeter(test, "") }
+
+func TestConformanceMeterWithReactiveEnergy(test *testing.T) {
+	t, output := runConformanceMeter(test, "8388608")
+	const expectedWarning = "without reactive energy, because they need the scheme elgamal"
+	if !strings.Contains(output, expectedWarning) {
+		t.Errorf("the output lacks %q:\n%s", expectedWarning, output)
+	}
+	if total := t.readExport("elgamal.jsonl")[0]; total.TotalVarh == nil || *total.TotalVarh != 8388608-6*250 ||
+		*total.PowerFactor != 0.7069 {
+		t.Errorf("the first total is %+v, expected %d varh and a power factor of 0.7069", total, 8388608-6*250)
+	}
+	if total := t.readExport("paillier.jsonl")[0]; total.TotalVarh != nil {
+		t.Errorf("the second total has %d varh, expected none", *total.TotalVarh)
+	}
+}
+
+// runConformanceMeter runs both schemes, and checks their totals. pythonVarh is empty without reactive energy.
+func runConformanceMeter(test *testing.T, pythonVarh string) (t *trial, output string) {
 	requirePython(test)
-	t := newTrial(test)
+	t = newTrial(test)
 	directory, err := filepath.Abs(conformanceDirectory)
 	if err != nil {
 		t.Fatal(err)
 	}
-	output := t.runScript(fmt.Sprintf("CONFORMANCE_DIRECTORY=%q\n%s%s", directory,
+	output = t.runScript(fmt.Sprintf("CONFORMANCE_DIRECTORY=%q PYTHON_VARH=%q\n%s%s", directory, pythonVarh,
 		t.readFile("testdata/single-neighborhood.sh"), t.readFile("testdata/conformance.sh")))
 	const expectedEvents = `(?s)set_up 1 elgamal\n.*set_up 2 paillier\n.*answered `
 	if !regexp.MustCompile(expectedEvents).MatchString(output) {
@@ -56,4 +75,5 @@ func TestConformanceMeter(test *testing.T) {
 				name, t.readFile(filepath.Join(t.directory, name)), expectedWh)
 		}
 	}
+	return t, output
 }
