@@ -164,10 +164,6 @@ func (s *Service) Explain(
 	if record.Subtotals.IsPresent() {
 		response.Detail += " " + describeSubtotals(&record.Subtotals)
 	}
-	if record.Reactive.IsPresent {
-		response.Detail = strings.TrimSpace(fmt.Sprintf("%s The reactive energy is %d varh.", response.Detail,
-			record.Reactive.TotalVarh))
-	}
 	if record.LacksMeterLists {
 		response.Detail = strings.TrimSpace(response.Detail + " The retention has deleted its meter lists.")
 	}
@@ -177,7 +173,7 @@ func (s *Service) Explain(
 			response.Remedy = cmp.Or(s.describeCongestion(group, interval), belowFloorRemedy)
 		}
 	}
-	return response, nil
+	return response, explainReactive(reader, record, r, response)
 }
 
 // explainAbsence returns nil unless interval precedes the first of group, or lies in a closure.
