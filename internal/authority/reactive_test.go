@@ -91,3 +91,21 @@ func TestPlannerSaysWhyANeighborhoodGetsNoReactiveEnergy(t *testing.T) {
 		})
 	}
 }
+
+// The readings of the gap may lack reactive energy unless the expired roster asked for it.
+func TestBackfillHasReactiveEnergyOnlyIfBothEpochsDo(t *testing.T) {
+	f := newReactiveFixture(t)
+	for _, step := range []struct{ isReactive, expected bool }{{true, false}, {true, true}, {false, false}} {
+		expired := f.findRoster("n")
+		f.now = f.now.AddDate(0, 0, 47)
+		f.rotateWithReactive(step.isReactive)
+		backfill := f.findSchedule("n").FindRoster(f.options.PlannedInterval - 1)
+		if backfill.Epoch != expired.Epoch+1 || backfill.HasReactive != step.expected {
+			t.Errorf("%+v: epoch %d has reactive energy %t, expected the backfill %d", step, backfill.Epoch,
+				backfill.HasReactive, expired.Epoch+1)
+		}
+		if latest := f.findRoster("n"); latest.Epoch != expired.Epoch+2 || latest.HasReactive != step.isReactive {
+			t.Errorf("%+v: the latest epoch is %d, with reactive energy %t", step, latest.Epoch, latest.HasReactive)
+		}
+	}
+}
