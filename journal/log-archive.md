@@ -102,6 +102,6 @@ In the real-process drill, with 6 s intervals, current totals resumed 8 s after 
 
 ## Open
 
-- `restore-holds-future-intervals`. Clocks that are far ahead at the first command hold every interval until their time. Lowering a hold later would be unsafe if the *later* clocks are the wrong ones. The missing input is the meters' median clock, read after the mesh's first leader: no total of a later interval can have been published. That needs a new operation, and an answer for outcomes that expired under the old center's own wrong clocks.
+- Clocks that were far ahead at the first command held every interval until their time. That has since been [fixed](bugs/restore/restore-holds-future-intervals.md).
 - An old majority that no archive reaches still serves fog nodes that never saw its successor. Its input equals that of a cold start.
 - A snapshot had all of history. That has since moved into [segments](history-segments.md).

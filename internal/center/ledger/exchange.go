@@ -71,11 +71,11 @@ func (u *update) applyWrite(caller *rpc.Member, operation *ledgerpb.Write) (resu
 	switch kind := operation.Kind.(type) {
 	case *ledgerpb.Write_Freeze:
 		if result = checkFence(u.GetMesh(group.Mesh), caller, kind.Freeze.Fence); result == nil {
-			result = u.freezeInterval(group, kind.Freeze)
+			result = u.freezeInterval(holdUpdate{u}.shortenHold(group, kind.Freeze.TermStart), kind.Freeze)
 		}
 	case *ledgerpb.Write_Count:
 		if result = checkFence(u.GetMesh(group.Mesh), caller, kind.Count.Fence); result == nil {
-			result = u.storeCount(group, kind.Count)
+			result = u.storeCount(holdUpdate{u}.shortenHold(group, kind.Count.TermStart), kind.Count)
 		}
 	case *ledgerpb.Write_SetDiagnosis:
 		result = u.setDiagnosis(group, caller, kind.SetDiagnosis)

@@ -126,6 +126,30 @@ func (u *update) holdUntilFirstLeader(mesh uint32) {
 	}
 }
 
+// holdUpdate is an update of a hold by its mesh's leader.
+type holdUpdate struct{ *update }
+
+// shortenHold ends the hold of group at start, if clocks that were ahead have extended it further. Either the center's
+// present time or the meters' may be behind, so it takes the later one. group and the result are unstored clones.
+func (u holdUpdate) shortenHold(group *Group, start *rpc.TermStart) *Group {
+	if start == nil || !u.HasVersion(clusterversion.V5) || group.AwaitsFirstLeader ||
+		start.MeterUnixMs >= u.timing.StartTime(group.HeldBefore).UnixMilli() {
+		return group
+	}
+	unixMs, end := u.now.UnixMilli(), u.Metadata.StoppedBefore
+	if group.HeldCount == 0 {
+		unixMs -= min(max(start.AgeMs, 0), unixMs)
+	} else { // An abandoned interval must stay held, and may be as late as the present.
+		end = max(end, group.getExpiryProgress())
+	}
+	if end = max(end, u.findHeldBefore(time.UnixMilli(max(unixMs, start.MeterUnixMs)))); end >= group.HeldBefore {
+		return group
+	}
+	group.HeldFrom, group.HeldBefore = min(group.HeldFrom, end), end
+	u.storeGroup(group)
+	return group.clone()
+}
+
 // abandonInterval abandons an unsettled, held interval. The caller stores group.
 func (u *update) abandonInterval(group *Group, interval uint32) {
 	group.HeldCount++

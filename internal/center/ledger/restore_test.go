@@ -1,7 +1,6 @@
 package ledger_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -109,11 +108,35 @@ func TestImportPhaseEndsAfterFastClocksAreCorrected(t *testing.T) {
 	}
 }
 
+// The term has begun at the close of interval 101, so the previous center may have settled that one.
 func TestHoldEndsAfterFastClocksAreCorrected(t *testing.T) {
-	knownbug.Expect(t, "restore-holds-future-intervals", "interval 200 is held", func() error {
-		if restoreUnderFastClocks().GetGroup(0).IsHeld(200) {
-			return errors.New("interval 200 is held")
+	for _, r := range []struct {
+		name                          string
+		centerInterval, meterInterval uint32
+		expectedEnd                   uint32
+	}{
+		{"right clocks", 105, 105, 102},
+		{"slow meters", 105, 50, 102},
+		{"fast meters", 105, 205, 202},
+		{"meters beyond the hold", 105, 2000, 1101},
+		{"a center that is still fast", 1200, 105, 1101},
+	} {
+		c := restoreUnderFastClocks()
+		c.SetClock(r.centerInterval, time.Minute)
+		timing, count := c.Deployment.Timing, &rpc.Count{Interval: 104, Epoch: 1, Fence: c.GetMesh(0).Fence}
+		if centertest.RequireOK(c.RunOperation(0, 0, count)); !c.GetGroup(0).IsHeld(1100) {
+			t.Fatalf("%s: the hold has ended without the meters' time", r.name)
 		}
-		return nil
-	})
+		count.Interval, count.TermStart = 103, &rpc.TermStart{
+			MeterUnixMs: timing.CloseTime(r.meterInterval - 4).UnixMilli(),
+			AgeMs:       (4*timing.Interval + time.Minute).Milliseconds(),
+		}
+		centertest.RequireOK(c.RunOperation(0, 0, count))
+		group := c.GetGroup(0)
+		if isWithheld := len(group.ListProvisional(105)) == 2; group.HeldBefore != r.expectedEnd ||
+			isWithheld != (r.expectedEnd == 102) {
+			t.Errorf("%s: the hold ends at %d with the provisional totals %v, expected at %d", r.name,
+				group.HeldBefore, group.ListProvisional(105), r.expectedEnd)
+		}
+	}
 }

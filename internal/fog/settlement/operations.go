@@ -36,6 +36,7 @@ func (s *Settler) proposeCount(t *total.Total, reported slotset.Set) {
 	t.Neighborhood.Request(s.mesh.MakeTotalKey(centerclient.Count, t.Interval), func() *rpc.Operation {
 		return &rpc.Operation{Kind: &rpc.Operation_Count{Count: &rpc.Count{
 			Fence: s.mesh.Term.Fence, Interval: t.Interval, Epoch: uint32(t.Epoch.Roster.Epoch), Reported: reported,
+			TermStart: s.mesh.DescribeTermStart(t.Neighborhood, t.Interval),
 		}}}
 	}, func(result *rpc.Result) {
 		if result.Code == rpc.Code_CODE_OK {
@@ -50,6 +51,7 @@ func (s *Settler) proposeFreeze(t *total.Total) {
 		return &rpc.Operation{Kind: &rpc.Operation_Freeze{Freeze: &rpc.Freeze{
 			Fence: s.mesh.Term.Fence, Interval: t.Interval, Epoch: uint32(t.Epoch.Roster.Epoch),
 			Included: slices.Clone(t.GetReported()), Aggregate: t.GetAggregate(),
+			TermStart: s.mesh.DescribeTermStart(t.Neighborhood, t.Interval),
 		}}}
 	}, func(result *rpc.Result) { t.StartRecovery(result.Frozen) })
 }

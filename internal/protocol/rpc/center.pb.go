@@ -1643,10 +1643,12 @@ type Freeze struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Interval uint32                 `protobuf:"varint,2,opt,name=interval,proto3" json:"interval,omitempty"`
 	// The epoch whose slots are in included.
-	Epoch         uint32 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Included      []byte `protobuf:"bytes,4,opt,name=included,proto3" json:"included,omitempty"`
-	Aggregate     []byte `protobuf:"bytes,5,opt,name=aggregate,proto3" json:"aggregate,omitempty"`
-	Fence         uint64 `protobuf:"varint,7,opt,name=fence,proto3" json:"fence,omitempty"`
+	Epoch     uint32 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Included  []byte `protobuf:"bytes,4,opt,name=included,proto3" json:"included,omitempty"`
+	Aggregate []byte `protobuf:"bytes,5,opt,name=aggregate,proto3" json:"aggregate,omitempty"`
+	Fence     uint64 `protobuf:"varint,7,opt,name=fence,proto3" json:"fence,omitempty"`
+	// Only for a held interval.
+	TermStart     *TermStart `protobuf:"bytes,100,opt,name=term_start,json=termStart,proto3" json:"term_start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1716,6 +1718,13 @@ func (x *Freeze) GetFence() uint64 {
 	return 0
 }
 
+func (x *Freeze) GetTermStart() *TermStart {
+	if x != nil {
+		return x.TermStart
+	}
+	return nil
+}
+
 // Count tells the center which meters have reported for an interval that is not
 // frozen, under Freeze's conditions. It decides nothing: below the privacy floor
 // the total is withheld provisionally, and may be frozen until it expires.
@@ -1726,8 +1735,10 @@ type Count struct {
 	Epoch uint32 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The slots whose authenticated report the leader has. Empty if no roster
 	// covers interval.
-	Reported      []byte `protobuf:"bytes,3,opt,name=reported,proto3" json:"reported,omitempty"`
-	Fence         uint64 `protobuf:"varint,4,opt,name=fence,proto3" json:"fence,omitempty"`
+	Reported []byte `protobuf:"bytes,3,opt,name=reported,proto3" json:"reported,omitempty"`
+	Fence    uint64 `protobuf:"varint,4,opt,name=fence,proto3" json:"fence,omitempty"`
+	// Only for a held interval.
+	TermStart     *TermStart `protobuf:"bytes,100,opt,name=term_start,json=termStart,proto3" json:"term_start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1788,6 +1799,13 @@ func (x *Count) GetFence() uint64 {
 		return x.Fence
 	}
 	return 0
+}
+
+func (x *Count) GetTermStart() *TermStart {
+	if x != nil {
+		return x.TermStart
+	}
+	return nil
 }
 
 // Publish asks the center to decrypt a frozen interval. Any replica may.
@@ -2423,6 +2441,61 @@ func (x *Frozen) GetAuthorizations() []byte {
 	return nil
 }
 
+// TermStart says when the caller began to lead. No center before the latest restore has settled a later interval.
+type TermStart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That time on the meters' clocks, by the median of a whole sample.
+	MeterUnixMs int64 `protobuf:"varint,1,opt,name=meter_unix_ms,json=meterUnixMs,proto3" json:"meter_unix_ms,omitempty"`
+	// At most the time since then, on the caller's monotonic clock.
+	AgeMs         int64 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TermStart) Reset() {
+	*x = TermStart{}
+	mi := &file_center_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TermStart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TermStart) ProtoMessage() {}
+
+func (x *TermStart) ProtoReflect() protoreflect.Message {
+	mi := &file_center_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TermStart.ProtoReflect.Descriptor instead.
+func (*TermStart) Descriptor() ([]byte, []int) {
+	return file_center_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *TermStart) GetMeterUnixMs() int64 {
+	if x != nil {
+		return x.MeterUnixMs
+	}
+	return 0
+}
+
+func (x *TermStart) GetAgeMs() int64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
 var File_center_proto protoreflect.FileDescriptor
 
 const file_center_proto_rawDesc = "" +
@@ -2550,18 +2623,22 @@ const file_center_proto_rawDesc = "" +
 	"first_slot\x18\x02 \x01(\rR\tfirstSlot\x12\x1c\n" +
 	"\taddresses\x18\x03 \x03(\fR\taddresses\"*\n" +
 	"\vLocateMeter\x12\x1b\n" +
-	"\tmeter_key\x18\x01 \x01(\fR\bmeterKey\"\x96\x01\n" +
+	"\tmeter_key\x18\x01 \x01(\fR\bmeterKey\"\xcb\x01\n" +
 	"\x06Freeze\x12\x1a\n" +
 	"\binterval\x18\x02 \x01(\rR\binterval\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12\x1a\n" +
 	"\bincluded\x18\x04 \x01(\fR\bincluded\x12\x1c\n" +
 	"\taggregate\x18\x05 \x01(\fR\taggregate\x12\x14\n" +
-	"\x05fence\x18\a \x01(\x04R\x05fenceJ\x04\b\x01\x10\x02J\x04\b\x06\x10\a\"k\n" +
+	"\x05fence\x18\a \x01(\x04R\x05fence\x123\n" +
+	"\n" +
+	"term_start\x18d \x01(\v2\x14.fogsum.v1.TermStartR\ttermStartJ\x04\b\x01\x10\x02J\x04\b\x06\x10\a\"\xa0\x01\n" +
 	"\x05Count\x12\x1a\n" +
 	"\binterval\x18\x01 \x01(\rR\binterval\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1a\n" +
 	"\breported\x18\x03 \x01(\fR\breported\x12\x14\n" +
-	"\x05fence\x18\x04 \x01(\x04R\x05fence\"\xeb\x01\n" +
+	"\x05fence\x18\x04 \x01(\x04R\x05fence\x123\n" +
+	"\n" +
+	"term_start\x18d \x01(\v2\x14.fogsum.v1.TermStartR\ttermStart\"\xeb\x01\n" +
 	"\aPublish\x12\x1a\n" +
 	"\binterval\x18\x01 \x01(\rR\binterval\x12\x1a\n" +
 	"\bunmasked\x18\x02 \x01(\fR\bunmasked\x12\x1e\n" +
@@ -2613,7 +2690,10 @@ const file_center_proto_rawDesc = "" +
 	"\x0eroster_version\x18\x03 \x01(\rR\rrosterVersion\x12\x1a\n" +
 	"\bincluded\x18\x04 \x01(\fR\bincluded\x12\x1c\n" +
 	"\taggregate\x18\x05 \x01(\fR\taggregate\x12&\n" +
-	"\x0eauthorizations\x18\x06 \x01(\fR\x0eauthorizations*\x97\x01\n" +
+	"\x0eauthorizations\x18\x06 \x01(\fR\x0eauthorizations\"F\n" +
+	"\tTermStart\x12\"\n" +
+	"\rmeter_unix_ms\x18\x01 \x01(\x03R\vmeterUnixMs\x12\x15\n" +
+	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs*\x97\x01\n" +
 	"\x04Code\x12\v\n" +
 	"\aCODE_OK\x10\x00\x12\x15\n" +
 	"\x11CODE_NOT_ASSIGNED\x10\x01\x12\x12\n" +
@@ -2636,7 +2716,7 @@ func file_center_proto_rawDescGZIP() []byte {
 }
 
 var file_center_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_center_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_center_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_center_proto_goTypes = []any{
 	(Code)(0),                    // 0: fogsum.v1.Code
 	(*ExchangeRequest)(nil),      // 1: fogsum.v1.ExchangeRequest
@@ -2668,30 +2748,31 @@ var file_center_proto_goTypes = []any{
 	(*NeighborhoodConfig)(nil),   // 27: fogsum.v1.NeighborhoodConfig
 	(*EpochConfig)(nil),          // 28: fogsum.v1.EpochConfig
 	(*Frozen)(nil),               // 29: fogsum.v1.Frozen
-	(*LinkMeasurement)(nil),      // 30: fogsum.v1.LinkMeasurement
-	(*ClockNotice)(nil),          // 31: fogsum.v1.ClockNotice
-	(*CopyCursor)(nil),           // 32: fogsum.v1.CopyCursor
-	(*OutcomeCopies)(nil),        // 33: fogsum.v1.OutcomeCopies
-	(*CopyInventory)(nil),        // 34: fogsum.v1.CopyInventory
-	(*CopyPage)(nil),             // 35: fogsum.v1.CopyPage
-	(*HeldRange)(nil),            // 36: fogsum.v1.HeldRange
-	(*StoreCapabilities)(nil),    // 37: fogsum.v1.StoreCapabilities
-	(*SetDiagnosis)(nil),         // 38: fogsum.v1.SetDiagnosis
-	(*CheckDiagnostic)(nil),      // 39: fogsum.v1.CheckDiagnostic
-	(*Diagnosis)(nil),            // 40: fogsum.v1.Diagnosis
+	(*TermStart)(nil),            // 30: fogsum.v1.TermStart
+	(*LinkMeasurement)(nil),      // 31: fogsum.v1.LinkMeasurement
+	(*ClockNotice)(nil),          // 32: fogsum.v1.ClockNotice
+	(*CopyCursor)(nil),           // 33: fogsum.v1.CopyCursor
+	(*OutcomeCopies)(nil),        // 34: fogsum.v1.OutcomeCopies
+	(*CopyInventory)(nil),        // 35: fogsum.v1.CopyInventory
+	(*CopyPage)(nil),             // 36: fogsum.v1.CopyPage
+	(*HeldRange)(nil),            // 37: fogsum.v1.HeldRange
+	(*StoreCapabilities)(nil),    // 38: fogsum.v1.StoreCapabilities
+	(*SetDiagnosis)(nil),         // 39: fogsum.v1.SetDiagnosis
+	(*CheckDiagnostic)(nil),      // 40: fogsum.v1.CheckDiagnostic
+	(*Diagnosis)(nil),            // 41: fogsum.v1.Diagnosis
 }
 var file_center_proto_depIdxs = []int32{
 	11, // 0: fogsum.v1.ExchangeRequest.operations:type_name -> fogsum.v1.Operation
-	30, // 1: fogsum.v1.ExchangeRequest.measurements:type_name -> fogsum.v1.LinkMeasurement
-	31, // 2: fogsum.v1.ExchangeRequest.clock_notices:type_name -> fogsum.v1.ClockNotice
-	32, // 3: fogsum.v1.ExchangeRequest.copy_cursor:type_name -> fogsum.v1.CopyCursor
-	33, // 4: fogsum.v1.ExchangeRequest.returned_copies:type_name -> fogsum.v1.OutcomeCopies
-	34, // 5: fogsum.v1.ExchangeRequest.copy_inventory:type_name -> fogsum.v1.CopyInventory
+	31, // 1: fogsum.v1.ExchangeRequest.measurements:type_name -> fogsum.v1.LinkMeasurement
+	32, // 2: fogsum.v1.ExchangeRequest.clock_notices:type_name -> fogsum.v1.ClockNotice
+	33, // 3: fogsum.v1.ExchangeRequest.copy_cursor:type_name -> fogsum.v1.CopyCursor
+	34, // 4: fogsum.v1.ExchangeRequest.returned_copies:type_name -> fogsum.v1.OutcomeCopies
+	35, // 5: fogsum.v1.ExchangeRequest.copy_inventory:type_name -> fogsum.v1.CopyInventory
 	3,  // 6: fogsum.v1.ExchangeResponse.assignment:type_name -> fogsum.v1.Assignment
 	24, // 7: fogsum.v1.ExchangeResponse.results:type_name -> fogsum.v1.Result
-	35, // 8: fogsum.v1.ExchangeResponse.copy_page:type_name -> fogsum.v1.CopyPage
-	36, // 9: fogsum.v1.ExchangeResponse.held_range:type_name -> fogsum.v1.HeldRange
-	33, // 10: fogsum.v1.ExchangeResponse.missing_copies:type_name -> fogsum.v1.OutcomeCopies
+	36, // 8: fogsum.v1.ExchangeResponse.copy_page:type_name -> fogsum.v1.CopyPage
+	37, // 9: fogsum.v1.ExchangeResponse.held_range:type_name -> fogsum.v1.HeldRange
+	34, // 10: fogsum.v1.ExchangeResponse.missing_copies:type_name -> fogsum.v1.OutcomeCopies
 	9,  // 11: fogsum.v1.Assignment.neighborhoods:type_name -> fogsum.v1.AssignedNeighborhood
 	10, // 12: fogsum.v1.Assignment.peers:type_name -> fogsum.v1.FogPeer
 	8,  // 13: fogsum.v1.Assignment.meshes:type_name -> fogsum.v1.MeshState
@@ -2709,26 +2790,28 @@ var file_center_proto_depIdxs = []int32{
 	21, // 25: fogsum.v1.Operation.count:type_name -> fogsum.v1.Count
 	17, // 26: fogsum.v1.Operation.store_epoch_key:type_name -> fogsum.v1.StoreEpochKey
 	18, // 27: fogsum.v1.Operation.store_addresses:type_name -> fogsum.v1.AddressBackup
-	37, // 28: fogsum.v1.Operation.store_capabilities:type_name -> fogsum.v1.StoreCapabilities
+	38, // 28: fogsum.v1.Operation.store_capabilities:type_name -> fogsum.v1.StoreCapabilities
 	15, // 29: fogsum.v1.Operation.get_capabilities:type_name -> fogsum.v1.GetCapabilities
 	19, // 30: fogsum.v1.Operation.locate_meter:type_name -> fogsum.v1.LocateMeter
 	12, // 31: fogsum.v1.Operation.lead:type_name -> fogsum.v1.Lead
-	38, // 32: fogsum.v1.Operation.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
-	39, // 33: fogsum.v1.Operation.check_diagnostic:type_name -> fogsum.v1.CheckDiagnostic
+	39, // 32: fogsum.v1.Operation.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
+	40, // 33: fogsum.v1.Operation.check_diagnostic:type_name -> fogsum.v1.CheckDiagnostic
 	25, // 34: fogsum.v1.Lead.members:type_name -> fogsum.v1.Member
-	23, // 35: fogsum.v1.Publish.unconfirmed_reports:type_name -> fogsum.v1.SuppliedReports
-	0,  // 36: fogsum.v1.Result.code:type_name -> fogsum.v1.Code
-	26, // 37: fogsum.v1.Result.state:type_name -> fogsum.v1.GroupState
-	27, // 38: fogsum.v1.Result.config:type_name -> fogsum.v1.NeighborhoodConfig
-	29, // 39: fogsum.v1.Result.frozen:type_name -> fogsum.v1.Frozen
-	40, // 40: fogsum.v1.GroupState.diagnoses:type_name -> fogsum.v1.Diagnosis
-	28, // 41: fogsum.v1.NeighborhoodConfig.epochs:type_name -> fogsum.v1.EpochConfig
-	18, // 42: fogsum.v1.NeighborhoodConfig.address_backups:type_name -> fogsum.v1.AddressBackup
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	30, // 35: fogsum.v1.Freeze.term_start:type_name -> fogsum.v1.TermStart
+	30, // 36: fogsum.v1.Count.term_start:type_name -> fogsum.v1.TermStart
+	23, // 37: fogsum.v1.Publish.unconfirmed_reports:type_name -> fogsum.v1.SuppliedReports
+	0,  // 38: fogsum.v1.Result.code:type_name -> fogsum.v1.Code
+	26, // 39: fogsum.v1.Result.state:type_name -> fogsum.v1.GroupState
+	27, // 40: fogsum.v1.Result.config:type_name -> fogsum.v1.NeighborhoodConfig
+	29, // 41: fogsum.v1.Result.frozen:type_name -> fogsum.v1.Frozen
+	41, // 42: fogsum.v1.GroupState.diagnoses:type_name -> fogsum.v1.Diagnosis
+	28, // 43: fogsum.v1.NeighborhoodConfig.epochs:type_name -> fogsum.v1.EpochConfig
+	18, // 44: fogsum.v1.NeighborhoodConfig.address_backups:type_name -> fogsum.v1.AddressBackup
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_center_proto_init() }
@@ -2763,7 +2846,7 @@ func file_center_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_center_proto_rawDesc), len(file_center_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

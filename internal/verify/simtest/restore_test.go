@@ -182,3 +182,36 @@ func TestPublishedTotalThatTheArchiveLacksOutlivesTheDiskOfTheLeader(t *testing.
 		requireAllPublished(t, s)
 	}
 }
+
+// Every center clock is a day ahead from before the restore until after its first leader. A later dropout is withheld.
+func TestFastClocksAtARestoreHoldNoLaterTotal(t *testing.T) {
+	for _, seed := range listSeeds(3) {
+		const darkInterval = firstInterval + 4
+		plan := NewFaultFreePlan(seed)
+		plan.MeterCounts, plan.IntervalCount = []int{20}, 7
+		s := newRestoreRun(plan)
+		lossTime := s.getCloseTime(firstInterval) + s.Timing.Interval/2
+		s.scheduleFault(MeterDark, s.getCloseTime(darkInterval)-time.Second,
+			s.getCloseTime(darkInterval+1)-time.Second, 0, 1, 2, 3, 4)
+		if violation := s.catchViolation(func() {
+			s.provisionCluster()
+			s.recovery.scheduleRestores()
+			s.runUntil(lossTime)
+			s.recovery.destroyCenter(0, 10*time.Second)
+			for _, c := range s.centers {
+				c.stepClockUntil(24*time.Hour, s.getCloseTime(firstInterval+2))
+			}
+			s.runUntil(s.getCloseTime(firstInterval+2) - time.Second)
+			if !s.history.state.GetGroup(0).IsHeld(darkInterval + 10) {
+				t.Fatalf("seed %d: the fast clocks have extended no hold", seed)
+			}
+			s.runUntil(s.getHealTime())
+		}).Violation; violation != nil {
+			t.Fatal(violation)
+		}
+		if s.history.withholdings[totalID{0, darkInterval}] == nil {
+			t.Errorf("seed %d: the total below the floor was never withheld, and the hold ends at interval %d",
+				seed, s.history.state.GetGroup(0).HeldBefore)
+		}
+	}
+}

@@ -25,6 +25,7 @@
 | [restore-as-root](restore-as-root.md) | A restore as root left a node that could not start |
 | [restore-drops-revoked-roster](restore-drops-revoked-roster.md) | A restore across a reset lost the totals of the revoked epoch |
 | [restore-forgets-quarantine](restore-forgets-quarantine.md) | A restore forgot a quarantine |
+| [restore-holds-future-intervals](restore-holds-future-intervals.md) | Fast clocks at a restore held future intervals |
 | [restore-keeps-generation](restore-keeps-generation.md) | After 1 restore in 256, no meter synced |
 | [restore-loses-late-key](restore-loses-late-key.md) | A restore lost a late key |
 | [restore-loses-unexported-totals](restore-loses-unexported-totals.md) | A restore lost the totals that were published after the last export |
