@@ -1,6 +1,8 @@
 package center
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -8,6 +10,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -154,6 +158,64 @@ func TestReadThatCannotBeRecordedNamesNoMeter(t *testing.T) {
 	if err := segment.NewRemoteSource(ctx, connection)(segment.Digest{}, io.Discard); status.Code(err) !=
 		codes.Unavailable {
 		t.Errorf("a segment's download returned %v, expected Unavailable", err)
+	}
+}
+
+// Each client call names something new, so each success must have its own record.
+func TestEverySuccessHasARecordWhileNodesFail(t *testing.T) {
+	t.Parallel()
+	c := newPublishingCluster(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var clients sync.WaitGroup
+	var confirmed [2 * clusterSize][]string
+	var readCount atomic.Int64
+	for node := range clusterSize {
+		apiClient := c.newAPIClient(node)
+		clients.Go(func() {
+			for count := 0; ctx.Err() == nil; count++ {
+				id := fmt.Sprintf("m-%d-%d", node, count)
+				_, err := apiClient.FindMeter(ctx, id)
+				if refusal, _ := errors.AsType[*client.Error](err); refusal != nil && refusal.Code == "not_found" {
+					confirmed[node] = append(confirmed[node], "token:test /v1/meter id="+id)
+					readCount.Add(1)
+				}
+				time.Sleep(5 * time.Millisecond)
+			}
+		})
+		clients.Go(func() {
+			for count := 0; ctx.Err() == nil; count++ {
+				name := fmt.Sprintf("t-%d-%d", node, count)
+				change := &rpc.ApplyRequest{RevokedTokenNames: []string{name}}
+				if _, err := rpcgrpc.ApplyParts(ctx, c.admins[node], change); err == nil {
+					confirmed[clusterSize+node] = append(confirmed[clusterSize+node],
+						"operator-0 change revoked_token_names="+name)
+				}
+				time.Sleep(20 * time.Millisecond)
+			}
+		})
+	}
+	for round := range 2 * clusterSize {
+		node, minReadCount := round%clusterSize, readCount.Load()+20
+		if c.stops[node](); round >= clusterSize {
+			c.eraseDisks(node)
+		}
+		c.waitForStatus((node+1)%clusterSize,
+			func(*rpc.GetStatusResponse) bool { return readCount.Load() >= minReadCount })
+		c.startNodes(node)
+		c.waitForStatus(node, (*rpc.GetStatusResponse).GetReady)
+		c.publishAtCutoff(101 + uint32(round))
+	}
+	cancel()
+	clients.Wait()
+	lines := slices.Sorted(slices.Values(c.listAudit(0)))
+	for _, expected := range slices.Concat(confirmed[:]...) {
+		if _, isRecorded := slices.BinarySearch(lines, expected); !isRecorded {
+			t.Errorf("the log lacks %q", expected)
+		}
+	}
+	if changeCount := len(slices.Concat(confirmed[clusterSize:]...)); changeCount < 10 {
+		t.Errorf("%d changes were confirmed, expected at least 10", changeCount)
 	}
 }
 
