@@ -128,6 +128,11 @@ func (s *State) settle(o outcome.Outcome) {
 	o.EnrolledCount, o.SettledUnixMs = s.EnrolledCount, settledAt.UnixMilli()
 	Signer.Sign(&o, s.Neighborhoods[o.Neighborhood].ID, slices.Values(ListMeterIDs(&o)))
 	s.Outcomes = append(s.Outcomes, o)
+	if s.findProvisional(o.Neighborhood, o.Interval) != nil {
+		s.Provisional = slices.DeleteFunc(slices.Clone(s.Provisional), func(provisional outcome.Outcome) bool {
+			return provisional.Neighborhood == o.Neighborhood && provisional.Interval == o.Interval
+		})
+	}
 }
 
 // ListMeterIDs returns the included list of an outcome of a State.

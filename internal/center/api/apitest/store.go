@@ -32,7 +32,7 @@ type State struct {
 	History  uint64
 	// HeldFrom and HeldBefore are the result of FindHeldRange.
 	HeldFrom, HeldBefore uint32
-	// Provisional totals are ignored once their interval has an outcome.
+	// Provisional totals ascend. Publish and Withhold remove that of their interval.
 	Provisional []outcome.Outcome
 	// EnrolledCount and PendingReason describe every closed, pending interval.
 	EnrolledCount uint32
@@ -207,12 +207,8 @@ func (s *Store) CountOverdue(neighborhood uint32) (count, oldestInterval uint32)
 
 // CountProvisional implements api.Store.
 func (s *Store) CountProvisional(neighborhood uint32) (count, oldestInterval uint32) {
-	state := s.GetState()
-	for _, provisional := range slices.Backward(state.Provisional) {
-		isSettled := func(o outcome.Outcome) bool {
-			return o.Neighborhood == neighborhood && o.Interval == provisional.Interval
-		}
-		if provisional.Neighborhood == neighborhood && !slices.ContainsFunc(state.Outcomes, isSettled) {
+	for _, provisional := range slices.Backward(s.GetState().Provisional) {
+		if provisional.Neighborhood == neighborhood {
 			count, oldestInterval = count+1, provisional.Interval
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/center/api/apitest"
+	"fogsum.example/fogsum/internal/center/site"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/partition"
 	"fogsum.example/fogsum/internal/protocol/rpc"
@@ -28,6 +29,11 @@ func runBrowserScript(t *testing.T, path string, variables ...string) {
 	if output, err := command.CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, output)
 	}
+}
+
+func TestBrowserShowsNothingHealthierThanItIs(t *testing.T) {
+	runBrowserScript(t, "testdata/health.js",
+		"FLEET_URL="+startLoopback(t, apitest.StartCluster(t, 1, generateFleet(48, 4))))
 }
 
 func TestBrowser(t *testing.T) {
@@ -78,6 +84,7 @@ func generateFleet(neighborhoodCount, neighborhoodsPerFeeder int) apitest.State 
 
 	random := rand.New(rand.NewPCG(1, 2))
 	state.Collectors = generateCollectors(neighborhoodCount, firstInterval+95)
+	state.Feeders = generateRatings(neighborhoodCount/neighborhoodsPerFeeder, neighborhoodsPerFeeder)
 	stormSize := neighborhoodCount/32 + 4
 	for step := range uint32(96) {
 		hour := math.Mod(19.5+float64(step)/4, 24)
@@ -123,6 +130,20 @@ func generateFleet(neighborhoodCount, neighborhoodsPerFeeder int) apitest.State 
 	return state
 }
 
+// generateRatings rates all feeders but the first. A neighborhood's last total is about 440 kW, so f3 is
+// overloaded, and f2 and f7 are high.
+func generateRatings(feederCount, neighborhoodsPerFeeder int) site.Feeders {
+	var feeders []*rpc.Feeder
+	for number := 1; number < feederCount; number++ {
+		wattsEach := cmp.Or(map[int]int{3: 380_000, 2: 480_000, 7: 510_000}[number], 600_000+10_000*(number%40))
+		feeders = append(feeders, &rpc.Feeder{
+			Names:   []string{fmt.Sprint("f", number)},
+			Ratings: []*rpc.FeederRating{{Watts: uint64(wattsEach * neighborhoodsPerFeeder)}},
+		})
+	}
+	return site.IndexFeeders(feeders)
+}
+
 // splitByPhase gives phase A a share of o that peaks in the evening.
 func splitByPhase(o *outcome.Outcome, hour float64) {
 	firstWh := int64(float64(o.TotalWh) * (0.36 + 0.04*math.Cos((hour-19)*math.Pi/12)))
@@ -153,6 +174,7 @@ func generateCollectors(count int, interval uint32) (collectors []*rpc.Collector
 			collector.CompletionMs, collector.State = 92000+5000*uint32(index), "close"
 		}
 		collector.ReportsPerSecond = 600000 / float32(collector.CompletionMs)
+		collector.ReportCount, collector.IsLimited = 496, collector.State != "on_time"
 		collector.RoundTripMs = collector.CompletionMs / 60
 		collectors = append(collectors, collector)
 	}

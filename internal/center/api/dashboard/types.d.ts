@@ -51,13 +51,26 @@ interface Collector {
   mesh: string;
   prefix: string;
   meter_count: number;
+  report_count: number;
   reports_per_second: number;
+  limited: boolean;
+  withheld_count: number;
   round_trip_ms: number;
   completion_ms: number;
   deadline_ms: number;
   state: string;
   interval_count: number;
   late_count: number;
+}
+
+interface FeederLoad {
+  feeder: string;
+  state: "overloaded" | "incomplete" | "high" | "normal" | "unrated";
+  interval_start?: string;
+  load_kw: number | null;
+  rating_kw: number | null;
+  loading_percent: number | null;
+  incomplete_count: number;
 }
 
 interface Overdue {
@@ -89,6 +102,7 @@ interface Total extends Site {
   enrolled_count: number;
   final: boolean;
   settled_at?: string;
+  power_factor?: number;
   subtotals?: { label: string; total_wh: number | null }[];
   subtotals_by?: string;
   subtotals_reason?: string;

@@ -7,6 +7,7 @@ const REQUEST_TIMEOUT_MS = 20_000;
 const MESSAGE_BY_STATUS = {
   401: "Sign-in failed: the token is unknown, expired or revoked. An operator creates one with fogsum token create.",
   403: "Sign-in failed: the token lacks the scope “totals”. An operator creates one with fogsum token create.",
+  410: "The retention has deleted these totals.",
   429: "The center is busy with other requests.",
   503: "The center is unavailable: too few of its nodes are running or connected. Run fogsum status.",
 };

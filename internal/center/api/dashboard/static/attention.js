@@ -3,7 +3,7 @@
 import { createElement, getElement, updateChildren } from "./dom.js";
 import { formatCode, formatCount, formatPercent, formatQuantity, formatTime } from "./format.js";
 import { createNeighborhoodButton, createNotice } from "./notices.js";
-import { STATE_TITLES } from "./totals.js";
+import { listOtherProvisional, STATE_TITLES } from "./totals.js";
 
 /** The states of the selected interval that need attention, most urgent first. */
 const ATTENTION_STATES = /** @type {const} */ (["withheld", "provisional", "near-limit", "pending"]);
@@ -13,29 +13,32 @@ const NEAR_LIMIT_REMEDY =
 /** The pending reasons of normal operation, which need no remedy before the deadline. */
 const PROGRESS_REASONS = ["collecting", "recovering"];
 /** renderAttention covers these kinds of findings, without their limit of 100. */
-const TOTAL_FINDING_KINDS = ["overdue", "withheld", "near_dropout_limit"];
+const TOTAL_FINDING_KINDS = ["overdue", "near_dropout_limit"];
+const HEALTHY_MESSAGE =
+  "No total of this interval is withheld, pending or near the dropout limit, and no other is overdue or provisional.";
+const BACKLOG_EXPLANATION = "These totals of other intervals still lack too many meters.";
 
 /**
- * Lists the overdue totals of all intervals, and then what else the selected interval lacks.
- * @param {Info} info
- * @param {Directory} directory
+ * Lists the overdue totals of all intervals, what else the selected interval lacks, and the other provisional totals.
+ * @param {import("./snapshot.js").Snapshot} snapshot
  * @param {AssessedTotal[]} totals
- * @param {Overdue[]} overdue
  */
-export function renderAttention(info, directory, totals, overdue) {
-  const notices = [...Map.groupBy(overdue, (entry) => entry.reason)].map(([reason, items]) =>
-    createNotice({
-      ...describeReason(info, "overdue", reason),
-      items,
-      renderItem: ({ neighborhood, interval_count: count, oldest_interval_start: start }) =>
-        createNeighborhoodButton(
-          directory,
-          neighborhood,
-          `${formatQuantity(count, "total")} since ${formatTime(info, start)}`,
-        ),
-    }),
+export function renderAttention({ info, directory, overdue, provisional }, totals) {
+  /** @type {(entries: Overdue[]) => Pick<import("./notices.js").Notice<Overdue>, "items" | "renderItem">} */
+  const listEntries = (entries) => ({
+    items: entries.toSorted((first, second) => second.interval_count - first.interval_count),
+    renderItem: ({ neighborhood, interval_count: count, oldest_interval_start: start }) =>
+      createNeighborhoodButton(
+        directory,
+        neighborhood,
+        `${formatQuantity(count, "total")} since ${formatTime(info, start)}`,
+      ),
+  });
+  const notices = [...Map.groupBy(overdue, (entry) => entry.reason)].map(([reason, entries]) =>
+    createNotice({ ...describeReason(info, "overdue", reason), ...listEntries(entries) }),
   );
-  const affectedIDs = new Set(overdue.map((entry) => entry.neighborhood));
+  const backlog = listOtherProvisional(provisional, totals);
+  const affectedIDs = new Set([...overdue, ...backlog].map((entry) => entry.neighborhood));
   const totalsByState = Map.groupBy(totals, (total) => total.state);
   for (const state of ATTENTION_STATES) {
     for (const [reason, items] of Map.groupBy(totalsByState.get(state) ?? [], (total) => total.reason)) {
@@ -46,8 +49,12 @@ export function renderAttention(info, directory, totals, overdue) {
       notices.push(createNotice({ ...describeReason(info, state, reason), items, renderItem }));
     }
   }
-  if (notices.length === 0)
-    notices.push(createElement("p", "note", "No total is withheld, pending or near the dropout limit."));
+  if (backlog.length > 0) {
+    const title = "Still withheld at other times";
+    const texts = { title, explanation: BACKLOG_EXPLANATION, remedy: info.remedies.below_floor };
+    notices.push(createNotice({ state: "backlog", ...texts, ...listEntries(backlog) }));
+  }
+  if (notices.length === 0) notices.push(createElement("p", "note", HEALTHY_MESSAGE));
   getElement("attention-count").textContent = `Neighborhoods: ${formatCount(affectedIDs.size)}`;
   updateChildren(getElement("attention"), notices);
 }

@@ -1,10 +1,10 @@
-// The measured rate of each collector, and how close its totals came to the deadline of its mesh.
+// What each collector has carried, and how close its totals came to the deadline of its mesh.
 
 import { createElement, getElement, renderLegend, updateChildren } from "./dom.js";
 import { formatCode, formatCount, formatDuration, formatRate } from "./format.js";
 import { collapseItems } from "./notices.js";
 
-const STATE_ORDER = ["late", "close", "on_time"];
+const STATE_ORDER = ["late", "withheld", "close", "on_time"];
 
 export const filterInput = /** @type {HTMLInputElement} */ (getElement("collector-filter"));
 
@@ -39,15 +39,20 @@ function createRow(collector) {
   const bar = createElement("span", "bar");
   bar.style.setProperty("--fraction", String(Math.min(1, computeDeadlineFraction(collector))));
   const [completion, deadline] = [collector.completion_ms, collector.deadline_ms].map((ms) =>
-    formatDuration(ms / 1000),
+    formatDuration(ms / 1000 || null),
   );
-  const lateness = collector.late_count > 0 ? ` in ${collector.late_count} of ${collector.interval_count}` : "";
+  const affectedCount = collector.late_count || collector.withheld_count;
+  const lateness = affectedCount > 0 ? ` in ${affectedCount} of ${collector.interval_count}` : "";
+  const reports = `${formatCount(collector.report_count)} of ${formatCount(collector.meter_count || null)}`;
+  const link = collector.limited
+    ? createElement("span", "badge limited", "link full")
+    : createElement("span", "note", collector.report_count > 0 ? "link not full" : "");
   return createElement(
     "tr",
     collector.state,
     createElement("td", "", `${collector.mesh} `, createElement("span", "note", collector.prefix)),
-    createElement("td", "optional", formatCount(collector.meter_count)),
-    createElement("td", "", formatRate(collector.reports_per_second || null)),
+    createElement("td", "optional", reports),
+    createElement("td", "", `${formatRate(collector.reports_per_second || null)} `, link),
     createElement("td", "optional", formatDuration(collector.round_trip_ms / 1000 || null)),
     createElement("td", "", bar, `${completion} of ${deadline}`),
     createElement("td", "", createElement("span", "badge", formatCode(collector.state) + lateness)),

@@ -1,22 +1,26 @@
 // One interval of the whole fleet: the summary and the grid.
 
 import { listLatencies } from "./distributions.js";
-import { createElement, getElement, renderCellGrid, updateChildren } from "./dom.js";
+import { createElement, getElement, updateChildren } from "./dom.js";
 import { computeLoad, formatCount, formatDuration, formatLoad, formatPercent } from "./format.js";
-import { computePercent, describeTotal } from "./totals.js";
+import { renderCellGrid } from "./grid.js";
+import { computePercent, describeTotal, listOtherProvisional } from "./totals.js";
 
 const GRID_HEIGHT = 270;
+const OVERDUE_TITLE = "Overdue now";
 
 /**
- * @param {Info} info
+ * @param {import("./snapshot.js").Snapshot} snapshot
  * @param {AssessedTotal[]} totals
- * @param {Overdue[]} overdue of all intervals
  */
-export function renderSummary(info, totals, overdue) {
+export function renderSummary({ info, overdue, provisional, failures }, totals) {
   const { published = [], withheld = [], pending = [] } = Object.groupBy(totals, (total) => total.status);
   const sumField = (/** @type {"total_wh" | "included_count" | "enrolled_count"} */ field) =>
     totals.reduce((sum, total) => sum + (total[field] ?? 0), 0);
-  const overdueCount = overdue.reduce((sum, entry) => sum + entry.interval_count, 0);
+  const countTotals = (/** @type {Overdue[]} */ entries) =>
+    entries.reduce((sum, entry) => sum + entry.interval_count, 0);
+  const overdueCount = failures.has("overdue totals") ? null : countTotals(overdue);
+  const otherCount = countTotals(listOtherProvisional(provisional, totals));
   const missingCount = totals.length - published.length;
   const finalCount = withheld.filter((total) => total.final).length;
   const lateCount = published.filter((total) => total.isLate).length;
@@ -39,10 +43,10 @@ export function renderSummary(info, totals, overdue) {
     [
       "Withheld",
       formatCount(withheld.length),
-      `${formatCount(withheld.length - finalCount)} provisional, ${formatCount(finalCount)} final`,
-      finalCount > 0 ? "withheld" : (withheld[0]?.state ?? ""),
+      `${formatCount(withheld.length - finalCount)} provisional, ${formatCount(finalCount)} final${otherCount > 0 ? `, and ${formatCount(otherCount)} at other times` : ""}`,
+      finalCount > 0 ? "withheld" : (withheld[0]?.state ?? (otherCount > 0 ? "provisional" : "")),
     ],
-    ["Overdue now", formatCount(overdueCount), "totals past their deadline", overdueCount > 0 ? "overdue" : ""],
+    [OVERDUE_TITLE, formatCount(overdueCount), "totals past their deadline", overdueCount ? "overdue" : ""],
     [
       "Coverage",
       formatPercent(
@@ -55,7 +59,9 @@ export function renderSummary(info, totals, overdue) {
       formatQuantile(0.99),
       `median ${formatQuantile(0.5)}, max ${formatQuantile(1)}${lateCount > 0 ? `, ${formatCount(lateCount)} late` : ""}`,
     ],
-  ];
+  ].map((figure) =>
+    failures.has("totals") && figure[0] !== OVERDUE_TITLE ? [figure[0], formatCount(null), "unavailable"] : figure,
+  );
   updateChildren(
     getElement("summary"),
     figures.map(([title, value, note, state = ""]) =>
@@ -81,7 +87,7 @@ export function renderFleetGrid(info, totals, selected) {
     updateChildren(grid, [createElement("p", "note", "No neighborhood is enrolled in this interval.")]);
     return;
   }
-  /** @type {(total: AssessedTotal) => import("./dom.js").Cell} */
+  /** @type {(total: AssessedTotal) => import("./grid.js").Cell} */
   const createCell = (total) => ({
     label: total.name,
     detail: total.status === "published" ? formatLoad(info, computeLoad(info, total.total_wh)) : total.state,

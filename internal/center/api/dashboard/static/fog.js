@@ -1,7 +1,8 @@
 // The current state of the fog nodes, and the neighborhoods that a failure affects.
 
-import { createElement, getElement, renderCellGrid, renderLegend, showText, updateChildren } from "./dom.js";
+import { createElement, getElement, renderLegend, showText, updateChildren } from "./dom.js";
 import { formatCount, formatTime } from "./format.js";
+import { renderCellGrid } from "./grid.js";
 import { createNeighborhoodButton, createNotice } from "./notices.js";
 
 const GRID_HEIGHT = 140;
@@ -13,6 +14,7 @@ const formatNode = (node) => `fog-${node.node}${node.name && ` (${node.name})`}`
 
 /** @type {(info: Info, node: FogNode) => string} */
 function describeContact(info, node) {
+  if (node.state === "unknown") return "No contact since the center restarted.";
   if (!STOPPED_STATES.includes(node.state)) return "";
   return node.last_contact ? `Last contact: ${formatTime(info, node.last_contact)}.` : "No contact is known.";
 }
@@ -30,7 +32,9 @@ export function renderFogNodes(info, directory, nodes) {
     className: node.state,
     tooltip: [
       [formatNode(node), node.failure_domain, node.version].filter(Boolean).join(", "),
-      `${node.state}: serves ${node.member_count} of ${node.neighborhoods.length} neighborhoods, leads ${node.leader_count}`,
+      node.state === "unknown"
+        ? node.state
+        : `${node.state}: serves ${node.member_count} of ${node.neighborhoods.length} neighborhoods, leads ${node.leader_count}`,
       describeContact(info, node),
     ].join("\n"),
   }));
@@ -39,7 +43,7 @@ export function renderFogNodes(info, directory, nodes) {
     getElement("fog-legend"),
     cells.map((cell) => cell.className),
   );
-  renderFailures(info, directory, nodes);
+  renderStoppedNodes(info, directory, nodes);
 }
 
 /**
@@ -53,7 +57,7 @@ function countReplicas(nodes) {
 }
 
 /** @type {typeof renderFogNodes} */
-function renderFailures(info, directory, nodes) {
+function renderStoppedNodes(info, directory, nodes) {
   const { stopped = [], running = [] } = Object.groupBy(nodes ?? [], (node) =>
     STOPPED_STATES.includes(node.state) ? "stopped" : "running",
   );
@@ -68,7 +72,15 @@ function renderFailures(info, directory, nodes) {
     if (runningCount === 0) return "no replica left";
     return runningCount <= stoppedCount ? `${runningCount} of ${runningCount + stoppedCount} replicas left` : "";
   };
-  const failed = [...stopped, ...running.filter((node) => node.state === "degraded")];
+  /** @type {(first: string | undefined, second: string | undefined) => number} A missing ID is last. */
+  const compareReplicaCounts = (first, second) =>
+    first && second
+      ? (runningCounts.get(first) ?? 0) - (runningCounts.get(second) ?? 0)
+      : Number(!first) - Number(!second);
+  // Both lists are cut, so the neighborhoods with the fewest replicas left come first, and so do their nodes.
+  const failed = [...stopped, ...running.filter((node) => node.state === "degraded")]
+    .map((node) => ({ ...node, neighborhoods: node.neighborhoods.toSorted(compareReplicaCounts) }))
+    .sort((first, second) => compareReplicaCounts(first.neighborhoods[0], second.neighborhoods[0]));
   const notices = failed.slice(0, MAX_DESCRIBED_NODES).map((node) =>
     createNotice({
       state: node.state,
@@ -81,14 +93,21 @@ function renderFailures(info, directory, nodes) {
     }),
   );
   let note = failed.length > notices.length ? `${formatCount(failed.length - notices.length)} more nodes.` : "";
-  if (failed.length === 0) note = nodes ? "Every node is in contact now." : "This token lacks the scope “health”.";
+  const unknownCount = running.filter((node) => node.state === "unknown").length;
+  if (failed.length + unknownCount === 0)
+    note = nodes ? "Every node is in contact now." : "This token lacks the scope “health”.";
   updateChildren(getElement("fog-failures"), [...notices, createElement("p", "note", note)]);
   const consequences = [
     unserved.length && `Neighborhoods with no replica left, whose totals are delayed: ${formatCount(unserved.length)}.`,
     minority.length &&
       `Neighborhoods without a majority of their replicas, whose totals may be late: ${formatCount(minority.length)}.`,
   ];
-  const consequence = consequences.filter(Boolean).join(" ") || "Every neighborhood has a majority of its replicas.";
-  const warning = `Fog nodes down: ${formatCount(stopped.length)} of ${formatCount(nodes?.length ?? 0)}. ${consequence}`;
-  showText("warning", stopped.length > 0 ? warning : "");
+  const reassurance = unknownCount > 0 ? "" : "Every neighborhood has a majority of its replicas.";
+  const consequence = consequences.filter(Boolean).join(" ") || reassurance;
+  const formatShare = (/** @type {number} */ count) => `${formatCount(count)} of ${formatCount(nodes?.length ?? 0)}`;
+  const warnings = [
+    stopped.length && `Fog nodes down: ${formatShare(stopped.length)}. ${consequence}`,
+    unknownCount && `Fog nodes not heard from since the center restarted: ${formatShare(unknownCount)}.`,
+  ];
+  showText("warning", warnings.filter(Boolean).join(" "));
 }

@@ -68,8 +68,20 @@ export function computeLoad(info, wattHours) {
  * @returns {string}
  */
 export function formatLoad(info, load) {
-  const unit = getLoadUnit(info);
-  return formatMeasurement(load, [
+  return formatPrefixed(load, getLoadUnit(info));
+}
+
+/**
+ * @param {number} kilowatts
+ * @returns {string}
+ */
+export function formatPower(kilowatts) {
+  return formatPrefixed(1000 * kilowatts, "W");
+}
+
+/** @type {(value: number | null, unit: string) => string} */
+function formatPrefixed(value, unit) {
+  return formatMeasurement(value, [
     [1e9, 1e9, `G${unit}`],
     [1e6, 1e6, `M${unit}`],
     [1e3, 1e3, `k${unit}`],
@@ -107,8 +119,8 @@ export function formatDuration(seconds) {
   ]);
 }
 
-/** @type {(info: Info, timeZoneName?: "short") => Intl.DateTimeFormat} */
-function createTimeFormat(info, timeZoneName) {
+/** @type {(info: Info, options?: Intl.DateTimeFormatOptions) => Intl.DateTimeFormat} */
+function createTimeFormat(info, options) {
   return new Intl.DateTimeFormat(undefined, {
     month: "short",
     day: "numeric",
@@ -116,7 +128,7 @@ function createTimeFormat(info, timeZoneName) {
     minute: "2-digit",
     second: info.interval_ms % 60_000 === 0 ? undefined : "2-digit",
     hourCycle: "h23",
-    timeZoneName,
+    ...options,
   });
 }
 
@@ -124,10 +136,14 @@ function createTimeFormat(info, timeZoneName) {
  * Formats an interval in the browser's time zone.
  * @param {Info} info
  * @param {number} interval
+ * @param {"numeric"} [year] shows the year
  * @returns {string}
  */
-export function formatInterval(info, interval) {
-  return createTimeFormat(info, "short").formatRange(interval * info.interval_ms, (interval + 1) * info.interval_ms);
+export function formatInterval(info, interval, year) {
+  return createTimeFormat(info, { timeZoneName: "short", year }).formatRange(
+    interval * info.interval_ms,
+    (interval + 1) * info.interval_ms,
+  );
 }
 
 /**

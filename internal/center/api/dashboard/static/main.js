@@ -5,12 +5,14 @@ import { renderAttention, renderFindings } from "./attention.js";
 import { filterInput, renderCollectors } from "./collectors.js";
 import { renderDropout, renderLatency } from "./distributions.js";
 import { getElement, showText, updateChildren } from "./dom.js";
+import { renderFailures } from "./failures.js";
+import { renderFeeders } from "./feeders.js";
 import { renderFleetGrid, renderSummary } from "./fleet.js";
 import { renderFogNodes } from "./fog.js";
 import { formatDuration, formatInputTime, formatInterval } from "./format.js";
 import { renderHistory } from "./history.js";
 import { renderMeter } from "./meter.js";
-import { expandNotice } from "./notices.js";
+import { toggleList } from "./notices.js";
 import { setUpSearch } from "./search.js";
 import { fetchSnapshot } from "./snapshot.js";
 import { downloadHistory } from "./steps.js";
@@ -35,7 +37,7 @@ const rangeSelect = /** @type {HTMLSelectElement} */ (getElement("range"));
 
 /** @param {Snapshot} current */
 function renderControls({ info, view, interval }) {
-  getElement("interval-label").textContent = formatInterval(info, interval);
+  getElement("interval-label").textContent = formatInterval(info, interval, "numeric");
   getElement("live").ariaPressed = String(view.time === null);
   getElement("next").toggleAttribute("disabled", interval >= parseInterval(info, info.latest_interval_start));
   if (document.activeElement !== timeInput) {
@@ -60,11 +62,14 @@ function renderSnapshot(current, previous) {
   const totals = assessTotals(info, directory, overdue, current.totals);
   const hasNewHistory =
     current.history !== previous?.history ||
+    current.phases !== previous.phases ||
     directory !== previous.directory ||
     JSON.stringify(view) !== JSON.stringify(previous.view);
   renderControls(current);
-  renderSummary(info, totals, overdue);
-  renderAttention(info, directory, totals, overdue);
+  renderFailures(current.failures);
+  renderSummary(current, totals);
+  renderFeeders(current);
+  renderAttention(current, totals);
   if (hasNewHistory || current.totals !== previous?.totals) {
     renderFleetGrid(info, totals, view.group);
     renderDropout(totals);
@@ -84,13 +89,13 @@ function redrawPage() {
 }
 
 /**
- * Shows the dashboard once it has data, and until then the sign-in form.
+ * Shows the dashboard once it has data. The sign-in form stays only while there is no token, or one was just typed.
  * @param {string} errorMessage empty if the data is current
  */
 function renderFrame(errorMessage) {
   showText("error", errorMessage);
-  if (errorMessage || !snapshot) showText("warning", "");
-  getElement("sign-in").hidden = Boolean(snapshot);
+  if (errorMessage || !snapshot) for (const id of ["warning", "partial"]) showText(id, "");
+  getElement("sign-in").hidden = Boolean(getToken()) && !tokenInput.value;
   getElement("navigation").hidden = !snapshot;
   getElement("dashboard").hidden = !snapshot;
   getElement("dashboard").classList.toggle("stale", Boolean(errorMessage));
@@ -193,10 +198,8 @@ function handleDashboardClick(event) {
   const control = /** @type {Element} */ (event.target).closest("[data-kind], [data-expands], [data-time]");
   if (!(control instanceof HTMLElement)) return;
   const { kind, name, expands, time } = control.dataset;
-  if (expands) {
-    expandNotice(expands);
-    redrawPage();
-  } else if (time) updateView({ time: Number(time) });
+  if (expands) toggleList(expands, redrawPage);
+  else if (time) updateView({ time: Number(time) });
   else selectGroup(/** @type {Group} */ ({ kind, name }));
 }
 
@@ -215,6 +218,7 @@ getElement("sign-out").addEventListener("click", () => signOut(""));
 getElement("previous").addEventListener("click", () => stepInterval(-1));
 getElement("next").addEventListener("click", () => stepInterval(1));
 getElement("live").addEventListener("click", () => updateView({ time: null }));
+getElement("feeder-peak").addEventListener("click", () => updateView({ ranksByPeak: !readView().ranksByPeak }));
 getElement("download").addEventListener("click", downloadCurrentHistory);
 getElement("close-meter").addEventListener("click", () => updateView({ meterID: "" }));
 filterInput.addEventListener("input", () => renderCollectors(snapshot?.collectors ?? null));

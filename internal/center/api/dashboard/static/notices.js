@@ -17,7 +17,7 @@ const expandedTitles = new Set();
  * @property {string} [subtitle] the default is the number of items
  * @property {string} explanation
  * @property {string} remedy
- * @property {Item[]} items
+ * @property {Item[]} items the most urgent first, because only the first are listed
  * @property {(item: Item) => HTMLElement} renderItem
  */
 
@@ -42,21 +42,30 @@ export function createNotice(notice) {
  * @template Item
  * @param {string} title unique on the page
  * @param {Item[]} items
- * @returns {{ shown: Item[], controls: HTMLElement[] }} the items to list, and a button for the others, if any
+ * @param {number} [collapsedCount]
+ * @returns {{ shown: Item[], controls: HTMLElement[] }} the items to list, and a button that shows or hides the others
  */
-export function collapseItems(title, items) {
-  if (expandedTitles.has(title) || items.length <= COLLAPSED_COUNT) return { shown: items, controls: [] };
-  const button = createElement("button", "note", `${formatCount(items.length - COLLAPSED_COUNT)} more`);
+export function collapseItems(title, items, collapsedCount = COLLAPSED_COUNT) {
+  if (items.length <= collapsedCount) return { shown: items, controls: [] };
+  const isExpanded = expandedTitles.has(title);
+  const label = isExpanded ? "Show fewer" : `${formatCount(items.length - collapsedCount)} more`;
+  const button = createElement("button", "note", label);
   button.dataset.expands = title;
-  return { shown: items.slice(0, COLLAPSED_COUNT), controls: [button] };
+  button.ariaExpanded = String(isExpanded);
+  return { shown: isExpanded ? items : items.slice(0, collapsedCount), controls: [button] };
 }
 
 /**
- * Makes the next rendering of a notice list all its items.
+ * Expands or collapses a list, and keeps its button in focus and on the screen.
  * @param {string} title
+ * @param {() => void} redrawPage
  */
-export function expandNotice(title) {
-  expandedTitles.add(title);
+export function toggleList(title, redrawPage) {
+  const wasExpanded = expandedTitles.delete(title);
+  if (!wasExpanded) expandedTitles.add(title);
+  redrawPage();
+  const button = document.querySelector(`[data-expands="${CSS.escape(title)}"]`);
+  if (button instanceof HTMLElement) button.focus({ preventScroll: !wasExpanded });
 }
 
 /**

@@ -2,6 +2,7 @@
 
 import { encodeRange, fetchRows, sendRequest } from "./api.js";
 import { fetchDirectory } from "./directory.js";
+import { catchFailure } from "./failures.js";
 import { fetchMeter } from "./meter.js";
 import { fetchPhases } from "./phases.js";
 import { fetchHistory } from "./steps.js";
@@ -26,14 +27,18 @@ const DIRECTORY_PERIOD_MS = 30_000;
  * @property {Total[] | Rollup[] | null} history null if the group does not exist
  * @property {PhaseRollup[] | null} phases of a feeder or a substation
  * @property {Overdue[]} overdue
+ * @property {Overdue[]} provisional
+ * @property {FeederLoad[] | null} feeders
+ * @property {string} feederKey changes when feeders is due again
  * @property {Meter | null} meter
  * @property {FogNode[] | null} fogNodes
  * @property {Finding[] | null} findings
  * @property {Collector[] | null} collectors
+ * @property {import("./failures.js").Failures} failures the parts that are null or empty because their request failed
  */
 
 /**
- * Fetches what may have changed since previous.
+ * Fetches what may have changed since previous. It fails only without the center's time or a directory.
  * @param {import("./view.js").View} view
  * @param {Snapshot} [previous]
  * @returns {Promise<Snapshot>}
@@ -60,23 +65,54 @@ export async function fetchSnapshot(view, previous) {
     previous.totals.every(isRowCurrent);
   const hasCurrentHistory = previous?.historyKey === historyKey && previous.history?.every(isRowCurrent);
   const fetchHealth = (/** @type {string} */ path) => (info.scopes.includes("health") ? fetchRows(path) : null);
-  const [totals, history, phases, overdue, meter, fogNodes, findings, collectors] = await Promise.all([
-    hasCurrentTotals
-      ? previous.totals
-      : fetchRows("totals", { ...encodeRange(info, interval, 1), provisional: "true" }),
-    hasCurrentHistory ? previous.history : fetchHistory(view.group, range),
-    hasCurrentHistory ? previous.phases : fetchPhases(view.group, range),
-    fetchRows("overdue"),
-    fetchMeter(info, view.meterID),
-    fetchHealth("fog-nodes"),
-    isSlowCurrent ? previous.findings : fetchHealth("findings"),
-    isSlowCurrent ? previous.collectors : fetchHealth("collectors"),
-  ]);
-  const hasCurrentDirectory =
-    previous?.directoryKey === directoryKey &&
-    [...totals, ...(history ?? [])].every((row) => !row.neighborhood || previous.directory.has(row.neighborhood));
-  const directory = hasCurrentDirectory ? previous.directory : await fetchDirectory(info, firstInterval);
-  const keys = { historyKey, slowKey, directoryKey };
-  const health = { fogNodes, findings, collectors };
-  return { info, view, interval, range, directory, totals, history, phases, overdue, meter, ...keys, ...health };
+  const single = encodeRange(info, interval, 1);
+  const feederRange = view.ranksByPeak ? range : single;
+  // A rating changes without moving the feed. A peak is costly, and changes little within SLOW_PERIOD_MS.
+  const feederKey = JSON.stringify([feederRange, slowKey, view.ranksByPeak || info.feed_cursor]);
+  /** @type {import("./failures.js").Failures} */
+  const failures = new Map();
+  /**
+   * @template Result
+   * @param {import("./failures.js").Part} part
+   * @param {() => Promise<Result> | null} fetchPart
+   * @param {Result | false} [current] that of previous, if it is still current
+   */
+  const loadPart = (part, fetchPart, current) =>
+    catchFailure(failures, part, current && !previous?.failures.has(part) ? current : fetchPart());
+  const [totals, history, phases, overdue, provisional, feeders, meter, fogNodes, findings, collectors] =
+    await Promise.all([
+      loadPart(
+        "totals",
+        () => fetchRows("totals", { ...single, provisional: "true" }),
+        hasCurrentTotals && previous.totals,
+      ),
+      loadPart("curves", () => fetchHistory(view.group, range), hasCurrentHistory && previous.history),
+      loadPart("phases", () => fetchPhases(view.group, range), hasCurrentHistory && previous.phases),
+      loadPart("overdue totals", () => fetchRows("overdue")),
+      loadPart("provisional totals", () => fetchRows("provisional")),
+      loadPart(
+        "feeders",
+        () => fetchRows("feeders", feederRange),
+        previous?.feederKey === feederKey && previous.feeders,
+      ),
+      loadPart("meter", () => fetchMeter(info, view.meterID)),
+      loadPart("fog nodes", () => fetchHealth("fog-nodes")),
+      loadPart("findings", () => fetchHealth("findings"), isSlowCurrent && previous.findings),
+      loadPart("collectors", () => fetchHealth("collectors"), isSlowCurrent && previous.collectors),
+    ]);
+  const hasKnownNames = [...(totals ?? []), ...(history ?? [])].every(
+    (row) => !row.neighborhood || previous?.directory.has(row.neighborhood),
+  );
+  const knownDirectory = hasKnownNames ? previous?.directory : undefined;
+  const directoryRequest =
+    knownDirectory && previous?.directoryKey === directoryKey && !previous.failures.has("names and limits")
+      ? knownDirectory
+      : fetchDirectory(info, firstInterval);
+  const directory = knownDirectory
+    ? ((await catchFailure(failures, "names and limits", directoryRequest)) ?? knownDirectory)
+    : await directoryRequest;
+  const keys = { historyKey, slowKey, directoryKey, feederKey };
+  const lists = { totals: totals ?? [], overdue: overdue ?? [], provisional: provisional ?? [] };
+  const parts = { history, phases, feeders, meter, fogNodes, findings, collectors };
+  return { info, view, interval, range, directory, failures, ...keys, ...lists, ...parts };
 }

@@ -1,6 +1,6 @@
 // Quantities that are derived from totals.
 
-import { formatCount, formatDuration, formatEnergy, formatPercent } from "./format.js";
+import { formatCount, formatDuration, formatEnergy, formatPercent, formatRate } from "./format.js";
 
 /** @type {Record<TotalState, string>} */
 export const STATE_TITLES = {
@@ -66,6 +66,18 @@ export function assessTotals(info, directory, overdue, totals) {
 }
 
 /**
+ * @param {Overdue[]} provisional of all intervals
+ * @param {AssessedTotal[]} totals of one interval
+ * @returns {Overdue[]} provisional without totals
+ */
+export function listOtherProvisional(provisional, totals) {
+  const shownIDs = new Set(totals.filter((total) => total.state === "provisional").map((total) => total.neighborhood));
+  return provisional
+    .map((entry) => ({ ...entry, interval_count: entry.interval_count - Number(shownIDs.has(entry.neighborhood)) }))
+    .filter((entry) => entry.interval_count > 0);
+}
+
+/**
  * @param {Limits} limits
  * @param {number} enrolledCount
  * @returns {number} negative if the neighborhood is too small to publish
@@ -96,6 +108,7 @@ export function describeTotal(info, total) {
       ? `${formatEnergy(info, total.total_wh)}.`
       : `${STATE_TITLES[total.state]}. ${info.reasons[total.reason]}`,
   ];
+  if (total.power_factor !== undefined) lines.push(`Power factor ${formatRate(total.power_factor)}.`);
   if (dropoutPercent !== null) {
     const counts = `${formatCount(total.reported_count)} of ${formatCount(enrolledCount)} meters`;
     const required = permittedCount === null ? "" : ` A total needs ${formatCount(enrolledCount - permittedCount)}.`;

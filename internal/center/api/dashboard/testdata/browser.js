@@ -22,12 +22,14 @@ describe("dashboard", () => {
       assert.equal(await page.locator(`#fleet-grid .${state}`).count(), expectedCount, state);
     }
     const lastCell = await page.locator("#fleet-grid .cell").last().boundingBox();
-    assert.ok(lastCell && lastCell.width >= 6 && lastCell.y < 700, JSON.stringify(lastCell));
+    assert.ok(lastCell && lastCell.width >= 6, JSON.stringify(lastCell));
+    await checkOnScreen(page, "#fleet-grid");
     await waitForText(page, ".notice.overdue", "n4797 2 totals since Jan 7, 19:00");
     await waitForText(page, "#fog-legend", "1,196 serving1 degraded3 down");
     await waitForText(page, ".notice.provisional", /published by itself.*relieve its link first.*Repair the meters/);
     await waitForText(page, "#findings", /Repair or swap the meters.*n9 .* meter-9-4/);
     await waitForText(page, "#findings", "fog-2 Its clock is 41 s ahead.");
+    await checkOnScreen(page, "#feeders-card");
     await saveScreenshot(page, "fleet");
 
     await page.click('.cell[data-name="n7"]');
@@ -35,8 +37,8 @@ describe("dashboard", () => {
     await page.mouse.move(0, 0);
     await page.evaluate(() => scrollTo(0, 0));
     await saveScreenshot(page, "dashboard");
-    await page.getByRole("button", { name: "15 more" }).click();
-    assert.equal(await page.locator(".notice.provisional button").count(), 22);
+    await page.locator(".notice.provisional").getByRole("button", { name: "15 more" }).click();
+    assert.equal(await page.locator(".notice.provisional [data-name]").count(), 22);
   });
 
   testPage("shows the phases of a neighborhood and of its feeder", SMALL_FLEET_URL, async (page) => {
@@ -96,9 +98,12 @@ describe("dashboard", () => {
     await searchName(page, "s2");
     await waitForText(page, "#history-title", "substation s2");
     await page.fill("#time", "2027-01-06T22:05");
-    await waitForText(page, "#interval-label", /Jan 6, 22:00\s–\s22:15/);
+    await waitForText(page, "#interval-label", /Jan 6, 2027, 22:00\s–\s22:15/);
     await waitForText(page, "#history-note", "Of 11 intervals");
-    assert.match(await downloadCSV(page), /\n,,2027-01-06T22:00:00Z,.*,s2,[\d.]+,0,true,,0,.*,2027-01-06T22:00:00Z,[\d.]+\n$/);
+    assert.match(
+      await downloadCSV(page),
+      /\n,,2027-01-06T22:00:00Z,.*,s2,[\d.]+,0,true,,0,.*,2027-01-06T22:00:00Z,[\d.]+\n$/,
+    );
   });
 
   testPage("finds parts of names, and shows long ones whole", SMALL_FLEET_URL, async (page) => {
@@ -123,7 +128,7 @@ describe("dashboard", () => {
     );
     assert.match((await page.getAttribute("#load-chart", "aria-valuetext")) ?? "", /19:45/);
     await page.keyboard.press("Enter");
-    await waitForText(page, "#interval-label", /Jan 6, 19:45/);
+    await waitForText(page, "#interval-label", /Jan 6, 2027, 19:45/);
   });
 
   testPage("names what a down node affects, and updates an open tooltip", SMALL_FLEET_URL, async (page) => {

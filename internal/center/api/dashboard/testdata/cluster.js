@@ -65,7 +65,7 @@ describe("cluster", () => {
   );
 
   testCluster("shows what each mesh has measured", async (page) => {
-    await waitForText(page, "#collectors tr", /^north 127\.[\d.]+\/16\d+.* of 5 s/);
+    await waitForText(page, "#collectors tr", /^north 127\.[\d.]+\/16\d+ of \d+.* of 5 s/);
     await waitForText(page, "#collectors tr", /^south .* of 5\.5 s/);
   });
 

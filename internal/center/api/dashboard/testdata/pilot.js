@@ -213,7 +213,7 @@ describe("pilot", () => {
     const entryCount = await page.evaluate(() => history.length);
     await page.focus("#time");
     await page.keyboard.type("010720270130");
-    await waitForText(page, "#interval-label", /Jan 7, 01:30\s–\s01:45/);
+    await waitForText(page, "#interval-label", /Jan 7, 2027, 01:30\s–\s01:45/);
     assert.equal(await page.evaluate(() => history.length), entryCount + 1);
     await page.goBack();
     await waitForText(page, "#interval-label", /05:45\s–\s06:00/);
@@ -223,8 +223,8 @@ describe("pilot", () => {
     await waitForText(page, "#collector-legend", "1 late2 close9 on time");
     assert.deepEqual(await page.locator("#collectors tr:first-child td").allTextContents(), [
       "s0 2001:db8:2::/64",
-      "500",
-      "4.48",
+      "496 of 500",
+      "4.48 link full",
       "2.23 s",
       "134 s of 120 s",
       "late in 1 of 4",
