@@ -76,4 +76,12 @@ func BenchmarkYearOfRollups(b *testing.B) {
 			b.ReportMetric(float64(size)/1e6, "MB")
 		})
 	}
+	for name, dayCount := range map[string]int{"ranking/week": 7, "ranking/year": 365} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				_, err := cluster.Client.ListFeederLoads(b.Context(), firstStart, firstStart.AddDate(0, 0, dayCount))
+				apitest.RequireNoError(b, err)
+			}
+		})
+	}
 }

@@ -1,14 +1,14 @@
 # shellcheck shell=bash
-# Simulates three meshes on channels of 60 kbit/s, and hands the cluster to the browser script. The first
+# Simulates three meshes on channels of 40 kbit/s, and hands the cluster to the browser script. The first
 # cannot carry its reports by the deadline, the second is nearly idle, and the third loses all its meters.
 cat >overloaded.yaml <<END
 seed: 47
 neighborhoods: [{count: 1, meters: 600}, {count: 1, meters: 20}, {count: 1, meters: 30}]
 fog_nodes: 3
 intervals: 20
-timing: {interval: 15s, cutoff: 3s, deadline: 7s}
+timing: {interval: 15s, cutoff: 3s, deadline: 6s}
 arrivals: {burst: 2s}
-radio: {delay: 20ms, bandwidth_kbps: 60, queue: 200ms}
+radio: {delay: 20ms, bandwidth_kbps: 40, queue: 200ms}
 faults:
   - {interval: 1, at: -1s, for: 270s, action: meters_dark, neighborhoods: [2], fraction: 1}
 END
