@@ -15,6 +15,8 @@ the next backup into a directory deleted the newer segments there at once, and t
 
 The rule also keeps a replaced file on a node that was down, until that node has fetched the replacement.
 
+A backup directory also replaced its snapshot, which has the rosters that those files need. It now keeps one that the new snapshot does not continue, by cluster and index.
+
 A kept file was of no use by itself, so a restore now imports its outcomes, with the checks of a fog node's copy. Adding the file to the manifest would be faster, but its feed sequences are those of the previous history.
 
 ## A segment that only the center had

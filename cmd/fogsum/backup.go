@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -46,13 +47,21 @@ segments/, and each later backup into it copies only the recent totals and the n
 }
 
 func describeSegments(result backup.Result) string {
+	var notes []string
+	if result.SegmentCount > 0 {
+		notes = append(notes,
+			fmt.Sprintf("segments: %d, of which copied now: %d", result.SegmentCount, result.CopiedCount))
+	}
 	if result.UnlistedCount > 0 {
-		return fmt.Sprintf(" (segments: %d, of which copied now: %d; kept with records that the center lacks: %d)",
-			result.SegmentCount, result.CopiedCount, result.UnlistedCount)
-	} else if result.SegmentCount == 0 {
+		notes = append(notes, fmt.Sprintf("segments kept with records that the center lacks: %d", result.UnlistedCount))
+	}
+	if result.PreviousPath != "" {
+		notes = append(notes, "the earlier backup, which this one does not continue, is now "+result.PreviousPath)
+	}
+	if len(notes) == 0 {
 		return ""
 	}
-	return fmt.Sprintf(" (segments: %d, of which copied now: %d)", result.SegmentCount, result.CopiedCount)
+	return " (" + strings.Join(notes, "; ") + ")"
 }
 
 func newBackupListCommand() *cobra.Command {

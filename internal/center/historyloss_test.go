@@ -73,6 +73,29 @@ func TestSegmentsAfterABackupOutliveItsRestoreAndAreImported(t *testing.T) {
 	}
 }
 
+func TestBackupOfAnotherCenterKeepsThePreviousOne(t *testing.T) {
+	c, expected := newSealedCluster(t)
+	directory := t.TempDir()
+	for range 2 {
+		if result := schemetest.Must(c.writeBackup(directory)); result.PreviousPath != "" {
+			t.Errorf("a backup of the same center returned %+v, expected it to replace the earlier one", result)
+		}
+	}
+	c.destroyCenter()
+	c.bootstrap()
+	previousPath := schemetest.Must(c.writeBackup(directory)).PreviousPath
+	schemetest.Must(0, os.RemoveAll(filepath.Join(directory, segment.DirectoryName)))
+	c.destroyCenter()
+	schemetest.Must(restore.Run(c.configs[0], c.newHost(), previousPath, restore.Options{Stopped: c.newHost().Now()}))
+	c.startNodes(0, 1, 2)
+	c.waitForSegments(2, 0, 1, 2)
+	c.applyToken()
+	c.checkAnswers(expected, 1)
+	if result := schemetest.Must(c.writeBackup(directory)); result.PreviousPath == "" {
+		t.Errorf("after a restore, the backup returned %+v, expected it to keep the earlier one", result)
+	}
+}
+
 func TestArchiveReturnsSegmentsThatFollowItsSnapshot(t *testing.T) {
 	c, _ := newSealedCluster(t)
 	directory := t.TempDir()

@@ -22,6 +22,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"fogsum.example/fogsum/internal/center/consensus"
 	"fogsum.example/fogsum/internal/center/segment"
 	"fogsum.example/fogsum/internal/platform/atomicfile"
 	"fogsum.example/fogsum/internal/platform/filelock"
@@ -51,6 +52,8 @@ type Result struct {
 	SegmentCount, CopiedCount int
 	// UnlistedCount is the number of other files that a directory keeps, because the center lacks their records.
 	UnlistedCount int
+	// PreviousPath, unless empty, is the subdirectory with the earlier backup, which this one does not continue.
+	PreviousPath string
 }
 
 // Write backs up center to path. That is a directory if it is one already, or ends with a separator.
@@ -63,12 +66,11 @@ func Write(path string, center Center) (Result, error) {
 	return writeFile(path, center)
 }
 
-func (c Center) takeSnapshot(path string) (Manifest, error) {
+func (c Center) takeSnapshot(path string) (summary consensus.BackupSummary, manifest Manifest, err error) {
 	if err := c.WriteSnapshot(path); err != nil {
-		return Manifest{}, err
+		return summary, manifest, err
 	}
-	_, manifest, err := ReadManifest(path)
-	return manifest, err
+	return ReadManifest(path)
 }
 
 // copySegments stores each of digests that store lacks, and then calls handle for it. It continues after a segment
@@ -110,7 +112,7 @@ func writeDirectory(path string, center Center) (result Result, err error) {
 	}
 	store, partialPath := segment.NewStore(vfs.Default, path), filepath.Join(path, SnapshotName+".partial")
 	defer func() { _ = os.Remove(partialPath) }() // After a success it is gone.
-	manifest, err := center.takeSnapshot(partialPath)
+	summary, manifest, err := center.takeSnapshot(partialPath)
 	digests := manifest.Digests
 	if err = errors.Join(err, store.DeletePartial(), store.Sync()); err != nil {
 		return result, err
@@ -121,12 +123,42 @@ func writeDirectory(path string, center Center) (result Result, err error) {
 	result, missingErr, _ := center.copySegments(digests, store, func(segment.Digest) error { return nil })
 	if missingErr != nil {
 		return result, keepIncomplete(partialPath, filepath.Join(path, SnapshotName), missingErr)
+	} else if result.PreviousPath, err = preservePrevious(path, summary); err != nil {
+		return result, err
 	} else if err := renameDurably(partialPath, filepath.Join(path, SnapshotName)); err != nil {
 		return result, err
 	}
 	_ = os.Remove(filepath.Join(path, SnapshotName+incompleteSuffix)) // Most often there is none.
 	result.UnlistedCount, err = manifest.DeleteRedundant(store, nil)
 	return result, err
+}
+
+// preservePrevious moves the backup in path to a subdirectory, which it returns, unless next continues that backup.
+// After a restore or a second bootstrap, it may have the only copy of rosters and outcomes.
+func preservePrevious(path string, next consensus.BackupSummary) (previousPath string, err error) {
+	snapshotPath := filepath.Join(path, SnapshotName)
+	summary, manifest, err := ReadManifest(snapshotPath)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, consensus.ErrInvalidBackup) ||
+		err == nil && summary.Cluster == next.Cluster && summary.Index <= next.Index {
+		return "", nil
+	} else if err != nil {
+		return "", err
+	}
+	previousPath = filepath.Join(path, fmt.Sprintf("previous-%016x-%d", summary.Cluster, summary.Index))
+	if err := errors.Join(os.MkdirAll(previousPath, 0o700), atomicfile.SyncDirectory(path)); err != nil {
+		return "", err
+	}
+	source := Reader{Stores: []*segment.Store{segment.NewStore(vfs.Default, path)}}
+	target := segment.NewStore(vfs.Default, previousPath)
+	for _, digest := range manifest.Digests {
+		if target.HasIntact(digest) {
+			continue
+		} else if err := source.ImportSegment(digest, target); err != nil && !errors.Is(err, segment.ErrMissing) &&
+			!errors.Is(err, segment.ErrDamaged) {
+			return "", err
+		}
+	}
+	return previousPath, renameDurably(snapshotPath, filepath.Join(previousPath, SnapshotName))
 }
 
 // checkDirectory refuses a directory whose segments/ belongs to a center node or an archive.
@@ -163,7 +195,7 @@ func writeFile(path string, center Center) (result Result, err error) {
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(staging)) }()
 	snapshotPath, zipPath := filepath.Join(staging, SnapshotName), filepath.Join(staging, "backup.zip")
-	manifest, err := center.takeSnapshot(snapshotPath)
+	_, manifest, err := center.takeSnapshot(snapshotPath)
 	digests := manifest.Digests
 	if err != nil {
 		return result, err
