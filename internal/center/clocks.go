@@ -36,6 +36,7 @@ func (s *clockServer) ReadClocks(
 	response.Storage = s.service.GetStorage(s.config.Node)
 	response.Measurements, response.MeasurementRevision = s.service.ListMeasurements(request.MeasurementRevision)
 	response.ClockNotices, response.ClockNoticeRevision = s.service.ListClockNotices(request.ClockNoticeRevision)
+	response.LeaderReports, response.LeaderReportRevision = s.service.LeaderReports.List(request.LeaderReportRevision)
 	return response, nil
 }
 
@@ -118,9 +119,11 @@ func (n *node) pollClock(ctx context.Context, h host.Host, peer clockPeer) {
 		n.clock.RecordPeerResponse(peer.node, response, time.Since(start))
 		n.service.MergeMeasurements(response.Measurements)
 		n.service.MergeClockNotices(response.ClockNotices)
+		n.service.LeaderReports.Merge(response.LeaderReports)
 		n.service.RecordStorage(response.Storage, n.now())
 		request = &rpc.ReadClocksRequest{
 			MeasurementRevision: response.MeasurementRevision, ClockNoticeRevision: response.ClockNoticeRevision,
+			LeaderReportRevision: response.LeaderReportRevision,
 		}
 		n.updateClockPeers()
 	}

@@ -61,6 +61,7 @@ func (s *exchangeServer) Exchange(ctx context.Context, request *rpc.ExchangeRequ
 	}
 	response.NowUnixMs, response.History = s.now().UnixMilli(), s.getState().Metadata.History
 	response.BusyMs = uint32(busyTime.Milliseconds())
+	s.service.LeaderReports.HandleExchange(fogNode, request, response, time.Since(start))
 	response.StandbyAddresses = s.getState().Metadata.Recovery.GetStandbyAddresses()
 	for _, member := range s.raft.Status().Members {
 		response.CenterAddresses = append(response.CenterAddresses, member.Address)

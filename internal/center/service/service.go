@@ -40,6 +40,9 @@ type Config struct {
 
 // Service is one center node's ledger and key caches. It is safe for concurrent use.
 type Service struct {
+	// LeaderReports has its own lock, and is not part of the ledger.
+	LeaderReports LeaderReports
+
 	config       Config
 	signer       outcome.Signer
 	ledger       *ledger.Ledger
@@ -77,10 +80,12 @@ func New(c Config) *Service {
 	}
 	machine := ledger.New(signer)
 	machine.ForEach = func(count int, run func(int)) { c.ForEach(admission.Operator, count, run) }
-	return &Service{
+	s := &Service{
 		config: c, signer: signer, ledger: machine,
 		keys: keyCache{entries: make(map[epochID]*keyCacheEntry)},
 	}
+	s.LeaderReports.service = s
+	return s
 }
 
 // Ledger returns the state machine to which the node's log is applied.

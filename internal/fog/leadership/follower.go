@@ -2,11 +2,10 @@ package leadership
 
 import (
 	"slices"
-	"time"
 
+	"fogsum.example/fogsum/internal/fog/gateway"
 	"fogsum.example/fogsum/internal/fog/peer"
 	"fogsum.example/fogsum/internal/fog/replica"
-	"fogsum.example/fogsum/internal/fog/wakeup"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
@@ -15,78 +14,120 @@ import (
 type Follower struct {
 	mesh    *replica.Mesh
 	elector Elector
-	// minorityLeaderSince is the time since which hasMinorityLeader has held, or wakeup.Never.
-	minorityLeaderSince time.Duration
+	watch
+	prober prober
+	// heard is nil unless this follower lacks a route to the leader.
+	heard heardMeters
 }
 
-// NewFollower returns a follower without evidence against the leader of mesh.
-func NewFollower(mesh *replica.Mesh) *Follower {
-	return &Follower{mesh: mesh, minorityLeaderSince: wakeup.Never}
+// NewFollower returns a follower without evidence against the leader of mesh. It sends probes through w.
+func NewFollower(mesh *replica.Mesh, w *gateway.Gateway) *Follower {
+	return &Follower{mesh: mesh, watch: newWatch(mesh), prober: prober{mesh: mesh, gateway: w}}
 }
 
 // HandleChange discards the evidence against the previous leader. Call it before this node's term ends.
 func (f *Follower) HandleChange(change replica.Change) {
-	if term := f.mesh.GetTerm(); term != nil && change == replica.LeaderChanged {
-		f.elector.HandleReplacement(f.mesh.Timer.Now-term.StartedAt > 4*f.mesh.Timing.Interval)
+	if change == replica.LeaderChanged {
+		if term := f.mesh.GetTerm(); term != nil {
+			f.elector.HandleReplacement(f.mesh.Timer.Now-term.StartedAt > 4*f.mesh.Timing.Interval)
+		}
+		f.watch = newWatch(f.mesh)
 	}
 	f.elector.HandleNewLeader()
+}
+
+// RecordDatagram follows each authenticated datagram that this node has received from meter itself.
+func (f *Follower) RecordDatagram(meter replica.Meter) {
+	if f.heard != nil {
+		f.heard[meter.GetID()] = f.mesh.Timer.Now
+	}
+}
+
+// resign stops the recording of datagrams, and returns the record.
+func (f *Follower) resign() (heard heardMeters) {
+	heard, f.heard = f.heard, nil
+	return heard
 }
 
 // Advance asks for the leadership if that is due. Call it in every step in which this node does not lead.
 func (f *Follower) Advance() {
 	if f.mesh.Center.IsUnreachable() {
 		f.elector.HandleNewLeader()
-		f.minorityLeaderSince = wakeup.Never
+		f.restartTimeout()
 		return
-	}
-	observation := Observation{
-		Leader: f.classifyLeader(), HasMajority: f.mesh.ReachesMajority(), Rank: f.getRank(),
-	}
-	observation.IsReadyPrimary = f.mesh.State.Mesh.Replicas[0] == f.mesh.Node && f.mesh.IsJoined() &&
-		!f.isFailbackToMinority()
-	if f.confirmMinorityLeader() {
-		observation.Leader = LeaderFailed
-	}
-	if observation.Leader == LeaderWorking && f.isLeaderUnmonitored() {
-		// The leader may still reach the center, and would then replace this node for the same reason. Requiring
-		// a majority with the center prevents that cycle: any other such majority has a replica that reaches this node.
-		observation.Leader, observation.HasMajority = LeaderFailed, f.mesh.IsMajority(hasCenter)
-	}
-	if !observation.HasMajority {
-		observation.HasOverdueTotal = f.pollOverdueTotals()
 	}
 	config := Config{
 		RankDelay: f.mesh.Delays.StallTimeout/2 + 2*f.mesh.Center.GetRoundTrip(), HoldTime: f.mesh.Timing.Cutoff / 4,
+		DetectionTime: f.mesh.Delays.IdlePeriod + f.mesh.Delays.StallTimeout,
 	}
-	if claimAt := f.elector.Observe(f.mesh.Timer.Now, config, observation); claimAt > f.mesh.Timer.Now {
+	if claimAt := f.elector.Observe(f.mesh.Timer.Now, config, f.observeMesh()); claimAt > f.mesh.Timer.Now {
 		f.mesh.Timer.WakeBy(claimAt)
 	} else {
 		f.mesh.RequestLead(nil)
 	}
 }
 
-func (f *Follower) classifyLeader() Leader {
-	recorded := f.mesh.GetRecordedLeader()
-	if recorded == nil {
-		return LeaderNone
+func (f *Follower) observeMesh() Observation {
+	o := Observation{Self: Fitness{IsAvailable: true, HasMajority: f.mesh.ReachesMajority()}, Rank: f.getRank()}
+	leader := f.findRecordedLeader()
+	if f.updateWatch(leader); leader == nil {
+		return o
 	}
-	switch p := f.mesh.Peers.Find(recorded.Node); {
-	case p == nil || p.GetRegisteredIncarnation() > recorded.Incarnation:
-		return LeaderNone
-	case !p.IsReachable():
-		// If only this node's link is broken, p would replace this node for the same reason.
-		if !slices.ContainsFunc(f.mesh.Replicas, func(other *peer.Peer) bool { return other.Reaches(p.Node) }) {
-			return LeaderFailed
-		}
-	case p.Heartbeat.CenterUnreachable:
-		// After an outage of the center, the leader may just not have retried yet.
-		if !f.mesh.Center.HasJustRecovered() {
-			return LeaderFailed
-		}
-	case f.mesh.LeaderStatus.GetIdle() && f.mesh.LeaderStatus.Fence == f.mesh.State.Fence:
-		return LeaderIdle
+	o.IsLeaderLost = !leader.IsReachable() &&
+		f.mesh.IsMajority(func(p *peer.Peer) bool { return p.IsReachable() && !p.Reaches(leader.Node) })
+	o.Self.IsPreferred = leader.IsReachable() && f.mesh.State.Mesh.Replicas[0] == f.mesh.Node && f.mesh.IsJoined() &&
+		f.mesh.LeaderStatus.GetIdle() && hasCenter(leader)
+	o.Leader = Fitness{
+		IsAvailable: f.isLeaderAvailable(leader), HasMajority: !o.IsLeaderLost, IsPreferred: !o.Self.IsPreferred,
 	}
-	return LeaderWorking
+	switch {
+	case leader.IsReachable():
+		o.Leader.HasMajority = f.mesh.IsMajority(func(p *peer.Peer) bool { return p == leader || leader.Reaches(p.Node) })
+		f.heard = nil
+	case f.mesh.FindDownlinkPeer(leader.Node).IsReachable(): // The leader gets the datagrams that this node does.
+		f.heard = nil
+	default:
+		o.Self.MissingCount, o.Leader.MissingCount = f.compareMeters()
+	}
+	return o
+}
+
+// findRecordedLeader returns nil if the center names no leader, or one that has restarted.
+func (f *Follower) findRecordedLeader() *peer.Peer {
+	if recorded := f.mesh.GetRecordedLeader(); recorded != nil {
+		if p := f.mesh.Peers.Find(recorded.Node); p != nil && p.GetRegisteredIncarnation() <= recorded.Incarnation {
+			return p
+		}
+	}
+	return nil
+}
+
+// compareMeters returns Fitness.MissingCount of this follower, and of a leader to which it has no route.
+func (f *Follower) compareMeters() (ownCount, leaderCount int) {
+	if f.heard == nil {
+		f.heard = heardMeters{}
+	}
+	switch {
+	case f.awaitsFirstReport(): // The leader may have taken over for meters that this side lacks.
+		return 1, 0
+	case f.report == nil:
+		return 0, 0
+	}
+	hearsMissing := false
+	for _, s := range f.report.Shortfalls {
+		missingCount, heardCount := f.heard.countMissing(s, getCloseTime(f.mesh, s.Interval))
+		leaderCount += missingCount
+		hearsMissing = hearsMissing || heardCount >= min(int(s.RequiredCount), sufficientHeardCount)
+	}
+	if !hearsMissing {
+		f.prober.sendProbes(f.report.Shortfalls)
+	}
+	sideCount := 0
+	for _, s := range f.mesh.LeaderStatus.GetShortfalls() {
+		missingCount, heardCount := f.heard.countMissing(s, f.mesh.LeaderStatusAt)
+		sideCount += missingCount - heardCount
+	}
+	return EstimateMissingCount(leaderCount, sideCount, hearsMissing), leaderCount
 }
 
 // getRank returns the number of replicas that should get to ask first. Before the first leader, that includes the
@@ -119,22 +160,3 @@ func (f *Follower) isRecordedMember(node uint32, incarnation uint64) bool {
 
 // hasCenter reports whether p is reachable and reaches the center.
 func hasCenter(p *peer.Peer) bool { return p.IsReachable() && !p.Heartbeat.CenterUnreachable }
-
-// isLeaderUnmonitored reports whether neither this node nor a peer with the center reaches the recorded leader.
-func (f *Follower) isLeaderUnmonitored() bool {
-	node := f.mesh.GetRecordedLeader().GetNode()
-	isMonitor := func(p *peer.Peer) bool { return p.Reaches(node) && !p.Heartbeat.CenterUnreachable }
-	return !f.mesh.Peers.Find(node).IsReachable() && !slices.ContainsFunc(f.mesh.Replicas, isMonitor)
-}
-
-// pollOverdueTotals reads the neighborhoods' states periodically, because a follower without a majority can judge its
-// leader only by what the center has received. It reports whether a state was read after a deadline, and lacks that
-// outcome for a reason that a takeover may remove.
-func (f *Follower) pollOverdueTotals() (found bool) {
-	for _, n := range f.mesh.Neighborhoods {
-		n.RefreshState(f.mesh.Timing.Cutoff / 4)
-		overdue := f.mesh.Timing.IntervalAt(f.mesh.Center.GetOrigin().Add(n.StateReadAt-f.mesh.Timing.Deadline)) - 1
-		found = found || n.Config != nil && !n.State.IsSettled(overdue) && !f.isLoneLeaderWaiting(overdue)
-	}
-	return found
-}

@@ -13,10 +13,15 @@ type Incumbent struct {
 	mesh *replica.Mesh
 	// synced lists the followers that have all records.
 	synced []*rpc.Member
+	reporter
 }
 
-// NewIncumbent requires that this node leads mesh.
-func NewIncumbent(mesh *replica.Mesh) *Incumbent { return &Incumbent{mesh: mesh} }
+// NewIncumbent requires that this node leads mesh. It takes over what follower has heard from the meters.
+func NewIncumbent(mesh *replica.Mesh, listShortfalls ShortfallLister, follower *Follower) *Incumbent {
+	return &Incumbent{mesh: mesh, reporter: reporter{
+		mesh: mesh, listShortfalls: listShortfalls, heard: follower.resign(), servingSince: mesh.Timer.Now,
+	}}
+}
 
 // Advance brings the followers, the neighborhoods' states and the center's list of members up to date.
 func (i *Incumbent) Advance() {
@@ -27,6 +32,7 @@ func (i *Incumbent) Advance() {
 	}
 	i.pollInformedMajority()
 	i.reportSynced()
+	i.updateReport()
 }
 
 // ListSynced returns the followers that have all records.

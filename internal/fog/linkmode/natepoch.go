@@ -102,9 +102,13 @@ func (n NAT) getMinorityWaitEnd(t Total) time.Duration {
 	} else if !e.replicas.MayLackReceiptedReports(t.GetInterval()) {
 		return n.getRecentMeterWaitEnd(t)
 	}
-	contactPeriod := (roster.MinLead + 1) * n.p.timing.Interval
+	mesh, timing := n.p.mesh, n.p.timing
+	contactPeriod := (roster.MinLead + 1) * timing.Interval
+	// Meters ask after a close, so the period starts at the deadline of the last interval that the center can have
+	// confirmed to the previous leader. That allows a quarter of an interval for a lagging center node.
+	startAt := max(e.createdAt, mesh.GetCloseTime(mesh.GetIntervalAt(e.createdAt-timing.Interval/4))+timing.Deadline)
 	for _, lastReceivedAt := range t.IterateAwaited {
-		end = max(end, max(lastReceivedAt, e.createdAt)+contactPeriod)
+		end = max(end, max(lastReceivedAt, startAt)+contactPeriod)
 	}
 	// A faulty meter could send for ever without a report.
 	return min(end, max(t.GetCloseTime(), e.createdAt)+2*contactPeriod)

@@ -24,6 +24,9 @@ func (n *Node) HandleExchange(id uint64, encoded *rpc.ExchangeResponse) {
 	}
 	if n.host.Center.Finish(response); response.IsSuccess {
 		n.recordConfigCheck(response.SentAt)
+		for _, m := range n.meshes {
+			m.follower.HandleResponse(encoded, response.SentAt)
+		}
 	}
 }
 
@@ -32,7 +35,7 @@ func (n *Node) applyAssignment(encoded *rpc.Assignment) {
 	for _, update := range n.assignment.Apply(encoded) {
 		m := n.findMesh(update.Mesh.Number)
 		if m == nil {
-			m = &mesh{Mesh: update.Mesh, follower: leadership.NewFollower(update.Mesh)}
+			m = &mesh{Mesh: update.Mesh, follower: leadership.NewFollower(update.Mesh, n.gateway)}
 		}
 		n.applyMeshState(m, update.State, update.Neighborhoods)
 		meshes = append(meshes, m)

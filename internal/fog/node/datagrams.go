@@ -41,8 +41,9 @@ func (n *Node) routeDatagram(source netip.AddrPort, datagram []byte) gateway.Dis
 
 // routeUplink passes u to the leader. Without one, a replica can still answer a sync request.
 func (n *Node) routeUplink(u gateway.Uplink) gateway.Disposition {
-	if address.IsKeepalive(u.Message) {
-		n.findMesh(u.Neighborhood.Mesh.Number).handleKeepalive(u)
+	m := n.findMesh(u.Neighborhood.Mesh.Number)
+	if m.follower.RecordDatagram(u.Meter); address.IsKeepalive(u.Message) {
+		m.handleKeepalive(u)
 		return gateway.Accepted
 	}
 	if l := n.findLeader(u.Neighborhood); l != nil {

@@ -35,7 +35,7 @@ type leader struct {
 func (n *Node) newLeader(m *mesh) *leader {
 	l := &leader{stats: &n.stats, predecessor: m.LeaderStatus, predecessorAt: m.LeaderStatusAt}
 	l.mesh = served.StartTerm(m.Mesh, served.Config{MaxReportSize: n.MaxReportSize, NewSource: l.newSource})
-	l.incumbent = leadership.NewIncumbent(m.Mesh)
+	l.incumbent = leadership.NewIncumbent(m.Mesh, l.mesh.ListShortfalls, m.follower)
 	l.router = address.NewRouter(l.mesh, n.gateway, &m.keepalives)
 	l.quarantine = quarantine.NewSet(l.mesh, l.router)
 	l.acks = ack.NewSender(l.mesh, l.router, l.quarantine, n.assignment)
@@ -109,7 +109,8 @@ func (l *leader) applyTermEvents() {
 func (l *leader) getStatus() *rpc.LeaderStatus {
 	status := &rpc.LeaderStatus{
 		Mesh: l.mesh.Number, Fence: l.mesh.Term.Fence, Members: l.incumbent.ListSynced(),
-		Idle: !l.mesh.IsCollecting() && l.mesh.Collection.Scheduler.IsIdle() && l.acks.IsIdle(),
+		Shortfalls: l.incumbent.ListShortfalls(),
+		Idle:       !l.mesh.IsCollecting() && l.mesh.Collection.Scheduler.IsIdle() && l.acks.IsIdle(),
 	}
 	l.mesh.Collection.AddStatus(status)
 	return status

@@ -28,6 +28,15 @@ func (m *mesh) advance() {
 	m.UpdateHeartbeatPeriod(openInterval, m.isCollecting())
 }
 
+// completeRequest adds the leader's report, or the follower's question about it.
+func (m *mesh) completeRequest(request *rpc.ExchangeRequest) {
+	if m.leader != nil {
+		m.leader.incumbent.AddReport(request)
+	} else {
+		m.follower.AddWatch(request)
+	}
+}
+
 // applyMeshState starts a new leader after every change, because a leader's state depends on the mesh's settings.
 func (n *Node) applyMeshState(m *mesh, state *rpc.MeshState, neighborhoods []*replica.Neighborhood) {
 	change := m.SetState(state, neighborhoods)

@@ -112,6 +112,11 @@ func (n *Node) Step() (output Output) {
 	}
 	output.Write = n.host.Log.TakeWrite(n.host.Timer.Now, n.isCollecting())
 	output.Exchanges = n.host.Center.TakeExchanges()
+	for _, exchange := range output.Exchanges {
+		for _, m := range n.meshes {
+			m.completeRequest(exchange.Request)
+		}
+	}
 	output.Envelopes = n.assignment.TakeEnvelopes(isFlushDue, n.addLeaderStatus)
 	n.host.Timer.WakeBy(n.host.FlushAt)
 	if n.host.FlushAt == wakeup.Never { // Otherwise the write shares the wake-up of a flush.

@@ -113,7 +113,10 @@ type ExchangeRequest struct {
 	ReturnedCopies *OutcomeCopies `protobuf:"bytes,21,opt,name=returned_copies,json=returnedCopies,proto3" json:"returned_copies,omitempty"`
 	CopyInventory  *CopyInventory `protobuf:"bytes,22,opt,name=copy_inventory,json=copyInventory,proto3" json:"copy_inventory,omitempty"`
 	// The history of the node's last response. A center that this restore has superseded refuses the request.
-	History       uint64 `protobuf:"varint,23,opt,name=history,proto3" json:"history,omitempty"`
+	History       uint64          `protobuf:"varint,23,opt,name=history,proto3" json:"history,omitempty"`
+	LeaderReports []*LeaderReport `protobuf:"bytes,130,rep,name=leader_reports,json=leaderReports,proto3" json:"leader_reports,omitempty"`
+	// The meshes whose leader this follower doubts.
+	WatchedMeshes []uint32 `protobuf:"varint,131,rep,packed,name=watched_meshes,json=watchedMeshes,proto3" json:"watched_meshes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -232,6 +235,20 @@ func (x *ExchangeRequest) GetHistory() uint64 {
 	return 0
 }
 
+func (x *ExchangeRequest) GetLeaderReports() []*LeaderReport {
+	if x != nil {
+		return x.LeaderReports
+	}
+	return nil
+}
+
+func (x *ExchangeRequest) GetWatchedMeshes() []uint32 {
+	if x != nil {
+		return x.WatchedMeshes
+	}
+	return nil
+}
+
 type ExchangeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The new incarnation, if the request registered the node.
@@ -259,9 +276,11 @@ type ExchangeResponse struct {
 	// See package clusterversion. It may lag behind a finalization, and falls only in a restore.
 	ClusterVersion uint32 `protobuf:"varint,40,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// The center node has many requests in progress. For this long, the caller neither polls it nor counts its silence.
-	BusyMs        uint32 `protobuf:"varint,110,opt,name=busy_ms,json=busyMs,proto3" json:"busy_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BusyMs uint32 `protobuf:"varint,110,opt,name=busy_ms,json=busyMs,proto3" json:"busy_ms,omitempty"`
+	// One for each of watched_meshes of which the caller is a replica.
+	LeaderEvidence []*LeaderEvidence `protobuf:"bytes,130,rep,name=leader_evidence,json=leaderEvidence,proto3" json:"leader_evidence,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ExchangeResponse) Reset() {
@@ -383,6 +402,13 @@ func (x *ExchangeResponse) GetBusyMs() uint32 {
 		return x.BusyMs
 	}
 	return 0
+}
+
+func (x *ExchangeResponse) GetLeaderEvidence() []*LeaderEvidence {
+	if x != nil {
+		return x.LeaderEvidence
+	}
+	return nil
 }
 
 // Assignment lists the meshes of which a node is a replica, and their neighborhoods.
@@ -2500,8 +2526,8 @@ var File_center_proto protoreflect.FileDescriptor
 
 const file_center_proto_rawDesc = "" +
 	"\n" +
-	"\fcenter.proto\x12\tfogsum.v1\x1a\x11clocknotice.proto\x1a\x0fdiagnosis.proto\x1a\n" +
-	"link.proto\x1a\x13outcomecopies.proto\x1a\x0eversions.proto\"\xda\x04\n" +
+	"\fcenter.proto\x12\tfogsum.v1\x1a\x11clocknotice.proto\x1a\x0fdiagnosis.proto\x1a\x10leadership.proto\x1a\n" +
+	"link.proto\x1a\x13outcomecopies.proto\x1a\x0eversions.proto\"\xc3\x05\n" +
 	"\x0fExchangeRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12-\n" +
 	"\x12assignment_version\x18\x02 \x01(\x04R\x11assignmentVersion\x124\n" +
@@ -2517,7 +2543,9 @@ const file_center_proto_rawDesc = "" +
 	"copyCursor\x12A\n" +
 	"\x0freturned_copies\x18\x15 \x01(\v2\x18.fogsum.v1.OutcomeCopiesR\x0ereturnedCopies\x12?\n" +
 	"\x0ecopy_inventory\x18\x16 \x01(\v2\x18.fogsum.v1.CopyInventoryR\rcopyInventory\x12\x18\n" +
-	"\ahistory\x18\x17 \x01(\x04R\ahistoryJ\x04\b\x05\x10\x06\"\xc1\x04\n" +
+	"\ahistory\x18\x17 \x01(\x04R\ahistory\x12?\n" +
+	"\x0eleader_reports\x18\x82\x01 \x03(\v2\x17.fogsum.v1.LeaderReportR\rleaderReports\x12&\n" +
+	"\x0ewatched_meshes\x18\x83\x01 \x03(\rR\rwatchedMeshesJ\x04\b\x05\x10\x06\"\x86\x05\n" +
 	"\x10ExchangeResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12+\n" +
 	"\x11stale_incarnation\x18\x02 \x01(\bR\x10staleIncarnation\x125\n" +
@@ -2534,7 +2562,8 @@ const file_center_proto_rawDesc = "" +
 	"\ahistory\x18\x18 \x01(\x04R\ahistory\x12+\n" +
 	"\x11standby_addresses\x18F \x03(\tR\x10standbyAddresses\x12'\n" +
 	"\x0fcluster_version\x18( \x01(\rR\x0eclusterVersion\x12\x17\n" +
-	"\abusy_ms\x18n \x01(\rR\x06busyMs\"\xc2\x02\n" +
+	"\abusy_ms\x18n \x01(\rR\x06busyMs\x12C\n" +
+	"\x0fleader_evidence\x18\x82\x01 \x03(\v2\x19.fogsum.v1.LeaderEvidenceR\x0eleaderEvidence\"\xc2\x02\n" +
 	"\n" +
 	"Assignment\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12E\n" +
@@ -2754,12 +2783,14 @@ var file_center_proto_goTypes = []any{
 	(*CopyCursor)(nil),           // 33: fogsum.v1.CopyCursor
 	(*OutcomeCopies)(nil),        // 34: fogsum.v1.OutcomeCopies
 	(*CopyInventory)(nil),        // 35: fogsum.v1.CopyInventory
-	(*CopyPage)(nil),             // 36: fogsum.v1.CopyPage
-	(*HeldRange)(nil),            // 37: fogsum.v1.HeldRange
-	(*StoreCapabilities)(nil),    // 38: fogsum.v1.StoreCapabilities
-	(*SetDiagnosis)(nil),         // 39: fogsum.v1.SetDiagnosis
-	(*CheckDiagnostic)(nil),      // 40: fogsum.v1.CheckDiagnostic
-	(*Diagnosis)(nil),            // 41: fogsum.v1.Diagnosis
+	(*LeaderReport)(nil),         // 36: fogsum.v1.LeaderReport
+	(*CopyPage)(nil),             // 37: fogsum.v1.CopyPage
+	(*HeldRange)(nil),            // 38: fogsum.v1.HeldRange
+	(*LeaderEvidence)(nil),       // 39: fogsum.v1.LeaderEvidence
+	(*StoreCapabilities)(nil),    // 40: fogsum.v1.StoreCapabilities
+	(*SetDiagnosis)(nil),         // 41: fogsum.v1.SetDiagnosis
+	(*CheckDiagnostic)(nil),      // 42: fogsum.v1.CheckDiagnostic
+	(*Diagnosis)(nil),            // 43: fogsum.v1.Diagnosis
 }
 var file_center_proto_depIdxs = []int32{
 	11, // 0: fogsum.v1.ExchangeRequest.operations:type_name -> fogsum.v1.Operation
@@ -2768,50 +2799,52 @@ var file_center_proto_depIdxs = []int32{
 	33, // 3: fogsum.v1.ExchangeRequest.copy_cursor:type_name -> fogsum.v1.CopyCursor
 	34, // 4: fogsum.v1.ExchangeRequest.returned_copies:type_name -> fogsum.v1.OutcomeCopies
 	35, // 5: fogsum.v1.ExchangeRequest.copy_inventory:type_name -> fogsum.v1.CopyInventory
-	3,  // 6: fogsum.v1.ExchangeResponse.assignment:type_name -> fogsum.v1.Assignment
-	24, // 7: fogsum.v1.ExchangeResponse.results:type_name -> fogsum.v1.Result
-	36, // 8: fogsum.v1.ExchangeResponse.copy_page:type_name -> fogsum.v1.CopyPage
-	37, // 9: fogsum.v1.ExchangeResponse.held_range:type_name -> fogsum.v1.HeldRange
-	34, // 10: fogsum.v1.ExchangeResponse.missing_copies:type_name -> fogsum.v1.OutcomeCopies
-	9,  // 11: fogsum.v1.Assignment.neighborhoods:type_name -> fogsum.v1.AssignedNeighborhood
-	10, // 12: fogsum.v1.Assignment.peers:type_name -> fogsum.v1.FogPeer
-	8,  // 13: fogsum.v1.Assignment.meshes:type_name -> fogsum.v1.MeshState
-	4,  // 14: fogsum.v1.Assignment.former_neighborhoods:type_name -> fogsum.v1.FormerNeighborhood
-	7,  // 15: fogsum.v1.Mesh.radio:type_name -> fogsum.v1.Radio
-	6,  // 16: fogsum.v1.Mesh.expected_previous:type_name -> fogsum.v1.Mesh
-	6,  // 17: fogsum.v1.MeshState.mesh:type_name -> fogsum.v1.Mesh
-	25, // 18: fogsum.v1.MeshState.members:type_name -> fogsum.v1.Member
-	5,  // 19: fogsum.v1.AssignedNeighborhood.certificate:type_name -> fogsum.v1.ReplicaCertificate
-	13, // 20: fogsum.v1.Operation.get_state:type_name -> fogsum.v1.GetState
-	14, // 21: fogsum.v1.Operation.get_config:type_name -> fogsum.v1.GetConfig
-	16, // 22: fogsum.v1.Operation.get_frozen:type_name -> fogsum.v1.GetFrozen
-	20, // 23: fogsum.v1.Operation.freeze:type_name -> fogsum.v1.Freeze
-	22, // 24: fogsum.v1.Operation.publish:type_name -> fogsum.v1.Publish
-	21, // 25: fogsum.v1.Operation.count:type_name -> fogsum.v1.Count
-	17, // 26: fogsum.v1.Operation.store_epoch_key:type_name -> fogsum.v1.StoreEpochKey
-	18, // 27: fogsum.v1.Operation.store_addresses:type_name -> fogsum.v1.AddressBackup
-	38, // 28: fogsum.v1.Operation.store_capabilities:type_name -> fogsum.v1.StoreCapabilities
-	15, // 29: fogsum.v1.Operation.get_capabilities:type_name -> fogsum.v1.GetCapabilities
-	19, // 30: fogsum.v1.Operation.locate_meter:type_name -> fogsum.v1.LocateMeter
-	12, // 31: fogsum.v1.Operation.lead:type_name -> fogsum.v1.Lead
-	39, // 32: fogsum.v1.Operation.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
-	40, // 33: fogsum.v1.Operation.check_diagnostic:type_name -> fogsum.v1.CheckDiagnostic
-	25, // 34: fogsum.v1.Lead.members:type_name -> fogsum.v1.Member
-	30, // 35: fogsum.v1.Freeze.term_start:type_name -> fogsum.v1.TermStart
-	30, // 36: fogsum.v1.Count.term_start:type_name -> fogsum.v1.TermStart
-	23, // 37: fogsum.v1.Publish.unconfirmed_reports:type_name -> fogsum.v1.SuppliedReports
-	0,  // 38: fogsum.v1.Result.code:type_name -> fogsum.v1.Code
-	26, // 39: fogsum.v1.Result.state:type_name -> fogsum.v1.GroupState
-	27, // 40: fogsum.v1.Result.config:type_name -> fogsum.v1.NeighborhoodConfig
-	29, // 41: fogsum.v1.Result.frozen:type_name -> fogsum.v1.Frozen
-	41, // 42: fogsum.v1.GroupState.diagnoses:type_name -> fogsum.v1.Diagnosis
-	28, // 43: fogsum.v1.NeighborhoodConfig.epochs:type_name -> fogsum.v1.EpochConfig
-	18, // 44: fogsum.v1.NeighborhoodConfig.address_backups:type_name -> fogsum.v1.AddressBackup
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	36, // 6: fogsum.v1.ExchangeRequest.leader_reports:type_name -> fogsum.v1.LeaderReport
+	3,  // 7: fogsum.v1.ExchangeResponse.assignment:type_name -> fogsum.v1.Assignment
+	24, // 8: fogsum.v1.ExchangeResponse.results:type_name -> fogsum.v1.Result
+	37, // 9: fogsum.v1.ExchangeResponse.copy_page:type_name -> fogsum.v1.CopyPage
+	38, // 10: fogsum.v1.ExchangeResponse.held_range:type_name -> fogsum.v1.HeldRange
+	34, // 11: fogsum.v1.ExchangeResponse.missing_copies:type_name -> fogsum.v1.OutcomeCopies
+	39, // 12: fogsum.v1.ExchangeResponse.leader_evidence:type_name -> fogsum.v1.LeaderEvidence
+	9,  // 13: fogsum.v1.Assignment.neighborhoods:type_name -> fogsum.v1.AssignedNeighborhood
+	10, // 14: fogsum.v1.Assignment.peers:type_name -> fogsum.v1.FogPeer
+	8,  // 15: fogsum.v1.Assignment.meshes:type_name -> fogsum.v1.MeshState
+	4,  // 16: fogsum.v1.Assignment.former_neighborhoods:type_name -> fogsum.v1.FormerNeighborhood
+	7,  // 17: fogsum.v1.Mesh.radio:type_name -> fogsum.v1.Radio
+	6,  // 18: fogsum.v1.Mesh.expected_previous:type_name -> fogsum.v1.Mesh
+	6,  // 19: fogsum.v1.MeshState.mesh:type_name -> fogsum.v1.Mesh
+	25, // 20: fogsum.v1.MeshState.members:type_name -> fogsum.v1.Member
+	5,  // 21: fogsum.v1.AssignedNeighborhood.certificate:type_name -> fogsum.v1.ReplicaCertificate
+	13, // 22: fogsum.v1.Operation.get_state:type_name -> fogsum.v1.GetState
+	14, // 23: fogsum.v1.Operation.get_config:type_name -> fogsum.v1.GetConfig
+	16, // 24: fogsum.v1.Operation.get_frozen:type_name -> fogsum.v1.GetFrozen
+	20, // 25: fogsum.v1.Operation.freeze:type_name -> fogsum.v1.Freeze
+	22, // 26: fogsum.v1.Operation.publish:type_name -> fogsum.v1.Publish
+	21, // 27: fogsum.v1.Operation.count:type_name -> fogsum.v1.Count
+	17, // 28: fogsum.v1.Operation.store_epoch_key:type_name -> fogsum.v1.StoreEpochKey
+	18, // 29: fogsum.v1.Operation.store_addresses:type_name -> fogsum.v1.AddressBackup
+	40, // 30: fogsum.v1.Operation.store_capabilities:type_name -> fogsum.v1.StoreCapabilities
+	15, // 31: fogsum.v1.Operation.get_capabilities:type_name -> fogsum.v1.GetCapabilities
+	19, // 32: fogsum.v1.Operation.locate_meter:type_name -> fogsum.v1.LocateMeter
+	12, // 33: fogsum.v1.Operation.lead:type_name -> fogsum.v1.Lead
+	41, // 34: fogsum.v1.Operation.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
+	42, // 35: fogsum.v1.Operation.check_diagnostic:type_name -> fogsum.v1.CheckDiagnostic
+	25, // 36: fogsum.v1.Lead.members:type_name -> fogsum.v1.Member
+	30, // 37: fogsum.v1.Freeze.term_start:type_name -> fogsum.v1.TermStart
+	30, // 38: fogsum.v1.Count.term_start:type_name -> fogsum.v1.TermStart
+	23, // 39: fogsum.v1.Publish.unconfirmed_reports:type_name -> fogsum.v1.SuppliedReports
+	0,  // 40: fogsum.v1.Result.code:type_name -> fogsum.v1.Code
+	26, // 41: fogsum.v1.Result.state:type_name -> fogsum.v1.GroupState
+	27, // 42: fogsum.v1.Result.config:type_name -> fogsum.v1.NeighborhoodConfig
+	29, // 43: fogsum.v1.Result.frozen:type_name -> fogsum.v1.Frozen
+	43, // 44: fogsum.v1.GroupState.diagnoses:type_name -> fogsum.v1.Diagnosis
+	28, // 45: fogsum.v1.NeighborhoodConfig.epochs:type_name -> fogsum.v1.EpochConfig
+	18, // 46: fogsum.v1.NeighborhoodConfig.address_backups:type_name -> fogsum.v1.AddressBackup
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_center_proto_init() }
@@ -2821,6 +2854,7 @@ func file_center_proto_init() {
 	}
 	file_clocknotice_proto_init()
 	file_diagnosis_proto_init()
+	file_leadership_proto_init()
 	file_link_proto_init()
 	file_outcomecopies_proto_init()
 	file_versions_proto_init()

@@ -26,10 +26,11 @@ const (
 type ReadClocksRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Those of the previous response from this node, or zero.
-	MeasurementRevision uint64 `protobuf:"varint,1,opt,name=measurement_revision,json=measurementRevision,proto3" json:"measurement_revision,omitempty"`
-	ClockNoticeRevision uint64 `protobuf:"varint,60,opt,name=clock_notice_revision,json=clockNoticeRevision,proto3" json:"clock_notice_revision,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	MeasurementRevision  uint64 `protobuf:"varint,1,opt,name=measurement_revision,json=measurementRevision,proto3" json:"measurement_revision,omitempty"`
+	ClockNoticeRevision  uint64 `protobuf:"varint,60,opt,name=clock_notice_revision,json=clockNoticeRevision,proto3" json:"clock_notice_revision,omitempty"`
+	LeaderReportRevision uint64 `protobuf:"varint,130,opt,name=leader_report_revision,json=leaderReportRevision,proto3" json:"leader_report_revision,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ReadClocksRequest) Reset() {
@@ -76,6 +77,13 @@ func (x *ReadClocksRequest) GetClockNoticeRevision() uint64 {
 	return 0
 }
 
+func (x *ReadClocksRequest) GetLeaderReportRevision() uint64 {
+	if x != nil {
+		return x.LeaderReportRevision
+	}
+	return 0
+}
+
 type ReadClocksResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The answering node's own wall clock.
@@ -88,6 +96,9 @@ type ReadClocksResponse struct {
 	// The same for the notices that fog nodes have sent to this node.
 	ClockNotices        []*ClockNotice `protobuf:"bytes,60,rep,name=clock_notices,json=clockNotices,proto3" json:"clock_notices,omitempty"`
 	ClockNoticeRevision uint64         `protobuf:"varint,61,opt,name=clock_notice_revision,json=clockNoticeRevision,proto3" json:"clock_notice_revision,omitempty"`
+	// The same for the reports of leaders.
+	LeaderReports        []*LeaderReport `protobuf:"bytes,130,rep,name=leader_reports,json=leaderReports,proto3" json:"leader_reports,omitempty"`
+	LeaderReportRevision uint64          `protobuf:"varint,131,opt,name=leader_report_revision,json=leaderReportRevision,proto3" json:"leader_report_revision,omitempty"`
 	// The highest cluster version that the answering node supports. See package clusterversion.
 	LatestClusterVersion uint32         `protobuf:"varint,10,opt,name=latest_cluster_version,json=latestClusterVersion,proto3" json:"latest_cluster_version,omitempty"`
 	Storage              *StorageStatus `protobuf:"bytes,100,opt,name=storage,proto3" json:"storage,omitempty"`
@@ -165,6 +176,20 @@ func (x *ReadClocksResponse) GetClockNotices() []*ClockNotice {
 func (x *ReadClocksResponse) GetClockNoticeRevision() uint64 {
 	if x != nil {
 		return x.ClockNoticeRevision
+	}
+	return 0
+}
+
+func (x *ReadClocksResponse) GetLeaderReports() []*LeaderReport {
+	if x != nil {
+		return x.LeaderReports
+	}
+	return nil
+}
+
+func (x *ReadClocksResponse) GetLeaderReportRevision() uint64 {
+	if x != nil {
+		return x.LeaderReportRevision
 	}
 	return 0
 }
@@ -371,18 +396,21 @@ var File_clock_proto protoreflect.FileDescriptor
 
 const file_clock_proto_rawDesc = "" +
 	"\n" +
-	"\vclock.proto\x12\tfogsum.v1\x1a\x11clocknotice.proto\x1a\n" +
-	"link.proto\x1a\x0esegments.proto\"z\n" +
+	"\vclock.proto\x12\tfogsum.v1\x1a\x11clocknotice.proto\x1a\x10leadership.proto\x1a\n" +
+	"link.proto\x1a\x0esegments.proto\"\xb1\x01\n" +
 	"\x11ReadClocksRequest\x121\n" +
 	"\x14measurement_revision\x18\x01 \x01(\x04R\x13measurementRevision\x122\n" +
-	"\x15clock_notice_revision\x18< \x01(\x04R\x13clockNoticeRevision\"\xcf\x03\n" +
+	"\x15clock_notice_revision\x18< \x01(\x04R\x13clockNoticeRevision\x125\n" +
+	"\x16leader_report_revision\x18\x82\x01 \x01(\x04R\x14leaderReportRevision\"\xc7\x04\n" +
 	"\x12ReadClocksResponse\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x127\n" +
 	"\tfog_nodes\x18\x02 \x03(\v2\x1a.fogsum.v1.FogClockReadingR\bfogNodes\x12>\n" +
 	"\fmeasurements\x18\x03 \x03(\v2\x1a.fogsum.v1.LinkMeasurementR\fmeasurements\x121\n" +
 	"\x14measurement_revision\x18\x04 \x01(\x04R\x13measurementRevision\x12;\n" +
 	"\rclock_notices\x18< \x03(\v2\x16.fogsum.v1.ClockNoticeR\fclockNotices\x122\n" +
-	"\x15clock_notice_revision\x18= \x01(\x04R\x13clockNoticeRevision\x124\n" +
+	"\x15clock_notice_revision\x18= \x01(\x04R\x13clockNoticeRevision\x12?\n" +
+	"\x0eleader_reports\x18\x82\x01 \x03(\v2\x17.fogsum.v1.LeaderReportR\rleaderReports\x125\n" +
+	"\x16leader_report_revision\x18\x83\x01 \x01(\x04R\x14leaderReportRevision\x124\n" +
 	"\x16latest_cluster_version\x18\n" +
 	" \x01(\rR\x14latestClusterVersion\x122\n" +
 	"\astorage\x18d \x01(\v2\x18.fogsum.v1.StorageStatusR\astorage\x12\x19\n" +
@@ -421,19 +449,21 @@ var file_clock_proto_goTypes = []any{
 	(*FogClockReading)(nil),    // 4: fogsum.v1.FogClockReading
 	(*LinkMeasurement)(nil),    // 5: fogsum.v1.LinkMeasurement
 	(*ClockNotice)(nil),        // 6: fogsum.v1.ClockNotice
-	(*StorageStatus)(nil),      // 7: fogsum.v1.StorageStatus
+	(*LeaderReport)(nil),       // 7: fogsum.v1.LeaderReport
+	(*StorageStatus)(nil),      // 8: fogsum.v1.StorageStatus
 }
 var file_clock_proto_depIdxs = []int32{
 	4, // 0: fogsum.v1.ReadClocksResponse.fog_nodes:type_name -> fogsum.v1.FogClockReading
 	5, // 1: fogsum.v1.ReadClocksResponse.measurements:type_name -> fogsum.v1.LinkMeasurement
 	6, // 2: fogsum.v1.ReadClocksResponse.clock_notices:type_name -> fogsum.v1.ClockNotice
-	7, // 3: fogsum.v1.ReadClocksResponse.storage:type_name -> fogsum.v1.StorageStatus
-	3, // 4: fogsum.v1.ReadSecretsRequest.files:type_name -> fogsum.v1.SecretFile
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	7, // 3: fogsum.v1.ReadClocksResponse.leader_reports:type_name -> fogsum.v1.LeaderReport
+	8, // 4: fogsum.v1.ReadClocksResponse.storage:type_name -> fogsum.v1.StorageStatus
+	3, // 5: fogsum.v1.ReadSecretsRequest.files:type_name -> fogsum.v1.SecretFile
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_clock_proto_init() }
@@ -442,6 +472,7 @@ func file_clock_proto_init() {
 		return
 	}
 	file_clocknotice_proto_init()
+	file_leadership_proto_init()
 	file_link_proto_init()
 	file_segments_proto_init()
 	type x struct{}

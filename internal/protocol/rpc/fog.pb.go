@@ -279,8 +279,10 @@ type LeaderStatus struct {
 	MeterTimeUnixMs int64             `protobuf:"varint,8,opt,name=meter_time_unix_ms,json=meterTimeUnixMs,proto3" json:"meter_time_unix_ms,omitempty"`
 	Collectors      []*CollectorState `protobuf:"bytes,9,rep,name=collectors,proto3" json:"collectors,omitempty"`
 	Heads           []*Heads          `protobuf:"bytes,10,rep,name=heads,proto3" json:"heads,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Those of the leader's LeaderReport.
+	Shortfalls    []*Shortfall `protobuf:"bytes,20,rep,name=shortfalls,proto3" json:"shortfalls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LeaderStatus) Reset() {
@@ -365,6 +367,13 @@ func (x *LeaderStatus) GetCollectors() []*CollectorState {
 func (x *LeaderStatus) GetHeads() []*Heads {
 	if x != nil {
 		return x.Heads
+	}
+	return nil
+}
+
+func (x *LeaderStatus) GetShortfalls() []*Shortfall {
+	if x != nil {
+		return x.Shortfalls
 	}
 	return nil
 }
@@ -1352,7 +1361,7 @@ var File_fog_proto protoreflect.FileDescriptor
 
 const file_fog_proto_rawDesc = "" +
 	"\n" +
-	"\tfog.proto\x12\rfogsum.fog.v3\x1a\fcenter.proto\"\x11\n" +
+	"\tfog.proto\x12\rfogsum.fog.v3\x1a\fcenter.proto\x1a\x10leadership.proto\"\x11\n" +
 	"\x0fDeliverResponse\"\xea\x05\n" +
 	"\bEnvelope\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x121\n" +
@@ -1376,7 +1385,7 @@ const file_fog_proto_rawDesc = "" +
 	"\x13accepts_frozen_sets\x18\x10 \x01(\bR\x11acceptsFrozenSets\x12)\n" +
 	"\x10center_addresses\x18\x1e \x03(\tR\x0fcenterAddresses\x12\x1a\n" +
 	"\bdeflated\x18\x11 \x01(\fR\bdeflated\x12#\n" +
-	"\rrecord_values\x18\x12 \x01(\fR\frecordValues\"\xd1\x02\n" +
+	"\rrecord_values\x18\x12 \x01(\fR\frecordValues\"\x87\x03\n" +
 	"\fLeaderStatus\x12\x12\n" +
 	"\x04mesh\x18\x01 \x01(\rR\x04mesh\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12+\n" +
@@ -1388,7 +1397,10 @@ const file_fog_proto_rawDesc = "" +
 	"collectors\x18\t \x03(\v2\x1d.fogsum.fog.v3.CollectorStateR\n" +
 	"collectors\x12*\n" +
 	"\x05heads\x18\n" +
-	" \x03(\v2\x14.fogsum.fog.v3.HeadsR\x05headsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xdc\x02\n" +
+	" \x03(\v2\x14.fogsum.fog.v3.HeadsR\x05heads\x124\n" +
+	"\n" +
+	"shortfalls\x18\x14 \x03(\v2\x14.fogsum.v1.ShortfallR\n" +
+	"shortfallsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xdc\x02\n" +
 	"\x0eCollectorState\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x16\n" +
 	"\x06window\x18\x02 \x01(\x02R\x06window\x12\x17\n" +
@@ -1500,6 +1512,7 @@ var file_fog_proto_goTypes = []any{
 	(*MemberKeys_Epoch)(nil),   // 14: fogsum.fog.v3.MemberKeys.Epoch
 	(*ReplicaCertificate)(nil), // 15: fogsum.v1.ReplicaCertificate
 	(*Member)(nil),             // 16: fogsum.v1.Member
+	(*Shortfall)(nil),          // 17: fogsum.v1.Shortfall
 }
 var file_fog_proto_depIdxs = []int32{
 	2,  // 0: fogsum.fog.v3.Envelope.meshes:type_name -> fogsum.fog.v3.LeaderStatus
@@ -1509,22 +1522,23 @@ var file_fog_proto_depIdxs = []int32{
 	5,  // 4: fogsum.fog.v3.LeaderStatus.absences:type_name -> fogsum.fog.v3.Absence
 	3,  // 5: fogsum.fog.v3.LeaderStatus.collectors:type_name -> fogsum.fog.v3.CollectorState
 	4,  // 6: fogsum.fog.v3.LeaderStatus.heads:type_name -> fogsum.fog.v3.Heads
-	9,  // 7: fogsum.fog.v3.GroupMessage.sync:type_name -> fogsum.fog.v3.Sync
-	10, // 8: fogsum.fog.v3.GroupMessage.sync_reply:type_name -> fogsum.fog.v3.SyncReply
-	12, // 9: fogsum.fog.v3.GroupMessage.append:type_name -> fogsum.fog.v3.Append
-	13, // 10: fogsum.fog.v3.GroupMessage.uplink:type_name -> fogsum.fog.v3.Relay
-	13, // 11: fogsum.fog.v3.GroupMessage.downlink:type_name -> fogsum.fog.v3.Relay
-	7,  // 12: fogsum.fog.v3.GroupMessage.member_keys_request:type_name -> fogsum.fog.v3.MemberKeysRequest
-	8,  // 13: fogsum.fog.v3.GroupMessage.member_keys:type_name -> fogsum.fog.v3.MemberKeys
-	14, // 14: fogsum.fog.v3.MemberKeys.epochs:type_name -> fogsum.fog.v3.MemberKeys.Epoch
-	11, // 15: fogsum.fog.v3.Sync.inventory:type_name -> fogsum.fog.v3.Inventory
-	15, // 16: fogsum.fog.v3.Sync.certificate:type_name -> fogsum.v1.ReplicaCertificate
-	11, // 17: fogsum.fog.v3.SyncReply.inventory:type_name -> fogsum.fog.v3.Inventory
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	17, // 7: fogsum.fog.v3.LeaderStatus.shortfalls:type_name -> fogsum.v1.Shortfall
+	9,  // 8: fogsum.fog.v3.GroupMessage.sync:type_name -> fogsum.fog.v3.Sync
+	10, // 9: fogsum.fog.v3.GroupMessage.sync_reply:type_name -> fogsum.fog.v3.SyncReply
+	12, // 10: fogsum.fog.v3.GroupMessage.append:type_name -> fogsum.fog.v3.Append
+	13, // 11: fogsum.fog.v3.GroupMessage.uplink:type_name -> fogsum.fog.v3.Relay
+	13, // 12: fogsum.fog.v3.GroupMessage.downlink:type_name -> fogsum.fog.v3.Relay
+	7,  // 13: fogsum.fog.v3.GroupMessage.member_keys_request:type_name -> fogsum.fog.v3.MemberKeysRequest
+	8,  // 14: fogsum.fog.v3.GroupMessage.member_keys:type_name -> fogsum.fog.v3.MemberKeys
+	14, // 15: fogsum.fog.v3.MemberKeys.epochs:type_name -> fogsum.fog.v3.MemberKeys.Epoch
+	11, // 16: fogsum.fog.v3.Sync.inventory:type_name -> fogsum.fog.v3.Inventory
+	15, // 17: fogsum.fog.v3.Sync.certificate:type_name -> fogsum.v1.ReplicaCertificate
+	11, // 18: fogsum.fog.v3.SyncReply.inventory:type_name -> fogsum.fog.v3.Inventory
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_fog_proto_init() }
@@ -1533,6 +1547,7 @@ func file_fog_proto_init() {
 		return
 	}
 	file_center_proto_init()
+	file_leadership_proto_init()
 	file_fog_proto_msgTypes[6].OneofWrappers = []any{
 		(*GroupMessage_Sync)(nil),
 		(*GroupMessage_SyncReply)(nil),

@@ -127,6 +127,7 @@ func (c *centerNode) isReady() bool {
 func (c *centerNode) serveExchange(
 	fog uint32, request *rpc.ExchangeRequest, respond func(*rpc.ExchangeResponse, error),
 ) {
+	startedAt := c.sim.now
 	finish := func(applied any, err error) {
 		if err != nil {
 			respond(nil, err)
@@ -137,6 +138,9 @@ func (c *centerNode) serveExchange(
 			requireNoError(err)
 			response.NowUnixMs, response.History = c.clock.Now().UnixMilli(),
 				c.service.Ledger().GetState().Metadata.History
+			if !c.isOutdated {
+				c.service.LeaderReports.HandleExchange(fog, request, response, c.sim.now-startedAt)
+			}
 		}
 		respond(response, err)
 	}

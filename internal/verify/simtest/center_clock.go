@@ -36,9 +36,12 @@ func (c *centerNode) pollClock(peer *centerNode) {
 	s, sentAt, receiver := c.sim, c.sim.now, c.clock
 	s.sendMessage(&c.process, &peer.process, func() {
 		response := peer.clock.ReadClocks()
+		response.LeaderReports, _ = peer.service.LeaderReports.List(0)
 		s.sendMessage(&peer.process, &c.process, func() {
 			receiver.RecordPeerResponse(peer.number, response, s.now-sentAt)
-			c.updateClockPeers()
+			if c.updateClockPeers(); !c.isOutdated {
+				c.service.LeaderReports.Merge(response.LeaderReports)
+			}
 		})
 	})
 }

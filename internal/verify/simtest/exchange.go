@@ -38,6 +38,9 @@ func (f *fogNode) startExchange(exchange centerclient.Exchange) {
 	if s.RestoreCount > 0 {
 		exchange.Request.CopyCursor = cmp.Or(f.copies.cursor, &rpc.CopyCursor{History: math.MaxUint64})
 	}
+	if f.isOutdated {
+		exchange.Request.LeaderReports = nil
+	}
 	if exchange.Request.Incarnation == 0 {
 		exchange.Request.RegistrationNonce = s.random.Uint64()
 		if f.isOutdated {

@@ -3,8 +3,6 @@ package simtest
 import (
 	"testing"
 	"time"
-
-	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 // runMinorityScript gives five replicas behind a NAT one dark meter in each neighborhood. Before a close it calls
@@ -68,10 +66,10 @@ func TestLeaderBehindANATOutlastsTheLossOfThreeFollowers(t *testing.T) {
 }
 
 func TestTwoPairsOfReplicasBehindANATOutlastAWithheldTotal(t *testing.T) {
-	plan := natLink.newPlan(0, 0, 20)
-	plan.MeterCounts, plan.MeshCount, plan.ReplicaCount, plan.FogCount = []int{20, 5}, 1, 5, 5
-	knownbug.Expect(t, "minority-leaders-alternate", "neighborhood 0, .* is not published", func() error {
-		return playEpochScript(plan, func(s *simulation) {
+	runForSeeds(t, "nat", 2, func(t *testing.T, seeded Plan) {
+		plan := natLink.newPlan(seeded.Seed, 0, 20)
+		plan.MeterCounts, plan.MeshCount, plan.ReplicaCount, plan.FogCount = []int{20, 5}, 1, 5, 5
+		runEpochScript(t, plan, func(s *simulation) {
 			for _, n := range s.operator.neighborhoods {
 				s.applyFault(MeterDark, &n.meters[0].process, never/4)
 			}

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 func TestReportsPassADeadLeaderAndLoss(t *testing.T) {
@@ -144,7 +142,7 @@ func TestReturningFollowerDoesNotTakeOverForAWithheldTotal(t *testing.T) {
 			s.scheduleFault(FogCrash, closeTime, s.getCloseTime(firstInterval+2), 2)
 			s.scheduleAt(closeTime, func() { s.fogs[2].disconnectFrom(fogEndpoints, s.getHealTime()) })
 			requireAllPublished(t, s)
-			expectNeedlessTakeover(t, s)
+			requireOneLeader(t, s)
 		})
 	}
 }
@@ -158,29 +156,15 @@ func TestFollowerThatLosesItsPeersDoesNotTakeOverForAWithheldTotal(t *testing.T)
 		cutAt := s.getCloseTime(firstInterval+1) + 5*time.Second
 		s.scheduleAt(cutAt, func() { s.fogs[2].disconnectFrom(fogEndpoints, s.getHealTime()) })
 		requireAllPublished(t, s)
-		expectNeedlessTakeover(t, s)
+		requireOneLeader(t, s)
 	})
 }
 
 func requireOneLeader(t *testing.T, s *simulation) {
 	t.Helper()
-	if err := checkOneLeader(s); err != nil {
-		t.Error(err)
-	}
-}
-
-func checkOneLeader(s *simulation) error {
 	if count := s.counts["leaderships"]; count != 1 {
-		return fmt.Errorf("the mesh had %d leaders, expected 1", count)
+		t.Errorf("the mesh had %d leaders, expected 1", count)
 	}
-	return nil
-}
-
-func expectNeedlessTakeover(t *testing.T, s *simulation) {
-	t.Helper()
-	knownbug.Expect(t, "slow-follower-blocks-totals", "^the mesh had [0-9]+ leaders", func() error {
-		return checkOneLeader(s)
-	})
 }
 
 func TestLastReplicaTakesOverForAWithheldTotal(t *testing.T) {

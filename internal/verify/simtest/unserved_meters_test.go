@@ -3,8 +3,6 @@ package simtest
 import (
 	"fmt"
 	"testing"
-
-	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 // checkTotalThroughGateway lets the meters reach only the fog node at gatewayIndex, which loses lostEndpoints.
@@ -44,11 +42,14 @@ func TestReplicaWithTheMetersReplacesAMajorityWithoutThem(t *testing.T) {
 }
 
 func TestReplicaBehindANATReplacesAMajorityWithoutMeters(t *testing.T) {
-	plan := NewFaultFreePlan(0)
-	plan.Mesh.NATTimeout = longTiming.Cutoff * 2 / 3
-	knownbug.Expect(t, "majority-without-meters-keeps-mesh", "^published only after the partition", func() error {
-		return checkTotalThroughGateway(t, plan, 0, fogEndpoints)
-	})
+	for name, gatewayIndex := range map[string]int{"primary": 0, "follower": 2} {
+		runForSeeds(t, name, 3, func(t *testing.T, plan Plan) {
+			plan.Mesh.NATTimeout = longTiming.Cutoff * 2 / 3
+			if err := checkTotalThroughGateway(t, plan, gatewayIndex, fogEndpoints); err != nil {
+				t.Error(err)
+			}
+		})
+	}
 }
 
 const primaryEndpoints endpointSet = 1

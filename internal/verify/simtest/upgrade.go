@@ -1,8 +1,9 @@
 package simtest
 
 // One program stands in for both releases. An outdated node has the behavior by which the release of
-// clusterversion.Oldest differs for its peers: it states no support, a fog node learns no cluster version, and
-// a center node cannot apply a later entry or snapshot. operationstest runs the real release.
+// clusterversion.Oldest differs for its peers: it states no support, a fog node learns no cluster version and
+// sends no leader report, and a center node passes none on and cannot apply a later entry or snapshot. operationstest
+// runs the real release.
 
 import (
 	"context"

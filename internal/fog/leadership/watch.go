@@ -1,0 +1,110 @@
+package leadership
+
+import (
+	"time"
+
+	"fogsum.example/fogsum/internal/fog/peer"
+	"fogsum.example/fogsum/internal/fog/replica"
+	"fogsum.example/fogsum/internal/fog/wakeup"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+// centerGossipPeriod is the time within which a center node learns of a report that another has received.
+const centerGossipPeriod = time.Second
+
+// watch asks the center about one leader, while the heartbeats do not show that it is available. A crashed leader and
+// one that is cut off from this follower look the same here, but only the second keeps reporting to the center.
+type watch struct {
+	mesh *replica.Mesh
+	// startedAt is the time at which the doubt arose, or wakeup.Never without one.
+	startedAt time.Duration
+	// aliveAt is the time from which the leader's silence counts.
+	aliveAt time.Duration
+	// hasHadRoute means that this follower has reached the leader, or a replica that does.
+	hasHadRoute bool
+	// report is the leader's latest, or nil. No report up to heartbeatSentMs is news.
+	report          *rpc.LeaderReport
+	heartbeatSentMs uint64
+	// evidence is from the last exchange, which was sent at readAt. It is nil if that center node gives none.
+	evidence *rpc.LeaderEvidence
+	readAt   time.Duration
+}
+
+func newWatch(mesh *replica.Mesh) watch {
+	return watch{mesh: mesh, startedAt: wakeup.Never, readAt: wakeup.MinTime}
+}
+
+// updateWatch starts or ends the watch of leader, which is nil if the mesh has none, and schedules its polls.
+func (w *watch) updateWatch(leader *peer.Peer) {
+	m := w.mesh
+	w.hasHadRoute = w.hasHadRoute || leader != nil && m.FindDownlinkPeer(leader.Node).IsReachable()
+	if leader.IsReachable() && leader.Heartbeat.Incarnation == m.GetRecordedLeader().Incarnation {
+		w.report, w.heartbeatSentMs = nil, leader.Heartbeat.SentMs
+	}
+	if leader == nil || hasCenter(leader) {
+		w.startedAt = wakeup.Never
+		return
+	}
+	if w.startedAt == wakeup.Never {
+		if w.startedAt, w.aliveAt = m.Timer.Now, m.Timer.Now; leader.IsReachable() {
+			m.Center.RequestPoll()
+		}
+	}
+	period := m.Delays.StallTimeout
+	if !leader.IsReachable() && !w.awaitsFirstReport() {
+		period = max(period, m.Timing.Cutoff/8)
+	}
+	if !m.Timer.WaitUntil(w.startedAt + period) { // The failover after a crash is over by then, and needs no poll.
+		m.Center.LimitPollDelay(period)
+	}
+}
+
+// restartTimeout discounts an outage of the center, in which the leader could not report either.
+func (w *watch) restartTimeout() { w.aliveAt = w.mesh.Timer.Now }
+
+// AddWatch asks for the evidence about a doubted leader.
+func (w *watch) AddWatch(request *rpc.ExchangeRequest) {
+	if w.startedAt != wakeup.Never {
+		request.WatchedMeshes = append(request.WatchedMeshes, w.mesh.Number)
+	}
+}
+
+// HandleResponse follows each successful exchange, which was sent at sentAt.
+func (w *watch) HandleResponse(response *rpc.ExchangeResponse, sentAt time.Duration) {
+	if sentAt < max(w.startedAt, w.readAt) {
+		return
+	}
+	w.evidence, w.readAt = nil, sentAt
+	for _, evidence := range response.LeaderEvidence {
+		if evidence.Mesh == w.mesh.Number {
+			w.evidence = evidence
+		}
+	}
+	if report := w.evidence.GetReport(); report.GetFence() == w.mesh.State.Fence &&
+		report.GetSentMs() > max(w.report.GetSentMs(), w.heartbeatSentMs) {
+		w.report, w.aliveAt = report, w.mesh.Timer.Now
+	}
+}
+
+// getReportDelay returns the time that a report needs to reach every center node.
+func (w *watch) getReportDelay() time.Duration {
+	return centerGossipPeriod + 2*w.mesh.Center.GetTimeout()
+}
+
+// awaitsFirstReport reports whether a leader has just taken over beyond a partition, and its report may be in transit.
+func (w *watch) awaitsFirstReport() bool {
+	changedAt := w.mesh.FenceChangedAt
+	return !w.hasHadRoute && w.report == nil && changedAt != 0 && w.readAt < changedAt+w.getReportDelay()
+}
+
+// isLeaderAvailable is false once leader has missed a report, or says that it lacks a center that is responsive.
+func (w *watch) isLeaderAvailable(leader *peer.Peer) bool {
+	switch {
+	case w.readAt < w.startedAt:
+		return true
+	case w.evidence.GetIsConclusive() && w.readAt > w.aliveAt+w.mesh.Delays.IdlePeriod+w.getReportDelay():
+		return false
+	}
+	// After an outage of the center, the leader may just not have retried yet.
+	return !leader.IsReachable() || w.evidence.GetIsCenterSlow() || w.mesh.Center.HasJustRecovered()
+}
