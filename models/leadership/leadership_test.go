@@ -9,7 +9,7 @@ import (
 
 var checksLargeModels = flag.Bool("large", false, "also check the models that take minutes and gigabytes")
 
-func expectResult(t *testing.T, name string, model Model, expected Property) {
+func expectResult(t *testing.T, name string, model interface{ Check() Result }, expected Property) {
 	t.Run(name, func(t *testing.T) {
 		t.Parallel()
 		result := model.Check()

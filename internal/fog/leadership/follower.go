@@ -75,8 +75,7 @@ func (f *Follower) observeMesh() Observation {
 	}
 	o.IsLeaderLost = !leader.IsReachable() &&
 		f.mesh.IsMajority(func(p *peer.Peer) bool { return p.IsReachable() && !p.Reaches(leader.Node) })
-	o.Self.IsPreferred = leader.IsReachable() && f.mesh.State.Mesh.Replicas[0] == f.mesh.Node && f.mesh.IsJoined() &&
-		f.mesh.LeaderStatus.GetIdle() && hasCenter(leader)
+	o.Self.IsPreferred = f.isFailbackDue(leader)
 	o.Leader = Fitness{
 		IsAvailable: f.isLeaderAvailable(leader), HasMajority: !o.IsLeaderLost, IsPreferred: !o.Self.IsPreferred,
 	}
@@ -100,6 +99,17 @@ func (f *Follower) findRecordedLeader() *peer.Peer {
 		}
 	}
 	return nil
+}
+
+// isFailbackDue reports whether this is the primary, has caught up with an idle leader, and reaches every replica that
+// leader does. Otherwise it might lose a gateway, which would take the mesh from it, and lose it to leader again.
+func (f *Follower) isFailbackDue(leader *peer.Peer) bool {
+	m := f.mesh
+	if m.State.Mesh.Replicas[0] != m.Node || !m.IsJoined() || !m.LeaderStatus.GetIdle() {
+		return false
+	}
+	return hasCenter(leader) &&
+		!slices.ContainsFunc(m.Replicas, func(p *peer.Peer) bool { return leader.Reaches(p.Node) && !p.IsReachable() })
 }
 
 // compareMeters returns Fitness.MissingCount of this follower, and of a leader to which it has no route.

@@ -21,6 +21,9 @@ const (
 	FogPause       Fault = "fog_pause"
 	FogClockStep   Fault = "fog_clock_step"
 	FogPartition   Fault = "fog_partition"
+	// FogPartialPartition cuts a random set of the links of all replicas, each by itself: to each other, to the center and
+	// to the meters.
+	FogPartialPartition Fault = "fog_partial_partition"
 	// FogPowerLoss crashes many nodes at once, each with its own disk fault or none.
 	FogPowerLoss Fault = "fog_power_loss"
 	// FogFalseSuspicion cuts a follower off from its leader, and later makes it
@@ -49,7 +52,8 @@ const (
 var (
 	fogFaults = []Fault{
 		FogCrash, FogEmptyDisk, FogOldDisk, FogCorruptDisk, FogFullDisk, FogSlowDisk, FogPause, FogClockStep,
-		FogPartition, FogPartition, FogPartition, FogPowerLoss, FogFalseSuspicion, FogDelayedRequests,
+		FogPartition, FogPartition, FogPartition, FogPartialPartition, FogPowerLoss, FogFalseSuspicion,
+		FogDelayedRequests,
 	}
 	centerFaults = []Fault{
 		CenterCrash, CenterEmptyDisk, CenterOldDisk, CenterSlowDisk, CenterPause, CenterClockStep, CenterPartition,
@@ -59,6 +63,7 @@ var (
 	// failoverFaults are those most likely to lose a receipted report.
 	failoverFaults = []Fault{
 		FogPowerLoss, FogPowerLoss, FogFalseSuspicion, FogDelayedRequests, FogPartition, FogSlowDisk, FogEmptyDisk,
+		FogPartialPartition,
 	}
 	allFaults = slices.Concat(fogFaults, centerFaults, meterFaults, []Fault{ServerClockStep})
 )
@@ -93,6 +98,10 @@ func (s *simulation) injectFault(fault Fault, preferred *process) {
 	}
 	if fault == FogPartition || fault == CenterPartition {
 		s.injectPartition(targets)
+		return
+	}
+	if fault == FogPartialPartition {
+		s.injectPartialPartition(candidates, s.now+s.drawFaultDuration())
 		return
 	}
 	if fault == FogPowerLoss {
@@ -267,6 +276,24 @@ func (s *simulation) injectPartition(targets []*process) {
 	both := []partition{outbound, inbound}
 	for _, p := range drawElement(s.random, both, both, both[:1], both[1:]) {
 		s.addPartition(p)
+	}
+}
+
+// injectPartialPartition cuts each link of targets with the same probability, until end.
+func (s *simulation) injectPartialPartition(targets []*process, end time.Duration) {
+	percent := drawElement(s.random, 25, 40, 60)
+	var visited endpointSet
+	for _, target := range targets {
+		visited |= 1 << target.endpoint
+		links := []endpointSet{centerEndpoints, meterEndpoints}
+		for _, f := range s.fogs {
+			if visited&(1<<f.endpoint) == 0 {
+				links = append(links, 1<<f.endpoint)
+			}
+		}
+		for _, others := range drawSubset(s.random, percent, links) {
+			target.disconnectFrom(others, end)
+		}
 	}
 }
 
