@@ -85,6 +85,8 @@ type harness struct {
 	isIncarnationStale bool
 	// isFreezeAnswered makes the center answer a freeze, without committing it.
 	isFreezeAnswered bool
+	// leaderEvidence, unless it is nil, answers each request that watches the mesh.
+	leaderEvidence *rpc.LeaderEvidence
 
 	// The radio is one queue without a limit, which each datagram to meterAddress occupies for datagramTime.
 	datagramTime time.Duration
@@ -104,6 +106,8 @@ type harness struct {
 	counts  []*rpc.Count
 	// takeoverRequestCount is the number of requests to lead from followers.
 	takeoverRequestCount int
+	// leadershipFieldCount is the number of leader reports and watched meshes in all requests.
+	leadershipFieldCount int
 }
 
 type delivery struct {
@@ -268,6 +272,10 @@ func (h *harness) answerExchange(n *node.Node, exchange centerclient.Exchange) {
 	}
 	response := &rpc.ExchangeResponse{Incarnation: incarnation, NowUnixMs: h.getWallTime().UnixMilli()}
 	h.clockNotices = append(h.clockNotices, exchange.Request.ClockNotices...)
+	h.leadershipFieldCount += len(exchange.Request.LeaderReports) + len(exchange.Request.WatchedMeshes)
+	if len(exchange.Request.WatchedMeshes) > 0 && h.leaderEvidence != nil {
+		response.LeaderEvidence = []*rpc.LeaderEvidence{h.leaderEvidence}
+	}
 	for _, operation := range exchange.Request.Operations {
 		result := &rpc.Result{State: h.state}
 		switch kind := operation.Kind.(type) {
