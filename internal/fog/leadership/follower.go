@@ -146,9 +146,12 @@ func (f *Follower) compareMeters() (ownCount, leaderCount int) {
 func (f *Follower) getRank() (rank int) {
 	replicas, recorded := f.mesh.State.Mesh.Replicas, f.mesh.GetRecordedLeader()
 	hasStatus := f.isRecordedMember(f.mesh.Node, f.mesh.Center.GetIncarnation())
+	// A peer that lacks the leader's heartbeats does not see the reason that this follower sees in them.
+	isLeaderReachable := recorded != nil && f.mesh.Peers.Find(recorded.Node).IsReachable()
 	for _, node := range replicas[:max(slices.Index(replicas, f.mesh.Node), 0)] {
-		isPreferred := !hasStatus || node != recorded.GetNode()
-		if recorded == nil || isPreferred && hasCenter(f.mesh.Peers.Find(node)) {
+		p, isRecorded := f.mesh.Peers.Find(node), node == recorded.GetNode()
+		isPreferred := !isRecorded && (!isLeaderReachable || p.Reaches(recorded.Node)) || isRecorded && !hasStatus
+		if recorded == nil || isPreferred && hasCenter(p) {
 			rank++
 		}
 	}

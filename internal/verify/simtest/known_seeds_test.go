@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"fogsum.example/fogsum/internal/protocol/rpc"
-	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 // listSeeds returns the seeds below count.
@@ -25,22 +24,19 @@ func newRunWithoutEpisodes(planSeed, seed uint64) *simulation {
 
 // At the freeze, the leader stops receiving from the meters, a follower, and the two center nodes that it tries first.
 func TestLeaderThatLosesItsMetersAndTwoCenterNodesAddsAtMostThreeSeconds(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "partial-partition-adds-timeouts", "^freshness .* expected at most 3s", func() error {
-		return findFirstViolation(listSeeds(20), func(seed uint64) *simulation {
-			s := newRunWithoutEpisodes(502824, seed)
-			s.HasScriptedFailure = true
-			isFreeze := func(o *rpc.Operation) bool { return o.GetFreeze() != nil }
-			s.network.interceptExchange = func(request *rpc.ExchangeRequest) {
-				if slices.ContainsFunc(request.Operations, isFreeze) {
-					s.network.interceptExchange = nil
-					const secondReplica, firstTwoCenters = 1 << 1, 0b11 << firstCenterEndpoint
-					s.addPartition(partition{
-						senders: meterEndpoints | secondReplica | firstTwoCenters, receivers: 1, end: s.getHealTime(),
-					})
-				}
+	runForSeeds(t, "long timing", 20, func(t *testing.T, seeded Plan) {
+		s := newRunWithoutEpisodes(502824, seeded.Seed)
+		s.HasScriptedFailure = true
+		isFreeze := func(o *rpc.Operation) bool { return o.GetFreeze() != nil }
+		s.network.interceptExchange = func(request *rpc.ExchangeRequest) {
+			if slices.ContainsFunc(request.Operations, isFreeze) {
+				s.network.interceptExchange = nil
+				const secondReplica, firstTwoCenters = 1 << 1, 0b11 << firstCenterEndpoint
+				s.addPartition(partition{
+					senders: meterEndpoints | secondReplica | firstTwoCenters, receivers: 1, end: s.getHealTime(),
+				})
 			}
-			return s
-		})
+		}
+		requireNoViolation(t, s)
 	})
 }
