@@ -25,8 +25,9 @@ func (meter *Meter) RequestOffsets(offsetsSize int, sendRequest func()) {
 		sendRequest()
 		meter.AddOneWay(ackSize)
 		meter.AddOneWay(uploadSize)
-		// The upload is followed by its ack, a report and a receipt.
-		c.LimitRate(scheduler.GetDatagramCost(uploadSize) + 4*scheduler.GetDatagramCost(ackSize))
+		// Besides the request, the upload causes its ack, a report and a receipt, and a request for the meter's backlog
+		// with its answer. A deep queue would hold any excess until the uploads time out.
+		c.LimitRate(scheduler.GetDatagramCost(uploadSize) + 6*scheduler.GetDatagramCost(ackSize))
 		meter.AwaitOffsets()
 	})
 }

@@ -52,8 +52,7 @@ const (
 var (
 	fogFaults = []Fault{
 		FogCrash, FogEmptyDisk, FogOldDisk, FogCorruptDisk, FogFullDisk, FogSlowDisk, FogPause, FogClockStep,
-		FogPartition, FogPartition, FogPartition, FogPartialPartition, FogPowerLoss, FogFalseSuspicion,
-		FogDelayedRequests,
+		FogPartition, FogPartition, FogPartition, FogPowerLoss, FogFalseSuspicion, FogDelayedRequests,
 	}
 	centerFaults = []Fault{
 		CenterCrash, CenterEmptyDisk, CenterOldDisk, CenterSlowDisk, CenterPause, CenterClockStep, CenterPartition,
@@ -63,7 +62,6 @@ var (
 	// failoverFaults are those most likely to lose a receipted report.
 	failoverFaults = []Fault{
 		FogPowerLoss, FogPowerLoss, FogFalseSuspicion, FogDelayedRequests, FogPartition, FogSlowDisk, FogEmptyDisk,
-		FogPartialPartition,
 	}
 	allFaults = slices.Concat(fogFaults, centerFaults, meterFaults, []Fault{ServerClockStep})
 )
@@ -169,7 +167,7 @@ func (s *simulation) listCandidates(fault Fault) (candidates []*process) {
 		return slices.Concat(s.listCandidates(FogClockStep), centers[s.Seed%2:][:(s.CenterCount-1)/2])
 	case fault == ServerClockStep:
 		return s.listServers()
-	case slices.Contains(fogFaults, fault):
+	case slices.Contains(fogFaults, fault) || fault == FogPartialPartition:
 		for _, f := range s.fogs {
 			if len(s.history.state.ListAssignedGroups(f.number)) > 0 {
 				candidates = append(candidates, &f.process)

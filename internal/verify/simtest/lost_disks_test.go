@@ -1,37 +1,26 @@
 package simtest
 
 import (
-	"fmt"
 	"testing"
 	"time"
-
-	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 // This is the last outage of scenarios/audit/all-disks-lost.yaml at the default deadline. The first two
 // neighborhoods are exactly at their floor. A quarter of the promised two deadlines must be left.
 func TestFullLinkRecoversFromTheLossOfEveryDiskWithSlack(t *testing.T) {
-	runForSeeds(t, "channel", 2, func(t *testing.T, seeded Plan) {
-		s, outageEnd := playLossOfEveryDisk(t, seeded.Seed, 0)
-		latest := requirePublishedBy(t, s, s.listTotalIDs(firstInterval+4), outageEnd+2*s.Timing.Deadline*3/4)
-		t.Logf("the last total is published %.0f s after the outage", (latest - outageEnd).Seconds())
-	})
+	runForSeeds(t, "channel", 2, func(t *testing.T, seeded Plan) { checkRecoveryTime(t, seeded.Seed, 0) })
 }
 
 // The scenario runs at ten times real time, so its queue of 1 s is this long.
 func TestDeepQueueRecoversFromTheLossOfEveryDisk(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "all-disks-lost", "^the last total", func() error {
-		for _, seed := range listSeeds(40) { // Any change of timing redraws a run.
-			s, outageEnd := playLossOfEveryDisk(t, seed, 10*time.Second)
-			delay := requirePublishedBy(t, s, s.listTotalIDs(firstInterval+4), never) - outageEnd
-			if limit := 2 * s.Timing.Deadline * 3 / 4; delay > limit {
-				return fmt.Errorf("the last total of seed %d is published %s after the outage, expected at most %s",
-					seed, delay, limit)
-			}
-		}
-		return nil
-	})
+	runForSeeds(t, "channel", 40, func(t *testing.T, seeded Plan) { checkRecoveryTime(t, seeded.Seed, 10*time.Second) })
+}
+
+func checkRecoveryTime(t *testing.T, seed uint64, queue time.Duration) {
+	t.Helper()
+	s, outageEnd := playLossOfEveryDisk(t, seed, queue)
+	latest := requirePublishedBy(t, s, s.listTotalIDs(firstInterval+4), outageEnd+2*s.Timing.Deadline*3/4)
+	t.Logf("the last total is published %.0f s after the outage", (latest - outageEnd).Seconds())
 }
 
 // playLossOfEveryDisk returns the finished run and the end of its outage. queue is 0 for the link's default.

@@ -198,7 +198,7 @@ func TestEachMutationIsDetected(t *testing.T) {
 				t.Fatalf("no seed violated %s; go test returned %v:\n%.2000s", m.expected, err, output)
 			}
 			t.Log(detection[0])
-			violation := Run(DrawPlan(requireValue(strconv.ParseUint(detection[1], 10, 64))), nil).Violation
+			violation := Run(drawSeedPlan(requireValue(strconv.ParseUint(detection[1], 10, 64))), nil).Violation
 			if violation != nil {
 				t.Errorf("that seed also fails without the mutation: %v", violation)
 			}

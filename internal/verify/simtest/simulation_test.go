@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"regexp"
 	"runtime"
@@ -43,7 +44,18 @@ func getTraceOutput() io.Writer {
 	return nil
 }
 
-func TestSeeds(t *testing.T) { runSeeds(t, *seedCount, DrawPlan) }
+func TestSeeds(t *testing.T) { runSeeds(t, *seedCount, drawSeedPlan) }
+
+// drawSeedPlan adds partial partitions to a third of the plans with several faults. It draws from a stream of its own,
+// so that the regression tests which name a seed of DrawPlan keep their faults.
+func drawSeedPlan(seed uint64) Plan {
+	const partitionStream = 46
+	plan, random := DrawPlan(seed), rand.New(rand.NewPCG(seed, partitionStream))
+	if plan.EpisodeCount > 0 && plan.MaxAddedLatency == 0 && drawChance(random, 33) {
+		plan.Faults = slices.Concat(plan.Faults, slices.Repeat([]Fault{FogPartialPartition}, 1+len(plan.Faults)/3))
+	}
+	return plan
+}
 
 // runSeeds runs the plans of count seeds from -seed on, and returns the sums of their counts.
 func runSeeds(t *testing.T, count uint64, drawPlan func(seed uint64) Plan) map[string]int {
