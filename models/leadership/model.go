@@ -1,5 +1,5 @@
-// Package leadership is an explicit-state model of one interval of one mesh: fenced
-// leadership, receipts, counts, the freeze and acks. README.md states what it covers.
+// Package leadership has explicit-state models of one mesh: fenced leadership, receipts, counts,
+// the freeze and acks in one interval, and the takeovers in a partition. README.md states what they cover.
 package leadership
 
 import "math/bits"

@@ -14,6 +14,8 @@ import (
 type Follower struct {
 	mesh    *replica.Mesh
 	elector Elector
+	// isAsking means that the last Advance has asked for the leadership.
+	isAsking bool
 	watch
 	prober prober
 	// heard is nil unless this follower lacks a route to the leader.
@@ -31,7 +33,7 @@ func (f *Follower) HandleChange(change replica.Change) {
 		if term := f.mesh.GetTerm(); term != nil {
 			f.elector.HandleReplacement(f.mesh.Timer.Now-term.StartedAt > 4*f.mesh.Timing.Interval)
 		}
-		f.watch = newWatch(f.mesh)
+		f.watch, f.isAsking = newWatch(f.mesh), false
 	}
 	f.elector.HandleNewLeader()
 }
@@ -60,10 +62,13 @@ func (f *Follower) Advance() {
 		RankDelay: f.mesh.Delays.StallTimeout/2 + 2*f.mesh.Center.GetRoundTrip(), HoldTime: f.mesh.Timing.Cutoff / 4,
 		DetectionTime: f.mesh.Delays.IdlePeriod + f.mesh.Delays.StallTimeout,
 	}
-	if claimAt := f.elector.Observe(f.mesh.Timer.Now, config, f.observeMesh()); claimAt > f.mesh.Timer.Now {
-		f.mesh.Timer.WakeBy(claimAt)
-	} else {
-		f.mesh.RequestLead(nil)
+	observation, wasAsking := f.observeMesh(), f.isAsking
+	if f.isAsking = !f.mesh.Timer.WaitUntil(f.elector.Observe(f.mesh.Timer.Now, config, observation)); !f.isAsking {
+		return
+	}
+	if f.mesh.RequestLead(nil); !wasAsking {
+		f.mesh.Logger.Info("asking to lead", "mesh", f.mesh.Number, "fitness", observation.Self,
+			"leader_fitness", observation.Leader)
 	}
 }
 
@@ -149,8 +154,10 @@ func (f *Follower) getRank() (rank int) {
 	// A peer that lacks the leader's heartbeats does not see the reason that this follower sees in them.
 	isLeaderReachable := recorded != nil && f.mesh.Peers.Find(recorded.Node).IsReachable()
 	for _, node := range replicas[:max(slices.Index(replicas, f.mesh.Node), 0)] {
-		p, isRecorded := f.mesh.Peers.Find(node), node == recorded.GetNode()
-		isPreferred := !isRecorded && (!isLeaderReachable || p.Reaches(recorded.Node)) || isRecorded && !hasStatus
+		p, isPreferred := f.mesh.Peers.Find(node), !hasStatus
+		if node != recorded.GetNode() {
+			isPreferred = !isLeaderReachable || p.Reaches(recorded.Node)
+		}
 		if recorded == nil || isPreferred && hasCenter(p) {
 			rank++
 		}

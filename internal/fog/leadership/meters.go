@@ -68,6 +68,7 @@ func (p *prober) sendProbes(shortfalls []*rpc.Shortfall) {
 		return
 	}
 	targets := p.listTargets(shortfalls)
+	p.sendAt = p.mesh.Timer.Now + p.mesh.Timing.Tick()/probesPerTick
 	if p.sentCount >= probeRoundCount*len(targets) {
 		return
 	}
@@ -80,7 +81,6 @@ func (p *prober) sendProbes(shortfalls []*rpc.Shortfall) {
 	}
 	path := gateway.Path{Address: meter.GetStoredAddress().AddrPort, Gateway: p.mesh.Node}
 	p.gateway.Send(meter, path, meter.MakeHeader(wire.TypeReportRequest), echo.Append(nil))
-	p.sendAt = p.mesh.Timer.Now + p.mesh.Timing.Tick()/probesPerTick
 	p.mesh.Timer.WakeBy(p.sendAt)
 }
 

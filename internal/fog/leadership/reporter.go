@@ -12,7 +12,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
-// ShortfallLister returns the totals of the last interval that had closed by closedBy, if they are below their floor.
+// ShortfallLister returns the totals of the last interval that had closed by closedBy, if they lack meters.
 type ShortfallLister func(closedBy time.Duration) []*rpc.Shortfall
 
 // reporter tells the unreachable replicas, through the center, that this leader is available and which meters it lacks.

@@ -20,7 +20,7 @@ const maxBackoffShift = 6
 type Fitness struct {
 	// IsAvailable means that the replica runs, and gets the center's responses.
 	IsAvailable bool
-	// MissingCount is the number of meters that it would lack in the totals below their floor.
+	// MissingCount is the number of meters that it would lack in the totals that it could not publish.
 	MissingCount int
 	// HasMajority means that it reaches enough replicas to give receipts.
 	HasMajority bool

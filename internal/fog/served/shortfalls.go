@@ -9,20 +9,29 @@ import (
 	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
-// ListShortfalls returns the totals of the last interval that had closed by closedBy, if they are below their floor.
+// ListShortfalls returns the totals of the last interval that had closed by closedBy, if they lack meters to be
+// published. Those are the ones below their floor, and all while the link is down, because the holders must answer too.
+// Behind a NAT, a link whose meters have their receipts also looks down.
 func (m *Mesh) ListShortfalls(closedBy time.Duration) (shortfalls []*rpc.Shortfall) {
 	interval := m.Timing.IntervalAt(m.Origin.Add(closedBy)) - 1
 	for _, s := range m.Epochs {
 		index := slices.IndexFunc(s.Totals, func(t *collection.TotalLink) bool { return t.Interval == interval })
-		if index < 0 || s.Totals[index].MeetsFloor() || s.Neighborhood.State.IsDecided(interval) {
+		if index < 0 {
 			continue
 		}
-		t := s.Totals[index].Total
-		shortfalls = append(shortfalls, &rpc.Shortfall{
-			Neighborhood: s.Neighborhood.Number, Epoch: uint32(s.Number), Interval: interval,
-			MissingSlots:  slotset.New(slices.Collect(t.IterateMissingSlots)...),
-			RequiredCount: uint32(t.CountMissing() - t.CountAllowedMissing()),
-		})
+		var missing slotset.Set
+		switch t := s.Totals[index].Total; {
+		case !t.MeetsFloor() && !t.IsFrozen():
+			missing = slotset.New(slices.Collect(t.IterateMissingSlots)...)
+		case !m.HasNAT() && m.Collection.IsLinkDown():
+			missing = slices.Clone(t.Epoch.Roster.Enrolled(interval))
+		}
+		if requiredCount := missing.Count() - s.Totals[index].CountAllowedMissing(); requiredCount > 0 {
+			shortfalls = append(shortfalls, &rpc.Shortfall{
+				Neighborhood: s.Neighborhood.Number, Epoch: uint32(s.Number), Interval: interval,
+				MissingSlots: missing, RequiredCount: uint32(requiredCount),
+			})
+		}
 	}
 	return shortfalls
 }

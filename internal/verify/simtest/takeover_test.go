@@ -194,6 +194,22 @@ func TestLoneFollowerReplacesALeaderThatReachesOnlyTheCenter(t *testing.T) {
 	})
 }
 
+// The leader has met the floor, and then waits for a link that does not return.
+func TestLoneFollowerReplacesALeaderThatLosesItsMetersBeforeTheSeal(t *testing.T) {
+	runForSeeds(t, "other follower down", 3, func(t *testing.T, plan Plan) {
+		plan.Timing, plan.MeterCounts, plan.IntervalCount, plan.HasScriptedOutage = longTiming, []int{20}, 5, true
+		s := newTestSimulation(plan)
+		closeTime := s.getCloseTime(firstInterval + 1)
+		s.scheduleFault(MeterDark, closeTime, never/4, 0)
+		s.scheduleFault(FogCrash, closeTime, s.getHealTime(), 1)
+		s.scheduleAt(closeTime+s.Timing.Cutoff-time.Second, func() {
+			s.fogs[0].disconnectFrom(fogEndpoints|meterEndpoints, s.getHealTime())
+		})
+		requireAllPublished(t, s)
+		requirePublishedBy(t, s, []totalID{{0, firstInterval + 1}}, closeTime+s.Timing.Deadline+s.Timing.Cutoff)
+	})
+}
+
 // fog2 reaches fog1, which reaches the leader but not the center.
 func TestOnlyReplicaWithTheCenterTakesOverForAnOverdueTotal(t *testing.T) {
 	for name, hasCenter := range map[string]bool{"leader with the center": true, "leader without it": false} {
