@@ -10,4 +10,4 @@ faults:
   - {interval: 0, at: -1500ms, action: meters_dark, neighborhoods: [1], count: 9}
   - {interval: 0, at: -1500ms, action: partition, fog: [0], from: [fog]}
   - {interval: 0, at: -1500ms, action: partition, fog: [1, 2], from: [meters]}
-expect: {published: 8, reasons: {dropout: 4}, min_live_included_fraction: 1, max_leader_changes: 4}
+expect: {published: 8, withheld: 4, min_live_included_fraction: 1, max_leader_changes: 4}

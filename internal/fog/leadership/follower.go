@@ -80,7 +80,7 @@ func (f *Follower) observeMesh() Observation {
 	}
 	o.IsLeaderLost = !leader.IsReachable() &&
 		f.mesh.IsMajority(func(p *peer.Peer) bool { return p.IsReachable() && !p.Reaches(leader.Node) })
-	o.Self.IsPreferred = f.isFailbackDue(leader)
+	o.IsLeaderSilent, o.Self.IsPreferred = f.isLeaderSilent(), f.isFailbackDue(leader)
 	o.Leader = Fitness{
 		IsAvailable: f.isLeaderAvailable(leader), HasMajority: !o.IsLeaderLost, IsPreferred: !o.Self.IsPreferred,
 	}

@@ -6,7 +6,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"fogsum.example/fogsum/internal/fog/peer"
 	"fogsum.example/fogsum/internal/fog/replica"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/slotset"
@@ -23,34 +22,39 @@ type reporter struct {
 	heard heardMeters
 	// servingSince is the start of the term, or the end of the last outage of the center in it.
 	servingSince time.Duration
-	isReporting  bool
-	shortfalls   []*rpc.Shortfall
+	// unreachable lists the replicas for which the leader reports. It is empty during an outage of the center.
+	unreachable []uint32
+	shortfalls  []*rpc.Shortfall
 	// measureAt is the time of the next update of shortfalls.
 	measureAt time.Duration
 }
 
-// updateReport polls the center whenever the report is new. Otherwise it travels with the usual exchanges.
+// updateReport polls the center when the shortfalls change, and when a replica becomes unreachable, which then expects a
+// report. Otherwise the report travels with the usual exchanges.
 func (r *reporter) updateReport() {
-	m, wasReporting := r.mesh, r.isReporting
+	m := r.mesh
 	if m.Center.IsUnreachable() {
-		r.servingSince, r.isReporting, r.shortfalls = m.Timer.Now, false, nil
+		r.servingSince, r.unreachable, r.shortfalls = m.Timer.Now, nil, nil
 		return
 	}
-	r.isReporting = slices.ContainsFunc(m.Replicas, func(p *peer.Peer) bool { return !p.IsReachable() })
-	if !r.isReporting {
+	for _, p := range m.Replicas {
+		if index := slices.Index(r.unreachable, p.Node); index < 0 && !p.IsReachable() {
+			r.unreachable = append(r.unreachable, p.Node)
+			m.Center.RequestPoll()
+		} else if index >= 0 && p.IsReachable() {
+			r.unreachable = slices.Delete(r.unreachable, index, index+1)
+		}
+	}
+	if len(r.unreachable) == 0 {
 		r.shortfalls = nil
-		return
+	} else if !m.Timer.WaitUntil(r.measureAt) {
+		shortfalls := r.measureShortfalls()
+		if !slices.EqualFunc(shortfalls, r.shortfalls, func(a, b *rpc.Shortfall) bool { return proto.Equal(a, b) }) {
+			m.Center.RequestPoll()
+		}
+		r.shortfalls, r.measureAt = shortfalls, m.Timer.Now+m.Timing.Cutoff/8
+		m.Timer.WakeBy(r.measureAt)
 	}
-	if wasReporting && m.Timer.WaitUntil(r.measureAt) {
-		return
-	}
-	shortfalls := r.measureShortfalls()
-	isEqual := func(a, b *rpc.Shortfall) bool { return proto.Equal(a, b) }
-	if !wasReporting || !slices.EqualFunc(shortfalls, r.shortfalls, isEqual) {
-		m.Center.RequestPoll()
-	}
-	r.shortfalls, r.measureAt = shortfalls, m.Timer.Now+m.Timing.Cutoff/8
-	m.Timer.WakeBy(r.measureAt)
 }
 
 // measureShortfalls judges a total once this leader has had as long for it as any has until its first count.
@@ -76,7 +80,7 @@ func (r *reporter) ListShortfalls() []*rpc.Shortfall { return r.shortfalls }
 
 // AddReport adds the current report to request, if a replica is unreachable.
 func (r *reporter) AddReport(request *rpc.ExchangeRequest) {
-	if r.isReporting {
+	if len(r.unreachable) > 0 {
 		request.LeaderReports = append(request.LeaderReports, &rpc.LeaderReport{
 			Mesh: r.mesh.Number, Fence: r.mesh.State.Fence, SentMs: uint64(r.mesh.Timer.Now.Milliseconds()),
 			Shortfalls: r.shortfalls,

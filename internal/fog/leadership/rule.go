@@ -52,19 +52,20 @@ func compareBools(a, b bool) int {
 // those that the follower has heard since. hearsMissing means that it hears meters that the leader lacks.
 //
 // Without sideCount, two sides that each hear half of the meters would take turns. Without hearsMissing, a follower
-// would take over for meters that are dark.
+// would take over for meters that are dark. A side that has lacked meters stays the worse one while the leader's are
+// dark too, or it would have the mesh when they return.
 func EstimateMissingCount(leaderCount, sideCount int, hearsMissing bool) int {
 	if hearsMissing {
 		return sideCount
 	}
-	return max(sideCount, leaderCount)
+	return sideCount + leaderCount
 }
 
 // Observation is what a follower knows of its mesh.
 type Observation struct {
 	Self, Leader Fitness
-	// IsLeaderLost means that a majority cannot reach the leader.
-	IsLeaderLost bool
+	// IsLeaderLost means that a majority cannot reach the leader, and IsLeaderSilent that it has missed a report.
+	IsLeaderLost, IsLeaderSilent bool
 	// Rank is the number of followers that should get to ask first.
 	Rank int
 }
@@ -73,7 +74,7 @@ type Observation struct {
 type Config struct {
 	// RankDelay is the time that a follower of a lower rank needs to take over.
 	RankDelay time.Duration
-	// HoldTime is the least time for which a follower must be the better one, unless a majority has lost the leader.
+	// HoldTime is the least time for which a follower must be the better one, while the leader may be working.
 	HoldTime time.Duration
 	// DetectionTime is the longest time that a follower needs to detect the failure of another.
 	DetectionTime time.Duration
@@ -86,6 +87,9 @@ const (
 	urgencyNone urgency = iota
 	// urgencyFailover asks at once.
 	urgencyFailover
+	// urgencySilence follows the timeout of a report, which has let any majority go first. It waits only after a quick
+	// replacement.
+	urgencySilence
 	// urgencyImprovement lets a majority go first, and outlasts an observation that is about to change.
 	urgencyImprovement
 	// urgencyMajority also waits for Config.DetectionTime. The leader may only have been the first to detect the failure
@@ -99,6 +103,8 @@ func (o Observation) getUrgency() urgency {
 		return urgencyNone
 	case o.Self.HasMajority && (!o.Leader.IsAvailable || o.IsLeaderLost):
 		return urgencyFailover
+	case o.IsLeaderSilent:
+		return urgencySilence
 	case o.Self.HasMajority && !o.Leader.HasMajority:
 		return urgencyMajority
 	}
@@ -126,6 +132,8 @@ func (e *Elector) Observe(now time.Duration, config Config, observation Observat
 		return wakeup.Never
 	case urgencyFailover:
 		return at
+	case urgencySilence:
+		return at + holdTime - config.HoldTime
 	case urgencyMajority:
 		return at + holdTime + config.DetectionTime
 	default:

@@ -35,7 +35,8 @@ func TestClaimTimes(t *testing.T) {
 		"preferred replicas go first": {Observation{Self: inMajority, Rank: 2}, 2 * time.Second},
 		"isolated replica":            {Observation{Self: inMinority, Leader: majorityLeader}, wakeup.Never},
 		"two minorities":              {Observation{Self: inMinority, Leader: minorityLeader}, wakeup.Never},
-		"single survivor":             {Observation{Self: inMinority, Leader: failedLeader}, holdTime},
+		"single survivor":             {Observation{Self: inMinority, Leader: failedLeader, IsLeaderSilent: true}, 0},
+		"first replica to start":      {Observation{Self: inMinority}, holdTime},
 		"primary is back":             {primaryFailback, holdTime},
 		"primary is back alone":       {Observation{Self: minorityLeader, Leader: inMajority}, wakeup.Never},
 		"leader loses its majority first": {

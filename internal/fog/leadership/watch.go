@@ -18,8 +18,8 @@ type watch struct {
 	mesh *replica.Mesh
 	// startedAt is the time at which the doubt arose, or wakeup.Never without one.
 	startedAt time.Duration
-	// aliveAt is the time from which the leader's silence counts.
-	aliveAt time.Duration
+	// The leader's next report is due within reportPeriod after aliveAt.
+	aliveAt, reportPeriod time.Duration
 	// hasHadRoute means that this follower has reached the leader, or a replica that does.
 	hasHadRoute bool
 	// report is the leader's latest, or nil. No report up to heartbeatSentMs is news.
@@ -46,9 +46,10 @@ func (w *watch) updateWatch(leader *peer.Peer) {
 		return
 	}
 	if w.startedAt == wakeup.Never {
-		if w.startedAt, w.aliveAt = m.Timer.Now, m.Timer.Now; leader.IsReachable() {
-			m.Center.RequestPoll()
-		}
+		w.startWatch(leader)
+	}
+	if timeoutAt := w.getTimeoutTime(); w.readAt < timeoutAt && !m.Timer.WaitUntil(timeoutAt) {
+		m.Center.LimitPollDelay(0)
 	}
 	period := m.Delays.StallTimeout
 	if !leader.IsReachable() && !w.awaitsFirstReport() {
@@ -59,8 +60,34 @@ func (w *watch) updateWatch(leader *peer.Peer) {
 	}
 }
 
-// restartTimeout discounts an outage of the center, in which the leader could not report either.
-func (w *watch) restartTimeout() { w.aliveAt = w.mesh.Timer.Now }
+// startWatch expects the report that leader sends as soon as it misses this follower's heartbeat.
+func (w *watch) startWatch(leader *peer.Peer) {
+	m := w.mesh
+	w.startedAt = m.Timer.Now
+	if w.restartTimeout(); leader.IsReachable() {
+		m.Center.RequestPoll()
+	} else if w.heartbeatSentMs != 0 {
+		w.reportPeriod = max(leader.GetRemoteExpiry()-m.Timer.Now, 0)
+	}
+}
+
+// restartTimeout follows a report, or an outage of the center, in which the leader could not report either.
+func (w *watch) restartTimeout() {
+	w.aliveAt, w.reportPeriod = w.mesh.Timer.Now, w.mesh.Delays.IdlePeriod
+}
+
+// getTimeoutTime returns the time by which every center node has the next report of an available leader.
+func (w *watch) getTimeoutTime() time.Duration {
+	if w.evidence.GetIsCenterSlow() {
+		return w.aliveAt + w.mesh.Delays.IdlePeriod + w.getReportDelay()
+	}
+	return w.aliveAt + w.reportPeriod + w.getReportDelay()
+}
+
+// isLeaderSilent reports whether the leader has missed a report.
+func (w *watch) isLeaderSilent() bool {
+	return w.readAt >= w.startedAt && w.evidence.GetIsConclusive() && w.readAt >= w.getTimeoutTime()
+}
 
 // AddWatch asks for the evidence about a doubted leader.
 func (w *watch) AddWatch(request *rpc.ExchangeRequest) {
@@ -82,7 +109,8 @@ func (w *watch) HandleResponse(response *rpc.ExchangeResponse, sentAt time.Durat
 	}
 	if report := w.evidence.GetReport(); report.GetFence() == w.mesh.State.Fence &&
 		report.GetSentMs() > max(w.report.GetSentMs(), w.heartbeatSentMs) {
-		w.report, w.aliveAt = report, w.mesh.Timer.Now
+		w.report = report
+		w.restartTimeout()
 	}
 }
 
@@ -102,7 +130,7 @@ func (w *watch) isLeaderAvailable(leader *peer.Peer) bool {
 	switch {
 	case w.readAt < w.startedAt:
 		return true
-	case w.evidence.GetIsConclusive() && w.readAt > w.aliveAt+w.mesh.Delays.IdlePeriod+w.getReportDelay():
+	case w.isLeaderSilent():
 		return false
 	}
 	// After an outage of the center, the leader may just not have retried yet.

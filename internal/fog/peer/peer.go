@@ -37,6 +37,8 @@ type Peer struct {
 	roundTrip  time.Duration
 	receivedAt time.Duration
 	expiresAt  time.Duration
+	// promisedAt is the latest time by which the peer has been promised an envelope while it was connected.
+	promisedAt time.Duration
 	// isConnected means that envelopes flow in both directions.
 	isConnected bool
 	// registered is the last Heartbeat with an incarnation from the center, or nil.
@@ -98,6 +100,9 @@ func (p *Peer) GetReceiveTime() time.Duration { return p.receivedAt }
 
 // GetExpiry returns the time at which a reachable peer counts as failed.
 func (p *Peer) GetExpiry() time.Duration { return p.expiresAt }
+
+// GetRemoteExpiry returns the time by which the peer counts this node as failed, if it gets no further envelope.
+func (p *Peer) GetRemoteExpiry() time.Duration { return p.promisedAt + p.GetTimeout() }
 
 // Receive processes an envelope for this node at incarnation, and returns its valid messages.
 // ok is false if the envelope is older than the last one.
@@ -205,6 +210,7 @@ func (p *Peer) TakeEnvelope(now time.Duration, incarnation uint64, period time.D
 		NextWithinMs: uint32(period.Milliseconds()), SentMs: uint64(now.Milliseconds()),
 	}
 	if now < p.expiresAt {
+		p.promisedAt = max(p.promisedAt, now+period)
 		envelope.ReceiverIncarnation = p.Heartbeat.Incarnation
 		envelope.EchoMs = p.Heartbeat.SentMs + uint64((now - p.receivedAt).Milliseconds())
 	}

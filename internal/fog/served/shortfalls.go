@@ -20,13 +20,19 @@ func (m *Mesh) ListShortfalls(closedBy time.Duration) (shortfalls []*rpc.Shortfa
 			continue
 		}
 		var missing slotset.Set
-		switch t := s.Totals[index].Total; {
+		t := s.Totals[index]
+		switch {
+		case m.Timer.Now < t.GetDelayedReportTime()+m.Timing.Cutoff/4: // The link is only slow.
 		case !t.MeetsFloor() && !t.IsFrozen():
-			missing = slotset.New(slices.Collect(t.IterateMissingSlots)...)
+			for slot, lastReceivedAt := range t.IterateAwaited {
+				if lastReceivedAt < t.GetCloseTime() { // No other replica would get more from a meter that is heard.
+					missing.Add(slot)
+				}
+			}
 		case !m.HasNAT() && m.Collection.IsLinkDown():
-			missing = slices.Clone(t.Epoch.Roster.Enrolled(interval))
+			missing = slices.Clone(s.Latest.Roster.Enrolled(interval))
 		}
-		if requiredCount := missing.Count() - s.Totals[index].CountAllowedMissing(); requiredCount > 0 {
+		if requiredCount := missing.Count() - t.CountAllowedMissing(); requiredCount > 0 {
 			shortfalls = append(shortfalls, &rpc.Shortfall{
 				Neighborhood: s.Neighborhood.Number, Epoch: uint32(s.Number), Interval: interval,
 				MissingSlots: missing, RequiredCount: uint32(requiredCount),

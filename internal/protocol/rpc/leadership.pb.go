@@ -100,7 +100,7 @@ type Shortfall struct {
 	Neighborhood uint32                 `protobuf:"varint,1,opt,name=neighborhood,proto3" json:"neighborhood,omitempty"`
 	Epoch        uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Interval     uint32                 `protobuf:"varint,3,opt,name=interval,proto3" json:"interval,omitempty"`
-	// The meters without a report, or all if the leader has lost its link before the shares.
+	// The meters that the leader has not heard since the close, or all if it has lost its link before the shares.
 	MissingSlots []byte `protobuf:"bytes,4,opt,name=missing_slots,json=missingSlots,proto3" json:"missing_slots,omitempty"`
 	// The number of those that the floor requires.
 	RequiredCount uint32 `protobuf:"varint,5,opt,name=required_count,json=requiredCount,proto3" json:"required_count,omitempty"`

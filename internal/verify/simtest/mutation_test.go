@@ -135,9 +135,9 @@ var mutations = []mutation{
 		Liveness,
 	},
 	{
-		"wait_for_the_leader_to_restart", "fog/leadership/leadership.go",
-		" || o.Leader == LeaderFailed",
-		"",
+		"wait_for_the_leader_to_restart", "fog/leadership/follower.go",
+		"f.updateWatch(leader); leader == nil {",
+		"f.updateWatch(leader); leader != nil { o.Leader = o.Self }; if true {",
 		Freshness,
 	},
 	{

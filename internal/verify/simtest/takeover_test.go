@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"fogsum.example/fogsum/internal/protocol/deployment"
 )
 
 func TestReportsPassADeadLeaderAndLoss(t *testing.T) {
@@ -176,6 +178,31 @@ func TestLastReplicaTakesOverForAWithheldTotal(t *testing.T) {
 		s.scheduleFault(FogCrash, closeTime+s.Timing.Deadline, s.getHealTime(), 0, 1)
 		requireAllPublished(t, s)
 		requirePublishedBy(t, s, []totalID{{0, firstInterval}}, closeTime+s.Timing.Deadline+s.Timing.Cutoff)
+	})
+}
+
+// One follower and then the leader crash in the burst, and return before the deadline.
+func TestLastReplicaPublishesBeforeItsPeersReturn(t *testing.T) {
+	runForSeeds(t, "two crashes in the burst", 4, func(t *testing.T, plan Plan) {
+		plan.Timing, plan.MeterCounts, plan.HasScriptedFailure = deployment.DefaultTiming(), []int{20}, true
+		s := newTestSimulation(plan)
+		closeTime := s.getCloseTime(firstInterval + 1)
+		s.scheduleFault(MeterDark, closeTime, never/4, 0)
+		s.scheduleFault(FogCrash, closeTime+15*time.Second, closeTime+75*time.Second, 1)
+		s.scheduleFault(FogCrash, closeTime+30*time.Second, closeTime+90*time.Second, 0)
+		requireAllPublished(t, s)
+		requirePublishedBy(t, s, []totalID{{0, firstInterval + 1}}, closeTime+s.Timing.Cutoff+3*time.Second)
+	})
+}
+
+// Both sides of the partition hear every meter, and no meter has a reading.
+func TestMetersWithoutReadingsCauseNoTakeover(t *testing.T) {
+	runForSeeds(t, "isolated follower", 2, func(t *testing.T, plan Plan) {
+		plan.Timing, plan.IntervalCount, plan.HasScriptedOutage, plan.DropoutPermille = longTiming, 5, true, 1000
+		s := newTestSimulation(plan)
+		s.scheduleAt(s.getCloseTime(firstInterval), func() { s.fogs[2].disconnectFrom(fogEndpoints, s.getHealTime()) })
+		requireNoViolation(t, s)
+		requireOneLeader(t, s)
 	})
 }
 
