@@ -24,7 +24,8 @@ func runWithInventedReport(t *testing.T, isMeterDark, isMerged bool) (*simulatio
 	sendTime := closeTime - s.Timing.Tick()
 	if isMerged {
 		sendTime = closeTime - 3*time.Second
-		s.scheduleFault(FogPartition, sendTime-time.Second, sendTime+time.Second, 1)
+		// fog1 keeps the center. Otherwise fog2 leads whenever fog1 regains its peers before the center.
+		s.scheduleAt(sendTime-time.Second, func() { s.fogs[1].disconnectFrom(fogEndpoints, sendTime+time.Second) })
 		s.scheduleFault(FogCrash, sendTime+time.Second/2, closeTime+s.Timing.Deadline, 0)
 	}
 	s.scheduleAt(sendTime, func() {
