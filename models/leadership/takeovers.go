@@ -95,7 +95,9 @@ func (m *takeoverSearch) isFitter(s takeoverState, node int) bool {
 	leader := int(s.leader)
 	isFailback := node == 0 && m.links[node].contains(leader) &&
 		(m.links[node]|m.links[leader] == m.links[node] || m.Weakening == FailBackInAPartition)
-	own := fog.Fitness{IsAvailable: m.hasCenter.contains(node), HasMajority: m.hasMajority(node), IsPreferred: isFailback}
+	own := fog.Fitness{
+		IsAvailable: m.hasCenter.contains(node), HasMajority: m.hasMajority(node), IsPreferred: isFailback,
+	}
 	other := fog.Fitness{IsAvailable: m.hasCenter.contains(leader), IsPreferred: !isFailback}
 	if m.Weakening == PreferNoIncumbent {
 		own.IsPreferred, other.IsPreferred = true, false
@@ -132,7 +134,8 @@ func (m *takeoverSearch) listSuccessors(s takeoverState) (successors []takeoverS
 	}
 	for node := range m.ReplicaCount {
 		if node != int(s.leader) && m.isFitter(s, node) {
-			successors = append(successors, m.sendStatus(takeoverState{leader: uint8(node), shortfalls: s.shortfalls}, 0))
+			next := takeoverState{leader: uint8(node), shortfalls: s.shortfalls}
+			successors = append(successors, m.sendStatus(next, 0))
 		}
 	}
 	return successors
@@ -145,7 +148,7 @@ func (m *takeoverSearch) isServed(s takeoverState) bool {
 		if !m.hasCenter.contains(node) {
 			continue
 		}
-		// A replica takes a meter for unreachable until it hears it, which a meter that another one serves does not try.
+		// A replica takes a meter for unreachable until it hears it, and hears none that the leader serves.
 		isComplete := m.heard[node] == m.listAllGroups() && !m.HasEarlierPartition
 		if !m.hasCenter.contains(int(s.leader)) || isComplete && m.listUnserved(int(s.leader)) != 0 {
 			return false

@@ -34,6 +34,7 @@ func TestLatestReportOfTheLeaderReachesAReplicaAtAnotherCenterNode(t *testing.T)
 	other := service.New(service.Config{Deployment: c.Deployment, Secrets: c.Secrets})
 	schemetest.Must(other, other.Ledger().Reload(c.Store))
 	var revision uint64
+	oversized := []*rpc.Shortfall{{MissingSlots: make([]byte, 1<<20)}}
 	for index, step := range []struct {
 		node           uint32
 		report         *rpc.LeaderReport
@@ -43,11 +44,11 @@ func TestLatestReportOfTheLeaderReachesAReplicaAtAnotherCenterNode(t *testing.T)
 		{0, &rpc.LeaderReport{Fence: 1, SentMs: 4}, 5},
 		{1, &rpc.LeaderReport{Fence: 1, SentMs: 6}, 5},
 		{0, &rpc.LeaderReport{Fence: 2, SentMs: 6}, 5},
-		{0, &rpc.LeaderReport{Fence: 1, SentMs: 7, Shortfalls: []*rpc.Shortfall{{MissingSlots: make([]byte, 1<<20)}}}, 7},
+		{0, &rpc.LeaderReport{Fence: 1, SentMs: 7, Shortfalls: oversized}, 7},
 	} {
 		sendLeaderReport(c.Service, step.node, step.report)
 		var reports []*rpc.LeaderReport
-		reports, revision = c.Service.LeaderReports.List(revision)
+		reports, revision = c.LeaderReports.List(revision)
 		other.LeaderReports.Merge(reports)
 		evidence := readLeaderEvidence(other, 2, c.Now)
 		if report := evidence.Report; report.SentMs != step.expectedSentMs || report.Shortfalls != nil ||
@@ -56,7 +57,7 @@ func TestLatestReportOfTheLeaderReachesAReplicaAtAnotherCenterNode(t *testing.T)
 				index, evidence, step.expectedSentMs)
 		}
 	}
-	if reports, _ := c.Service.LeaderReports.List(revision); reports != nil {
+	if reports, _ := c.LeaderReports.List(revision); reports != nil {
 		t.Errorf("the reports after the last revision are %v, expected none", reports)
 	}
 	if evidence := readLeaderEvidence(other, 3, c.Now); evidence != nil {
@@ -86,7 +87,7 @@ func TestCenterIsSlowJustAfterASlowExchange(t *testing.T) {
 	} {
 		c := newServingCenter(10)
 		response := &rpc.ExchangeResponse{NowUnixMs: c.Now.UnixMilli()}
-		c.Service.LeaderReports.HandleExchange(4, test.request, response, test.duration)
+		c.LeaderReports.HandleExchange(4, test.request, response, test.duration)
 		if actual := readLeaderEvidence(c.Service, 2, c.Now.Add(test.age)).IsCenterSlow; actual != test.expected {
 			t.Errorf("%s: is_center_slow is %t, expected %t", name, actual, test.expected)
 		}

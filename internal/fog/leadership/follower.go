@@ -86,7 +86,8 @@ func (f *Follower) observeMesh() Observation {
 	}
 	switch {
 	case leader.IsReachable():
-		o.Leader.HasMajority = f.mesh.IsMajority(func(p *peer.Peer) bool { return p == leader || leader.Reaches(p.Node) })
+		isReached := func(p *peer.Peer) bool { return p == leader || leader.Reaches(p.Node) }
+		o.Leader.HasMajority = f.mesh.IsMajority(isReached)
 		f.heard = nil
 	case f.mesh.FindDownlinkPeer(leader.Node).IsReachable(): // The leader gets the datagrams that this node does.
 		f.heard = nil

@@ -29,8 +29,8 @@ type reporter struct {
 	measureAt time.Duration
 }
 
-// updateReport polls the center when the shortfalls change, and when a replica becomes unreachable, which then expects a
-// report. Otherwise the report travels with the usual exchanges.
+// updateReport polls the center when the shortfalls change, and when a replica becomes unreachable, which then expects
+// a report. Otherwise the report travels with the usual exchanges.
 func (r *reporter) updateReport() {
 	m := r.mesh
 	if m.Center.IsUnreachable() {

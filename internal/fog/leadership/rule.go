@@ -24,8 +24,8 @@ type Fitness struct {
 	MissingCount int
 	// HasMajority means that it reaches enough replicas to give receipts.
 	HasMajority bool
-	// IsPreferred holds for the leader, so that equals do not take turns. While the mesh is idle, it holds for a primary
-	// that has caught up instead, which keeps the load spread as the operator placed it.
+	// IsPreferred holds for the leader, so that equals do not take turns. While the mesh is idle, it holds for a
+	// primary that has caught up instead, which keeps the load spread as the operator placed it.
 	IsPreferred bool
 }
 
@@ -92,8 +92,8 @@ const (
 	urgencySilence
 	// urgencyImprovement lets a majority go first, and outlasts an observation that is about to change.
 	urgencyImprovement
-	// urgencyMajority also waits for Config.DetectionTime. The leader may only have been the first to detect the failure
-	// of the replicas that are this follower's majority.
+	// urgencyMajority also waits for Config.DetectionTime. The leader may only have been the first to detect the
+	// failure of the replicas that are this follower's majority.
 	urgencyMajority
 )
 

@@ -46,7 +46,8 @@ func TestClaimTimes(t *testing.T) {
 			Observation{Self: inMinority, Leader: addMissingMeters(majorityLeader, 1)}, holdTime,
 		},
 		"majority without meters follows": {
-			Observation{Self: addMissingMeters(inMajority, 1), Leader: minorityLeader, IsLeaderLost: true}, wakeup.Never,
+			Observation{Self: addMissingMeters(inMajority, 1), Leader: minorityLeader, IsLeaderLost: true},
+			wakeup.Never,
 		},
 	} {
 		if actual := new(Elector).Observe(0, testConfig, c.observation); actual != c.expected {

@@ -21,8 +21,8 @@ const (
 	FogPause       Fault = "fog_pause"
 	FogClockStep   Fault = "fog_clock_step"
 	FogPartition   Fault = "fog_partition"
-	// FogPartialPartition cuts a random set of the links of all replicas, each by itself: to each other, to the center and
-	// to the meters.
+	// FogPartialPartition cuts a random set of the links of all replicas, each by itself: to each other, to the
+	// center and to the meters.
 	FogPartialPartition Fault = "fog_partial_partition"
 	// FogPowerLoss crashes many nodes at once, each with its own disk fault or none.
 	FogPowerLoss Fault = "fog_power_loss"

@@ -14,8 +14,8 @@ func TestLastingPartialPartitionEndsWithOneLeaderThatServesTheMesh(t *testing.T)
 	for _, replicaCount := range []int{3, 5} {
 		for link, natTimeout := range map[string]time.Duration{"direct": 0, "nat": longTiming.Cutoff * 2 / 3} {
 			runForSeeds(t, fmt.Sprint(link, replicaCount), 6, func(t *testing.T, plan Plan) {
-				plan.Timing, plan.MeterCounts, plan.MeshCount, plan.Mesh.NATTimeout = longTiming, []int{10, 5}, 1, natTimeout
-				plan.ReplicaCount, plan.FogCount = replicaCount, replicaCount
+				plan.Timing, plan.MeterCounts, plan.MeshCount = longTiming, []int{10, 5}, 1
+				plan.ReplicaCount, plan.FogCount, plan.Mesh.NATTimeout = replicaCount, replicaCount, natTimeout
 				plan.IntervalCount, plan.HasScriptedOutage = intervalCount+1, true
 				s := newTestSimulation(plan)
 				closeTime := s.getCloseTime(firstInterval + 1)
@@ -24,7 +24,8 @@ func TestLastingPartialPartitionEndsWithOneLeaderThatServesTheMesh(t *testing.T)
 				s.scheduleAt(closeTime-drawDuration(s.random, s.Timing.Cutoff), func() {
 					s.injectPartialPartition(s.listCandidates(FogPartialPartition), s.getHealTime())
 					canBeServed = slices.ContainsFunc(s.fogs, func(f *fogNode) bool {
-						return !s.isPartitioned(f.endpoint, firstCenterEndpoint) && !s.isPartitioned(f.endpoint, meterEndpoint)
+						return !s.isPartitioned(f.endpoint, firstCenterEndpoint) &&
+							!s.isPartitioned(f.endpoint, meterEndpoint)
 					})
 				})
 				s.scheduleAt(s.getCloseTime(firstInterval+settlingCount), func() {
@@ -35,8 +36,8 @@ func TestLastingPartialPartitionEndsWithOneLeaderThatServesTheMesh(t *testing.T)
 					if count := s.counts["leaderships"] - settledLeaderCount; count > 0 {
 						t.Errorf("%d takeovers after %d intervals of the partition, expected 0", count, settlingCount)
 					}
-					for interval := uint32(firstInterval); canBeServed && interval < firstInterval+settlingCount; interval++ {
-						if id := (totalID{0, interval}); !s.isPublished(id) {
+					for offset := range uint32(settlingCount) {
+						if id := (totalID{0, firstInterval + offset}); canBeServed && !s.isPublished(id) {
 							t.Errorf("%s is not published at the end of the partition", id)
 						}
 					}
