@@ -56,7 +56,7 @@ func (a *Sender) resolveAnnouncement(pending *announcement) (isResolved bool) {
 	owed := slotset.Unite(pending.slots, included)
 	pending.slots = nil
 	for slot := range owed.All() {
-		if state := s.GetMeter(slot); state != nil && state.IsReachable() {
+		if state := s.GetMeter(slot); state != nil && state.IsReachable() && !state.HasOverloadSchedule() {
 			pending.slots.Add(slot)
 			state.QueueAck()
 		}

@@ -88,6 +88,9 @@ func (a *Sender) completeAck(m served.Meter, to gateway.Path, ack wire.Ack) wire
 	if ack.Status == wire.StatusPending || ack.Status == wire.StatusReceipt {
 		ack.EarlierCount = uint16(min(m.Neighborhood.State.CountUnsettledBefore(ack.Interval), math.MaxUint16))
 	}
+	if ack.IsOverloaded = m.GetState().HasOverloadSchedule(); m.GetState().NeedsIncludedCount() {
+		ack.IncludedCount = a.countIncludedBefore(m, ack.Interval-uint32(ack.EarlierCount))
+	}
 	ack.Generation = m.Neighborhood.GetGeneration(ack.Interval)
 	gatewayIndex := m.GetState().GetGatewayIndex()
 	selected := a.router.FindGateway(gatewayIndex)
@@ -101,7 +104,9 @@ func (a *Sender) completeAck(m served.Meter, to gateway.Path, ack wire.Ack) wire
 	}), 0))
 	roundTime, sendDelay := m.GetState().GetSchedule()
 	if a.mesh.HasNAT() {
-		roundTime = max(roundTime, m.GetState().GetMinRoundTime(a.estimateStorageTime()))
+		if !ack.IsOverloaded {
+			roundTime = max(roundTime, m.GetState().GetMinRoundTime(a.estimateStorageTime()))
+		}
 		ack.PollDelay = uint8(min((a.getPollDelay(m, ack)+tick-1)/tick, math.MaxUint8))
 	} else if !address.IsStored(m, to.Address) {
 		ack.PollDelay = uint8(max(a.mesh.Timing.KeepalivePeriod()/tick, 1))
@@ -135,3 +140,13 @@ func (a *Sender) getPollDelay(m served.Meter, ack wire.Ack) (delay time.Duration
 
 // selectEarlierDelay takes a delay of 0 as none.
 func selectEarlierDelay(a, b time.Duration) time.Duration { return min(cmp.Or(a, b), cmp.Or(b, a)) }
+
+// countIncludedBefore returns the Ack.IncludedCount of the intervals before end.
+func (a *Sender) countIncludedBefore(m served.Meter, end uint32) (count uint8) {
+	for ; count < wire.MaxIncludedCount && uint32(count)+1 < end; count++ {
+		if status, _ := a.findStatedStatus(m, end-1-uint32(count)); status != wire.StatusIncluded {
+			break
+		}
+	}
+	return count
+}

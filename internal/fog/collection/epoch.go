@@ -64,12 +64,17 @@ type Epoch struct {
 	collectors []*Collector
 	// resumedUntil is the time until which offline meters are asked for overdue reports, and backoffs are short.
 	resumedUntil time.Duration
+	// incompleteInterval is the last whose frozen set lacks a meter.
+	incompleteInterval uint32
+	// exchangeDueAt is that of GetExchangeTime.
+	exchangeDueAt time.Duration
 }
 
 // NewEpoch returns an epoch without meters.
 func (m *Mesh) NewEpoch(config EpochConfig, source Source) *Epoch {
 	return &Epoch{
 		EpochConfig: config, mesh: m, source: source, modeState: m.policy.NewEpoch(source), resumedUntil: minTime,
+		exchangeDueAt: minTime,
 	}
 }
 

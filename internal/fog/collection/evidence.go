@@ -25,6 +25,8 @@ func (t *TotalLink) AwaitsLink(lastAt time.Duration) bool {
 		return true
 	} else if !t.IsLate() || m.now >= lastAt+m.Timing.ScalePeriod(maxOverloadTime) {
 		return false
+	} else if endAt, found := m.policy.FindRunEnd(t); found && m.now < endAt {
+		return true
 	}
 	for meter := range t.iterateMissing {
 		isRequestPending := meter.entry.GetState() != scheduler.Idle

@@ -23,6 +23,7 @@ func (m *Mesh) AddStatus(status *rpc.LeaderStatus) {
 		state.Prefix, _ = c.Prefix.MarshalBinary() // It never fails.
 		status.Collectors = append(status.Collectors, state)
 	}
+	status.Overload = m.policy.EncodeOverload()
 	for _, e := range m.epochs {
 		e.addHeads(status)
 		for _, t := range e.Totals {
@@ -91,7 +92,7 @@ func (m *Mesh) Inherit(status *rpc.LeaderStatus, receivedAt time.Duration) {
 			m.addCollector(prefix, state)
 		}
 	}
-	if status != nil {
+	if m.policy.InheritOverload(status.GetOverload()); status != nil {
 		m.downSince = receivedAt
 	}
 	// The stated time is a sample only if it agrees with m.origin. A delayed status states an earlier time, so it

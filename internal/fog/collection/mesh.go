@@ -101,8 +101,8 @@ func (m *Mesh) SetTime(now time.Duration, origin time.Time, centerTimeout time.D
 		}
 		c.sample, c.Throughput = treeSample{}, Throughput{}
 	}
-	m.Scheduler.StartInterval()
 	m.policy.StartInterval()
+	m.Scheduler.StartInterval()
 	m.resetGateways()
 	m.locateMeters()
 	m.expectHeads()

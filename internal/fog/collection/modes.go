@@ -46,7 +46,7 @@ func (c *Collector) getLoad() linkmode.Load {
 	}
 	return linkmode.Load{
 		MeterCount: meterCount, Rate: c.GetRate(), PreviousRate: c.GetPreviousRate(), HasQueued: c.HasQueued(),
-		HasCollected: c.HasCollected(), RoundTrip: c.GetRoundTrip(),
+		HasCollected: c.HasCollected(), HasQueuedInInterval: c.HasQueuedInInterval(), RoundTrip: c.GetRoundTrip(),
 	}
 }
 
@@ -78,8 +78,7 @@ func (meter *Meter) GetSchedule() (roundTime, sendDelay time.Duration) {
 	rank, minRoundTime := meter.rank, deployment.TimeoutsPerRound*c.GetTimeout()
 	if c.mesh.policy.NeedsBinding() {
 		// meter.rank is 0 until its epoch is in force, and a longer minRoundTime would mean that the link is full.
-		const primeStride = 8419
-		rank = meter.Epoch.Neighborhood*primeStride + uint32(meter.Slot)
+		rank = deployment.GetSlotRank(meter.Epoch.Neighborhood, meter.Slot)
 		minRoundTime = min(minRoundTime, c.mesh.Timing.Burst())
 	}
 	return max(c.GetRoundTime(), minRoundTime), c.mesh.policy.GetSendDelay(c.getLoad(), rank)
@@ -97,7 +96,7 @@ func (m *Mesh) GetBacklogStartTime() time.Duration {
 		return minTime
 	}
 	delay := min(max(m.Timing.RetryLimit(), m.policy.GetSpreadEnd()), m.Timing.Interval/2)
-	return m.GetCloseTime(m.closedInterval) + delay
+	return m.GetCloseTime(m.closedInterval) + max(delay, m.policy.GetOverloadEnd())
 }
 
 // HandleManifestRequest records whether the reply to the meter is a manifest, which ends its pause.

@@ -38,9 +38,18 @@ func (t *TotalLink) IsOverloaded() bool {
 		return true // Some meters have a send time that is too late for the deadline.
 	}
 	isDelivering := t.isReceiving() && m.policy.MayMissRequests(t.GetCloseTime()) ||
-		t.awaitsAnnouncements() || t.awaitsLiveMeters()
+		t.awaitsAnnouncements() || t.awaitsLiveMeters() || t.hasInterruptedRetries()
 	return t.hasUnaskedMeters() || t.hasNeverAskedMeters() || t.mayHaveCollapsedRouter() ||
 		isDelivering && slices.ContainsFunc(t.epoch.collectors, (*Collector).HasQueued)
+}
+
+// hasInterruptedRetries reports whether over 0.5% of the total's meters are missing on a congested link behind a NAT
+// that was still delivering their reports when the quick retries ended, at Timing.RetryLimit.
+func (t *TotalLink) hasInterruptedRetries() bool {
+	m := t.epoch.mesh
+	isCongested := m.policy.NeedsBinding() && slices.ContainsFunc(t.epoch.collectors, (*Collector).HasQueuedInInterval)
+	return isCongested && 200*t.CountMissing() > t.CountEnrolled() && len(t.arrivalTimes) == t.getOverloadCount() &&
+		t.arrivalTimes[0] >= t.GetCloseTime()+m.Timing.RetryLimit()-m.Timing.RadioTimeout()
 }
 
 // awaitsAnnouncements reports whether over 0.5% of the total's meters are missing while the meters of the mesh are

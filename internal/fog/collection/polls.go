@@ -4,6 +4,7 @@ package collection
 // total will need its share. See journal/meters-behind-a-nat.md.
 
 import (
+	"math"
 	"time"
 
 	"fogsum.example/fogsum/internal/protocol/deployment"
@@ -30,12 +31,14 @@ func (meter *Meter) GetHolderDelay() time.Duration {
 	}
 	// meter.Slot varies the delay, so that the holders do not all return at once.
 	const stepCount = 16
-	period := m.Timing.KeepalivePeriod()
-	if !meter.collector.defersHolders() {
-		period /= 2
+	pollPeriod, maxOffset := m.policy.GetPollPeriod(meter.collector.getLoad()), -m.Timing.KeepalivePeriod()
+	switch {
+	case m.policy.GetOverloadSpread() > 0 || m.IsOverdue(m.closedInterval) && meter.collector.defersHolders():
+		maxOffset = pollPeriod // No deadline is left to meet, and earlier polls would collide with the reports.
+	case !meter.collector.defersHolders():
+		maxOffset /= 2
 	}
-	delay := neededAt - m.now - period*time.Duration(meter.Slot%stepCount)/stepCount
-	return max(delay, m.policy.GetPollPeriod(meter.collector.getLoad()))
+	return max(neededAt-m.now+maxOffset*time.Duration(meter.Slot%stepCount)/stepCount, pollPeriod)
 }
 
 // defersHolders reports whether the reports alone fill the link. One that the holders' polls fill would collapse if
@@ -55,7 +58,7 @@ func (t *TotalLink) needsHolders() bool {
 	// A deferred backlog has had little of the time until the deadline, so it gets as much again.
 	pollEnd := m.GetCloseTime(m.closedInterval) + m.Timing.Deadline
 	if m.policy.DefersBacklog() {
-		pollEnd += m.Timing.Deadline
+		pollEnd += m.Timing.Deadline + m.policy.GetOverloadSpread()
 	}
 	return m.now < pollEnd || !m.IsBacklog(t.Interval) && t.IsFrozen() ||
 		t.MeetsFloor() && m.now < t.GetRetryEnd()+m.Timing.Cutoff
@@ -68,11 +71,13 @@ func (t *TotalLink) estimateSealTime(c *Collector) time.Duration {
 	twiceTheAge := 2*m.now - m.GetCloseTime(m.closedInterval)
 	// The last report of a late total may arrive at any time, and its seal then waits for the holders.
 	latestAt := m.now + m.policy.GetMaxPollDelay(c.getLoad())
+	if runEndAt, found := m.policy.FindRunEnd(t); found && !t.IsSealed() &&
+		(m.policy.GetOverloadSpread() > 0 || m.now >= t.GetCloseTime()+m.Timing.RetryLimit()) {
+		return t.estimateRunSealTime(runEndAt)
+	}
 	switch limit := t.GetCloseTime() + m.Timing.RetryLimit() + 2*m.Timing.RadioTimeout(); {
 	case t.IsSealed():
 		return m.now
-	case m.policy.GetSpreadEnd() > m.Timing.SpreadLimit() && m.now < t.GetCloseTime()+m.policy.GetSpreadEnd():
-		return t.GetCloseTime() + m.policy.GetSpreadEnd() + m.Timing.KeepalivePeriod()*3/2
 	case m.now < limit && t.CountMissing() > 0 && c.defersHolders():
 		return t.GetCloseTime() + m.Timing.Deadline*4/5 // Most of the deferred retries are over by then.
 	case m.now < limit || !t.IsLate():
@@ -91,7 +96,11 @@ func (t *TotalLink) estimateSealTime(c *Collector) time.Duration {
 		return min(twiceTheAge, latestAt)
 	}
 	retries := &m.policy.Retries
-	return min(max(t.GetRetryEnd(), retries.GetArrivalTime()+retries.GetStatedPeriod()/3), latestAt)
+	quietAt := retries.GetArrivalTime() + retries.GetStatedPeriod()/3
+	if 100*t.CountMissing() <= t.CountEnrolled() && m.now < quietAt { // The next retry may complete the total.
+		return m.now
+	}
+	return min(max(t.GetRetryEnd(), quietAt), latestAt)
 }
 
 // isExpected reports whether a holder is reachable, or will be at its next poll. On a slow link the polls are further
@@ -101,6 +110,9 @@ func (meter *Meter) isExpected() bool {
 		return true
 	}
 	m, c := meter.Epoch.mesh, meter.collector
+	if c != nil && c.defersHolders() { // The holder may have been told to poll at the end of a run.
+		return m.now-meter.liveness.GetLastReceiveTime() < math.MaxUint8*m.Timing.Tick()
+	}
 	return c != nil && m.now-meter.liveness.GetLastReceiveTime() < m.policy.GetMaxPollDelay(c.getLoad())*5/4
 }
 

@@ -67,8 +67,14 @@ func (meter *Meter) StartExchange(requestSize, answerSize int) (sequence uint32)
 	request := scheduler.Request{Kind: scheduler.KindExchange}
 	meter.exchangeSequence = meter.startRequest(request, meter.collector.DiscountUrgent(cost))
 	meter.collector.Pace(cost, meter.Epoch.mesh.policy.GetExchangeRateLimit(meter.collector.getLoad()))
+	if e, period := meter.Epoch, meter.Epoch.mesh.policy.GetEpochExchangePeriod(meter.collector.getLoad()); period > 0 {
+		e.exchangeDueAt = max(e.exchangeDueAt, e.mesh.now-period) + period // A late timer does not lower the rate.
+	}
 	return meter.exchangeSequence
 }
+
+// GetExchangeTime returns the time from which a holder of e may get the next share request.
+func (e *Epoch) GetExchangeTime() time.Duration { return e.exchangeDueAt }
 
 // CancelExchange follows a sync request. A holder that lacks a roster answers only after that sync, whose replies
 // would otherwise wait for the timeout of the exchange.

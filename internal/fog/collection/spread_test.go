@@ -118,25 +118,34 @@ func (futureEpochSource) IsInForce(uint32) bool { return false }
 
 func (futureEpochSource) GetAddress(int) netip.AddrPort { return netip.MustParseAddrPort("10.0.0.1:1") }
 
+func (h *harness) getLastSendDelay() (delay time.Duration) {
+	for slot := range meterCount {
+		delay = max(delay, h.getSendDelay(slot))
+	}
+	return delay
+}
+
 func TestOnlyALastingOverloadSpreadsReportsBeyondTheLimit(t *testing.T) {
-	for previousRate, isLasting := range map[float32]bool{5: false, 1: true} {
+	for _, wasOverrun := range []bool{false, true} {
 		s := &script{harness: newHarness(t), interval: firstInterval}
 		s.hasNAT = true
-		s.startLeader(&rpc.LeaderStatus{Collectors: []*rpc.CollectorState{{
-			Prefix: schemetest.Must(netip.Prefix{}.MarshalBinary()),
-			Rate:   previousRate, PeakRate: 1, IsCongested: true, IsRateLimit: true, HasCollected: true,
-		}}})
-		isExtended := func() (found bool) {
-			for slot := range meterCount {
-				found = found || s.getSendDelay(slot) > timing.SpreadLimit()
-			}
-			return found
+		s.startLeader(&rpc.LeaderStatus{
+			Collectors: []*rpc.CollectorState{{
+				Prefix:   schemetest.Must(netip.Prefix{}.MarshalBinary()),
+				PeakRate: 1, IsCongested: true, IsRateLimit: true, HasCollected: true,
+			}},
+			Overload: &rpc.Overload{Interval: firstInterval - 1, IsOverrun: wasOverrun},
+		})
+		if s.runCommands("skip 130s", "report 49"); s.getLastSendDelay() > timing.SpreadLimit() {
+			t.Errorf("wasOverrun=%t: one overdue report extends the spread", wasOverrun)
 		}
-		if isExtended() {
-			t.Errorf("after a rate of %g the spread is extended before any report is overdue", previousRate)
+		s.runCommands("report 50-80 1s", "skip 165s")
+		if isExtended := s.getLastSendDelay() > timing.SpreadLimit(); isExtended != wasOverrun {
+			t.Errorf("wasOverrun=%t: isExtended is %t after 32 overdue reports", wasOverrun, isExtended)
 		}
-		if s.runCommands("skip 130s", "report 50"); isExtended() != isLasting {
-			t.Errorf("after a rate of %g isExtended is %t, expected %t", previousRate, !isLasting, isLasting)
+		extended := s.getLastSendDelay()
+		if s.runCommands("handover", "report 81"); (s.getLastSendDelay() - extended).Abs() > time.Millisecond {
+			t.Errorf("the next leader's last send delay is %s, expected %s", s.getLastSendDelay(), extended)
 		}
 	}
 }

@@ -77,6 +77,7 @@ func (t *TotalLink) HandleDeadline() { t.noReadingSlots = nil }
 func (t *TotalLink) PrepareShares() {
 	for meter := range t.iterateMissing {
 		meter.omittedInterval = max(meter.omittedInterval, t.Interval)
+		t.epoch.incompleteInterval = max(t.epoch.incompleteInterval, t.Interval)
 	}
 	for _, c := range t.epoch.collectors {
 		c.ShrinkToProvenSize()

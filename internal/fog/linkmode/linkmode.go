@@ -95,6 +95,8 @@ type Load struct {
 	Rate, PreviousRate float64
 	// HasQueued means that the link has been at its capacity. Until then the rates are only the demand.
 	HasQueued bool
+	// HasQueuedInInterval is HasQueued since the last close.
+	HasQueuedInInterval bool
 	// HasCollected means that the rates are from a collection behind a NAT, and not from a key setup.
 	HasCollected bool
 	RoundTrip    time.Duration
@@ -117,6 +119,14 @@ type Total interface {
 	// GetInterval and GetEpoch identify the total.
 	GetInterval() uint32
 	GetEpoch() *Epoch
+	// CountSlots returns the number of members in the roster.
+	CountSlots() int
+	// GetQuietTime returns the time since which the total has got at most 0.5% of its reports.
+	GetQuietTime() time.Duration
+	// GetNewestFloorTime is GetFloorTime of the epoch's total of the last closed interval, or a past time without one.
+	GetNewestFloorTime() time.Duration
+	// AwaitsOnlyRetryRuns reports whether every meter of IterateAwaited has wire.CapabilityOverload.
+	AwaitsOnlyRetryRuns() bool
 	// IterateAwaited yields the missing meters that have not said that they have no reading.
 	IterateAwaited(yield func(slot int, lastReceivedAt time.Duration) bool)
 }
@@ -134,10 +144,8 @@ type Policy struct {
 	Mode
 	Retries Retries
 
-	// assignedSpread is the longest spread in the acks of this interval, and previousSpread that of the previous one.
-	assignedSpread, previousSpread time.Duration
-	// hasOverdueReport means that a report of the last closed interval has arrived after its deadline, behind a NAT.
-	hasOverdueReport bool
+	overload  overload
+	createdAt time.Duration
 
 	mesh   Mesh
 	timing deployment.Timing
@@ -145,7 +153,7 @@ type Policy struct {
 
 // NewPolicy selects the mode of mesh. A change of config ends the leader's term, and so needs a new Policy.
 func NewPolicy(config Config, mesh Mesh) *Policy {
-	p := &Policy{Retries: newRetries(), mesh: mesh, timing: config.Timing}
+	p := &Policy{Retries: newRetries(), mesh: mesh, timing: config.Timing, createdAt: mesh.GetTime()}
 	if p.Mode = (Direct{p}); config.HasNAT {
 		p.Mode = NAT{p, config.NATSetAt}
 	}
@@ -182,9 +190,9 @@ func (p *Policy) computeRoundTime(load Load, limit time.Duration) time.Duration 
 
 // GetSpreadEnd returns the time after a close by which every meter has sent once.
 func (p *Policy) GetSpreadEnd() time.Duration {
-	end := max(p.timing.Burst(), p.previousSpread)
+	end := max(p.timing.Burst(), p.overload.spread)
 	for index := range p.mesh.CountCollectors() {
-		end = max(end, p.GetSpread(p.mesh.GetLoad(index)))
+		end = max(end, min(p.GetSpread(p.mesh.GetLoad(index)), p.timing.SpreadLimit()))
 	}
 	return end
 }

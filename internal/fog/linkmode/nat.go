@@ -15,12 +15,8 @@ type NAT struct {
 	setAt time.Duration
 }
 
-const (
-	// meshReportsPerTick is the unpaced load that one border router of 150 kbit/s carries.
-	meshReportsPerTick = 7
-	// cellReportsPerTick is that of a cell of 250 kbit/s.
-	cellReportsPerTick = 150
-)
+// cellReportsPerTick is the unpaced load that a cell of 250 kbit/s carries.
+const cellReportsPerTick = 150
 
 // NeedsBinding implements Mode.
 func (NAT) NeedsBinding() bool { return true }
@@ -36,45 +32,38 @@ func (n NAT) IsReachable(lastReceivedAt time.Duration) bool {
 // GetCollectorPrefix implements Mode. The NAT's addresses do not show the border routers.
 func (NAT) GetCollectorPrefix(netip.Addr) netip.Prefix { return netip.Prefix{} }
 
-// GetRoundTime implements Mode. No window can correct an optimistic guess, so the link has getInitialRoundTime until a
-// collection has measured it. A multi-hop mesh keeps at least that, because it collapses without a rising delay before.
-// See journal/load-behind-a-nat.md.
+// GetRoundTime implements Mode. The meters of an overloaded link derive their spread from it.
 func (n NAT) GetRoundTime(load Load) time.Duration {
+	if spread := n.p.overload.nextSpread; spread > 0 {
+		return spread * 2 / 3
+	}
+	return n.measureRoundTime(load)
+}
+
+// measureRoundTime follows load.Rate. No window can correct an optimistic guess, so the link has getInitialRoundTime
+// until a collection has measured it. A multi-hop mesh keeps at least that, because it collapses without a rising delay
+// before. See journal/load-behind-a-nat.md.
+func (n NAT) measureRoundTime(load Load) time.Duration {
 	initial := n.getInitialRoundTime(load.MeterCount)
 	roundTime := n.p.computeRoundTime(load, max(initial, n.p.timing.Burst()/headroom))
-	if !load.HasCollected || n.isMultihop() {
+	if !load.HasCollected || n.p.timing.IsMultihop() {
 		return max(roundTime, initial)
 	}
 	return roundTime
 }
 
-// isMultihop reports whether the operator has raised the cutoff, as for a mesh whose routes must heal.
-func (n NAT) isMultihop() bool { return n.p.timing.Cutoff > n.p.timing.Deadline/2 }
-
 // getInitialRoundTime is at most two thirds of Timing.SpreadLimit, because a NAT may hide any number of border routers.
 func (n NAT) getInitialRoundTime(meterCount int) time.Duration {
 	timing, rate := n.p.timing, time.Duration(cellReportsPerTick)
-	if n.isMultihop() {
-		rate = meshReportsPerTick
+	if n.p.timing.IsMultihop() {
+		rate = deployment.MeshReportsPerTick
 	}
 	return min(time.Duration(meterCount)*timing.Tick()/rate, timing.Deadline/3)
 }
 
-// GetSpread implements Mode. It leaves time for retries before the deadline, unless a report has missed that,
-// and the rates of two intervals in a row show why. A single overload says too little of the next interval.
+// GetSpread implements Mode. It leaves time for retries before the deadline, unless the link is overloaded.
 func (n NAT) GetSpread(load Load) time.Duration {
-	timing, spread := n.p.timing, headroom*n.GetRoundTime(load)
-	load.Rate = max(load.Rate, load.PreviousRate)
-	isLate := n.p.hasOverdueReport || n.p.previousSpread > timing.SpreadLimit()
-	switch roundTime := n.GetRoundTime(load); {
-	case !isLate || !load.HasCollected || roundTime <= timing.SpreadLimit():
-		return min(spread, timing.SpreadLimit())
-	case n.isMultihop(): // Rate is mostly that of requests, of which a mesh carries more than of unpaced reports.
-		spread = 2 * roundTime
-	default:
-		spread = roundTime * 4 / 3
-	}
-	return max(min(spread, timing.Interval*2/3), timing.SpreadLimit())
+	return max(min(headroom*n.GetRoundTime(load), n.p.timing.SpreadLimit()), n.p.overload.nextSpread)
 }
 
 // IsFull implements Mode. It is the meters' own test of the round time in their acks.
@@ -98,7 +87,7 @@ func (n NAT) mayBeFull() bool {
 // GetRetryStart implements Mode.
 func (n NAT) GetRetryStart() time.Duration {
 	switch timing, spreadEnd := n.p.timing, n.p.GetSpreadEnd(); {
-	case spreadEnd > timing.SpreadLimit(): // The last meters are overdue, so their second retry waits for over a round.
+	case spreadEnd > timing.SpreadLimit(): // Without wire.CapabilityOverload, a second retry waits for over a round.
 		return 2 * spreadEnd
 	case n.mayBeFull():
 		return timing.GetDeferredRetry(timing.SpreadLimit())
@@ -109,12 +98,9 @@ func (n NAT) GetRetryStart() time.Duration {
 
 // GetSendDelay implements Mode.
 func (n NAT) GetSendDelay(load Load, rank uint32) time.Duration {
-	// A NAT can hide several border routers, each with a range of ranks. In the order of rank, each would get the rate
-	// of all in turn. Multiples of the golden ratio distribute every range evenly.
-	const goldenRatio = 0x9e3779b9
-	fraction := float64(rank*goldenRatio) / (1 << 32)
+	fraction := deployment.GetRankPosition(rank)
 	spread := n.GetSpread(load)
-	n.p.assignedSpread = max(n.p.assignedSpread, spread)
+	n.p.overload.assignedSpread = max(n.p.overload.assignedSpread, n.p.overload.nextSpread)
 	delay := computeLevelDelay(fraction, float64(spread), float64(n.p.timing.Burst()))
 	return max(time.Duration(delay), n.p.timing.Tick())
 }
@@ -161,7 +147,13 @@ func (p *Policy) countPollsPerDeadline() int {
 // GetPollPeriod returns the least time between a holder's polls, which may take a third of the link. Beyond
 // Timing.KeepalivePeriod the holder's binding expires, and it gets its share request when it polls.
 func (p *Policy) GetPollPeriod(load Load) time.Duration {
-	return max(p.timing.KeepalivePeriod(), headroom*p.GetPollTime(load)/time.Duration(p.countPollsPerDeadline()))
+	period := max(p.timing.KeepalivePeriod(), headroom*p.GetPollTime(load)/time.Duration(p.countPollsPerDeadline()))
+	isLate := p.mesh.GetTime() >= p.mesh.GetCloseTime(p.getClosedInterval())+p.timing.Deadline
+	if load.MeterCount > 0 && p.GetRoundTime(load) > p.timing.Burst() && (isLate || p.overload.spread > 0) {
+		holderTime := p.GetRoundTime(load) * time.Duration(p.mesh.CountHolders()) / time.Duration(load.MeterCount)
+		period = max(period, min(holderTime*5/2, p.timing.Deadline/2))
+	}
+	return period
 }
 
 // GetMaxPollDelay returns the longest time between the polls of a holder while a late total needs it.
@@ -175,14 +167,23 @@ func (p *Policy) GetMaxPollDelay(load Load) time.Duration {
 // GetShareRate implements Mode.
 func (NAT) GetShareRate(load Load) float64 { return load.Rate }
 
-// GetExchangeRateLimit implements Mode. On a full mesh the holders' polls go on, and a few of its border routers get
-// all requests of a total. Those take half of the rate, unless that is less than one border router carries.
+// GetEpochExchangePeriod returns the least time between two share exchanges of one neighborhood, or 0. Its holders may
+// all be behind one border router, whose collapse the window of a whole mesh behind a NAT would notice too late.
+func (p *Policy) GetEpochExchangePeriod(load Load) time.Duration {
+	if p.GetExchangeRateLimit(load) == 0 || p.GetRoundTime(load) <= p.timing.Burst() {
+		return 0
+	}
+	return p.timing.Tick() / (deployment.MeshReportsPerTick - 1) // The holders' polls take the rest.
+}
+
+// GetExchangeRateLimit implements Mode. On a full mesh the holders' polls go on, so the exchanges take half of the
+// rate, unless that is less than one border router carries.
 func (n NAT) GetExchangeRateLimit(load Load) float64 {
-	if !n.isMultihop() || !n.IsFull(load) {
+	if !n.p.timing.IsMultihop() || !n.IsFull(load) {
 		return 0
 	}
 	rate := min(load.Rate, float64(load.MeterCount)/n.GetRoundTime(load).Seconds()) // load.Rate may be from key setup.
-	return max(rate/2, meshReportsPerTick/n.p.timing.Tick().Seconds())
+	return max(rate/2, deployment.MeshReportsPerTick/n.p.timing.Tick().Seconds())
 }
 
 // DefersBacklog implements Mode. On a link near its capacity, share requests and the holders' polls on top of the
@@ -208,6 +209,18 @@ func (NAT) MayMissRequests(time.Duration) bool { return true }
 // GetRetryEnd implements Mode.
 func (n NAT) GetRetryEnd(t Total) time.Duration {
 	p := n.p
+	runEndAt, found := p.FindRunEnd(t)
+	if !found {
+		return n.getStatedRetryEnd(t)
+	} else if t.AwaitsOnlyRetryRuns() {
+		return runEndAt
+	}
+	return max(runEndAt, n.getStatedRetryEnd(t))
+}
+
+// getStatedRetryEnd is GetRetryEnd by the delays that other meters have stated.
+func (n NAT) getStatedRetryEnd(t Total) time.Duration {
+	p := n.p
 	period := p.getRetryPeriod()
 	if !t.IsLate() {
 		// A floor that is met this late shows that meters are returning, unless a new leader has loaded the reports.
@@ -227,10 +240,8 @@ func (n NAT) GetRetryEnd(t Total) time.Duration {
 
 // GetBurstEnd implements Mode.
 func (n NAT) GetBurstEnd() time.Duration {
-	return n.p.mesh.GetCloseTime(n.getClosedInterval()) + n.p.getAttemptsEnd()
+	return n.p.mesh.GetCloseTime(n.p.getClosedInterval()) + n.p.getAttemptsEnd()
 }
-
-func (n NAT) getClosedInterval() uint32 { return n.p.mesh.GetIntervalAt(n.p.mesh.GetTime()) - 1 }
 
 // GetAbsenceTime implements Mode. A meter whose report the leader could not store sends again only with its next
 // reading. On a link near its capacity, even those attempts may all be lost.
@@ -255,8 +266,11 @@ func (n NAT) GetSealReserve(recoveryTime time.Duration) time.Duration {
 	timing := n.p.timing
 	remaining := timing.Deadline - timing.RetryLimit() - 3*timing.RadioTimeout()
 	reserve := min(recoveryTime, max(recoveryTime*2/3, remaining))
-	if n.mayBeFull() { // A neighborhood's holders share few of the border routers whose sum is Load.Rate.
-		return max(reserve, timing.Deadline/7)
+	switch {
+	case !n.mayBeFull():
+		return reserve
+	case timing.IsMultihop() && n.DefersBacklog(): // The shares take about 8 s at GetEpochExchangePeriod.
+		return max(reserve, timing.Deadline/9)
 	}
-	return reserve
+	return max(reserve, timing.Deadline/7)
 }

@@ -43,7 +43,7 @@ func (p *Policy) NewEpoch(replicas Replicas) *Epoch {
 // RecordReport implements Mode. A report that is older than another from slot shows no return.
 func (n NAT) RecordReport(t Total, slot int) {
 	e, interval := t.GetEpoch(), t.GetInterval()
-	n.p.hasOverdueReport = n.p.hasOverdueReport || t.IsOverdue() && !n.p.mesh.IsBacklog(interval)
+	n.recordArrival(t)
 	if newest := e.newestIntervals[slot]; interval > newest {
 		if e.newestIntervals[slot] = interval; t.IsOverdue() || interval > newest+1 {
 			e.returnedAt = n.p.mesh.GetTime()
@@ -71,7 +71,7 @@ func (n NAT) RecordManifest(e *Epoch, slot int, isWithheld bool) {
 // reading. No request reaches it either, so without this wait t would leave it out.
 func (n NAT) GetPauseEnd(t Total) time.Duration {
 	end, e, mesh, timing := n.getMinorityWaitEnd(t), t.GetEpoch(), n.p.mesh, n.p.timing
-	for interval := n.getClosedInterval() + 2; ; interval-- {
+	for interval := n.p.getClosedInterval() + 2; ; interval-- {
 		readingEnd := mesh.GetCloseTime(interval) + timing.Burst() + timing.Cutoff
 		if readingEnd <= mesh.GetTime() {
 			return end

@@ -76,7 +76,7 @@ func (r *Retries) HaveMoved(meterCount int, since time.Duration) bool {
 
 // StartInterval discards the stated delays, unless a late total may still wait for retries with them.
 func (p *Policy) StartInterval() {
-	p.previousSpread, p.assignedSpread, p.hasOverdueReport = p.assignedSpread, 0, false
+	p.startOverloadInterval()
 	r := &p.Retries
 	if period := r.GetStatedPeriod(); p.mesh.GetTime()-r.arrivedAt >= period || period > p.timing.Interval {
 		r.period = retryPeriod{}

@@ -77,7 +77,7 @@ func (s *Shares) requestTotalShares(t *total.Total, isForRespondersOnly bool) {
 		}
 		if state := m.GetState(); state.IsCutOff() || r.IsEarlyRetry(holder) && s.syncs.IsSyncing(m) {
 			r.AddRequest(holder, state.GetExpiry())
-		} else if state.GetCollector().IsOpen() {
+		} else if state.GetCollector().IsOpen() && !s.mesh.Timer.WaitUntil(e.GetExchangeTime()) {
 			body := r.BuildRequest(holder)
 			responseSize := wire.GetShareResponseSize(r.ResponseSize)
 			wire.SetSequence(body, state.StartExchange(wire.Overhead+len(body), responseSize))

@@ -99,6 +99,9 @@ func (t Timing) CountErasureIntervals() uint32 {
 	return min(t.CountRetainedIntervals(), uint32(Retention/t.Interval))
 }
 
+// IsMultihop reports whether the operator has raised the cutoff, as for a mesh without relays, whose routes must heal.
+func (t Timing) IsMultihop() bool { return t.Cutoff > t.Deadline/2 }
+
 // Tick is the unit of the times in an ack, and of the link's constants: 1 s by default.
 func (t Timing) Tick() time.Duration { return t.Deadline / 120 }
 

@@ -280,7 +280,9 @@ type LeaderStatus struct {
 	Collectors      []*CollectorState `protobuf:"bytes,9,rep,name=collectors,proto3" json:"collectors,omitempty"`
 	Heads           []*Heads          `protobuf:"bytes,10,rep,name=heads,proto3" json:"heads,omitempty"`
 	// Those of the leader's LeaderReport.
-	Shortfalls    []*Shortfall `protobuf:"bytes,20,rep,name=shortfalls,proto3" json:"shortfalls,omitempty"`
+	Shortfalls []*Shortfall `protobuf:"bytes,20,rep,name=shortfalls,proto3" json:"shortfalls,omitempty"`
+	// Absent unless the link is behind a NAT, and overloaded.
+	Overload      *Overload `protobuf:"bytes,16,opt,name=overload,proto3" json:"overload,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -378,6 +380,101 @@ func (x *LeaderStatus) GetShortfalls() []*Shortfall {
 	return nil
 }
 
+func (x *LeaderStatus) GetOverload() *Overload {
+	if x != nil {
+		return x.Overload
+	}
+	return nil
+}
+
+// Overload holds the spreads of first attempts that cannot meet the deadline. Each is 0 on a link that can.
+type Overload struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last closed interval.
+	Interval uint32 `protobuf:"varint,1,opt,name=interval,proto3" json:"interval,omitempty"`
+	// The spread of that interval, the longest that its acks have assigned, and the one that they assign now.
+	SpreadMs         uint32 `protobuf:"varint,2,opt,name=spread_ms,json=spreadMs,proto3" json:"spread_ms,omitempty"`
+	AssignedSpreadMs uint32 `protobuf:"varint,3,opt,name=assigned_spread_ms,json=assignedSpreadMs,proto3" json:"assigned_spread_ms,omitempty"`
+	NextSpreadMs     uint32 `protobuf:"varint,4,opt,name=next_spread_ms,json=nextSpreadMs,proto3" json:"next_spread_ms,omitempty"`
+	// Whether the link has delayed many reports in that interval, and in the one before.
+	IsOverrun     bool `protobuf:"varint,5,opt,name=is_overrun,json=isOverrun,proto3" json:"is_overrun,omitempty"`
+	WasOverrun    bool `protobuf:"varint,6,opt,name=was_overrun,json=wasOverrun,proto3" json:"was_overrun,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Overload) Reset() {
+	*x = Overload{}
+	mi := &file_fog_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Overload) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Overload) ProtoMessage() {}
+
+func (x *Overload) ProtoReflect() protoreflect.Message {
+	mi := &file_fog_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Overload.ProtoReflect.Descriptor instead.
+func (*Overload) Descriptor() ([]byte, []int) {
+	return file_fog_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Overload) GetInterval() uint32 {
+	if x != nil {
+		return x.Interval
+	}
+	return 0
+}
+
+func (x *Overload) GetSpreadMs() uint32 {
+	if x != nil {
+		return x.SpreadMs
+	}
+	return 0
+}
+
+func (x *Overload) GetAssignedSpreadMs() uint32 {
+	if x != nil {
+		return x.AssignedSpreadMs
+	}
+	return 0
+}
+
+func (x *Overload) GetNextSpreadMs() uint32 {
+	if x != nil {
+		return x.NextSpreadMs
+	}
+	return 0
+}
+
+func (x *Overload) GetIsOverrun() bool {
+	if x != nil {
+		return x.IsOverrun
+	}
+	return false
+}
+
+func (x *Overload) GetWasOverrun() bool {
+	if x != nil {
+		return x.WasOverrun
+	}
+	return false
+}
+
 // CollectorState is what the feedback loop of one collector has learned.
 type CollectorState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -402,7 +499,7 @@ type CollectorState struct {
 
 func (x *CollectorState) Reset() {
 	*x = CollectorState{}
-	mi := &file_fog_proto_msgTypes[3]
+	mi := &file_fog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +511,7 @@ func (x *CollectorState) String() string {
 func (*CollectorState) ProtoMessage() {}
 
 func (x *CollectorState) ProtoReflect() protoreflect.Message {
-	mi := &file_fog_proto_msgTypes[3]
+	mi := &file_fog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -427,7 +524,7 @@ func (x *CollectorState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectorState.ProtoReflect.Descriptor instead.
 func (*CollectorState) Descriptor() ([]byte, []int) {
-	return file_fog_proto_rawDescGZIP(), []int{3}
+	return file_fog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CollectorState) GetPrefix() []byte {
@@ -526,7 +623,7 @@ type Heads struct {
 
 func (x *Heads) Reset() {
 	*x = Heads{}
-	mi := &file_fog_proto_msgTypes[4]
+	mi := &file_fog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +635,7 @@ func (x *Heads) String() string {
 func (*Heads) ProtoMessage() {}
 
 func (x *Heads) ProtoReflect() protoreflect.Message {
-	mi := &file_fog_proto_msgTypes[4]
+	mi := &file_fog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +648,7 @@ func (x *Heads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heads.ProtoReflect.Descriptor instead.
 func (*Heads) Descriptor() ([]byte, []int) {
-	return file_fog_proto_rawDescGZIP(), []int{4}
+	return file_fog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Heads) GetNeighborhood() uint32 {
@@ -620,7 +717,7 @@ type Absence struct {
 
 func (x *Absence) Reset() {
 	*x = Absence{}
-	mi := &file_fog_proto_msgTypes[5]
+	mi := &file_fog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -632,7 +729,7 @@ func (x *Absence) String() string {
 func (*Absence) ProtoMessage() {}
 
 func (x *Absence) ProtoReflect() protoreflect.Message {
-	mi := &file_fog_proto_msgTypes[5]
+	mi := &file_fog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -645,7 +742,7 @@ func (x *Absence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Absence.ProtoReflect.Descriptor instead.
 func (*Absence) Descriptor() ([]byte, []int) {
-	return file_fog_proto_rawDescGZIP(), []int{5}
+	return file_fog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Absence) GetNeighborhood() uint32 {
@@ -709,7 +806,7 @@ type GroupMessage struct {
 
 func (x *GroupMessage) Reset() {
 	*x = GroupMessage{}
-	mi := &file_fog_proto_msgTypes[6]
+	mi := &file_fog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +818,7 @@ func (x *GroupMessage) String() string {
 func (*GroupMessage) ProtoMessage() {}
 
 func (x *GroupMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_fog_proto_msgTypes[6]
+	mi := &file_fog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +831,7 @@ func (x *GroupMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupMessage.ProtoReflect.Descriptor instead.
 func (*GroupMessage) Descriptor() ([]byte, []int) {
-	return file_fog_proto_rawDescGZIP(), []int{6}
+	return file_fog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GroupMessage) GetNeighborhood() uint32 {
@@ -870,7 +967,7 @@ type MemberKeysRequest struct {
 
 func (x *MemberKeysRequest) Reset() {
 	*x = MemberKeysRequest{}
-	mi := &file_fog_proto_msgTypes[7]
+	mi := &file_fog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +979,7 @@ func (x *MemberKeysRequest) String() string {
 func (*MemberKeysRequest) ProtoMessage() {}
 
 func (x *MemberKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fog_proto_msgTypes[7]
+	mi := &file_fog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +992,7 @@ func (x *MemberKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberKeysRequest.ProtoReflect.Descriptor instead.
 func (*MemberKeysRequest) Descriptor() ([]byte, []int) {
-	return file_fog_proto_rawDescGZIP(), []int{7}
+	return file_fog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MemberKeysRequest) GetConfigVersion() uint64 {
@@ -917,7 +1014,7 @@ type MemberKeys struct {
 
 func (x *MemberKeys) Reset() {
 	*x = MemberKeys{}
-	mi := &file_fog_proto_msgTypes[8]
+	mi := &file_fog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -929,7 +1026,7 @@ func (x *MemberKeys) String() string {
 func (*MemberKeys) ProtoMessage() {}
 
 func (x *MemberKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_fog_proto_msgTypes[8]
+	mi := &file_fog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -942,7 +1039,7 @@ func (x *MemberKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberKeys.ProtoReflect.Descriptor instead.
 func (*MemberKeys) Descriptor() ([]byte, []int) {
-	return file_fog_proto_rawDescGZIP(), []int{8}
+	return file_fog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MemberKeys) GetConfigVersion() uint64 {
@@ -972,7 +1069,7 @@ type Sync struct {
 
 func (x *Sync) Reset() {
 	*x = Sync{}
-	mi := &file_fog_proto_msgTypes[9]
+	mi := &file_fog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1081,7 @@ func (x *Sync) String() string {
 func (*Sync) ProtoMessage() {}
 
 func (x *Sync) ProtoReflect() protoreflect.Message {
-	mi := &file_fog_proto_msgTypes[9]
+	mi := &file_fog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1094,7 @@ func (x *Sync) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sync.ProtoReflect.Descriptor instead.
 func (*Sync) Descriptor() ([]byte, []int) {
-	return file_fog_proto_rawDescGZIP(), []int{9}
+	return file_fog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Sync) GetFence() uint64 {
@@ -1036,7 +1133,7 @@ type SyncReply struct {
 
 func (x *SyncReply) Reset() {
 	*x = SyncReply{}
-	mi := &file_fog_proto_msgTypes[10]
+	mi := &file_fog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1145,7 @@ func (x *SyncReply) String() string {
 func (*SyncReply) ProtoMessage() {}
 
 func (x *SyncReply) ProtoReflect() protoreflect.Message {
-	mi := &file_fog_proto_msgTypes[10]
+	mi := &file_fog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1158,7 @@ func (x *SyncReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncReply.ProtoReflect.Descriptor instead.
 func (*SyncReply) Descriptor() ([]byte, []int) {
-	return file_fog_proto_rawDescGZIP(), []int{10}
+	return file_fog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SyncReply) GetFence() uint64 {
@@ -1107,7 +1204,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_fog_proto_msgTypes[11]
+	mi := &file_fog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +1216,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_fog_proto_msgTypes[11]
+	mi := &file_fog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +1229,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_fog_proto_rawDescGZIP(), []int{11}
+	return file_fog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Inventory) GetKind() uint32 {
@@ -1181,7 +1278,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_fog_proto_msgTypes[12]
+	mi := &file_fog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1290,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_fog_proto_msgTypes[12]
+	mi := &file_fog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1303,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_fog_proto_rawDescGZIP(), []int{12}
+	return file_fog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Append) GetRecords() []byte {
@@ -1241,7 +1338,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_fog_proto_msgTypes[13]
+	mi := &file_fog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1350,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_fog_proto_msgTypes[13]
+	mi := &file_fog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1363,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_fog_proto_rawDescGZIP(), []int{13}
+	return file_fog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Relay) GetAddress() []byte {
@@ -1315,7 +1412,7 @@ type MemberKeys_Epoch struct {
 
 func (x *MemberKeys_Epoch) Reset() {
 	*x = MemberKeys_Epoch{}
-	mi := &file_fog_proto_msgTypes[14]
+	mi := &file_fog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1424,7 @@ func (x *MemberKeys_Epoch) String() string {
 func (*MemberKeys_Epoch) ProtoMessage() {}
 
 func (x *MemberKeys_Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_fog_proto_msgTypes[14]
+	mi := &file_fog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1437,7 @@ func (x *MemberKeys_Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberKeys_Epoch.ProtoReflect.Descriptor instead.
 func (*MemberKeys_Epoch) Descriptor() ([]byte, []int) {
-	return file_fog_proto_rawDescGZIP(), []int{8, 0}
+	return file_fog_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *MemberKeys_Epoch) GetEpoch() uint32 {
@@ -1385,7 +1482,7 @@ const file_fog_proto_rawDesc = "" +
 	"\x13accepts_frozen_sets\x18\x10 \x01(\bR\x11acceptsFrozenSets\x12)\n" +
 	"\x10center_addresses\x18\x1e \x03(\tR\x0fcenterAddresses\x12\x1a\n" +
 	"\bdeflated\x18\x11 \x01(\fR\bdeflated\x12#\n" +
-	"\rrecord_values\x18\x12 \x01(\fR\frecordValues\"\x87\x03\n" +
+	"\rrecord_values\x18\x12 \x01(\fR\frecordValues\"\xbc\x03\n" +
 	"\fLeaderStatus\x12\x12\n" +
 	"\x04mesh\x18\x01 \x01(\rR\x04mesh\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12+\n" +
@@ -1400,7 +1497,17 @@ const file_fog_proto_rawDesc = "" +
 	" \x03(\v2\x14.fogsum.fog.v3.HeadsR\x05heads\x124\n" +
 	"\n" +
 	"shortfalls\x18\x14 \x03(\v2\x14.fogsum.v1.ShortfallR\n" +
-	"shortfallsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xdc\x02\n" +
+	"shortfalls\x123\n" +
+	"\boverload\x18\x10 \x01(\v2\x17.fogsum.fog.v3.OverloadR\boverloadJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xd7\x01\n" +
+	"\bOverload\x12\x1a\n" +
+	"\binterval\x18\x01 \x01(\rR\binterval\x12\x1b\n" +
+	"\tspread_ms\x18\x02 \x01(\rR\bspreadMs\x12,\n" +
+	"\x12assigned_spread_ms\x18\x03 \x01(\rR\x10assignedSpreadMs\x12$\n" +
+	"\x0enext_spread_ms\x18\x04 \x01(\rR\fnextSpreadMs\x12\x1d\n" +
+	"\n" +
+	"is_overrun\x18\x05 \x01(\bR\tisOverrun\x12\x1f\n" +
+	"\vwas_overrun\x18\x06 \x01(\bR\n" +
+	"wasOverrun\"\xdc\x02\n" +
 	"\x0eCollectorState\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x16\n" +
 	"\x06window\x18\x02 \x01(\x02R\x06window\x12\x17\n" +
@@ -1493,52 +1600,54 @@ func file_fog_proto_rawDescGZIP() []byte {
 	return file_fog_proto_rawDescData
 }
 
-var file_fog_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_fog_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_fog_proto_goTypes = []any{
 	(*DeliverResponse)(nil),    // 0: fogsum.fog.v3.DeliverResponse
 	(*Envelope)(nil),           // 1: fogsum.fog.v3.Envelope
 	(*LeaderStatus)(nil),       // 2: fogsum.fog.v3.LeaderStatus
-	(*CollectorState)(nil),     // 3: fogsum.fog.v3.CollectorState
-	(*Heads)(nil),              // 4: fogsum.fog.v3.Heads
-	(*Absence)(nil),            // 5: fogsum.fog.v3.Absence
-	(*GroupMessage)(nil),       // 6: fogsum.fog.v3.GroupMessage
-	(*MemberKeysRequest)(nil),  // 7: fogsum.fog.v3.MemberKeysRequest
-	(*MemberKeys)(nil),         // 8: fogsum.fog.v3.MemberKeys
-	(*Sync)(nil),               // 9: fogsum.fog.v3.Sync
-	(*SyncReply)(nil),          // 10: fogsum.fog.v3.SyncReply
-	(*Inventory)(nil),          // 11: fogsum.fog.v3.Inventory
-	(*Append)(nil),             // 12: fogsum.fog.v3.Append
-	(*Relay)(nil),              // 13: fogsum.fog.v3.Relay
-	(*MemberKeys_Epoch)(nil),   // 14: fogsum.fog.v3.MemberKeys.Epoch
-	(*ReplicaCertificate)(nil), // 15: fogsum.v1.ReplicaCertificate
-	(*Member)(nil),             // 16: fogsum.v1.Member
-	(*Shortfall)(nil),          // 17: fogsum.v1.Shortfall
+	(*Overload)(nil),           // 3: fogsum.fog.v3.Overload
+	(*CollectorState)(nil),     // 4: fogsum.fog.v3.CollectorState
+	(*Heads)(nil),              // 5: fogsum.fog.v3.Heads
+	(*Absence)(nil),            // 6: fogsum.fog.v3.Absence
+	(*GroupMessage)(nil),       // 7: fogsum.fog.v3.GroupMessage
+	(*MemberKeysRequest)(nil),  // 8: fogsum.fog.v3.MemberKeysRequest
+	(*MemberKeys)(nil),         // 9: fogsum.fog.v3.MemberKeys
+	(*Sync)(nil),               // 10: fogsum.fog.v3.Sync
+	(*SyncReply)(nil),          // 11: fogsum.fog.v3.SyncReply
+	(*Inventory)(nil),          // 12: fogsum.fog.v3.Inventory
+	(*Append)(nil),             // 13: fogsum.fog.v3.Append
+	(*Relay)(nil),              // 14: fogsum.fog.v3.Relay
+	(*MemberKeys_Epoch)(nil),   // 15: fogsum.fog.v3.MemberKeys.Epoch
+	(*ReplicaCertificate)(nil), // 16: fogsum.v1.ReplicaCertificate
+	(*Member)(nil),             // 17: fogsum.v1.Member
+	(*Shortfall)(nil),          // 18: fogsum.v1.Shortfall
 }
 var file_fog_proto_depIdxs = []int32{
 	2,  // 0: fogsum.fog.v3.Envelope.meshes:type_name -> fogsum.fog.v3.LeaderStatus
-	6,  // 1: fogsum.fog.v3.Envelope.messages:type_name -> fogsum.fog.v3.GroupMessage
-	15, // 2: fogsum.fog.v3.Envelope.certificates:type_name -> fogsum.v1.ReplicaCertificate
-	16, // 3: fogsum.fog.v3.LeaderStatus.members:type_name -> fogsum.v1.Member
-	5,  // 4: fogsum.fog.v3.LeaderStatus.absences:type_name -> fogsum.fog.v3.Absence
-	3,  // 5: fogsum.fog.v3.LeaderStatus.collectors:type_name -> fogsum.fog.v3.CollectorState
-	4,  // 6: fogsum.fog.v3.LeaderStatus.heads:type_name -> fogsum.fog.v3.Heads
-	17, // 7: fogsum.fog.v3.LeaderStatus.shortfalls:type_name -> fogsum.v1.Shortfall
-	9,  // 8: fogsum.fog.v3.GroupMessage.sync:type_name -> fogsum.fog.v3.Sync
-	10, // 9: fogsum.fog.v3.GroupMessage.sync_reply:type_name -> fogsum.fog.v3.SyncReply
-	12, // 10: fogsum.fog.v3.GroupMessage.append:type_name -> fogsum.fog.v3.Append
-	13, // 11: fogsum.fog.v3.GroupMessage.uplink:type_name -> fogsum.fog.v3.Relay
-	13, // 12: fogsum.fog.v3.GroupMessage.downlink:type_name -> fogsum.fog.v3.Relay
-	7,  // 13: fogsum.fog.v3.GroupMessage.member_keys_request:type_name -> fogsum.fog.v3.MemberKeysRequest
-	8,  // 14: fogsum.fog.v3.GroupMessage.member_keys:type_name -> fogsum.fog.v3.MemberKeys
-	14, // 15: fogsum.fog.v3.MemberKeys.epochs:type_name -> fogsum.fog.v3.MemberKeys.Epoch
-	11, // 16: fogsum.fog.v3.Sync.inventory:type_name -> fogsum.fog.v3.Inventory
-	15, // 17: fogsum.fog.v3.Sync.certificate:type_name -> fogsum.v1.ReplicaCertificate
-	11, // 18: fogsum.fog.v3.SyncReply.inventory:type_name -> fogsum.fog.v3.Inventory
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	7,  // 1: fogsum.fog.v3.Envelope.messages:type_name -> fogsum.fog.v3.GroupMessage
+	16, // 2: fogsum.fog.v3.Envelope.certificates:type_name -> fogsum.v1.ReplicaCertificate
+	17, // 3: fogsum.fog.v3.LeaderStatus.members:type_name -> fogsum.v1.Member
+	6,  // 4: fogsum.fog.v3.LeaderStatus.absences:type_name -> fogsum.fog.v3.Absence
+	4,  // 5: fogsum.fog.v3.LeaderStatus.collectors:type_name -> fogsum.fog.v3.CollectorState
+	5,  // 6: fogsum.fog.v3.LeaderStatus.heads:type_name -> fogsum.fog.v3.Heads
+	18, // 7: fogsum.fog.v3.LeaderStatus.shortfalls:type_name -> fogsum.v1.Shortfall
+	3,  // 8: fogsum.fog.v3.LeaderStatus.overload:type_name -> fogsum.fog.v3.Overload
+	10, // 9: fogsum.fog.v3.GroupMessage.sync:type_name -> fogsum.fog.v3.Sync
+	11, // 10: fogsum.fog.v3.GroupMessage.sync_reply:type_name -> fogsum.fog.v3.SyncReply
+	13, // 11: fogsum.fog.v3.GroupMessage.append:type_name -> fogsum.fog.v3.Append
+	14, // 12: fogsum.fog.v3.GroupMessage.uplink:type_name -> fogsum.fog.v3.Relay
+	14, // 13: fogsum.fog.v3.GroupMessage.downlink:type_name -> fogsum.fog.v3.Relay
+	8,  // 14: fogsum.fog.v3.GroupMessage.member_keys_request:type_name -> fogsum.fog.v3.MemberKeysRequest
+	9,  // 15: fogsum.fog.v3.GroupMessage.member_keys:type_name -> fogsum.fog.v3.MemberKeys
+	15, // 16: fogsum.fog.v3.MemberKeys.epochs:type_name -> fogsum.fog.v3.MemberKeys.Epoch
+	12, // 17: fogsum.fog.v3.Sync.inventory:type_name -> fogsum.fog.v3.Inventory
+	16, // 18: fogsum.fog.v3.Sync.certificate:type_name -> fogsum.v1.ReplicaCertificate
+	12, // 19: fogsum.fog.v3.SyncReply.inventory:type_name -> fogsum.fog.v3.Inventory
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_fog_proto_init() }
@@ -1548,7 +1657,7 @@ func file_fog_proto_init() {
 	}
 	file_center_proto_init()
 	file_leadership_proto_init()
-	file_fog_proto_msgTypes[6].OneofWrappers = []any{
+	file_fog_proto_msgTypes[7].OneofWrappers = []any{
 		(*GroupMessage_Sync)(nil),
 		(*GroupMessage_SyncReply)(nil),
 		(*GroupMessage_Append)(nil),
@@ -1557,14 +1666,14 @@ func file_fog_proto_init() {
 		(*GroupMessage_MemberKeysRequest)(nil),
 		(*GroupMessage_MemberKeys)(nil),
 	}
-	file_fog_proto_msgTypes[13].OneofWrappers = []any{}
+	file_fog_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fog_proto_rawDesc), len(file_fog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

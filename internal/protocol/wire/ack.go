@@ -12,6 +12,12 @@ const AckSize = intervalSize + 10
 
 const sendDelayOffset = AckSize - 3
 
+// MaxIncludedCount is the highest Ack.IncludedCount.
+const MaxIncludedCount = 7
+
+// Ack.Leader, Ack.IncludedCount and Ack.IsOverloaded share one byte.
+const leaderMask, includedCountShift, flagOverloaded = 0x0f, 4, 0x80
+
 // UnconfirmedGenerationMask is XORed into the generation by a fog node whose rosters may be outdated
 // for the intervals that the generation would confirm.
 const UnconfirmedGenerationMask = 0x80
@@ -86,6 +92,12 @@ type Ack struct {
 	Generation uint8
 	// Leader is the index in the route of the replica to which the meter sends first.
 	Leader uint8
+	// IsOverloaded means that the first attempts behind a NAT take 1.5 RoundTime, and cannot meet the deadline. It and
+	// IncludedCount are set only for a meter with CapabilityOverload.
+	IsOverloaded bool
+	// IncludedCount is the number of intervals, just before those of Interval and EarlierCount, that have
+	// StatusIncluded.
+	IncludedCount uint8
 	// The remaining fields are in units of Timing.Tick. RoundTime is the time that the collector
 	// needs for one report of each meter. Backoffs grow with it.
 	RoundTime uint16
@@ -98,7 +110,8 @@ type Ack struct {
 // Append appends the encoded body to dst.
 func (a Ack) Append(dst []byte) []byte {
 	dst = append(binary.BigEndian.AppendUint32(dst, a.Interval), byte(a.Status))
-	dst = append(binary.BigEndian.AppendUint16(dst, a.EarlierCount), a.Generation, a.Leader)
+	leader := a.Leader | a.IncludedCount<<includedCountShift | selectFlag(flagOverloaded, a.IsOverloaded)
+	dst = append(binary.BigEndian.AppendUint16(dst, a.EarlierCount), a.Generation, leader)
 	dst = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(dst, a.RoundTime), a.SendDelay)
 	return append(dst, a.PollDelay)
 }
@@ -110,7 +123,8 @@ func ParseAck(body []byte) (Ack, error) {
 	}
 	ack := Ack{
 		Interval: binary.BigEndian.Uint32(body), Status: Status(body[4]),
-		EarlierCount: binary.BigEndian.Uint16(body[5:]), Generation: body[7], Leader: body[8],
+		EarlierCount: binary.BigEndian.Uint16(body[5:]), Generation: body[7], Leader: body[8] & leaderMask,
+		IsOverloaded: body[8]&flagOverloaded != 0, IncludedCount: body[8] >> includedCountShift & MaxIncludedCount,
 		RoundTime: binary.BigEndian.Uint16(body[9:]), SendDelay: binary.BigEndian.Uint16(body[sendDelayOffset:]),
 		PollDelay: body[13],
 	}

@@ -19,9 +19,11 @@ const (
 	CapabilitySubtotals
 	// CapabilityReactive is set by a meter that measures reactive energy, and supports rosters that ask for it.
 	CapabilityReactive
+	// CapabilityOverload is set by a meter that reads Ack.IsOverloaded and Ack.IncludedCount.
+	CapabilityOverload
 )
 
-var capabilityNames = []string{"base", "alternate_parents", "subtotals", "reactive"}
+var capabilityNames = []string{"base", "alternate_parents", "subtotals", "reactive", "overload"}
 
 // storedFlag is set in Header.Epoch of a sync reply if the center has the capabilities of the request.
 const storedFlag = 1 << 15

@@ -47,8 +47,10 @@ func makeBundle(count int) (bundle Bundle) {
 
 var bodyCases = []bodyCase{
 	newBodyCase(Report{0x01020304, []byte{0xaa, 0xbb}}, ParseReport, 5, "01020304aabb"),
-	newBodyCase(Ack{7, StatusReceipt, 0x0102, 9, 2, 0x0304, 0x0506, 20}, ParseAck, AckSize,
+	newBodyCase(Ack{7, StatusReceipt, 0x0102, 9, 2, false, 0, 0x0304, 0x0506, 20}, ParseAck, AckSize,
 		"00000007"+"05"+"0102"+"09"+"02"+"0304"+"0506"+"14"),
+	newBodyCase(Ack{7, StatusReceipt, 0, 9, 14, true, 5, 0x0304, 0x0506, 20}, ParseAck, AckSize,
+		"00000007"+"05"+"0000"+"09"+"de"+"0304"+"0506"+"14"),
 	newBodyCase(ReportRequest{1, 7, 9, 2, 10, 0x0102}, ParseReportRequest, ReportRequestSize,
 		"00000001"+"00000007"+"09"+"02"+"0a"+"0102"),
 	newBodyCase(Offsets{[]byte{1, 2}, [ContextPrefixSize]byte{3, 7: 4}}, ParseOffsets, 9, "0102"+"0300000000000004"),

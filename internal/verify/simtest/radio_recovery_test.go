@@ -73,6 +73,14 @@ var recoveryCases = []radioCase{
 	},
 	{name: "nat-multihop-overload", plan: newMultihopPlan(150, 700, useNAT, useRealIntervals(2))},
 	{
+		name: "nat-multihop-overload-5m", plan: newMultihopPlan(150, 700, useNAT, useIntervalCount(8), useDropouts),
+		faults: storm, outcomeTimeout: time.Hour,
+	},
+	{
+		name: "nat-channel-overload", outcomeTimeout: time.Hour,
+		plan: newMeshPlan(15, useMeters(500), useNAT, useRealIntervals(6), useDropouts),
+	},
+	{
 		name: "nat-cell-backlog", plan: newMeshPlan(125, useCongestedCell, useMeters(1500), useIntervalCount(10)),
 		faults: []radioFault{startCenterOutage}, lateIntervalCount: 7,
 	},
@@ -122,6 +130,34 @@ func TestOverloadedMeshesRecover(t *testing.T) {
 	}
 }
 
+// 700 meters need twice the time that the deadline leaves. After the first collapse the mesh must keep up with its
+// intervals, also in a storm in which its leader is killed, and each meter must get its outcomes without polls.
+func TestOverloadedMeshBehindANATKeepsUp(t *testing.T) {
+	const settlingCount = 4
+	c := radioCase{
+		plan:   newMultihopPlan(150, 700, useNAT, useIntervalCount(8), useDropouts),
+		faults: []radioFault{disconnectStormMeters, killLeaderInBurst}, outcomeTimeout: 20 * time.Minute,
+	}
+	runForSeeds(t, "multihop", 2, func(t *testing.T, seeded Plan) {
+		m, result := c.measureSeed(seeded.Seed)
+		for _, total := range append(m.first, m.current...) {
+			maxDelay := c.plan.Timing.Interval
+			offset := int(total.interval - firstInterval)
+			if offset < settlingCount || offset == c.plan.IntervalCount-1 {
+				maxDelay *= 3
+			}
+			if !total.isPublished || total.isShort() || total.delay > maxDelay {
+				t.Errorf("%s omits %d meters after %s, expected at most 0.5%% and %s",
+					total.totalID, len(total.omitted), total.delay, maxDelay)
+			}
+		}
+		if maxCount := c.plan.MeterCounts[0]; result.Violation != nil || m.unansweredCount > maxCount {
+			t.Errorf("%d readings have no final ack with violation %v, expected at most %d",
+				m.unansweredCount, result.Violation, maxCount)
+		}
+	})
+}
+
 // Half of the meters return at new ports. About one total in ten is late, but none may lack meters.
 func TestRestartOfAMultihopMeshOmitsNoMeter(t *testing.T) {
 	c := radioCase{plan: newMultihopPlan(150, 400), faults: reboot}
@@ -160,3 +196,5 @@ func TestSettingNATOmitsNoMeter(t *testing.T) {
 		})
 	}
 }
+
+func useDropouts(p *Plan) { p.DropoutPermille = 5 }

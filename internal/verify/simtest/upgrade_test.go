@@ -64,7 +64,8 @@ func TestCenterLearnsTheCapabilitiesOfEveryMeter(t *testing.T) {
 			requireAllPublished(t, s)
 			c := s.centers[0]
 			classes := requireValue(c.service.ListCapabilities(c.raft.Reader(), ""))
-			if len(classes) != 1 || classes[0].Capabilities != uint32(wire.CapabilityBase|wire.CapabilitySubtotals) {
+			const expected = wire.CapabilityBase | wire.CapabilitySubtotals | wire.CapabilityOverload
+			if len(classes) != 1 || classes[0].Capabilities != uint32(expected) {
 				t.Errorf("the center has %v, expected the same capabilities for every meter", classes)
 			}
 		})

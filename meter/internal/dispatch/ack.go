@@ -45,7 +45,10 @@ func (d *Dispatcher) handleAck(now step.Time, e *membership.Epoch, from source, 
 	if isCurrent {
 		d.Rosters.GetSyncer(n).ObserveAck(now, ack, report != nil)
 	}
-	if report != nil {
+	if err := d.settleIncluded(now, e, ack, out); err != nil {
+		return err
+	}
+	if report = d.Outbox.FindEncrypted(e, ack.Interval); report != nil { // A removal has moved it.
 		return d.applyStatus(now, report, ack, out)
 	} else if ack.Status.IsFinal() {
 		return d.settleReports(e, ack, out)
@@ -67,6 +70,7 @@ func (d *Dispatcher) observeLink(
 	if (isCurrent || endsUpload) && n == d.Directory.FindCurrent() {
 		if err := d.Link.SetSchedule(link.Schedule{
 			RoundTime: time.Duration(max(ack.RoundTime, 1)) * tick, SendDelay: time.Duration(ack.SendDelay) * tick,
+			IsOverloaded: ack.IsOverloaded,
 		}); err != nil {
 			return err
 		}
@@ -100,6 +104,18 @@ func (d *Dispatcher) applyStatus(now step.Time, report *outbox.Report, ack wire.
 	}
 	d.Transmitter.PostponeRetriesForAck(now, ack.Status.IsFinal())
 	return err
+}
+
+// settleIncluded applies ack.IncludedCount, which replaces the polls for those outcomes on an overloaded link.
+func (d *Dispatcher) settleIncluded(now step.Time, e *membership.Epoch, ack wire.Ack, out *step.Output) error {
+	if ack.IncludedCount == 0 {
+		return nil
+	}
+	d.Transmitter.HandleFinalAck(now)
+	return d.settleReports(e, wire.Ack{
+		Interval: ack.Interval - uint32(ack.EarlierCount) - 1, Status: wire.StatusIncluded,
+		EarlierCount: uint16(ack.IncludedCount) - 1,
+	}, out)
 }
 
 // settleReports applies a final ack to each report of e that it covers.

@@ -28,6 +28,8 @@ type Schedule struct {
 	RoundTime time.Duration
 	// SendDelay is the time after a close at which the meter sends unasked.
 	SendDelay time.Duration
+	// IsOverloaded is wire.Ack.IsOverloaded. It is not stored, because the next ack repeats it.
+	IsOverloaded bool
 }
 
 // hasSpareCapacity reports whether the fog spreads the reports. On a full link they go at once, or after burst.
@@ -93,7 +95,9 @@ func (l *Link) Load(reportSpread time.Duration) error {
 	var roundMs, delayMs uint32
 	err := l.Store.LoadIntegers(state.KindSchedule, 0, &roundMs, &delayMs)
 	if roundMs > 0 {
-		l.stored = Schedule{time.Duration(roundMs) * time.Millisecond, time.Duration(delayMs) * time.Millisecond}
+		l.stored = Schedule{
+			RoundTime: time.Duration(roundMs) * time.Millisecond, SendDelay: time.Duration(delayMs) * time.Millisecond,
+		}
 		l.schedule = l.stored
 	}
 	return err
@@ -128,6 +132,11 @@ func (l *Link) IsSetUp() bool { return l.isSetUp }
 
 // HasTriedAllReplicas reports whether the last maxUnansweredCount datagrams have had no authentic reply.
 func (l *Link) HasTriedAllReplicas() bool { return l.unansweredCount == maxUnansweredCount }
+
+// IsOverloaded reports whether the fog has given up the deadline for a link behind a NAT.
+func (l *Link) IsOverloaded() bool {
+	return l.schedule.IsOverloaded && l.directory.GetMode() == membership.NAT
+}
 
 // GetSchedule returns the schedule in force.
 func (l *Link) GetSchedule() Schedule { return l.schedule }

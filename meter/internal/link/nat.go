@@ -48,6 +48,9 @@ func (natMode) scheduleOverdueRetry(l *Link, now step.Time, timer *step.RetryTim
 	if !isAwaited(l, now, interval) {
 		return directMode{}.scheduleOverdueRetry(l, now, timer, interval)
 	}
+	if retryDelay, isScheduled := scheduleInRuns(l, now, timer, listRetryRuns(l)); isScheduled {
+		return retryDelay
+	}
 	backoff, timeout := l.GetOverdueBackoff(now, interval), l.GetRetryTimeout()
 	if !isKnownFast(l) { // A full link loses a group as a whole, and often two single attempts.
 		timer.Due = now.Monotonic + l.Timers.DrawUpTo(backoff)
@@ -64,7 +67,14 @@ func (natMode) scheduleOverdueRetry(l *Link, now step.Time, timer *step.RetryTim
 // RetryLimit the link is left to the shares.
 func (natMode) limitBackoff(l *Link, now step.Time, timer *step.RetryTimer, interval uint32) {
 	timing, limit := l.GetTiming(), l.GetOverdueBackoff(now, interval)
-	if remaining := timing.CloseTime(interval).Add(timing.RetryLimit()).Sub(now.Wall); remaining > 0 {
+	remaining := timing.CloseTime(interval).Add(timing.RetryLimit()).Sub(now.Wall)
+	if runs := listRetryRuns(l); len(runs) > 0 && (remaining <= 0 || l.schedule.IsOverloaded) {
+		if timer.AttemptCount >= step.FastAttemptCount { // A holder's poll first tries each replica.
+			scheduleInRuns(l, now, timer, runs)
+		}
+		return
+	}
+	if remaining > 0 {
 		limit = max(remaining*3/5, 3*timing.RadioTimeout())
 	} else if !isKnownFast(l) { // All meters pass RetryLimit within seconds, and would otherwise retry in waves.
 		limit -= l.Timers.DrawJitter(limit * 2 / 3)
@@ -76,5 +86,6 @@ func (natMode) limitBackoff(l *Link, now step.Time, timer *step.RetryTimer, inte
 // deferRouted leaves a full link to the current reports, unless the idle period is too short for the others.
 func (natMode) deferRouted(l *Link, now step.Time, due *time.Duration, _ time.Duration) bool {
 	timing := l.GetTiming()
-	return l.GetCongestedTime() > 0 && timing.Interval >= 2*timing.Deadline && !l.ExpireOrArmIdle(now, due, 0)
+	isFull := l.GetCongestedTime() > 0 && !l.schedule.IsOverloaded
+	return isFull && timing.Interval >= 2*timing.Deadline && !l.ExpireOrArmIdle(now, due, 0)
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // firmwareCapabilities is what this package supports in any device.
-const firmwareCapabilities = wire.CapabilityBase | wire.CapabilitySubtotals
+const firmwareCapabilities = wire.CapabilityBase | wire.CapabilitySubtotals | wire.CapabilityOverload
 
 func getCapabilities(dev *device.Device) wire.Capabilities {
 	return firmwareCapabilities | dev.HostCapabilities

@@ -88,7 +88,7 @@ func (s *Syncer) isConfirmationDue(now step.Time, isFallback bool) bool {
 		}
 	}
 	newest := s.Outbox.GetNewest()
-	isOverdue := newest != nil && s.Link.IsOverdue(now, newest.Interval)
+	isOverdue := newest != nil && s.Link.IsOverdue(now, newest.Interval) || s.Link.IsOverloaded()
 	return !modes[s.n.Mode].suppressesOverdueConfirmation || !isOverdue || !s.suppressConfirmation(now)
 }
 

@@ -15,6 +15,10 @@ func (natMode) sendFirstAttempt(t *Transmitter, now step.Time, report *outbox.Re
 	n := report.GetEpoch().Neighborhood
 	t.getContact(n).poll.enter(pollIdle, 0) // The reply says when to poll.
 	n.PreferStatedLeader()                  // A dead leader that is not preferred would get half of the retries.
+	if t.link.IsOverloaded() {              // After unanswered attempts this one goes to the next replica too.
+		t.retryReport(now, report, out)
+		return
+	}
 	t.startRetries(now, report)
 	// No replica can request a report that went to a failed leader, and a failover may add at most RadioTimeout to
 	// its total. The first timeout is therefore as short as RoundTime allows.
@@ -34,7 +38,7 @@ func (natMode) sendFirstAttempt(t *Transmitter, now step.Time, report *outbox.Re
 }
 
 func (natMode) needsOwnAttempts(t *Transmitter, now step.Time, interval uint32) bool {
-	return t.link.IsUrgent(now, interval)
+	return t.link.IsUrgent(now, interval) || t.link.IsOverloaded() && interval+1 == t.GetOpenInterval(now)
 }
 
 func (natMode) defersOutcomePolls(*Transmitter) bool { return false }

@@ -173,7 +173,7 @@ func (t *Transmitter) retryReport(now step.Time, report *outbox.Report, out *ste
 	}
 	replica := t.link.StartAttempt(now, timer, e.Neighborhood)
 	var retryDelay uint16
-	if t.link.IsUrgent(now, report.Interval) {
+	if t.link.IsUrgent(now, report.Interval) && !t.link.IsOverloaded() {
 		t.link.LimitBackoff(now, timer, report.Interval)
 		retryDelay = t.link.GetRetryDelay(now, *timer)
 	} else {
@@ -204,10 +204,21 @@ func (t *Transmitter) sendReport(report *outbox.Report, out *step.Output) {
 	datagram.IsReport, datagram.Interval = true, report.Interval
 }
 
+// maxRunReportCount covers the readings that a meter can encrypt without a reply. In a retry run they travel together,
+// because the fog would need an exchange for the older ones, on a link that has just failed to carry them.
+const maxRunReportCount = 3
+
 // sendOwnAnswer sends report unasked, with the other fields of answer.
 func (t *Transmitter) sendOwnAnswer(report *outbox.Report, replica int, answer wire.Answer, out *step.Output) {
 	e := report.GetEpoch()
 	answer.Interval, answer.Reports = report.Interval, []wire.Report{t.outbox.LoadPayload(report)}
+	maxCount := min(maxRunReportCount, wire.GetMaxOwnCount(e.Scheme.Sizes().Report))
+	for age := uint32(1); int(age) < maxCount && t.link.HasRetryRuns(); age++ {
+		if older := t.outbox.FindEncrypted(e, report.Interval-age); older != nil && older.GetStage() != outbox.Known {
+			older.Apply(outbox.Transmission)
+			answer.Reports = append(answer.Reports, t.outbox.LoadPayload(older))
+		}
+	}
 	t.link.SendAnswer(e.Neighborhood, replica, e.MakeHeader(wire.TypeAnswer), &answer, out)
 }
 
@@ -273,7 +284,7 @@ func (t *Transmitter) AwaitOutcome(now step.Time, e *membership.Epoch, ack wire.
 			continue
 		}
 		report.Apply(outbox.Acknowledgment)
-		if report.Due = nextContactAt; !t.link.IsOverdue(now, report.Interval) {
+		if report.Due = nextContactAt; !t.link.IsOverdue(now, report.Interval) && !t.link.IsOverloaded() {
 			report.Due = t.link.DrawRetryTime(now, report.Interval)
 		}
 	}
