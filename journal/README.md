@@ -12,6 +12,7 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 | [seal-on-evidence](seal-on-evidence.md) | A relayed total is sealed on the evidence of its heads, and missing meters are asked where that is incomplete. |
 | [relay-tree](relay-tree.md) | Alternate parents, elected heads, and shares and acks in bundles. |
 | [load-behind-a-nat](load-behind-a-nat.md) | On a full link behind a NAT, each kind of traffic keeps to its own period. |
+| [nat-overload](nat-overload.md) | An overloaded link behind a NAT gets one timetable of retries. |
 | [relays](relays.md) | Meters bundle reports along the mesh, and a relay needs no trust. |
 | [meters-behind-a-nat](meters-behind-a-nat.md) | Behind a NAT, retries shrink toward the seal, and holders stay away until then. |
 | [nat-failover](nat-failover.md) | Holders behind a NAT also keep a binding to the leader's successor. |
@@ -62,6 +63,8 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 | [rosters-on-disk](rosters-on-disk.md) | Memory holds only what decryption needs, and a new node copies the secrets from a peer. |
 | [history-segments](history-segments.md) | Settled days leave the snapshot for immutable segments. |
 | [history-rollups](history-rollups.md) | Each segment has the sums that roll-ups need, in any time zone. |
+| [history-loss](history-loss.md) | A file is deleted only for what it contains, and a commit waits for the archive's copy. |
+| [audit-log](audit-log.md) | A change and its record are one log entry, and a read has one record an hour. |
 | [site-withdrawals](site-withdrawals.md) | An update always sets an entry, and only `withdraw` deletes one. |
 | [center-consensus](center-consensus.md) | The ledger is Raft over Pebble. |
 | [restart-gate](restart-gate.md) | A restarted node learns from its peers what its disk may have lost, before it votes. |
@@ -85,6 +88,7 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 | [pairwise-masks](pairwise-masks.md) | Pairwise masks are rejected, because a late report reveals its reading. |
 | [threshold](threshold.md) | The threshold is 43 of 64 holders, and 47 with subtotals, for which it has a proof. |
 | [subtotals](subtotals.md) | Each meter has one label, and holders fall back to the total. |
+| [reactive](reactive.md) | One flag per epoch adds a second point to each report, and a meter without the value sends nothing. |
 | [public-key-elgamal](public-key-elgamal.md) | A ciphertext is one point instead of two. |
 | [combining](combining.md) | Lagrange coefficients are short integers over one denominator. |
 | [decryption](decryption.md) | Baby-step giant-step runs outward from a hint. |
@@ -129,6 +133,8 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 | [grid-changes](grid-changes.md) | A new epoch can close a neighborhood or supersede scheduled changes. |
 | [api-design](api-design.md) | Each outcome is signed, and the feed is in commit order. |
 | [api-queries](api-queries.md) | Queries read the ledger in tiles, in constant memory. |
+| [feeder-load](feeder-load.md) | Ratings follow a rename, and peaks come from stored extremes. |
+| [dashboard-health](dashboard-health.md) | The ways in which the dashboard looked healthier than the system. |
 | [continuous-export](continuous-export.md) | The exporter resumes without a gap or a duplicate, also after a restore. |
 | [coverage-and-liveness](coverage-and-liveness.md) | Every total shows its coverage, and liveness comes from the nodes' contacts. |
 | [commissioning](commissioning.md) | Center nodes share link measurements in memory, and judge a collector by its last four intervals. |
@@ -137,6 +143,7 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 
 | Entry | Decision or finding |
 | --- | --- |
+| [where-the-time-goes](where-the-time-goes.md) | Each phase of a total at full size, beside its limit, and why the last ones were last. |
 | [runs-after-the-redesigns](runs-after-the-redesigns.md) | The fog needs about 6% more CPU and the center 28%, and one of 45,000 seeds loses a total. |
 | [production-timing-tests](production-timing-tests.md) | Real processes run at production timing, all at once, and the same files run in virtual time. |
 | [one-checker](one-checker.md) | Both simulators share one checker of totals and one radio front end. |
@@ -183,7 +190,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [Fog leadership, replication and storage](bugs/fog-replication/README.md) | 46 |
 | [Diagnosis](bugs/diagnosis/README.md) | 18 |
 | [Center administration and upgrades](bugs/center/README.md) | 29 |
-| [Backup and restore](bugs/restore/README.md) | 39 |
+| [Backup and restore](bugs/restore/README.md) | 40 |
 | [Feeder and name changes](bugs/sites/README.md) | 4 |
 | [The API and its clients](bugs/api/README.md) | 17 |
 | [Exports and `verify`](bugs/export/README.md) | 28 |
