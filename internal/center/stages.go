@@ -53,6 +53,8 @@ func registerStages(registry *prometheus.Registry, n *node, workers *admission.P
 		_, applyTime := n.raft.GetBusyTimes()
 		return applyTime
 	})
+	addCounter("leaderless_seconds_total", "The time for which this node has known no leader.", nil,
+		n.raft.GetLeaderlessTime)
 	durations := factory.NewSummaryVec(prometheus.SummaryOpts{
 		Name: metricPrefix + "exchange_stage_seconds",
 		Help: "Duration of each stage of the requests of fog nodes, by their first operation.",

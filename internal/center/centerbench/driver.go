@@ -5,6 +5,7 @@ package main
 import (
 	"fmt"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -109,7 +110,9 @@ func (d *driver) handleRequest(request driverRequest) driverResponse {
 	for _, f := range d.nodes {
 		steps.Go(func() { f.runRequest(request) })
 	}
-	steps.Wait()
+	if steps.Wait(); request.Step == stepCollect {
+		runtime.GC() // Real fog nodes share no heap, whose collection would delay thousands of them in the burst.
+	}
 	for _, f := range d.nodes {
 		f.mutex.Lock()
 		if response.add(f.counts); request.Step == stepPoll {

@@ -149,12 +149,14 @@ func (r usageReport) String() string {
 		}
 		text += fmt.Sprintf(" %.0f %s %s", sumStage("count", "await"), kind, strings.Join(means, "/"))
 	}
+	text += fmt.Sprintf(", %.0f refused", r.sumCounter(`exchange_errors_total{code="Unavailable"}`))
 	getMean := func(name string) float64 { return r.sumCounter(name) / float64(len(r.nodes)) }
-	return text + fmt.Sprintf("\n  a node, s: CPU %.1f, workers %.1f, for polls %.1f, apply %.2f, log write %.2f, "+
-		"GC %.1f in %.1f cycles; MB allocated %.0f, in %.0f, out %.0f; fog CPU %.1f",
+	return text + fmt.Sprintf("\n  a node, s: CPU %.1f, workers %.1f, for polls %.1f, for TLS %.1f, apply %.2f, "+
+		"log write %.2f, leaderless %.2f, GC %.1f in %.1f cycles; MB allocated %.0f, in %.0f, out %.0f; fog CPU %.1f",
 		getMean("cpu"), getMean(`worker_run_seconds_total{class="total"}`),
-		getMean(`worker_run_seconds_total{class="poll"}`), getMean("log_apply_seconds_total"),
-		getMean("log_write_seconds_total"), getMean("collector"), getMean("collections"), getMean("allocated")/1e6,
+		getMean(`worker_run_seconds_total{class="poll"}`), getMean(`worker_run_seconds_total{class="handshake"}`),
+		getMean("log_apply_seconds_total"), getMean("log_write_seconds_total"), getMean("leaderless_seconds_total"),
+		getMean("collector"), getMean("collections"), getMean("allocated")/1e6,
 		getMean("read")/1e6, getMean("written")/1e6, r.driverCPUTime.Seconds())
 }
 

@@ -80,7 +80,7 @@ func replayLog(machine StateMachine, tx Transaction, state core.State) error {
 	if err := machine.Reload(tx); err != nil {
 		return err
 	}
-	defer func() { machine.Committed(state.Applied.Index) }()
+	defer func() { machine.PrepareCommit(state.Applied.Index)() }()
 	for _, entry := range entries {
 		command := core.Command{Index: entry.GetIndex(), Data: core.GetCommand(entry)}
 		if _, err := ApplyCommands(machine, tx, []core.Command{command}); err != nil {

@@ -233,7 +233,9 @@ type committedIndexMachine struct {
 	committedIndex uint64
 }
 
-func (m *committedIndexMachine) Committed(index uint64) { m.committedIndex = index }
+func (m *committedIndexMachine) PrepareCommit(index uint64) func() {
+	return func() { m.committedIndex = index }
+}
 
 // The caller reads the history of the backup from the machine.
 func TestOfflineBackupCommitsTheReplayedCommands(t *testing.T) {

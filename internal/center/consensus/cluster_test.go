@@ -30,7 +30,7 @@ func (*keyValueMachine) Apply(tx Transaction, index uint64, command []byte) (any
 	return index, tx.Set(key, value)
 }
 
-func (*keyValueMachine) Committed(uint64) {}
+func (*keyValueMachine) PrepareCommit(uint64) func() { return func() {} }
 
 func (m *keyValueMachine) Reload(Reader) error {
 	m.reloadCount.Add(1)

@@ -16,6 +16,7 @@ type eventLoop struct {
 	// proposed holds uncommitted proposals by ID.
 	proposed map[uint64]*request
 	barriers []*request
+	tickedAt time.Time
 }
 
 func (l *eventLoop) run(ctx context.Context) error {
@@ -34,7 +35,7 @@ func (l *eventLoop) run(ctx context.Context) error {
 		case <-ctx.Done():
 			return ErrStopped
 		case <-ticks:
-			l.core.Tick()
+			l.tickCore()
 		case <-expiries:
 			l.expireRequests()
 		case event := <-l.node.events:
@@ -46,6 +47,14 @@ func (l *eventLoop) run(ctx context.Context) error {
 			(<-l.node.events)()
 		}
 	}
+}
+
+func (l *eventLoop) tickCore() {
+	now := time.Now()
+	if l.core.Tick(); !l.core.GetStatus().HasLeader && !l.tickedAt.IsZero() {
+		l.node.leaderlessTime.Add(int64(now.Sub(l.tickedAt)))
+	}
+	l.tickedAt = now
 }
 
 // proposeQueued submits first and the proposals behind it as one message.

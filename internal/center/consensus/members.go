@@ -48,6 +48,9 @@ func (n *Node) Status() Status {
 	return status
 }
 
+// GetLeaderlessTime returns the time for which the node has known no leader, to within a tick for each election.
+func (n *Node) GetLeaderlessTime() time.Duration { return time.Duration(n.leaderlessTime.Load()) }
+
 // GetMembershipIndex returns the log index of the latest membership that the node has applied.
 func (n *Node) GetMembershipIndex() uint64 { return n.published.Load().membership.GetIndex() }
 

@@ -1,9 +1,10 @@
 // Package consensus replicates the center's state machine with Raft. It is the
 // I/O shell of package core: Pebble storage, the gRPC transport and snapshots.
 //
-// A running node has three goroutines, so that neither a slow fsync nor a slow
+// A running node has four goroutines, so that neither a slow fsync nor a slow
 // command delays a heartbeat. The event loop owns the core, the log writer owns
-// the log's keys, and the applier owns the state machine.
+// the log's keys, and the applier owns the state machine. The committer stores
+// the writes of one batch while the applier executes the next.
 package consensus
 
 import (
@@ -40,9 +41,9 @@ type Node struct {
 	proposals     chan *request
 	proposalBytes *semaphore.Weighted
 	writes        *queue[core.Write]
-	// applies are run by the applier.
-	applies *queue[func() error]
-	stopped <-chan struct{}
+	// applies are run by the applier, and commits by the committer.
+	applies, commits *queue[func() error]
+	stopped          <-chan struct{}
 
 	// nextBarrier is shared by callers until the event loop starts it.
 	nextBarrier atomic.Pointer[request]
@@ -50,6 +51,8 @@ type Node struct {
 	// cancelSnapshot ends the latest incoming transfer.
 	cancelSnapshot atomic.Pointer[context.CancelFunc]
 	lanes          laneRegistry
+	// leaderlessTime is in nanoseconds.
+	leaderlessTime atomic.Int64
 }
 
 type publishedStatus struct {
@@ -72,6 +75,7 @@ func Open(config Config, machine StateMachine) (*Node, error) {
 		proposalBytes: semaphore.NewWeighted(maxPendingProposalBytes),
 		writes:        newQueue[core.Write](),
 		applies:       newQueue[func() error](),
+		commits:       newQueue[func() error](),
 		stopped:       d.health.Done(),
 	}
 	n.peers = newPeerSet(n)
@@ -116,7 +120,7 @@ func (n *Node) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { n.database.fail(ErrStopped) })()
 	running := n.database.health
 	var group sync.WaitGroup
-	for _, run := range []func(context.Context) error{n.loop.run, n.runLogWriter, n.runApplier} {
+	for _, run := range []func(context.Context) error{n.loop.run, n.runLogWriter, n.runApplier, n.runCommitter} {
 		group.Go(func() { n.database.fail(run(running)) })
 	}
 	group.Wait()

@@ -93,3 +93,37 @@ func (t transaction) DeleteRange(lower, upper []byte) error {
 	}
 	return t.batch.DeleteRange(lower, upper, nil)
 }
+
+// lazyTransaction is a transaction that indexes its batch only at its first read. No freeze or total needs one.
+type lazyTransaction struct {
+	transaction
+	// awaitEarlier returns once the database has the writes of all earlier transactions.
+	awaitEarlier func() error
+}
+
+func (t *lazyTransaction) prepareRead() error {
+	if t.batch.Indexed() {
+		return nil
+	}
+	if err := t.awaitEarlier(); err != nil {
+		return err
+	}
+	unindexed := t.batch
+	t.batch = t.database.pebble.NewIndexedBatch()
+	t.source = t.batch
+	return errors.Join(t.batch.Apply(unindexed, nil), unindexed.Close())
+}
+
+func (t *lazyTransaction) Get(key []byte) (value []byte, found bool, err error) {
+	if err := t.prepareRead(); err != nil {
+		return nil, false, err
+	}
+	return t.transaction.Get(key)
+}
+
+func (t *lazyTransaction) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {
+	if err := t.prepareRead(); err != nil {
+		return err
+	}
+	return t.transaction.Scan(lower, upper, visit)
+}

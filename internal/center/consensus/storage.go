@@ -20,7 +20,7 @@ import (
 const (
 	storageFormat = "fogsum center 1"
 	entryPrefix   = 0x01
-	// maxReusedBatchBytes covers the log writes of a burst, whose buffers would otherwise be garbage.
+	// maxReusedBatchBytes covers the writes of a burst, whose buffers would otherwise be garbage.
 	maxReusedBatchBytes = 8 << 20
 )
 
@@ -139,12 +139,26 @@ func (w *logWriter) addWrite(batch *pebble.Batch, write core.Write) error {
 func (d *database) updateState(
 	checkpoint *rpc.RaftCheckpoint, options *pebble.WriteOptions, update func(Transaction) error,
 ) error {
-	return d.runOperation(func() error {
-		batch := d.pebble.NewIndexedBatch()
-		err := errors.Join(update(transaction{reader{d, batch}, batch}), setRecord(batch, appliedKey, checkpoint))
-		if err != nil {
+	commit, err := d.prepareUpdate(checkpoint, func() error { return nil }, update)
+	if err != nil {
+		return err
+	}
+	return commit(options)
+}
+
+// prepareUpdate is updateState without the commit, which it returns. awaitEarlier precedes the first read of update.
+func (d *database) prepareUpdate(
+	checkpoint *rpc.RaftCheckpoint, awaitEarlier func() error, update func(Transaction) error,
+) (commit func(*pebble.WriteOptions) error, err error) {
+	tx := &lazyTransaction{awaitEarlier: awaitEarlier}
+	err = d.runOperation(func() error {
+		tx.database, tx.batch = d, d.pebble.NewBatch(pebble.WithMaxRetainedSizeBytes(maxReusedBatchBytes))
+		if err := update(tx); err != nil {
 			return err
 		}
-		return d.mutate(func() error { return errors.Join(batch.Commit(options), batch.Close()) })
+		return setRecord(tx.batch, appliedKey, checkpoint)
 	})
+	return func(options *pebble.WriteOptions) error {
+		return d.mutate(func() error { return errors.Join(tx.batch.Commit(options), tx.batch.Close()) })
+	}, err
 }

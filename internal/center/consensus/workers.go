@@ -47,13 +47,16 @@ func (n *Node) runLogWriter(ctx context.Context) error {
 func (n *Node) installSnapshot(write core.Write) error {
 	checkpoint, installed := write.Snapshot.Checkpoint, make(chan struct{})
 	n.applies.push(func() error {
+		if err := n.awaitCommits(); err != nil {
+			return err
+		}
 		if err := write.Snapshot.Data.(*stagedTables).install(checkpoint, write.HardState); err != nil {
 			return fmt.Errorf("install snapshot %d: %w", checkpoint.Index, err)
 		}
 		if err := n.machine.Reload(n.Reader()); err != nil {
 			return fmt.Errorf("load snapshot %d: %w", checkpoint.Index, err)
 		}
-		n.machine.Committed(checkpoint.Index)
+		n.machine.PrepareCommit(checkpoint.Index)()
 		n.logger.Info("installed a snapshot", "index", checkpoint.Index)
 		close(installed)
 		return nil
@@ -67,35 +70,62 @@ func (n *Node) installSnapshot(write core.Write) error {
 	}
 }
 
-func (n *Node) runApplier(ctx context.Context) error {
-	return n.applies.consume(ctx, func(jobs []func() error) error {
-		for _, job := range jobs {
+func runJobs(ctx context.Context, jobs *queue[func() error]) error {
+	return jobs.consume(ctx, func(queued []func() error) error {
+		for index, job := range queued {
 			if err := job(); err != nil {
 				return err
 			}
+			queued[index] = nil // It holds a batch.
 		}
 		return nil
 	})
 }
 
-// applyBatch applies batch in one transaction. requests[i] is the local proposal
-// of batch.Commands[i], or nil.
+func (n *Node) runApplier(ctx context.Context) error { return runJobs(ctx, n.applies) }
+
+func (n *Node) runCommitter(ctx context.Context) error { return runJobs(ctx, n.commits) }
+
+// awaitCommits blocks the applier until the writes of its earlier batches are readable.
+func (n *Node) awaitCommits() error {
+	done := make(chan struct{})
+	n.commits.push(func() error {
+		close(done)
+		return nil
+	})
+	select {
+	case <-done:
+		return nil
+	case <-n.stopped:
+		return ErrStopped
+	}
+}
+
+// applyBatch applies batch in one transaction, and leaves its commit to the committer. requests[i] is the local
+// proposal of batch.Commands[i], or nil.
 func (n *Node) applyBatch(batch core.Batch, requests []*request) error {
 	var results []any
-	err := n.database.updateState(batch.Checkpoint, pebble.NoSync, func(tx Transaction) (err error) {
+	commit, err := n.database.prepareUpdate(batch.Checkpoint, n.awaitCommits, func(tx Transaction) (err error) {
 		results, err = ApplyCommands(n.machine, tx, batch.Commands)
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	n.machine.Committed(batch.Checkpoint.Index)
-	n.enqueueEvent(n.loop.core.CompleteBatch)
-	for i, r := range requests {
-		if r != nil {
-			r.resolve(results[i], batch.Commands[i].Err)
+	publish := n.machine.PrepareCommit(batch.Checkpoint.Index)
+	n.commits.push(func() error {
+		if err := commit(pebble.NoSync); err != nil {
+			return err
 		}
-	}
+		publish()
+		n.enqueueEvent(n.loop.core.CompleteBatch)
+		for i, r := range requests {
+			if r != nil {
+				r.resolve(results[i], batch.Commands[i].Err)
+			}
+		}
+		return nil
+	})
 	return nil
 }
 

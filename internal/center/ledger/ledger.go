@@ -151,16 +151,19 @@ func (l *Ledger) runUpdate(tx keyvalue.Transaction, run func(*update) error) (*R
 	return &result, nil
 }
 
-// Committed implements consensus.StateMachine.
-func (l *Ledger) Committed(uint64) {
+// Committed reports that the writes of all applied commands are readable.
+func (l *Ledger) Committed(index uint64) { l.PrepareCommit(index)() }
+
+// PrepareCommit implements consensus.StateMachine.
+func (l *Ledger) PrepareCommit(uint64) (publish func()) {
 	// Readers see the format of the cluster version even before the log has converted the records. If
 	// this fails, so does that conversion, which reports the error.
 	u := l.newUpdate(nil)
 	if (migration{u}).convertRecords(uint32(u.GetVersion())) != nil {
-		return
+		return func() {}
 	}
 	next := &committedState{state: u.State, superseded: make(chan struct{})}
-	close(l.committed.Swap(next).superseded)
+	return func() { close(l.committed.Swap(next).superseded) }
 }
 
 // Reload implements consensus.StateMachine. It reads no outcome, so its duration

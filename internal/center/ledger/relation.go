@@ -24,8 +24,6 @@ func (r relation) addPair(key, value uint32) {
 
 func (r relation) deletePair(key, value uint32) { r.pairs.Delete(encodePair(key, value)) }
 
-func (r relation) hasPair(key, value uint32) bool { return r.pairs.Has(encodePair(key, value)) }
-
 // listRelated returns getRecord of each value paired with key, in ascending order.
 func listRelated[T any](r relation, key uint32, getRecord func(uint32) T) (records []T) {
 	for pair := range r.pairs.Ascend(btreemap.GE(encodePair(key, 0)), btreemap.LE(encodePair(key, math.MaxUint32))) {

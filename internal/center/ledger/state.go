@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 
 	"github.com/RaduBerinde/btreemap"
 	"google.golang.org/protobuf/proto"
@@ -104,10 +105,11 @@ func (s *State) GetGroup(neighborhood uint32) *Group {
 // GetAssignedGroup returns the group of a neighborhood if node is a replica of
 // it, and otherwise nil. It is the authorization check of every fog operation.
 func (s *State) GetAssignedGroup(node, neighborhood uint32) *Group {
-	if !s.groupsByNode.hasPair(node, neighborhood) {
+	group := s.GetGroup(neighborhood)
+	if group == nil || !slices.Contains(group.Replicas, node) && !slices.Contains(group.listViewMembers(), node) {
 		return nil
 	}
-	return s.GetGroup(neighborhood)
+	return group
 }
 
 // FogNodes iterates over the fog nodes in ascending order.

@@ -22,6 +22,9 @@ const TickInterval = 50 * time.Millisecond
 // MaxMessageBytes bounds the entries of one message, unless it has only one.
 const MaxMessageBytes = 1 << 20
 
+// MaxBatchLength bounds the entries of a Batch. That many totals' entries take about 20 ms to apply.
+const MaxBatchLength = 256
+
 const (
 	maxInflightMessages = 512
 	maxInflightBytes    = 32 << 20

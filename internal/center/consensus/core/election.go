@@ -163,6 +163,8 @@ func (c *Core) ReportUnreachable(peer uint32) {
 // IsElecting reports whether the leader was lost so recently that a request
 // should wait for its successor instead of failing.
 func (c *Core) IsElecting() bool {
-	const graceTicks = 6
+	// It covers a second campaign. The first fails if a loaded peer has not noticed the loss yet, and refusals
+	// would then send every fog node to every center node.
+	const graceTicks = 20
 	return !c.hasLeader() && c.election.leaderlessTicks < graceTicks
 }

@@ -6,6 +6,7 @@ package core
 
 import (
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -21,7 +22,9 @@ type pendingWrite struct {
 
 type pendingBatch struct {
 	checkpoint *rpc.RaftCheckpoint
-	request    *raftpb.Message
+	entries    []*raftpb.Entry
+	// request is the library's, in the last of the batches into which it was divided, and otherwise nil.
+	request *raftpb.Message
 }
 
 func (c *Core) processReady() {
@@ -38,7 +41,7 @@ func (c *Core) processReady() {
 			case raft.LocalAppendThread:
 				c.requestWrite(m, ready.MustSync)
 			case raft.LocalApplyThread:
-				c.requestBatch(m)
+				c.requestBatches(m)
 			default:
 				c.trimProbe(m)
 				c.send(Message{To: toNode(m.GetTo()), Raft: m})
@@ -129,8 +132,17 @@ func (c *Core) CompleteWrite() {
 	c.releaseReads()
 }
 
-func (c *Core) requestBatch(request *raftpb.Message) {
-	entries := request.GetEntries()
+// requestBatches divides a backlog, so that the results of its first entries do not wait for the last.
+func (c *Core) requestBatches(request *raftpb.Message) {
+	for entries := range slices.Chunk(request.GetEntries(), MaxBatchLength) {
+		if c.requestBatch(entries); c.output.Err != nil {
+			return
+		}
+	}
+	c.pendingBatches[len(c.pendingBatches)-1].request = request
+}
+
+func (c *Core) requestBatch(entries []*raftpb.Entry) {
 	commands := make([]Command, 0, len(entries))
 	for _, entry := range entries {
 		if len(entry.GetData()) == 0 {
@@ -152,7 +164,7 @@ func (c *Core) requestBatch(request *raftpb.Message) {
 	last := entries[len(entries)-1]
 	checkpoint := &rpc.RaftCheckpoint{Index: last.GetIndex(), Term: last.GetTerm(), Membership: c.membership}
 	c.output.Batches = append(c.output.Batches, Batch{commands, checkpoint})
-	c.pendingBatches = append(c.pendingBatches, pendingBatch{checkpoint, request})
+	c.pendingBatches = append(c.pendingBatches, pendingBatch{checkpoint: checkpoint, entries: entries})
 }
 
 // CompleteBatch reports that the oldest incomplete Batch is applied and readable.
@@ -160,7 +172,7 @@ func (c *Core) CompleteBatch() {
 	pending := c.pendingBatches[0]
 	c.pendingBatches[0] = pendingBatch{}
 	c.pendingBatches = c.pendingBatches[1:]
-	c.log.recordApplied(pending.checkpoint, pending.request.GetEntries())
+	c.log.recordApplied(pending.checkpoint, pending.entries)
 	c.deliverResponses(pending.request)
 	c.releaseReads()
 }

@@ -55,7 +55,7 @@ func (m digestMachine) Apply(tx consensus.Transaction, index uint64, command []b
 	return index, tx.Set(digestKey, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, index), digest))
 }
 
-func (digestMachine) Committed(uint64)              {}
+func (digestMachine) PrepareCommit(uint64) func()   { return func() {} }
 func (digestMachine) Reload(consensus.Reader) error { return nil }
 
 func readDigest(r consensus.Reader) (index, digest uint64) {

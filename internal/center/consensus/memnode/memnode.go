@@ -144,7 +144,7 @@ func (n *Node) Sync() error {
 			if err := n.machine.Reload(n.store); err != nil {
 				return err
 			}
-			n.machine.Committed(n.applied.Index)
+			n.machine.PrepareCommit(n.applied.Index)()
 		}
 		n.disk.writeLog(write)
 		n.disk.store, n.disk.state.Applied = n.store.Clone(), n.applied
@@ -190,7 +190,7 @@ func (n *Node) applyBatch(batch core.Batch) error {
 		return err
 	}
 	n.applied = batch.Checkpoint
-	n.machine.Committed(n.applied.Index)
+	n.machine.PrepareCommit(n.applied.Index)()
 	n.core.CompleteBatch()
 	for i, command := range batch.Commands {
 		if done := n.proposals[command.Proposal]; done != nil {
