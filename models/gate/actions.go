@@ -18,6 +18,7 @@ const (
 	GetReply
 	CompleteRound
 	OmitVoter
+	PollHalf
 	ProposeChange
 	ApplyChange
 	AssumeChange
@@ -46,6 +47,7 @@ func (s Step) String() string {
 		GetReply:      fmt.Sprintf("gets a gate reply from node %d", s.Peer),
 		CompleteRound: "completes a gate round",
 		OmitVoter:     fmt.Sprintf("starts a round of all voters but node %d", s.Peer),
+		PollHalf:      "starts a round of half of the voters, which must be open",
 		ProposeChange: "makes its entry a membership change",
 		ApplyChange:   "applies a membership change",
 		AssumeChange:  "runs its round with the next membership",
@@ -55,7 +57,7 @@ func (s Step) String() string {
 // listSteps returns every step that may be enabled in some state.
 func (m Model) listSteps() (steps []Step) {
 	for i := range m.NodeCount {
-		for _, action := range []Action{Campaign, Commit, Restart, PollAll, CompleteRound} {
+		for _, action := range []Action{Campaign, Commit, Restart, PollAll, PollHalf, CompleteRound} {
 			steps = append(steps, Step{Action: action, Node: i})
 		}
 		if m.Change != NoChange {
@@ -108,6 +110,8 @@ func (m Model) applyStep(s *state, step Step) bool {
 		return m.completeRound(s, step.Node)
 	case OmitVoter:
 		return m.omitVoter(s, n, step.Peer)
+	case PollHalf:
+		return m.pollHalf(s, step.Node)
 	case ProposeChange, ApplyChange, AssumeChange:
 		return s.applyMembershipStep(n, step.Action)
 	case Commit:
@@ -122,7 +126,7 @@ func (m Model) applyStep(s *state, step Step) bool {
 		}
 		n.raiseTerm(step.Term)
 	case PollAll:
-		if n.phase == open || n.pollsAll || n.replies != 0 {
+		if n.phase == open || n.pollsAll || n.omitsVoter || n.replies != 0 {
 			return false
 		}
 		n.pollsAll = true
@@ -248,6 +252,9 @@ func (m Model) getReply(s *state, i, peer int) bool {
 func (m Model) isRoundComplete(n *node, i int) bool {
 	if n.pollsAll {
 		return m.getVoters(n.roundStage)&^(n.replies|1<<i) == 0
+	}
+	if n.omitsVoter {
+		return m.isMajority(n.replies|1<<i, n.roundStage)
 	}
 	return m.isMajority(n.replies, n.roundStage)
 }

@@ -178,3 +178,17 @@ func TestColdStartWithoutOneVoterCommitsAfterGrowthToSix(t *testing.T) {
 		}
 	}
 }
+
+func TestHalfOfSixVotersLetsAFourthReturn(t *testing.T) {
+	m := Model{NodeCount: 6, MaxTerm: 3, MaxRestarts: 1, MaxCampaigns: 2}
+	round := append([]Step{{Action: PollHalf, Node: 3}}, listRoundSteps(3, 2, 4, 5)...)
+	var s state
+	for _, step := range slices.Concat(
+		listElectionSteps(0, 1, 2, 3), listCommitSteps(1, 0, 1, 2, 3), []Step{{Action: RollBack, Node: 3}},
+		round, round, listElectionSteps(2, 3, 4, 5), listCommitSteps(3, 2, 3, 4, 5),
+	) {
+		if !m.applyStep(&s, step) || s.findViolation() != "" {
+			t.Fatalf("%q is disabled or violates %q", step, s.findViolation())
+		}
+	}
+}

@@ -52,7 +52,8 @@ func (s *state) applyMembershipStep(n *node, action Action) bool {
 		s.changes |= 1 << n.term
 	case action == ApplyChange && n.applied < s.getStage(n.log&s.findCommittedLog()):
 		n.applied++
-	case action == AssumeChange && n.phase != open && !n.pollsAll && n.replies == 0 && n.roundStage < confirmed:
+	case action == AssumeChange && n.phase != open && !n.pollsAll && !n.omitsVoter && n.replies == 0 &&
+		n.roundStage < confirmed:
 		n.roundStage++
 	default:
 		return false
@@ -64,13 +65,27 @@ func (m Model) hasPendingChange(s *state, n *node, membership stage) bool {
 	return s.getStage(n.log) > membership && !m.omits(NoPendingCheck)
 }
 
-func (m Model) omitVoter(s *state, n *node, absent int) bool {
+// canOmit reports whether n may start a round that needs one reply less, namely that of voter.
+func (m Model) canOmit(s *state, n *node, voter int) bool {
 	voters := m.getVoters(n.roundStage)
-	if n.phase == open || n.pollsAll || n.replies != 0 || !voters.contains(absent) ||
-		voters.countBits()%2 != 0 && !m.omits(OmitOfOddCount) ||
-		n.roundStage == changed && !m.omits(NoConfirmation) || m.hasPendingChange(s, n, n.roundStage) {
+	return n.phase != open && !n.pollsAll && !n.omitsVoter && n.replies == 0 && voters.contains(voter) &&
+		(voters.countBits()%2 == 0 || m.omits(OmitOfOddCount)) &&
+		(n.roundStage != changed || m.omits(NoConfirmation)) && !m.hasPendingChange(s, n, n.roundStage)
+}
+
+func (m Model) omitVoter(s *state, n *node, absent int) bool {
+	if !m.canOmit(s, n, absent) {
 		return false
 	}
 	n.pollsAll, n.omitsVoter, n.replies = true, true, 1<<absent
+	return true
+}
+
+func (m Model) pollHalf(s *state, i int) bool {
+	n := &s.nodes[i]
+	if !m.canOmit(s, n, i) {
+		return false
+	}
+	n.omitsVoter = true
 	return true
 }

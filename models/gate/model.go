@@ -114,7 +114,7 @@ type node struct {
 	highestReply uint8
 	// pollsAll means that the round needs every voter, and accepts gated ones.
 	pollsAll bool
-	// omitsVoter means that replies includes one absent voter.
+	// omitsVoter means that replies includes one absent voter or, without pollsAll, that the node counts itself.
 	omitsVoter bool
 	// roundStage is the membership with which the round completes.
 	roundStage stage

@@ -110,7 +110,7 @@ func (n *node) computeSortKey() (key uint64) {
 	} {
 		key = key*termLimit + uint64(field)
 	}
-	for _, flag := range [...]bool{n.voted, n.rolledBack, n.pollsAll} {
+	for _, flag := range [...]bool{n.voted, n.rolledBack, n.pollsAll, n.omitsVoter} {
 		if key *= 2; flag {
 			key++
 		}

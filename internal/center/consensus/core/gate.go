@@ -119,8 +119,8 @@ func (c *Core) tickGate() {
 	}
 	g.ticks++
 	if g.ticks%gateWarningTicks == 0 {
-		c.logger.Warn("the restart gate is waiting for replies from a majority of voters that have caught up, or "+
-			"from all voters (all but one of an even number)",
+		c.logger.Warn("the restart gate is waiting for replies from a majority of voters that have caught up "+
+			"(half of an even number), or from all voters (all but one of an even number)",
 			"replied", slices.Sorted(maps.Keys(g.replies)),
 			"cluster_bootstrapped", c.GetMembership() != nil, "is_member", FindMember(c.GetMembership(), c.node) != nil)
 	}
@@ -202,11 +202,17 @@ func (c *Core) evaluateRound() {
 	if foreignCount == 0 && isFirstStartOfRestore(replies) {
 		lostDiskCount = 0
 	}
+	requiredOpenCount := voterCount/2 + 1
 	if g.ticks >= omitDelayTicks && canOmitVoter(c.GetMembership(), voterCount, lostDiskCount, replies[1:]) {
 		coldStartCount--
+		// Half of an even number meets every quorum too, and is a majority with this node, as invariant 1 needs.
+		// An empty node may belong to a restore, and must not complete a quorum of the superseded cluster.
+		if FindMember(c.GetMembership(), c.node).GetVoter() && emptyDiskCount+foreignCount == 0 {
+			requiredOpenCount--
+		}
 	}
 	switch {
-	case openCount > voterCount/2:
+	case openCount >= requiredOpenCount:
 		c.completeRound(replies)
 	case emptyDiskCount > voterCount/2 && slices.ContainsFunc(replies, (*rpc.GateReply).GetHasCommitted):
 		// The empty voters may have held the only copies of a committed entry.

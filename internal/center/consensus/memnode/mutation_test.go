@@ -50,6 +50,10 @@ func TestScenariosDetectEachRemovedRule(t *testing.T) {
 			"TestRollbackOfBareMajorityMember", lostEntry,
 		},
 		{
+			"fewer than half are open", "gate.go", []string{"requiredOpenCount--", "requiredOpenCount -= 2"},
+			"TestRestartWithFewerThanHalfOfTheVotersWaits", lostEntry,
+		},
+		{
 			"no confirmation", "gate.go", []string{"membership.Confirmed &&", ""},
 			"TestColdStartJustAfterGrowthWaitsForAllVoters", lostEntry,
 		},
