@@ -40,6 +40,8 @@ const (
 	CenterPause     Fault = "center_pause"
 	CenterClockStep Fault = "center_clock_step"
 	CenterPartition Fault = "center_partition"
+	// CenterSiteLoss crashes every center node of one site, or cuts them off together. It needs Plan.CenterSites.
+	CenterSiteLoss Fault = "center_site_loss"
 	// ServerClockStep hits fog and center nodes together.
 	ServerClockStep Fault = "server_clock_step"
 
@@ -69,6 +71,10 @@ var (
 // injectFault hits one or more processes of the fault's tier. They include
 // preferred, if it is eligible.
 func (s *simulation) injectFault(fault Fault, preferred *process) {
+	if fault == CenterSiteLoss {
+		injectSiteLoss(s)
+		return
+	}
 	candidates := s.listCandidates(fault)
 	if len(candidates) == 0 || s.now >= s.getHealTime() {
 		return
