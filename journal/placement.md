@@ -11,7 +11,7 @@ and a separate replication batch.
 
 Input: 1,200 nodes in 12 domains of 100 consecutive nodes, and 4,800 neighborhoods with log-normal
 sizes (mean 496) on random substations. This is `newFleet(1200, 12, 3)` in
-`internal/operator/placement/placement_test.go`. Load is meters replicated per node; its mean is 5,950. The
+`internal/platform/placement/placement_test.go`. Load is meters replicated per node; its mean is 5,950. The
 busiest substation has 6,144 meters of its own, so no placement can go below that.
 
 | Backups are | Highest load | p99 load | Peers, mean / most | Groups that one domain stops | Time |

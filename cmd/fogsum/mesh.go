@@ -9,7 +9,6 @@ import (
 
 	"fogsum.example/fogsum/cmd/internal/cli"
 	"fogsum.example/fogsum/internal/operator/admin"
-	"fogsum.example/fogsum/internal/platform/pki"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
@@ -84,12 +83,8 @@ func (f *meshFlags) parseNodes() (nodes []uint32, err error) {
 	if count := len(f.nodeNames); count > 0 && checkReplicaCount(count) != nil {
 		return nil, fmt.Errorf("--nodes has %d names, expected 3 or 5", count)
 	}
-	for _, name := range f.nodeNames {
-		identity, err := parseNode(name, pki.RoleFog)
-		if err != nil {
-			return nil, fmt.Errorf("--nodes: %w", err)
-		}
-		nodes = append(nodes, identity.Node)
+	if nodes, err = parseFogNodes(f.nodeNames); err != nil {
+		return nil, fmt.Errorf("--nodes: %w", err)
 	}
 	return nodes, nil
 }
@@ -111,6 +106,7 @@ func (f *meshFlags) buildModifier(isSet func(flag string) bool) (func(*rpc.Mesh)
 		assignIf(isSet("cutoff"), &mesh.CutoffMs, cutoffMs)
 		assignIf(isSet("deadline"), &mesh.DeadlineMs, deadlineMs)
 		assignIf(len(nodes) > 0, &mesh.Replicas, nodes)
+		assignIf(len(nodes) > 0, &mesh.HomeReplicas, nil) // The center returns no replica to an earlier list.
 	}, errors.Join(cutoffErr, deadlineErr, nodesErr)
 }
 

@@ -18,6 +18,7 @@ import (
 	"fogsum.example/fogsum/internal/center/api"
 	"fogsum.example/fogsum/internal/center/consensus"
 	"fogsum.example/fogsum/internal/center/consensus/core"
+	"fogsum.example/fogsum/internal/center/repair"
 	"fogsum.example/fogsum/internal/center/secretcache"
 	"fogsum.example/fogsum/internal/center/segment"
 	"fogsum.example/fogsum/internal/center/service"
@@ -100,6 +101,7 @@ func runService(
 		return err
 	}
 	serviceConfig.Clock, serviceConfig.Node = newClock(h), c.Node
+	serviceConfig.Repairs = repair.NewController(c.Deployment.Timing, serviceConfig.Clock)
 	serviceConfig.ForEach, serviceConfig.SecretCache = workers.RunEach, secrets
 	n := &node{
 		config: c, clock: serviceConfig.Clock, now: serviceConfig.Clock.Now, logger: logger,
@@ -143,6 +145,7 @@ func runService(
 	group.Go(func() error { return runPeriodically(groupCtx, cutoffPreparationPeriod, n.prepareForCutoff) })
 	group.Go(func() error { return runPeriodically(groupCtx, expiryPeriod, n.expireIntervals) })
 	group.Go(func() error { return runPeriodically(groupCtx, rosterIndexPeriod, n.indexRosters) })
+	group.Go(func() error { return n.repairReplicas(groupCtx, serviceConfig.Repairs) })
 	group.Go(func() error { return n.pollClocks(groupCtx, h) })
 	group.Go(func() error { return segments.sealHistory(groupCtx) })
 	group.Go(func() error { return segments.repairSegments(groupCtx) })

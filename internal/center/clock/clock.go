@@ -129,6 +129,14 @@ func (c *Clock) GetAssignmentVersion(node uint32) uint64 {
 	return c.assignmentVersions[node]
 }
 
+// GetMonotonicTime returns the local monotonic clock, on which GetContactAge is measured.
+func (c *Clock) GetMonotonicTime() time.Duration { return c.readMonotonic() }
+
+// GetContactTimeout returns the contact age from which a fog node counts as down: 75 s by default. An idle node polls
+// the center 30 times per interval, and has then missed two polls. The minimum covers the time in which center nodes
+// tell each other of a request.
+func GetContactTimeout(interval time.Duration) time.Duration { return max(interval/12, 5*time.Second) }
+
 // GetContactAge returns the time since any center node got a request of a fog node.
 func (c *Clock) GetContactAge(node uint32) (age time.Duration, found bool) {
 	c.mutex.Lock()

@@ -49,6 +49,12 @@ func (u *update) applyChange(change *rpc.ApplyRequest, findEarliestChange func(*
 	if err := applyEach(change.RemovedFogNodes, u.removeFogNode); err != nil {
 		return err
 	}
+	if len(change.RemovedFogNodes) > 0 {
+		repairUpdate{u}.dropRemovedHomeReplicas()
+	}
+	if err := (repairUpdate{u}).suspendRepairs(change.RepairSuspension); err != nil {
+		return err
+	}
 	return u.updateTokens(change.Tokens, change.RevokedTokenNames)
 }
 

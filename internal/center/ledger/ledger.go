@@ -20,6 +20,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/clusterversion"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
 
 // Ledger implements consensus.StateMachine.
@@ -63,6 +64,8 @@ type Result struct {
 	Count int
 	// Additions is the part of an operator's change that Restoration.LaterChanges takes.
 	Additions *rpc.ApplyRequest
+	// Moves lists the moves that a Repair has applied.
+	Moves []*ledgerpb.ReplicaMove
 	// RevokedTokens lists the tokens that a restore found in its backup.
 	RevokedTokens []*rpc.Token
 }

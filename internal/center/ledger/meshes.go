@@ -110,6 +110,7 @@ func (u *update) putMesh(definition *rpc.Mesh) error {
 	}
 	expected, stored := definition.ExpectedPrevious, cmp.Or(u.GetMesh(definition.Number).GetDefinition(), &rpc.Mesh{})
 	definition.ExpectedPrevious = nil
+	repairUpdate{u}.adjustHomeReplicas(definition, cmp.Or(expected, stored).Replicas)
 	if expected != nil && !proto.Equal(stored, expected) && !proto.Equal(stored, definition) {
 		return Rejectf("another command has changed mesh %q meanwhile: run this one again", stored.Name)
 	}
@@ -120,6 +121,7 @@ func (u *update) putMesh(definition *rpc.Mesh) error {
 	mesh := &ledgerpb.Mesh{Definition: definition, Fence: u.Metadata.History}
 	if previous := u.GetMesh(definition.Number); previous != nil {
 		mesh.Fence, mesh.Members = previous.Fence, selectReplicas(previous.Members, definition.Replicas)
+		mesh.Moves = previous.Moves
 	}
 	u.storeMesh(mesh)
 	return nil

@@ -138,6 +138,8 @@ func (u *update) applyV5Command(command *ledgerpb.Command) error {
 		return nil
 	case *ledgerpb.Command_Segment:
 		return segmentUpdate{u}.applySegmentCommand(command.GetSegment())
+	case *ledgerpb.Command_Repair:
+		return repairUpdate{u}.applyRepair(command.GetRepair())
 	default:
 		return errUnknownCommand
 	}

@@ -39,6 +39,11 @@ func (s *Service) ApplyChange(
 			return 0, err
 		}
 	}
+	if change.RepairSuspension != nil {
+		if err := s.ledger.GetState().RequireVersion(clusterversion.V5, "a suspension of repairs"); err != nil {
+			return 0, err
+		}
+	}
 	if err := s.verifyRosters(change.Rosters); err != nil {
 		return 0, err
 	}

@@ -7,17 +7,10 @@ import (
 	"slices"
 	"time"
 
+	"fogsum.example/fogsum/internal/center/clock"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/platform/pki"
 	"fogsum.example/fogsum/internal/protocol/rpc"
-)
-
-const (
-	// An idle fog node polls the center 30 times per interval. It counts as down once
-	// it has missed two polls: after 75 s by default.
-	contactTimeoutDivisor = 12
-	// minContactTimeout covers the time in which center nodes tell each other of a request.
-	minContactTimeout = 5 * time.Second
 )
 
 // isSilent reports whether no center node has had a request of a fog node within the timeout.
@@ -27,7 +20,7 @@ func (s *Service) isSilent(node uint32) bool {
 	}
 	// Without a request, age is the time since this center node started.
 	age, _ := s.config.Clock.GetContactAge(node)
-	return age > max(s.config.Deployment.Timing.Interval/contactTimeoutDivisor, minContactTimeout)
+	return age > clock.GetContactTimeout(s.config.Deployment.Timing.Interval)
 }
 
 // getLastContact returns the time of a fog node's last request, or 0 if it is unknown.

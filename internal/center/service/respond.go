@@ -199,6 +199,9 @@ func (s *Service) buildConfig(
 		return nil, err
 	}
 	config := &rpc.NeighborhoodConfig{Version: group.ConfigVersion, Route: route, MeshPrivateKey: meshKey.Bytes()}
+	if config.RendezvousNodes, err = state.EncodeRendezvousNodes(group); err != nil {
+		return nil, err
+	}
 	if config.AddressBackups, err = ledger.ReadAddressBackups(reader, group.Number); err != nil {
 		return nil, err
 	}

@@ -14,6 +14,7 @@ import (
 	"fogsum.example/fogsum/internal/center/admission"
 	"fogsum.example/fogsum/internal/center/clock"
 	"fogsum.example/fogsum/internal/center/ledger"
+	"fogsum.example/fogsum/internal/center/repair"
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemes"
 	"fogsum.example/fogsum/internal/platform/config"
@@ -32,6 +33,8 @@ type Config struct {
 	// Clock belongs to the center node Node. Without it, the status has no clock findings.
 	Clock *clock.Clock
 	Node  uint32
+	// Repairs, if not nil, adds its findings to the status.
+	Repairs *repair.Controller
 	// The default SecretCache is in memory.
 	SecretCache SecretCache
 	// NewEpoch instantiates a scheme. The default is schemes.NewEpoch.

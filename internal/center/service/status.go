@@ -33,6 +33,9 @@ var findingRemedies = map[string]string{
 	"slow_mesh":          slowMeshRemedy,
 	"feeder_overload":    feederOverloadRemedy,
 	"fog_node_down":      "Start the node, and check that it reaches the center.",
+	"replica_moved":      "Repair, replace or drain a failed node. Its replicas return once it has stayed up.",
+	"repair_paused":      "End a suspension with fogsum repair resume. Any other pause ends with its cause.",
+	"repair_blocked":     "Start the failed node, or add a fog node (fogsum node add).",
 	"below_floor":        belowFloorRemedy,
 	"withheld":           "Run fogsum explain for the interval.",
 	"clock_skew":         "Repair the node's time synchronization.",
@@ -124,6 +127,11 @@ func (s *Service) GetStatus(
 		return nil, err
 	}
 	b.checkFogContact()
+	if repairs := s.config.Repairs; repairs != nil {
+		for _, finding := range repairs.ListFindings(state, now) {
+			b.appendFinding(finding)
+		}
+	}
 	b.checkStorage()
 	return b.response, nil
 }

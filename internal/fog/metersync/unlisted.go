@@ -142,9 +142,10 @@ func (s *UnlistedServer) serveUnlisted(n *replica.Neighborhood, source netip.Add
 	})
 }
 
-// redirectMeter answers a manifest request for a neighborhood that this node does not serve.
+// redirectMeter answers a manifest request or a route probe for a neighborhood that this node does not serve.
 func (s *UnlistedServer) redirectMeter(source netip.AddrPort, body, datagram []byte) {
-	if !rostersync.IsManifestRequest(body) || !s.host.Center.IsRegistered() || s.host.Center.IsUnreachable() {
+	isRedirected := rostersync.IsManifestRequest(body) || rostersync.IsRouteProbe(body)
+	if !isRedirected || !s.host.Center.IsRegistered() || s.host.Center.IsUnreachable() {
 		return
 	}
 	if r := s.admitUnlisted(&s.redirectDueAt, source, datagram); r != nil {

@@ -76,7 +76,9 @@ func Parse(d *deployment.Deployment, encoded *rpc.NeighborhoodConfig) (*Config, 
 	for _, backup := range encoded.AddressBackups {
 		config.AddressBackups[backup.FirstSlot] = backup
 	}
-	config.SyncServer, err = rostersync.NewServer(d, encoded.Route, served)
+	if config.SyncServer, err = rostersync.NewServer(d, encoded.Route, served); err == nil {
+		config.SyncServer.RendezvousNodes = encoded.RendezvousNodes
+	}
 	return config, err
 }
 

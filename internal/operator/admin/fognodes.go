@@ -161,7 +161,7 @@ func (c *Client) DrainFogNode(
 func (c *Client) moveReplicas(ctx context.Context, node uint32, output io.Writer) (unmetCondition string, err error) {
 	topology, old, err := c.fetchFogNode(ctx, node)
 	if err != nil || !slices.ContainsFunc(topology.Meshes, func(status *rpc.MeshStatus) bool {
-		return slices.Contains(status.Mesh.Replicas, node)
+		return slices.Contains(status.Mesh.Replicas, node) || slices.Contains(status.Mesh.HomeReplicas, node)
 	}) {
 		return "", err
 	}
@@ -172,11 +172,13 @@ func (c *Client) moveReplicas(ctx context.Context, node uint32, output io.Writer
 	var changes []meshChange
 	for _, status := range topology.Meshes {
 		index := slices.Index(status.Mesh.Replicas, node)
-		if index < 0 {
+		if index < 0 && !slices.Contains(status.Mesh.HomeReplicas, node) {
 			continue
 		}
 		change := newMeshChange(status)
-		if slices.Contains(change.Mesh.Replicas, replacement) {
+		if index < 0 { // The center has moved this replica already, and returns it to the replacement.
+			change.Mesh.HomeReplicas = replaceHomeReplica(status.Mesh.HomeReplicas, node, replacement)
+		} else if slices.Contains(change.Mesh.Replicas, replacement) {
 			change.Mesh.Replicas = slices.Delete(change.Mesh.Replicas, index, index+1)
 		} else {
 			change.Mesh.Replicas[index] = replacement
@@ -191,6 +193,17 @@ func (c *Client) moveReplicas(ctx context.Context, node uint32, output io.Writer
 	WriteWarnings(output, warnings)
 	fmt.Fprintf(output, "Moved %d replicas off %s.\n", len(changes), newFogIdentity(node))
 	return "", nil
+}
+
+// replaceHomeReplica returns home with replacement for node. Without a new replacement it omits node, whose
+// substitute then stays.
+func replaceHomeReplica(home []uint32, node, replacement uint32) []uint32 {
+	if slices.Contains(home, replacement) {
+		return rpc.SubtractNodes(home, []uint32{node})
+	}
+	home = slices.Clone(home)
+	home[slices.Index(home, node)] = replacement
+	return home
 }
 
 // mapReplicas returns the replicas of each mesh that lists node.

@@ -25,20 +25,26 @@ func (c *Client) ParseIntervalCount(text, zeroName string) (uint32, error) {
 	if text = strings.ToLower(strings.TrimSpace(text)); text == zeroName {
 		return 0, nil
 	}
-	length, err := time.ParseDuration(text)
-	for suffix, unit := range map[string]time.Duration{"d": day, "w": 7 * day, "y": retentionYear} {
-		if number, hasUnit := strings.CutSuffix(text, suffix); hasUnit {
-			var count uint64
-			if count, err = strconv.ParseUint(number, 10, 32); count <= uint64(math.MaxInt64/2/unit) {
-				length = time.Duration(count) * unit
-			}
-		}
-	}
+	length, err := parseLength(text)
 	interval := c.Deployment.Timing.Interval
 	if err != nil || length <= 0 || length/interval >= math.MaxUint32 {
 		return 0, fmt.Errorf("the length is %q, expected %s or one such as 10y, 90d or 6h", text, zeroName)
 	}
 	return uint32((length-1)/interval + 1), nil
+}
+
+// parseLength is time.ParseDuration with the units d, w and y, of which it returns 0 for too many.
+func parseLength(text string) (time.Duration, error) {
+	for suffix, unit := range map[string]time.Duration{"d": day, "w": 7 * day, "y": retentionYear} {
+		if number, hasUnit := strings.CutSuffix(text, suffix); hasUnit {
+			count, err := strconv.ParseUint(number, 10, 32)
+			if count > uint64(math.MaxInt64/2/unit) {
+				count = 0
+			}
+			return time.Duration(count) * unit, err
+		}
+	}
+	return time.ParseDuration(text)
 }
 
 func (c *Client) formatIntervalCount(count uint32, zeroName string) string {

@@ -8,7 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"fogsum.example/fogsum/internal/operator/placement"
+	"fogsum.example/fogsum/internal/platform/placement"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
@@ -137,13 +137,13 @@ func (c *Client) checkRoutable(topology Topology, status *rpc.NeighborhoodStatus
 // isRoutable reports whether replicas has a node that the meters know at interval. If any of the
 // known nodes runs, replicas must have one that does.
 func (t Topology) isRoutable(status *rpc.NeighborhoodStatus, replicas []uint32, interval uint32) bool {
-	if status.ClosingInterval == 0 || interval < status.ClosingInterval {
-		// Meters learn a route only while they reach the fog.
-		interval = min(interval, status.PassedBefore+1)
+	passedBefore := status.PassedBefore
+	if status.ClosingInterval != 0 && interval >= status.ClosingInterval {
+		passedBefore = interval // No report will advance it.
 	}
 	var known []uint32
 	for index, since := range status.ReplicaSince {
-		if since == 0 || since+deployment.RouteDelayIntervals <= interval {
+		if rpc.IsReplicaKnown(since, passedBefore, interval) {
 			known = append(known, status.Neighborhood.Replicas[index])
 		}
 	}

@@ -82,6 +82,14 @@ type Endpoint struct {
 	Key     keys.Public
 }
 
+// Append appends the encoding that e has in a route.
+func (e Endpoint) Append(dst []byte) []byte {
+	return appendAddress(append(binary.BigEndian.AppendUint32(dst, e.Node), e.Key[:]...), e.Address)
+}
+
+// ReadEndpoint is the inverse of Endpoint.Append.
+func ReadEndpoint(input io.Reader) (Endpoint, error) { return readEndpoint(input, routeFormatVersion) }
+
 // Sign validates the route and sets Signature.
 func (r *Route) Sign(deploymentID []byte, key ed25519.PrivateKey) error {
 	r.legacyFields = nil
@@ -139,9 +147,7 @@ func (r *Route) encodeFields() ([]byte, error) {
 	data = binary.BigEndian.AppendUint32(data, r.Version)
 	data = append(data, byte(len(r.Replicas)))
 	for _, replica := range r.Replicas {
-		data = binary.BigEndian.AppendUint32(data, replica.Node)
-		data = append(data, replica.Key[:]...)
-		data = appendAddress(data, replica.Address)
+		data = replica.Append(data)
 	}
 	fields := linkFields{
 		CutoffMs: uint32(r.Link.Cutoff.Milliseconds()), DeadlineMs: uint32(r.Link.Deadline.Milliseconds()),

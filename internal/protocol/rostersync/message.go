@@ -48,6 +48,8 @@ const (
 	SectionTime
 	// SectionClockNotice has no content and no reply: see AppendClockNotice.
 	SectionClockNotice
+	// SectionRendezvous lists the neighborhood's rendezvous nodes: see rendezvous.go.
+	SectionRendezvous
 )
 
 const (

@@ -26,6 +26,9 @@ type Epoch struct {
 // Server answers the sync requests of one neighborhood. It is safe for
 // concurrent use.
 type Server struct {
+	// RendezvousNodes is SectionRendezvous. It is set before the first request.
+	RendezvousNodes []byte
+
 	route        []byte
 	routeVersion uint32
 	epochs       []servedEpoch
@@ -138,6 +141,8 @@ func (s *Server) Respond(key keys.Public, requestBody []byte) (replyBody []byte,
 		section = s.makeManifest(key).Append(nil)
 	case SectionRoute:
 		section = s.route
+	case SectionRendezvous:
+		section = s.RendezvousNodes
 	case SectionForward:
 		if routes := s.listForwards(key); len(routes) > 0 {
 			section = routes[0]

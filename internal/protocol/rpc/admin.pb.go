@@ -108,9 +108,11 @@ type ApplyRequest struct {
 	// Needs cluster version 5, and replaces the whole policy.
 	HistoryPolicy *HistoryPolicy `protobuf:"bytes,100,opt,name=history_policy,json=historyPolicy,proto3" json:"history_policy,omitempty"`
 	// The center node replaces this, so that the records are committed with the change.
-	AuditRecords  []*AuditRecord `protobuf:"bytes,101,rep,name=audit_records,json=auditRecords,proto3" json:"audit_records,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AuditRecords []*AuditRecord `protobuf:"bytes,101,rep,name=audit_records,json=auditRecords,proto3" json:"audit_records,omitempty"`
+	// Needs cluster version 5.
+	RepairSuspension *RepairSuspension `protobuf:"bytes,110,opt,name=repair_suspension,json=repairSuspension,proto3" json:"repair_suspension,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ApplyRequest) Reset() {
@@ -255,6 +257,68 @@ func (x *ApplyRequest) GetAuditRecords() []*AuditRecord {
 	return nil
 }
 
+func (x *ApplyRequest) GetRepairSuspension() *RepairSuspension {
+	if x != nil {
+		return x.RepairSuspension
+	}
+	return nil
+}
+
+// RepairSuspension keeps the center from moving replicas by itself.
+type RepairSuspension struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The fog nodes that neither lose nor gain a replica. Empty: all of them.
+	Nodes []uint32 `protobuf:"varint,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	// From the center's time of the change. Zero ends the suspensions of nodes or, if that is empty, every one.
+	DurationMs    int64 `protobuf:"varint,2,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RepairSuspension) Reset() {
+	*x = RepairSuspension{}
+	mi := &file_admin_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepairSuspension) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepairSuspension) ProtoMessage() {}
+
+func (x *RepairSuspension) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepairSuspension.ProtoReflect.Descriptor instead.
+func (*RepairSuspension) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RepairSuspension) GetNodes() []uint32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *RepairSuspension) GetDurationMs() int64 {
+	if x != nil {
+		return x.DurationMs
+	}
+	return 0
+}
+
 type AddressList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Addresses     []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
@@ -264,7 +328,7 @@ type AddressList struct {
 
 func (x *AddressList) Reset() {
 	*x = AddressList{}
-	mi := &file_admin_proto_msgTypes[1]
+	mi := &file_admin_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -276,7 +340,7 @@ func (x *AddressList) String() string {
 func (*AddressList) ProtoMessage() {}
 
 func (x *AddressList) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[1]
+	mi := &file_admin_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -289,7 +353,7 @@ func (x *AddressList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddressList.ProtoReflect.Descriptor instead.
 func (*AddressList) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{1}
+	return file_admin_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *AddressList) GetAddresses() []string {
@@ -314,7 +378,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_admin_proto_msgTypes[2]
+	mi := &file_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -326,7 +390,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[2]
+	mi := &file_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -339,7 +403,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{2}
+	return file_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Recovery) GetHasArchive() bool {
@@ -371,7 +435,7 @@ type GetRevisionRequest struct {
 
 func (x *GetRevisionRequest) Reset() {
 	*x = GetRevisionRequest{}
-	mi := &file_admin_proto_msgTypes[3]
+	mi := &file_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -383,7 +447,7 @@ func (x *GetRevisionRequest) String() string {
 func (*GetRevisionRequest) ProtoMessage() {}
 
 func (x *GetRevisionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[3]
+	mi := &file_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -396,7 +460,7 @@ func (x *GetRevisionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRevisionRequest.ProtoReflect.Descriptor instead.
 func (*GetRevisionRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{3}
+	return file_admin_proto_rawDescGZIP(), []int{4}
 }
 
 // A caller puts these values in its write. A node that reads the write late, as after a
@@ -415,7 +479,7 @@ type GetRevisionResponse struct {
 
 func (x *GetRevisionResponse) Reset() {
 	*x = GetRevisionResponse{}
-	mi := &file_admin_proto_msgTypes[4]
+	mi := &file_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +491,7 @@ func (x *GetRevisionResponse) String() string {
 func (*GetRevisionResponse) ProtoMessage() {}
 
 func (x *GetRevisionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[4]
+	mi := &file_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +504,7 @@ func (x *GetRevisionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRevisionResponse.ProtoReflect.Descriptor instead.
 func (*GetRevisionResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{4}
+	return file_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetRevisionResponse) GetChangeCount() uint64 {
@@ -482,7 +546,7 @@ type SiteChange struct {
 
 func (x *SiteChange) Reset() {
 	*x = SiteChange{}
-	mi := &file_admin_proto_msgTypes[5]
+	mi := &file_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -494,7 +558,7 @@ func (x *SiteChange) String() string {
 func (*SiteChange) ProtoMessage() {}
 
 func (x *SiteChange) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[5]
+	mi := &file_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,7 +571,7 @@ func (x *SiteChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteChange.ProtoReflect.Descriptor instead.
 func (*SiteChange) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{5}
+	return file_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SiteChange) GetNeighborhood() uint32 {
@@ -566,7 +630,7 @@ type SiteWithdrawal struct {
 
 func (x *SiteWithdrawal) Reset() {
 	*x = SiteWithdrawal{}
-	mi := &file_admin_proto_msgTypes[6]
+	mi := &file_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -578,7 +642,7 @@ func (x *SiteWithdrawal) String() string {
 func (*SiteWithdrawal) ProtoMessage() {}
 
 func (x *SiteWithdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[6]
+	mi := &file_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -591,7 +655,7 @@ func (x *SiteWithdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteWithdrawal.ProtoReflect.Descriptor instead.
 func (*SiteWithdrawal) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{6}
+	return file_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SiteWithdrawal) GetNeighborhood() uint32 {
@@ -623,7 +687,7 @@ type ApplyResponse struct {
 
 func (x *ApplyResponse) Reset() {
 	*x = ApplyResponse{}
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +699,7 @@ func (x *ApplyResponse) String() string {
 func (*ApplyResponse) ProtoMessage() {}
 
 func (x *ApplyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +712,7 @@ func (x *ApplyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyResponse.ProtoReflect.Descriptor instead.
 func (*ApplyResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{7}
+	return file_admin_proto_rawDescGZIP(), []int{8}
 }
 
 type FogNode struct {
@@ -670,7 +734,7 @@ type FogNode struct {
 
 func (x *FogNode) Reset() {
 	*x = FogNode{}
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +746,7 @@ func (x *FogNode) String() string {
 func (*FogNode) ProtoMessage() {}
 
 func (x *FogNode) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +759,7 @@ func (x *FogNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FogNode.ProtoReflect.Descriptor instead.
 func (*FogNode) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{8}
+	return file_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FogNode) GetNode() uint32 {
@@ -765,7 +829,7 @@ type Neighborhood struct {
 
 func (x *Neighborhood) Reset() {
 	*x = Neighborhood{}
-	mi := &file_admin_proto_msgTypes[9]
+	mi := &file_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +841,7 @@ func (x *Neighborhood) String() string {
 func (*Neighborhood) ProtoMessage() {}
 
 func (x *Neighborhood) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[9]
+	mi := &file_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +854,7 @@ func (x *Neighborhood) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Neighborhood.ProtoReflect.Descriptor instead.
 func (*Neighborhood) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{9}
+	return file_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Neighborhood) GetNumber() uint32 {
@@ -843,7 +907,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +919,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +932,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{10}
+	return file_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Token) GetName() string {
@@ -911,7 +975,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +987,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +1000,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{11}
+	return file_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Page) GetFirst() uint32 {
@@ -955,7 +1019,7 @@ type ListFogNodesRequest struct {
 
 func (x *ListFogNodesRequest) Reset() {
 	*x = ListFogNodesRequest{}
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -967,7 +1031,7 @@ func (x *ListFogNodesRequest) String() string {
 func (*ListFogNodesRequest) ProtoMessage() {}
 
 func (x *ListFogNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -980,7 +1044,7 @@ func (x *ListFogNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFogNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListFogNodesRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{12}
+	return file_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListFogNodesRequest) GetPage() *Page {
@@ -1000,7 +1064,7 @@ type ListFogNodesResponse struct {
 
 func (x *ListFogNodesResponse) Reset() {
 	*x = ListFogNodesResponse{}
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +1076,7 @@ func (x *ListFogNodesResponse) String() string {
 func (*ListFogNodesResponse) ProtoMessage() {}
 
 func (x *ListFogNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1025,7 +1089,7 @@ func (x *ListFogNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFogNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListFogNodesResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{13}
+	return file_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListFogNodesResponse) GetNodes() []*FogNodeStatus {
@@ -1064,7 +1128,7 @@ type FogNodeStatus struct {
 
 func (x *FogNodeStatus) Reset() {
 	*x = FogNodeStatus{}
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +1140,7 @@ func (x *FogNodeStatus) String() string {
 func (*FogNodeStatus) ProtoMessage() {}
 
 func (x *FogNodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +1153,7 @@ func (x *FogNodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FogNodeStatus.ProtoReflect.Descriptor instead.
 func (*FogNodeStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{14}
+	return file_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FogNodeStatus) GetNode() *FogNode {
@@ -1157,7 +1221,7 @@ type ListMeshesRequest struct {
 
 func (x *ListMeshesRequest) Reset() {
 	*x = ListMeshesRequest{}
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1233,7 @@ func (x *ListMeshesRequest) String() string {
 func (*ListMeshesRequest) ProtoMessage() {}
 
 func (x *ListMeshesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1246,7 @@ func (x *ListMeshesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMeshesRequest.ProtoReflect.Descriptor instead.
 func (*ListMeshesRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{15}
+	return file_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListMeshesRequest) GetPage() *Page {
@@ -1202,7 +1266,7 @@ type ListMeshesResponse struct {
 
 func (x *ListMeshesResponse) Reset() {
 	*x = ListMeshesResponse{}
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1278,7 @@ func (x *ListMeshesResponse) String() string {
 func (*ListMeshesResponse) ProtoMessage() {}
 
 func (x *ListMeshesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1291,7 @@ func (x *ListMeshesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMeshesResponse.ProtoReflect.Descriptor instead.
 func (*ListMeshesResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{16}
+	return file_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListMeshesResponse) GetMeshes() []*MeshStatus {
@@ -1261,7 +1325,7 @@ type MeshStatus struct {
 
 func (x *MeshStatus) Reset() {
 	*x = MeshStatus{}
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1337,7 @@ func (x *MeshStatus) String() string {
 func (*MeshStatus) ProtoMessage() {}
 
 func (x *MeshStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1350,7 @@ func (x *MeshStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeshStatus.ProtoReflect.Descriptor instead.
 func (*MeshStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{17}
+	return file_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MeshStatus) GetMesh() *Mesh {
@@ -1362,7 +1426,7 @@ type CollectorStatus struct {
 
 func (x *CollectorStatus) Reset() {
 	*x = CollectorStatus{}
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1438,7 @@ func (x *CollectorStatus) String() string {
 func (*CollectorStatus) ProtoMessage() {}
 
 func (x *CollectorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1451,7 @@ func (x *CollectorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectorStatus.ProtoReflect.Descriptor instead.
 func (*CollectorStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{18}
+	return file_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CollectorStatus) GetMesh() string {
@@ -1499,7 +1563,7 @@ type ListNeighborhoodsRequest struct {
 
 func (x *ListNeighborhoodsRequest) Reset() {
 	*x = ListNeighborhoodsRequest{}
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1511,7 +1575,7 @@ func (x *ListNeighborhoodsRequest) String() string {
 func (*ListNeighborhoodsRequest) ProtoMessage() {}
 
 func (x *ListNeighborhoodsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1524,7 +1588,7 @@ func (x *ListNeighborhoodsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNeighborhoodsRequest.ProtoReflect.Descriptor instead.
 func (*ListNeighborhoodsRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{19}
+	return file_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListNeighborhoodsRequest) GetPage() *Page {
@@ -1551,7 +1615,7 @@ type ListNeighborhoodsResponse struct {
 
 func (x *ListNeighborhoodsResponse) Reset() {
 	*x = ListNeighborhoodsResponse{}
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1627,7 @@ func (x *ListNeighborhoodsResponse) String() string {
 func (*ListNeighborhoodsResponse) ProtoMessage() {}
 
 func (x *ListNeighborhoodsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1640,7 @@ func (x *ListNeighborhoodsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNeighborhoodsResponse.ProtoReflect.Descriptor instead.
 func (*ListNeighborhoodsResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{20}
+	return file_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListNeighborhoodsResponse) GetNeighborhoods() []*NeighborhoodStatus {
@@ -1624,7 +1688,7 @@ type NeighborhoodStatus struct {
 
 func (x *NeighborhoodStatus) Reset() {
 	*x = NeighborhoodStatus{}
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1636,7 +1700,7 @@ func (x *NeighborhoodStatus) String() string {
 func (*NeighborhoodStatus) ProtoMessage() {}
 
 func (x *NeighborhoodStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1649,7 +1713,7 @@ func (x *NeighborhoodStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NeighborhoodStatus.ProtoReflect.Descriptor instead.
 func (*NeighborhoodStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{21}
+	return file_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NeighborhoodStatus) GetNeighborhood() *Neighborhood {
@@ -1747,7 +1811,7 @@ type ListRostersRequest struct {
 
 func (x *ListRostersRequest) Reset() {
 	*x = ListRostersRequest{}
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +1823,7 @@ func (x *ListRostersRequest) String() string {
 func (*ListRostersRequest) ProtoMessage() {}
 
 func (x *ListRostersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +1836,7 @@ func (x *ListRostersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRostersRequest.ProtoReflect.Descriptor instead.
 func (*ListRostersRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{22}
+	return file_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListRostersRequest) GetNeighborhoodIds() []string {
@@ -1798,7 +1862,7 @@ type ListRostersResponse struct {
 
 func (x *ListRostersResponse) Reset() {
 	*x = ListRostersResponse{}
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1810,7 +1874,7 @@ func (x *ListRostersResponse) String() string {
 func (*ListRostersResponse) ProtoMessage() {}
 
 func (x *ListRostersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1823,7 +1887,7 @@ func (x *ListRostersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRostersResponse.ProtoReflect.Descriptor instead.
 func (*ListRostersResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{23}
+	return file_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListRostersResponse) GetRosters() [][]byte {
@@ -1842,7 +1906,7 @@ type ListEpochKeysRequest struct {
 
 func (x *ListEpochKeysRequest) Reset() {
 	*x = ListEpochKeysRequest{}
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1854,7 +1918,7 @@ func (x *ListEpochKeysRequest) String() string {
 func (*ListEpochKeysRequest) ProtoMessage() {}
 
 func (x *ListEpochKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1867,7 +1931,7 @@ func (x *ListEpochKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEpochKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListEpochKeysRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{24}
+	return file_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListEpochKeysRequest) GetNeighborhoods() []uint32 {
@@ -1887,7 +1951,7 @@ type ListEpochKeysResponse struct {
 
 func (x *ListEpochKeysResponse) Reset() {
 	*x = ListEpochKeysResponse{}
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1899,7 +1963,7 @@ func (x *ListEpochKeysResponse) String() string {
 func (*ListEpochKeysResponse) ProtoMessage() {}
 
 func (x *ListEpochKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1912,7 +1976,7 @@ func (x *ListEpochKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEpochKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListEpochKeysResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{25}
+	return file_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListEpochKeysResponse) GetKeys() []*StoreEpochKey {
@@ -1930,7 +1994,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +2006,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +2019,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{26}
+	return file_admin_proto_rawDescGZIP(), []int{27}
 }
 
 type ListTokensResponse struct {
@@ -1967,7 +2031,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1979,7 +2043,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1992,7 +2056,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{27}
+	return file_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -2014,7 +2078,7 @@ type AddCenterNodeRequest struct {
 
 func (x *AddCenterNodeRequest) Reset() {
 	*x = AddCenterNodeRequest{}
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2026,7 +2090,7 @@ func (x *AddCenterNodeRequest) String() string {
 func (*AddCenterNodeRequest) ProtoMessage() {}
 
 func (x *AddCenterNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2039,7 +2103,7 @@ func (x *AddCenterNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddCenterNodeRequest.ProtoReflect.Descriptor instead.
 func (*AddCenterNodeRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{28}
+	return file_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AddCenterNodeRequest) GetNode() uint32 {
@@ -2071,7 +2135,7 @@ type AddCenterNodeResponse struct {
 
 func (x *AddCenterNodeResponse) Reset() {
 	*x = AddCenterNodeResponse{}
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2083,7 +2147,7 @@ func (x *AddCenterNodeResponse) String() string {
 func (*AddCenterNodeResponse) ProtoMessage() {}
 
 func (x *AddCenterNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2096,7 +2160,7 @@ func (x *AddCenterNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddCenterNodeResponse.ProtoReflect.Descriptor instead.
 func (*AddCenterNodeResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{29}
+	return file_admin_proto_rawDescGZIP(), []int{30}
 }
 
 type RemoveCenterNodeRequest struct {
@@ -2110,7 +2174,7 @@ type RemoveCenterNodeRequest struct {
 
 func (x *RemoveCenterNodeRequest) Reset() {
 	*x = RemoveCenterNodeRequest{}
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2122,7 +2186,7 @@ func (x *RemoveCenterNodeRequest) String() string {
 func (*RemoveCenterNodeRequest) ProtoMessage() {}
 
 func (x *RemoveCenterNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2135,7 +2199,7 @@ func (x *RemoveCenterNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveCenterNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveCenterNodeRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{30}
+	return file_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RemoveCenterNodeRequest) GetNode() uint32 {
@@ -2160,7 +2224,7 @@ type RemoveCenterNodeResponse struct {
 
 func (x *RemoveCenterNodeResponse) Reset() {
 	*x = RemoveCenterNodeResponse{}
-	mi := &file_admin_proto_msgTypes[31]
+	mi := &file_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2172,7 +2236,7 @@ func (x *RemoveCenterNodeResponse) String() string {
 func (*RemoveCenterNodeResponse) ProtoMessage() {}
 
 func (x *RemoveCenterNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[31]
+	mi := &file_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2185,7 +2249,7 @@ func (x *RemoveCenterNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveCenterNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveCenterNodeResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{31}
+	return file_admin_proto_rawDescGZIP(), []int{32}
 }
 
 type BackupRequest struct {
@@ -2198,7 +2262,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2210,7 +2274,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2223,7 +2287,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{32}
+	return file_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *BackupRequest) GetCopiesSegments() bool {
@@ -2242,7 +2306,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_admin_proto_msgTypes[33]
+	mi := &file_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2254,7 +2318,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[33]
+	mi := &file_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2267,7 +2331,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{33}
+	return file_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *BackupResponse) GetChunk() []byte {
@@ -2285,7 +2349,7 @@ type ConfirmBackupRequest struct {
 
 func (x *ConfirmBackupRequest) Reset() {
 	*x = ConfirmBackupRequest{}
-	mi := &file_admin_proto_msgTypes[34]
+	mi := &file_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2297,7 +2361,7 @@ func (x *ConfirmBackupRequest) String() string {
 func (*ConfirmBackupRequest) ProtoMessage() {}
 
 func (x *ConfirmBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[34]
+	mi := &file_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2310,7 +2374,7 @@ func (x *ConfirmBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmBackupRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmBackupRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{34}
+	return file_admin_proto_rawDescGZIP(), []int{35}
 }
 
 type ConfirmBackupResponse struct {
@@ -2321,7 +2385,7 @@ type ConfirmBackupResponse struct {
 
 func (x *ConfirmBackupResponse) Reset() {
 	*x = ConfirmBackupResponse{}
-	mi := &file_admin_proto_msgTypes[35]
+	mi := &file_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2333,7 +2397,7 @@ func (x *ConfirmBackupResponse) String() string {
 func (*ConfirmBackupResponse) ProtoMessage() {}
 
 func (x *ConfirmBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[35]
+	mi := &file_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2346,7 +2410,7 @@ func (x *ConfirmBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmBackupResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmBackupResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{35}
+	return file_admin_proto_rawDescGZIP(), []int{36}
 }
 
 type GetStatusRequest struct {
@@ -2362,7 +2426,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_admin_proto_msgTypes[36]
+	mi := &file_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2374,7 +2438,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[36]
+	mi := &file_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2387,7 +2451,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{36}
+	return file_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetStatusRequest) GetFindingLimit() uint32 {
@@ -2478,7 +2542,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_admin_proto_msgTypes[37]
+	mi := &file_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2490,7 +2554,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[37]
+	mi := &file_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2503,7 +2567,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{37}
+	return file_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetStatusResponse) GetNode() uint32 {
@@ -2769,7 +2833,7 @@ type CenterNode struct {
 
 func (x *CenterNode) Reset() {
 	*x = CenterNode{}
-	mi := &file_admin_proto_msgTypes[38]
+	mi := &file_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2781,7 +2845,7 @@ func (x *CenterNode) String() string {
 func (*CenterNode) ProtoMessage() {}
 
 func (x *CenterNode) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[38]
+	mi := &file_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2794,7 +2858,7 @@ func (x *CenterNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CenterNode.ProtoReflect.Descriptor instead.
 func (*CenterNode) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{38}
+	return file_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CenterNode) GetNode() uint32 {
@@ -2860,7 +2924,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_admin_proto_msgTypes[39]
+	mi := &file_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2872,7 +2936,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[39]
+	mi := &file_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2885,7 +2949,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{39}
+	return file_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Finding) GetKind() string {
@@ -2947,7 +3011,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_admin_proto_msgTypes[40]
+	mi := &file_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2959,7 +3023,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[40]
+	mi := &file_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2972,7 +3036,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{40}
+	return file_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ExplainRequest) GetNeighborhoodId() string {
@@ -3018,7 +3082,7 @@ type ExplainResponse struct {
 
 func (x *ExplainResponse) Reset() {
 	*x = ExplainResponse{}
-	mi := &file_admin_proto_msgTypes[41]
+	mi := &file_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3030,7 +3094,7 @@ func (x *ExplainResponse) String() string {
 func (*ExplainResponse) ProtoMessage() {}
 
 func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[41]
+	mi := &file_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3043,7 +3107,7 @@ func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainResponse.ProtoReflect.Descriptor instead.
 func (*ExplainResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{41}
+	return file_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ExplainResponse) GetStatus() string {
@@ -3153,7 +3217,7 @@ type FindMeterRequest struct {
 
 func (x *FindMeterRequest) Reset() {
 	*x = FindMeterRequest{}
-	mi := &file_admin_proto_msgTypes[42]
+	mi := &file_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3165,7 +3229,7 @@ func (x *FindMeterRequest) String() string {
 func (*FindMeterRequest) ProtoMessage() {}
 
 func (x *FindMeterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[42]
+	mi := &file_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3178,7 +3242,7 @@ func (x *FindMeterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindMeterRequest.ProtoReflect.Descriptor instead.
 func (*FindMeterRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{42}
+	return file_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *FindMeterRequest) GetMeterId() string {
@@ -3210,7 +3274,7 @@ type FindMeterResponse struct {
 
 func (x *FindMeterResponse) Reset() {
 	*x = FindMeterResponse{}
-	mi := &file_admin_proto_msgTypes[43]
+	mi := &file_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3222,7 +3286,7 @@ func (x *FindMeterResponse) String() string {
 func (*FindMeterResponse) ProtoMessage() {}
 
 func (x *FindMeterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[43]
+	mi := &file_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3235,7 +3299,7 @@ func (x *FindMeterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindMeterResponse.ProtoReflect.Descriptor instead.
 func (*FindMeterResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{43}
+	return file_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *FindMeterResponse) GetEnrollments() []*EnrollmentPeriod {
@@ -3304,7 +3368,7 @@ type MeterTotal struct {
 
 func (x *MeterTotal) Reset() {
 	*x = MeterTotal{}
-	mi := &file_admin_proto_msgTypes[44]
+	mi := &file_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3316,7 +3380,7 @@ func (x *MeterTotal) String() string {
 func (*MeterTotal) ProtoMessage() {}
 
 func (x *MeterTotal) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[44]
+	mi := &file_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3329,7 +3393,7 @@ func (x *MeterTotal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterTotal.ProtoReflect.Descriptor instead.
 func (*MeterTotal) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{44}
+	return file_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *MeterTotal) GetNeighborhoodId() string {
@@ -3387,7 +3451,7 @@ type EnrollmentPeriod struct {
 
 func (x *EnrollmentPeriod) Reset() {
 	*x = EnrollmentPeriod{}
-	mi := &file_admin_proto_msgTypes[45]
+	mi := &file_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3399,7 +3463,7 @@ func (x *EnrollmentPeriod) String() string {
 func (*EnrollmentPeriod) ProtoMessage() {}
 
 func (x *EnrollmentPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[45]
+	mi := &file_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3412,7 +3476,7 @@ func (x *EnrollmentPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrollmentPeriod.ProtoReflect.Descriptor instead.
 func (*EnrollmentPeriod) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{45}
+	return file_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *EnrollmentPeriod) GetNeighborhoodId() string {
@@ -3447,7 +3511,7 @@ var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
 	"\n" +
-	"\vadmin.proto\x12\tfogsum.v1\x1a\vaudit.proto\x1a\fcenter.proto\x1a\rfeeders.proto\x1a\x0esegments.proto\"\xf0\x06\n" +
+	"\vadmin.proto\x12\tfogsum.v1\x1a\vaudit.proto\x1a\fcenter.proto\x1a\rfeeders.proto\x1a\x0esegments.proto\"\xba\a\n" +
 	"\fApplyRequest\x12/\n" +
 	"\tfog_nodes\x18\x01 \x03(\v2\x12.fogsum.v1.FogNodeR\bfogNodes\x12=\n" +
 	"\rneighborhoods\x18\x02 \x03(\v2\x17.fogsum.v1.NeighborhoodR\rneighborhoods\x12\x18\n" +
@@ -3465,9 +3529,14 @@ const file_admin_proto_rawDesc = "" +
 	"hasArchive\x88\x01\x01\x120\n" +
 	"\astandby\x18G \x01(\v2\x16.fogsum.v1.AddressListR\astandby\x12?\n" +
 	"\x0ehistory_policy\x18d \x01(\v2\x18.fogsum.v1.HistoryPolicyR\rhistoryPolicy\x12;\n" +
-	"\raudit_records\x18e \x03(\v2\x16.fogsum.v1.AuditRecordR\fauditRecordsB\x18\n" +
+	"\raudit_records\x18e \x03(\v2\x16.fogsum.v1.AuditRecordR\fauditRecords\x12H\n" +
+	"\x11repair_suspension\x18n \x01(\v2\x1b.fogsum.v1.RepairSuspensionR\x10repairSuspensionB\x18\n" +
 	"\x16_expected_change_countB\x0e\n" +
-	"\f_has_archiveJ\x04\b\x04\x10\x05\"+\n" +
+	"\f_has_archiveJ\x04\b\x04\x10\x05\"I\n" +
+	"\x10RepairSuspension\x12\x14\n" +
+	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x12\x1f\n" +
+	"\vduration_ms\x18\x02 \x01(\x03R\n" +
+	"durationMs\"+\n" +
 	"\vAddressList\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"s\n" +
 	"\bRecovery\x12\x1f\n" +
@@ -3744,112 +3813,114 @@ func file_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_admin_proto_goTypes = []any{
 	(RosterSelection)(0),              // 0: fogsum.v1.RosterSelection
 	(*ApplyRequest)(nil),              // 1: fogsum.v1.ApplyRequest
-	(*AddressList)(nil),               // 2: fogsum.v1.AddressList
-	(*Recovery)(nil),                  // 3: fogsum.v1.Recovery
-	(*GetRevisionRequest)(nil),        // 4: fogsum.v1.GetRevisionRequest
-	(*GetRevisionResponse)(nil),       // 5: fogsum.v1.GetRevisionResponse
-	(*SiteChange)(nil),                // 6: fogsum.v1.SiteChange
-	(*SiteWithdrawal)(nil),            // 7: fogsum.v1.SiteWithdrawal
-	(*ApplyResponse)(nil),             // 8: fogsum.v1.ApplyResponse
-	(*FogNode)(nil),                   // 9: fogsum.v1.FogNode
-	(*Neighborhood)(nil),              // 10: fogsum.v1.Neighborhood
-	(*Token)(nil),                     // 11: fogsum.v1.Token
-	(*Page)(nil),                      // 12: fogsum.v1.Page
-	(*ListFogNodesRequest)(nil),       // 13: fogsum.v1.ListFogNodesRequest
-	(*ListFogNodesResponse)(nil),      // 14: fogsum.v1.ListFogNodesResponse
-	(*FogNodeStatus)(nil),             // 15: fogsum.v1.FogNodeStatus
-	(*ListMeshesRequest)(nil),         // 16: fogsum.v1.ListMeshesRequest
-	(*ListMeshesResponse)(nil),        // 17: fogsum.v1.ListMeshesResponse
-	(*MeshStatus)(nil),                // 18: fogsum.v1.MeshStatus
-	(*CollectorStatus)(nil),           // 19: fogsum.v1.CollectorStatus
-	(*ListNeighborhoodsRequest)(nil),  // 20: fogsum.v1.ListNeighborhoodsRequest
-	(*ListNeighborhoodsResponse)(nil), // 21: fogsum.v1.ListNeighborhoodsResponse
-	(*NeighborhoodStatus)(nil),        // 22: fogsum.v1.NeighborhoodStatus
-	(*ListRostersRequest)(nil),        // 23: fogsum.v1.ListRostersRequest
-	(*ListRostersResponse)(nil),       // 24: fogsum.v1.ListRostersResponse
-	(*ListEpochKeysRequest)(nil),      // 25: fogsum.v1.ListEpochKeysRequest
-	(*ListEpochKeysResponse)(nil),     // 26: fogsum.v1.ListEpochKeysResponse
-	(*ListTokensRequest)(nil),         // 27: fogsum.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),        // 28: fogsum.v1.ListTokensResponse
-	(*AddCenterNodeRequest)(nil),      // 29: fogsum.v1.AddCenterNodeRequest
-	(*AddCenterNodeResponse)(nil),     // 30: fogsum.v1.AddCenterNodeResponse
-	(*RemoveCenterNodeRequest)(nil),   // 31: fogsum.v1.RemoveCenterNodeRequest
-	(*RemoveCenterNodeResponse)(nil),  // 32: fogsum.v1.RemoveCenterNodeResponse
-	(*BackupRequest)(nil),             // 33: fogsum.v1.BackupRequest
-	(*BackupResponse)(nil),            // 34: fogsum.v1.BackupResponse
-	(*ConfirmBackupRequest)(nil),      // 35: fogsum.v1.ConfirmBackupRequest
-	(*ConfirmBackupResponse)(nil),     // 36: fogsum.v1.ConfirmBackupResponse
-	(*GetStatusRequest)(nil),          // 37: fogsum.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),         // 38: fogsum.v1.GetStatusResponse
-	(*CenterNode)(nil),                // 39: fogsum.v1.CenterNode
-	(*Finding)(nil),                   // 40: fogsum.v1.Finding
-	(*ExplainRequest)(nil),            // 41: fogsum.v1.ExplainRequest
-	(*ExplainResponse)(nil),           // 42: fogsum.v1.ExplainResponse
-	(*FindMeterRequest)(nil),          // 43: fogsum.v1.FindMeterRequest
-	(*FindMeterResponse)(nil),         // 44: fogsum.v1.FindMeterResponse
-	(*MeterTotal)(nil),                // 45: fogsum.v1.MeterTotal
-	(*EnrollmentPeriod)(nil),          // 46: fogsum.v1.EnrollmentPeriod
-	nil,                               // 47: fogsum.v1.GetStatusResponse.FindingCountsEntry
-	(*Mesh)(nil),                      // 48: fogsum.v1.Mesh
-	(*FeederChange)(nil),              // 49: fogsum.v1.FeederChange
-	(*HistoryPolicy)(nil),             // 50: fogsum.v1.HistoryPolicy
-	(*AuditRecord)(nil),               // 51: fogsum.v1.AuditRecord
-	(*Radio)(nil),                     // 52: fogsum.v1.Radio
-	(*StoreEpochKey)(nil),             // 53: fogsum.v1.StoreEpochKey
-	(*HistoryStatus)(nil),             // 54: fogsum.v1.HistoryStatus
-	(*GroupState)(nil),                // 55: fogsum.v1.GroupState
+	(*RepairSuspension)(nil),          // 2: fogsum.v1.RepairSuspension
+	(*AddressList)(nil),               // 3: fogsum.v1.AddressList
+	(*Recovery)(nil),                  // 4: fogsum.v1.Recovery
+	(*GetRevisionRequest)(nil),        // 5: fogsum.v1.GetRevisionRequest
+	(*GetRevisionResponse)(nil),       // 6: fogsum.v1.GetRevisionResponse
+	(*SiteChange)(nil),                // 7: fogsum.v1.SiteChange
+	(*SiteWithdrawal)(nil),            // 8: fogsum.v1.SiteWithdrawal
+	(*ApplyResponse)(nil),             // 9: fogsum.v1.ApplyResponse
+	(*FogNode)(nil),                   // 10: fogsum.v1.FogNode
+	(*Neighborhood)(nil),              // 11: fogsum.v1.Neighborhood
+	(*Token)(nil),                     // 12: fogsum.v1.Token
+	(*Page)(nil),                      // 13: fogsum.v1.Page
+	(*ListFogNodesRequest)(nil),       // 14: fogsum.v1.ListFogNodesRequest
+	(*ListFogNodesResponse)(nil),      // 15: fogsum.v1.ListFogNodesResponse
+	(*FogNodeStatus)(nil),             // 16: fogsum.v1.FogNodeStatus
+	(*ListMeshesRequest)(nil),         // 17: fogsum.v1.ListMeshesRequest
+	(*ListMeshesResponse)(nil),        // 18: fogsum.v1.ListMeshesResponse
+	(*MeshStatus)(nil),                // 19: fogsum.v1.MeshStatus
+	(*CollectorStatus)(nil),           // 20: fogsum.v1.CollectorStatus
+	(*ListNeighborhoodsRequest)(nil),  // 21: fogsum.v1.ListNeighborhoodsRequest
+	(*ListNeighborhoodsResponse)(nil), // 22: fogsum.v1.ListNeighborhoodsResponse
+	(*NeighborhoodStatus)(nil),        // 23: fogsum.v1.NeighborhoodStatus
+	(*ListRostersRequest)(nil),        // 24: fogsum.v1.ListRostersRequest
+	(*ListRostersResponse)(nil),       // 25: fogsum.v1.ListRostersResponse
+	(*ListEpochKeysRequest)(nil),      // 26: fogsum.v1.ListEpochKeysRequest
+	(*ListEpochKeysResponse)(nil),     // 27: fogsum.v1.ListEpochKeysResponse
+	(*ListTokensRequest)(nil),         // 28: fogsum.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),        // 29: fogsum.v1.ListTokensResponse
+	(*AddCenterNodeRequest)(nil),      // 30: fogsum.v1.AddCenterNodeRequest
+	(*AddCenterNodeResponse)(nil),     // 31: fogsum.v1.AddCenterNodeResponse
+	(*RemoveCenterNodeRequest)(nil),   // 32: fogsum.v1.RemoveCenterNodeRequest
+	(*RemoveCenterNodeResponse)(nil),  // 33: fogsum.v1.RemoveCenterNodeResponse
+	(*BackupRequest)(nil),             // 34: fogsum.v1.BackupRequest
+	(*BackupResponse)(nil),            // 35: fogsum.v1.BackupResponse
+	(*ConfirmBackupRequest)(nil),      // 36: fogsum.v1.ConfirmBackupRequest
+	(*ConfirmBackupResponse)(nil),     // 37: fogsum.v1.ConfirmBackupResponse
+	(*GetStatusRequest)(nil),          // 38: fogsum.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),         // 39: fogsum.v1.GetStatusResponse
+	(*CenterNode)(nil),                // 40: fogsum.v1.CenterNode
+	(*Finding)(nil),                   // 41: fogsum.v1.Finding
+	(*ExplainRequest)(nil),            // 42: fogsum.v1.ExplainRequest
+	(*ExplainResponse)(nil),           // 43: fogsum.v1.ExplainResponse
+	(*FindMeterRequest)(nil),          // 44: fogsum.v1.FindMeterRequest
+	(*FindMeterResponse)(nil),         // 45: fogsum.v1.FindMeterResponse
+	(*MeterTotal)(nil),                // 46: fogsum.v1.MeterTotal
+	(*EnrollmentPeriod)(nil),          // 47: fogsum.v1.EnrollmentPeriod
+	nil,                               // 48: fogsum.v1.GetStatusResponse.FindingCountsEntry
+	(*Mesh)(nil),                      // 49: fogsum.v1.Mesh
+	(*FeederChange)(nil),              // 50: fogsum.v1.FeederChange
+	(*HistoryPolicy)(nil),             // 51: fogsum.v1.HistoryPolicy
+	(*AuditRecord)(nil),               // 52: fogsum.v1.AuditRecord
+	(*Radio)(nil),                     // 53: fogsum.v1.Radio
+	(*StoreEpochKey)(nil),             // 54: fogsum.v1.StoreEpochKey
+	(*HistoryStatus)(nil),             // 55: fogsum.v1.HistoryStatus
+	(*GroupState)(nil),                // 56: fogsum.v1.GroupState
 }
 var file_admin_proto_depIdxs = []int32{
-	9,  // 0: fogsum.v1.ApplyRequest.fog_nodes:type_name -> fogsum.v1.FogNode
-	10, // 1: fogsum.v1.ApplyRequest.neighborhoods:type_name -> fogsum.v1.Neighborhood
-	11, // 2: fogsum.v1.ApplyRequest.tokens:type_name -> fogsum.v1.Token
-	48, // 3: fogsum.v1.ApplyRequest.meshes:type_name -> fogsum.v1.Mesh
-	6,  // 4: fogsum.v1.ApplyRequest.site_changes:type_name -> fogsum.v1.SiteChange
-	49, // 5: fogsum.v1.ApplyRequest.feeder_changes:type_name -> fogsum.v1.FeederChange
-	7,  // 6: fogsum.v1.ApplyRequest.site_withdrawals:type_name -> fogsum.v1.SiteWithdrawal
-	2,  // 7: fogsum.v1.ApplyRequest.standby:type_name -> fogsum.v1.AddressList
-	50, // 8: fogsum.v1.ApplyRequest.history_policy:type_name -> fogsum.v1.HistoryPolicy
-	51, // 9: fogsum.v1.ApplyRequest.audit_records:type_name -> fogsum.v1.AuditRecord
-	52, // 10: fogsum.v1.FogNode.radio:type_name -> fogsum.v1.Radio
-	12, // 11: fogsum.v1.ListFogNodesRequest.page:type_name -> fogsum.v1.Page
-	15, // 12: fogsum.v1.ListFogNodesResponse.nodes:type_name -> fogsum.v1.FogNodeStatus
-	12, // 13: fogsum.v1.ListFogNodesResponse.next_page:type_name -> fogsum.v1.Page
-	9,  // 14: fogsum.v1.FogNodeStatus.node:type_name -> fogsum.v1.FogNode
-	12, // 15: fogsum.v1.ListMeshesRequest.page:type_name -> fogsum.v1.Page
-	18, // 16: fogsum.v1.ListMeshesResponse.meshes:type_name -> fogsum.v1.MeshStatus
-	12, // 17: fogsum.v1.ListMeshesResponse.next_page:type_name -> fogsum.v1.Page
-	48, // 18: fogsum.v1.MeshStatus.mesh:type_name -> fogsum.v1.Mesh
-	19, // 19: fogsum.v1.MeshStatus.collectors:type_name -> fogsum.v1.CollectorStatus
-	12, // 20: fogsum.v1.ListNeighborhoodsRequest.page:type_name -> fogsum.v1.Page
-	22, // 21: fogsum.v1.ListNeighborhoodsResponse.neighborhoods:type_name -> fogsum.v1.NeighborhoodStatus
-	12, // 22: fogsum.v1.ListNeighborhoodsResponse.next_page:type_name -> fogsum.v1.Page
-	10, // 23: fogsum.v1.NeighborhoodStatus.neighborhood:type_name -> fogsum.v1.Neighborhood
-	6,  // 24: fogsum.v1.NeighborhoodStatus.site_changes:type_name -> fogsum.v1.SiteChange
-	0,  // 25: fogsum.v1.ListRostersRequest.selection:type_name -> fogsum.v1.RosterSelection
-	53, // 26: fogsum.v1.ListEpochKeysResponse.keys:type_name -> fogsum.v1.StoreEpochKey
-	11, // 27: fogsum.v1.ListTokensResponse.tokens:type_name -> fogsum.v1.Token
-	12, // 28: fogsum.v1.GetStatusRequest.finding_page:type_name -> fogsum.v1.Page
-	39, // 29: fogsum.v1.GetStatusResponse.center_nodes:type_name -> fogsum.v1.CenterNode
-	3,  // 30: fogsum.v1.GetStatusResponse.recovery:type_name -> fogsum.v1.Recovery
-	54, // 31: fogsum.v1.GetStatusResponse.history:type_name -> fogsum.v1.HistoryStatus
-	47, // 32: fogsum.v1.GetStatusResponse.finding_counts:type_name -> fogsum.v1.GetStatusResponse.FindingCountsEntry
-	40, // 33: fogsum.v1.GetStatusResponse.findings:type_name -> fogsum.v1.Finding
-	12, // 34: fogsum.v1.GetStatusResponse.next_finding_page:type_name -> fogsum.v1.Page
-	19, // 35: fogsum.v1.GetStatusResponse.collectors:type_name -> fogsum.v1.CollectorStatus
-	55, // 36: fogsum.v1.ExplainResponse.state:type_name -> fogsum.v1.GroupState
-	18, // 37: fogsum.v1.ExplainResponse.mesh:type_name -> fogsum.v1.MeshStatus
-	40, // 38: fogsum.v1.ExplainResponse.quarantine:type_name -> fogsum.v1.Finding
-	46, // 39: fogsum.v1.FindMeterResponse.enrollments:type_name -> fogsum.v1.EnrollmentPeriod
-	45, // 40: fogsum.v1.FindMeterResponse.recent_totals:type_name -> fogsum.v1.MeterTotal
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	10, // 0: fogsum.v1.ApplyRequest.fog_nodes:type_name -> fogsum.v1.FogNode
+	11, // 1: fogsum.v1.ApplyRequest.neighborhoods:type_name -> fogsum.v1.Neighborhood
+	12, // 2: fogsum.v1.ApplyRequest.tokens:type_name -> fogsum.v1.Token
+	49, // 3: fogsum.v1.ApplyRequest.meshes:type_name -> fogsum.v1.Mesh
+	7,  // 4: fogsum.v1.ApplyRequest.site_changes:type_name -> fogsum.v1.SiteChange
+	50, // 5: fogsum.v1.ApplyRequest.feeder_changes:type_name -> fogsum.v1.FeederChange
+	8,  // 6: fogsum.v1.ApplyRequest.site_withdrawals:type_name -> fogsum.v1.SiteWithdrawal
+	3,  // 7: fogsum.v1.ApplyRequest.standby:type_name -> fogsum.v1.AddressList
+	51, // 8: fogsum.v1.ApplyRequest.history_policy:type_name -> fogsum.v1.HistoryPolicy
+	52, // 9: fogsum.v1.ApplyRequest.audit_records:type_name -> fogsum.v1.AuditRecord
+	2,  // 10: fogsum.v1.ApplyRequest.repair_suspension:type_name -> fogsum.v1.RepairSuspension
+	53, // 11: fogsum.v1.FogNode.radio:type_name -> fogsum.v1.Radio
+	13, // 12: fogsum.v1.ListFogNodesRequest.page:type_name -> fogsum.v1.Page
+	16, // 13: fogsum.v1.ListFogNodesResponse.nodes:type_name -> fogsum.v1.FogNodeStatus
+	13, // 14: fogsum.v1.ListFogNodesResponse.next_page:type_name -> fogsum.v1.Page
+	10, // 15: fogsum.v1.FogNodeStatus.node:type_name -> fogsum.v1.FogNode
+	13, // 16: fogsum.v1.ListMeshesRequest.page:type_name -> fogsum.v1.Page
+	19, // 17: fogsum.v1.ListMeshesResponse.meshes:type_name -> fogsum.v1.MeshStatus
+	13, // 18: fogsum.v1.ListMeshesResponse.next_page:type_name -> fogsum.v1.Page
+	49, // 19: fogsum.v1.MeshStatus.mesh:type_name -> fogsum.v1.Mesh
+	20, // 20: fogsum.v1.MeshStatus.collectors:type_name -> fogsum.v1.CollectorStatus
+	13, // 21: fogsum.v1.ListNeighborhoodsRequest.page:type_name -> fogsum.v1.Page
+	23, // 22: fogsum.v1.ListNeighborhoodsResponse.neighborhoods:type_name -> fogsum.v1.NeighborhoodStatus
+	13, // 23: fogsum.v1.ListNeighborhoodsResponse.next_page:type_name -> fogsum.v1.Page
+	11, // 24: fogsum.v1.NeighborhoodStatus.neighborhood:type_name -> fogsum.v1.Neighborhood
+	7,  // 25: fogsum.v1.NeighborhoodStatus.site_changes:type_name -> fogsum.v1.SiteChange
+	0,  // 26: fogsum.v1.ListRostersRequest.selection:type_name -> fogsum.v1.RosterSelection
+	54, // 27: fogsum.v1.ListEpochKeysResponse.keys:type_name -> fogsum.v1.StoreEpochKey
+	12, // 28: fogsum.v1.ListTokensResponse.tokens:type_name -> fogsum.v1.Token
+	13, // 29: fogsum.v1.GetStatusRequest.finding_page:type_name -> fogsum.v1.Page
+	40, // 30: fogsum.v1.GetStatusResponse.center_nodes:type_name -> fogsum.v1.CenterNode
+	4,  // 31: fogsum.v1.GetStatusResponse.recovery:type_name -> fogsum.v1.Recovery
+	55, // 32: fogsum.v1.GetStatusResponse.history:type_name -> fogsum.v1.HistoryStatus
+	48, // 33: fogsum.v1.GetStatusResponse.finding_counts:type_name -> fogsum.v1.GetStatusResponse.FindingCountsEntry
+	41, // 34: fogsum.v1.GetStatusResponse.findings:type_name -> fogsum.v1.Finding
+	13, // 35: fogsum.v1.GetStatusResponse.next_finding_page:type_name -> fogsum.v1.Page
+	20, // 36: fogsum.v1.GetStatusResponse.collectors:type_name -> fogsum.v1.CollectorStatus
+	56, // 37: fogsum.v1.ExplainResponse.state:type_name -> fogsum.v1.GroupState
+	19, // 38: fogsum.v1.ExplainResponse.mesh:type_name -> fogsum.v1.MeshStatus
+	41, // 39: fogsum.v1.ExplainResponse.quarantine:type_name -> fogsum.v1.Finding
+	47, // 40: fogsum.v1.FindMeterResponse.enrollments:type_name -> fogsum.v1.EnrollmentPeriod
+	46, // 41: fogsum.v1.FindMeterResponse.recent_totals:type_name -> fogsum.v1.MeterTotal
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -3862,14 +3933,14 @@ func file_admin_proto_init() {
 	file_feeders_proto_init()
 	file_segments_proto_init()
 	file_admin_proto_msgTypes[0].OneofWrappers = []any{}
-	file_admin_proto_msgTypes[37].OneofWrappers = []any{}
+	file_admin_proto_msgTypes[38].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   47,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

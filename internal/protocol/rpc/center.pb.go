@@ -663,8 +663,11 @@ type Mesh struct {
 	// Only in a change: the stored record from which this one was derived, or an empty one for a new mesh.
 	// If present, the change is refused unless the stored record equals that or this one.
 	ExpectedPrevious *Mesh `protobuf:"bytes,7,opt,name=expected_previous,json=expectedPrevious,proto3" json:"expected_previous,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The operator's replicas, while the center has given some of them to other nodes. Empty otherwise, and before
+	// cluster version 5. A change that keeps this field has it adjusted to its replicas.
+	HomeReplicas  []uint32 `protobuf:"varint,110,rep,packed,name=home_replicas,json=homeReplicas,proto3" json:"home_replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Mesh) Reset() {
@@ -742,6 +745,13 @@ func (x *Mesh) GetDeadlineMs() uint32 {
 func (x *Mesh) GetExpectedPrevious() *Mesh {
 	if x != nil {
 		return x.ExpectedPrevious
+	}
+	return nil
+}
+
+func (x *Mesh) GetHomeReplicas() []uint32 {
+	if x != nil {
+		return x.HomeReplicas
 	}
 	return nil
 }
@@ -2239,8 +2249,10 @@ type NeighborhoodConfig struct {
 	MeshPrivateKey []byte `protobuf:"bytes,4,opt,name=mesh_private_key,json=meshPrivateKey,proto3" json:"mesh_private_key,omitempty"`
 	// A change of these does not raise the version.
 	AddressBackups []*AddressBackup `protobuf:"bytes,40,rep,name=address_backups,json=addressBackups,proto3" json:"address_backups,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The content of rostersync.SectionRendezvous. A change of it does not raise the version.
+	RendezvousNodes []byte `protobuf:"bytes,110,opt,name=rendezvous_nodes,json=rendezvousNodes,proto3" json:"rendezvous_nodes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NeighborhoodConfig) Reset() {
@@ -2304,6 +2316,13 @@ func (x *NeighborhoodConfig) GetMeshPrivateKey() []byte {
 func (x *NeighborhoodConfig) GetAddressBackups() []*AddressBackup {
 	if x != nil {
 		return x.AddressBackups
+	}
+	return nil
+}
+
+func (x *NeighborhoodConfig) GetRendezvousNodes() []byte {
+	if x != nil {
+		return x.RendezvousNodes
 	}
 	return nil
 }
@@ -2583,7 +2602,7 @@ const file_center_proto_rawDesc = "" +
 	"\x04node\x18\x04 \x01(\rR\x04node\x12\x1f\n" +
 	"\vrpc_address\x18\x05 \x01(\tR\n" +
 	"rpcAddress\x12\x1c\n" +
-	"\tsignature\x18\x06 \x01(\fR\tsignature\"\xf2\x01\n" +
+	"\tsignature\x18\x06 \x01(\fR\tsignature\"\x97\x02\n" +
 	"\x04Mesh\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
@@ -2592,7 +2611,8 @@ const file_center_proto_rawDesc = "" +
 	"\tcutoff_ms\x18\x05 \x01(\rR\bcutoffMs\x12\x1f\n" +
 	"\vdeadline_ms\x18\x06 \x01(\rR\n" +
 	"deadlineMs\x12<\n" +
-	"\x11expected_previous\x18\a \x01(\v2\x0f.fogsum.v1.MeshR\x10expectedPrevious\"\x1f\n" +
+	"\x11expected_previous\x18\a \x01(\v2\x0f.fogsum.v1.MeshR\x10expectedPrevious\x12#\n" +
+	"\rhome_replicas\x18n \x03(\rR\fhomeReplicas\"\x1f\n" +
 	"\x05Radio\x12\x10\n" +
 	"\x03nat\x18\x05 \x01(\bR\x03natJ\x04\b\x01\x10\x05\"s\n" +
 	"\tMeshState\x12#\n" +
@@ -2700,13 +2720,14 @@ const file_center_proto_rawDesc = "" +
 	"\x0esettled_before\x18\a \x01(\rR\rsettledBefore\x12\x18\n" +
 	"\asettled\x18\b \x03(\rR\asettled\x12\x16\n" +
 	"\x06frozen\x18\t \x03(\rR\x06frozen\x122\n" +
-	"\tdiagnoses\x18\x14 \x03(\v2\x14.fogsum.v1.DiagnosisR\tdiagnosesJ\x04\b\x02\x10\a\"\xe1\x01\n" +
+	"\tdiagnoses\x18\x14 \x03(\v2\x14.fogsum.v1.DiagnosisR\tdiagnosesJ\x04\b\x02\x10\a\"\x8c\x02\n" +
 	"\x12NeighborhoodConfig\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05route\x18\x02 \x01(\fR\x05route\x12.\n" +
 	"\x06epochs\x18\x03 \x03(\v2\x16.fogsum.v1.EpochConfigR\x06epochs\x12(\n" +
 	"\x10mesh_private_key\x18\x04 \x01(\fR\x0emeshPrivateKey\x12A\n" +
-	"\x0faddress_backups\x18( \x03(\v2\x18.fogsum.v1.AddressBackupR\x0eaddressBackups\"\x87\x01\n" +
+	"\x0faddress_backups\x18( \x03(\v2\x18.fogsum.v1.AddressBackupR\x0eaddressBackups\x12)\n" +
+	"\x10rendezvous_nodes\x18n \x01(\fR\x0frendezvousNodes\"\x87\x01\n" +
 	"\vEpochConfig\x12\x16\n" +
 	"\x06roster\x18\x01 \x01(\fR\x06roster\x12\x16\n" +
 	"\x06grants\x18\x02 \x01(\fR\x06grants\x12$\n" +

@@ -61,6 +61,7 @@ func (c *centerNode) startProgram() bool {
 	}
 	c.clock = clock.New(c.getWallTime, c.getMonotonicTime)
 	c.service = service.New(service.Config{Deployment: s.deployment, Secrets: s.centerSecrets, Clock: c.clock})
+	s.repairs.startController(c)
 	c.raft = requireValue(memnode.Open(config, c.disk, observedLedger{c.service.Ledger(), c}))
 	c.runPeriodically(core.TickInterval, func() {
 		c.raft.Tick()
@@ -162,6 +163,7 @@ func (c *centerNode) serveExchange(
 		}
 	}
 	c.clock.RecordFogRequest(fog, request)
+	c.sim.repairs.observeRequest(c, fog)
 	switch {
 	case !c.isReady():
 		respond(nil, errUnavailable)

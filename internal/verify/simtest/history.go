@@ -135,6 +135,7 @@ func (s *simulation) observeLogEntry(
 		}
 	}
 	s.observeSegments(reader, result.State)
+	s.repairs.observeMoves(result)
 	h.state = result.State
 	s.episodes.fireTrigger(triggerCommit, &node.process)
 }

@@ -76,6 +76,8 @@ type Plan struct {
 	SkipsReceiptChecks bool
 	// HasUpgrade starts the servers with the previous release, and upgrades them among the other faults.
 	HasUpgrade bool
+	// LostFogCount replicas of the first mesh stop for longer than the center waits before it replaces them.
+	LostFogCount int
 	// RestoreCount is the number of times that every center disk is destroyed. It needs HasScriptedOutage.
 	RestoreCount int
 	// SealsHistory makes the center move outcomes into segments of 4 intervals, at once, and damages their files.
@@ -131,6 +133,9 @@ func DrawPlan(seed uint64) Plan {
 		p.drawMixedFaults(random)
 	}
 	p.HasUpgrade = p.EpisodeCount > 0 && !p.HasHealthyMajority && drawChance(random, 10)
+	if p.EpisodeCount > 0 && !p.HasHealthyMajority && p.Timing.Interval < time.Minute && drawChance(random, 10) {
+		p.drawFogLoss(random)
+	}
 	return p
 }
 

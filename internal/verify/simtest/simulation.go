@@ -35,6 +35,8 @@ const (
 	NoEarlyDecision Property = "no_early_decision"
 	// StableLeader: a mesh without faults keeps its leader.
 	StableLeader Property = "stable_leader"
+	// JustifiedMove: the center replaces only a fog node that has been silent for the whole failure delay.
+	JustifiedMove Property = "justified_move"
 	// JustifiedWithholding: a withheld total has a true count below the floor, or a faulty participant.
 	JustifiedWithholding Property = "justified_withholding"
 	// NoLostTotal: a total is published if enough meters keep readings that the fog can get.
@@ -86,6 +88,7 @@ type simulation struct {
 	history       history
 	upgrade       upgrade
 	episodes      episodes
+	repairs       repairs
 	promises      promiseChecker
 }
 
@@ -102,6 +105,7 @@ func newSimulation(plan Plan, traceOutput io.Writer) *simulation {
 	binary.BigEndian.PutUint64(seed[:], plan.Seed)
 	s := &simulation{Plan: plan, entropy: rand.NewChaCha8(seed), history: newHistory()}
 	s.recovery.sim, s.upgrade.sim, s.episodes.sim, s.promises.sim = s, s, s, s
+	s.repairs = repairs{sim: s, requestTimes: map[requestPath]time.Duration{}}
 	s.network.traffic = map[trafficClass]*traffic{}
 	s.random = rand.New(s.entropy)
 	s.tracer = tracer{output: traceOutput, clock: &s.now, counts: map[string]int{}}
@@ -115,6 +119,7 @@ func (s *simulation) runToEnd() Result {
 		s.episodes.scheduleEpisodes()
 		s.upgrade.scheduleUpgrade()
 		s.recovery.scheduleRestores()
+		s.repairs.scheduleLoss()
 		s.promises.scheduleChecks()
 		s.runUntil(s.getHealTime())
 		s.tracef("all faults have healed")

@@ -40,6 +40,7 @@ type Command struct {
 	//	*Command_Finalize
 	//	*Command_Segment
 	//	*Command_Audit
+	//	*Command_Repair
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
 	// From the proposer's deployment file. The first command that is applied stores them for good.
 	DeploymentId []byte  `protobuf:"bytes,8,opt,name=deployment_id,json=deploymentId,proto3" json:"deployment_id,omitempty"`
@@ -166,6 +167,15 @@ func (x *Command) GetAudit() *Audit {
 	return nil
 }
 
+func (x *Command) GetRepair() *Repair {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Repair); ok {
+			return x.Repair
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetDeploymentId() []byte {
 	if x != nil {
 		return x.DeploymentId
@@ -224,6 +234,10 @@ type Command_Audit struct {
 	Audit *Audit `protobuf:"bytes,101,opt,name=audit,proto3,oneof"`
 }
 
+type Command_Repair struct {
+	Repair *Repair `protobuf:"bytes,110,opt,name=repair,proto3,oneof"`
+}
+
 func (*Command_Exchange) isCommand_Kind() {}
 
 func (*Command_Stage) isCommand_Kind() {}
@@ -239,6 +253,8 @@ func (*Command_Finalize) isCommand_Kind() {}
 func (*Command_Segment) isCommand_Kind() {}
 
 func (*Command_Audit) isCommand_Kind() {}
+
+func (*Command_Repair) isCommand_Kind() {}
 
 // Audit has no effect beyond Command.audit_records.
 type Audit struct {
@@ -929,6 +945,129 @@ func (*Finalize) Descriptor() ([]byte, []int) {
 	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
 }
 
+// Repair moves replicas without an operator. A move that is outdated or suspended is skipped.
+type Repair struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Moves         []*Repair_Move         `protobuf:"bytes,1,rep,name=moves,proto3" json:"moves,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Repair) Reset() {
+	*x = Repair{}
+	mi := &file_ledgerpb_ledger_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Repair) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Repair) ProtoMessage() {}
+
+func (x *Repair) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerpb_ledger_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Repair.ProtoReflect.Descriptor instead.
+func (*Repair) Descriptor() ([]byte, []int) {
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Repair) GetMoves() []*Repair_Move {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
+}
+
+// ReplicaMove is an applied Repair.Move.
+type ReplicaMove struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Mesh         uint32                 `protobuf:"varint,1,opt,name=mesh,proto3" json:"mesh,omitempty"`
+	UnixMs       int64                  `protobuf:"varint,2,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	RemovedNodes []uint32               `protobuf:"varint,3,rep,packed,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
+	AddedNodes   []uint32               `protobuf:"varint,4,rep,packed,name=added_nodes,json=addedNodes,proto3" json:"added_nodes,omitempty"`
+	// Every added node is one of the operator's replicas.
+	IsReturn      bool `protobuf:"varint,5,opt,name=is_return,json=isReturn,proto3" json:"is_return,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaMove) Reset() {
+	*x = ReplicaMove{}
+	mi := &file_ledgerpb_ledger_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaMove) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaMove) ProtoMessage() {}
+
+func (x *ReplicaMove) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerpb_ledger_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaMove.ProtoReflect.Descriptor instead.
+func (*ReplicaMove) Descriptor() ([]byte, []int) {
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ReplicaMove) GetMesh() uint32 {
+	if x != nil {
+		return x.Mesh
+	}
+	return 0
+}
+
+func (x *ReplicaMove) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *ReplicaMove) GetRemovedNodes() []uint32 {
+	if x != nil {
+		return x.RemovedNodes
+	}
+	return nil
+}
+
+func (x *ReplicaMove) GetAddedNodes() []uint32 {
+	if x != nil {
+		return x.AddedNodes
+	}
+	return nil
+}
+
+func (x *ReplicaMove) GetIsReturn() bool {
+	if x != nil {
+		return x.IsReturn
+	}
+	return false
+}
+
 type ImportOutcomes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Outcomes      []*ImportedOutcome     `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
@@ -938,7 +1077,7 @@ type ImportOutcomes struct {
 
 func (x *ImportOutcomes) Reset() {
 	*x = ImportOutcomes{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -950,7 +1089,7 @@ func (x *ImportOutcomes) String() string {
 func (*ImportOutcomes) ProtoMessage() {}
 
 func (x *ImportOutcomes) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -963,7 +1102,7 @@ func (x *ImportOutcomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportOutcomes.ProtoReflect.Descriptor instead.
 func (*ImportOutcomes) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ImportOutcomes) GetOutcomes() []*ImportedOutcome {
@@ -988,7 +1127,7 @@ type ImportedOutcome struct {
 
 func (x *ImportedOutcome) Reset() {
 	*x = ImportedOutcome{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1139,7 @@ func (x *ImportedOutcome) String() string {
 func (*ImportedOutcome) ProtoMessage() {}
 
 func (x *ImportedOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1152,7 @@ func (x *ImportedOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportedOutcome.ProtoReflect.Descriptor instead.
 func (*ImportedOutcome) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ImportedOutcome) GetNeighborhood() uint32 {
@@ -1089,6 +1228,8 @@ type Metadata struct {
 	OpenInterval uint32        `protobuf:"varint,12,opt,name=open_interval,json=openInterval,proto3" json:"open_interval,omitempty"`
 	Segments     *SegmentState `protobuf:"bytes,100,opt,name=segments,proto3" json:"segments,omitempty"`
 	Audit        *AuditState   `protobuf:"bytes,101,opt,name=audit,proto3" json:"audit,omitempty"`
+	// No Repair applies before this time. Zero before cluster version 5.
+	RepairSuspendedUntilUnixMs int64 `protobuf:"varint,110,opt,name=repair_suspended_until_unix_ms,json=repairSuspendedUntilUnixMs,proto3" json:"repair_suspended_until_unix_ms,omitempty"`
 	// Absent until a command of format 4 is applied.
 	Timing *Timing `protobuf:"bytes,20,opt,name=timing,proto3" json:"timing,omitempty"`
 	// By serial, from the first roster with that serial since format 4. Empty for another serial.
@@ -1099,7 +1240,7 @@ type Metadata struct {
 
 func (x *Metadata) Reset() {
 	*x = Metadata{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1252,7 @@ func (x *Metadata) String() string {
 func (*Metadata) ProtoMessage() {}
 
 func (x *Metadata) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1265,7 @@ func (x *Metadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Metadata.ProtoReflect.Descriptor instead.
 func (*Metadata) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Metadata) GetFormatVersion() uint32 {
@@ -1253,6 +1394,13 @@ func (x *Metadata) GetAudit() *AuditState {
 	return nil
 }
 
+func (x *Metadata) GetRepairSuspendedUntilUnixMs() int64 {
+	if x != nil {
+		return x.RepairSuspendedUntilUnixMs
+	}
+	return 0
+}
+
 func (x *Metadata) GetTiming() *Timing {
 	if x != nil {
 		return x.Timing
@@ -1278,14 +1426,16 @@ type FogNode struct {
 	RegistrationNonce uint64 `protobuf:"fixed64,6,opt,name=registration_nonce,json=registrationNonce,proto3" json:"registration_nonce,omitempty"`
 	Format2SigningKey []byte `protobuf:"bytes,7,opt,name=format2_signing_key,json=format2SigningKey,proto3" json:"format2_signing_key,omitempty"`
 	// From the latest registration.
-	Version       string `protobuf:"bytes,8,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Version string `protobuf:"bytes,8,opt,name=version,proto3" json:"version,omitempty"`
+	// As in Metadata, for the moves that add or remove this node.
+	RepairSuspendedUntilUnixMs int64 `protobuf:"varint,110,opt,name=repair_suspended_until_unix_ms,json=repairSuspendedUntilUnixMs,proto3" json:"repair_suspended_until_unix_ms,omitempty"`
+	unknownFields              protoimpl.UnknownFields
+	sizeCache                  protoimpl.SizeCache
 }
 
 func (x *FogNode) Reset() {
 	*x = FogNode{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1447,7 @@ func (x *FogNode) String() string {
 func (*FogNode) ProtoMessage() {}
 
 func (x *FogNode) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1460,7 @@ func (x *FogNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FogNode.ProtoReflect.Descriptor instead.
 func (*FogNode) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FogNode) GetDefinition() *rpc.FogNode {
@@ -1369,6 +1519,13 @@ func (x *FogNode) GetVersion() string {
 	return ""
 }
 
+func (x *FogNode) GetRepairSuspendedUntilUnixMs() int64 {
+	if x != nil {
+		return x.RepairSuspendedUntilUnixMs
+	}
+	return 0
+}
+
 type Mesh struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Definition *rpc.Mesh              `protobuf:"bytes,1,opt,name=definition,proto3" json:"definition,omitempty"`
@@ -1376,13 +1533,15 @@ type Mesh struct {
 	Fence                     uint64        `protobuf:"varint,2,opt,name=fence,proto3" json:"fence,omitempty"`
 	Members                   []*rpc.Member `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
 	Format2ContentionWindowMs uint32        `protobuf:"varint,4,opt,name=format2_contention_window_ms,json=format2ContentionWindowMs,proto3" json:"format2_contention_window_ms,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// The latest ones, oldest first.
+	Moves         []*ReplicaMove `protobuf:"bytes,110,rep,name=moves,proto3" json:"moves,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Mesh) Reset() {
 	*x = Mesh{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1394,7 +1553,7 @@ func (x *Mesh) String() string {
 func (*Mesh) ProtoMessage() {}
 
 func (x *Mesh) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1407,7 +1566,7 @@ func (x *Mesh) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mesh.ProtoReflect.Descriptor instead.
 func (*Mesh) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Mesh) GetDefinition() *rpc.Mesh {
@@ -1436,6 +1595,13 @@ func (x *Mesh) GetFormat2ContentionWindowMs() uint32 {
 		return x.Format2ContentionWindowMs
 	}
 	return 0
+}
+
+func (x *Mesh) GetMoves() []*ReplicaMove {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
 }
 
 type Group struct {
@@ -1498,7 +1664,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1676,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1689,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Group) GetNumber() uint32 {
@@ -1747,7 +1913,7 @@ type Closure struct {
 
 func (x *Closure) Reset() {
 	*x = Closure{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +1925,7 @@ func (x *Closure) String() string {
 func (*Closure) ProtoMessage() {}
 
 func (x *Closure) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +1938,7 @@ func (x *Closure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closure.ProtoReflect.Descriptor instead.
 func (*Closure) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Closure) GetFrom() uint32 {
@@ -1802,7 +1968,7 @@ type Count struct {
 
 func (x *Count) Reset() {
 	*x = Count{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1814,7 +1980,7 @@ func (x *Count) String() string {
 func (*Count) ProtoMessage() {}
 
 func (x *Count) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1827,7 +1993,7 @@ func (x *Count) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Count.ProtoReflect.Descriptor instead.
 func (*Count) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Count) GetEpoch() uint32 {
@@ -1862,7 +2028,7 @@ type Withheld struct {
 
 func (x *Withheld) Reset() {
 	*x = Withheld{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1874,7 +2040,7 @@ func (x *Withheld) String() string {
 func (*Withheld) ProtoMessage() {}
 
 func (x *Withheld) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1887,7 +2053,7 @@ func (x *Withheld) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withheld.ProtoReflect.Descriptor instead.
 func (*Withheld) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Withheld) GetInterval() uint32 {
@@ -1923,7 +2089,7 @@ type RosterVersion struct {
 
 func (x *RosterVersion) Reset() {
 	*x = RosterVersion{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1935,7 +2101,7 @@ func (x *RosterVersion) String() string {
 func (*RosterVersion) ProtoMessage() {}
 
 func (x *RosterVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1948,7 +2114,7 @@ func (x *RosterVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterVersion.ProtoReflect.Descriptor instead.
 func (*RosterVersion) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RosterVersion) GetEpoch() uint32 {
@@ -1997,7 +2163,7 @@ type OutcomeDetail struct {
 
 func (x *OutcomeDetail) Reset() {
 	*x = OutcomeDetail{}
-	mi := &file_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2009,7 +2175,7 @@ func (x *OutcomeDetail) String() string {
 func (*OutcomeDetail) ProtoMessage() {}
 
 func (x *OutcomeDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_ledgerpb_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2022,7 +2188,7 @@ func (x *OutcomeDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeDetail.ProtoReflect.Descriptor instead.
 func (*OutcomeDetail) Descriptor() ([]byte, []int) {
-	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *OutcomeDetail) GetEpoch() uint32 {
@@ -2095,11 +2261,64 @@ func (x *OutcomeDetail) GetUnconfirmedReports() []*rpc.SuppliedReports {
 	return nil
 }
 
+type Repair_Move struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The stored definition from which the move was planned.
+	Previous      *rpc.Mesh `protobuf:"bytes,1,opt,name=previous,proto3" json:"previous,omitempty"`
+	Replicas      []uint32  `protobuf:"varint,2,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Repair_Move) Reset() {
+	*x = Repair_Move{}
+	mi := &file_ledgerpb_ledger_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Repair_Move) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Repair_Move) ProtoMessage() {}
+
+func (x *Repair_Move) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerpb_ledger_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Repair_Move.ProtoReflect.Descriptor instead.
+func (*Repair_Move) Descriptor() ([]byte, []int) {
+	return file_ledgerpb_ledger_proto_rawDescGZIP(), []int{10, 0}
+}
+
+func (x *Repair_Move) GetPrevious() *rpc.Mesh {
+	if x != nil {
+		return x.Previous
+	}
+	return nil
+}
+
+func (x *Repair_Move) GetReplicas() []uint32 {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
 var File_ledgerpb_ledger_proto protoreflect.FileDescriptor
 
 const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x15ledgerpb/ledger.proto\x12\x10fogsum.ledger.v1\x1a\vaudit.proto\x1a\vadmin.proto\x1a\fcenter.proto\x1a\x0fdiagnosis.proto\x1a\x17ledgerpb/segments.proto\x1a\x16ledgerpb/upgrade.proto\x1a\x0eversions.proto\"\x95\x05\n" +
+	"\x15ledgerpb/ledger.proto\x12\x10fogsum.ledger.v1\x1a\vaudit.proto\x1a\vadmin.proto\x1a\fcenter.proto\x1a\x0fdiagnosis.proto\x1a\x17ledgerpb/segments.proto\x1a\x16ledgerpb/upgrade.proto\x1a\x0eversions.proto\"\xc9\x05\n" +
 	"\aCommand\x12\x1e\n" +
 	"\vnow_unix_ms\x18\x01 \x01(\x03R\tnowUnixMs\x128\n" +
 	"\bexchange\x18\x02 \x01(\v2\x1a.fogsum.ledger.v1.ExchangeH\x00R\bexchange\x120\n" +
@@ -2110,7 +2329,8 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\bfinalize\x18\n" +
 	" \x01(\v2\x1a.fogsum.ledger.v1.FinalizeH\x00R\bfinalize\x12<\n" +
 	"\asegment\x18d \x01(\v2 .fogsum.ledger.v1.SegmentCommandH\x00R\asegment\x12/\n" +
-	"\x05audit\x18e \x01(\v2\x17.fogsum.ledger.v1.AuditH\x00R\x05audit\x12#\n" +
+	"\x05audit\x18e \x01(\v2\x17.fogsum.ledger.v1.AuditH\x00R\x05audit\x122\n" +
+	"\x06repair\x18n \x01(\v2\x18.fogsum.ledger.v1.RepairH\x00R\x06repair\x12#\n" +
 	"\rdeployment_id\x18\b \x01(\fR\fdeploymentId\x120\n" +
 	"\x06timing\x18\t \x01(\v2\x18.fogsum.ledger.v1.TimingR\x06timing\x12;\n" +
 	"\raudit_records\x18f \x03(\v2\x16.fogsum.v1.AuditRecordR\fauditRecordsB\x06\n" +
@@ -2161,7 +2381,19 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x16_expected_change_count\"\b\n" +
 	"\x06Expire\"\n" +
 	"\n" +
-	"\bFinalize\"O\n" +
+	"\bFinalize\"\x8e\x01\n" +
+	"\x06Repair\x123\n" +
+	"\x05moves\x18\x01 \x03(\v2\x1d.fogsum.ledger.v1.Repair.MoveR\x05moves\x1aO\n" +
+	"\x04Move\x12+\n" +
+	"\bprevious\x18\x01 \x01(\v2\x0f.fogsum.v1.MeshR\bprevious\x12\x1a\n" +
+	"\breplicas\x18\x02 \x03(\rR\breplicas\"\x9d\x01\n" +
+	"\vReplicaMove\x12\x12\n" +
+	"\x04mesh\x18\x01 \x01(\rR\x04mesh\x12\x17\n" +
+	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12#\n" +
+	"\rremoved_nodes\x18\x03 \x03(\rR\fremovedNodes\x12\x1f\n" +
+	"\vadded_nodes\x18\x04 \x03(\rR\n" +
+	"addedNodes\x12\x1b\n" +
+	"\tis_return\x18\x05 \x01(\bR\bisReturn\"O\n" +
 	"\x0eImportOutcomes\x12=\n" +
 	"\boutcomes\x18\x01 \x03(\v2!.fogsum.ledger.v1.ImportedOutcomeR\boutcomes\"\xb5\x01\n" +
 	"\x0fImportedOutcome\x12\"\n" +
@@ -2172,7 +2404,7 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x06feeder\x18\x05 \x01(\tR\x06feeder\x12\x1e\n" +
 	"\n" +
 	"substation\x18\x06 \x01(\tR\n" +
-	"substation\"\x84\a\n" +
+	"substation\"\xc8\a\n" +
 	"\bMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\x04R\ahistory\x12'\n" +
@@ -2192,9 +2424,10 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\brecovery\x18F \x01(\v2\x13.fogsum.v1.RecoveryR\brecovery\x12#\n" +
 	"\ropen_interval\x18\f \x01(\rR\fopenInterval\x12:\n" +
 	"\bsegments\x18d \x01(\v2\x1e.fogsum.ledger.v1.SegmentStateR\bsegments\x122\n" +
-	"\x05audit\x18e \x01(\v2\x1c.fogsum.ledger.v1.AuditStateR\x05audit\x120\n" +
+	"\x05audit\x18e \x01(\v2\x1c.fogsum.ledger.v1.AuditStateR\x05audit\x12B\n" +
+	"\x1erepair_suspended_until_unix_ms\x18n \x01(\x03R\x1arepairSuspendedUntilUnixMs\x120\n" +
 	"\x06timing\x18\x14 \x01(\v2\x18.fogsum.ledger.v1.TimingR\x06timing\x12.\n" +
-	"\x13center_signing_keys\x18\x15 \x03(\fR\x11centerSigningKeys\"\xe5\x02\n" +
+	"\x13center_signing_keys\x18\x15 \x03(\fR\x11centerSigningKeys\"\xa9\x03\n" +
 	"\aFogNode\x122\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x12.fogsum.v1.FogNodeR\n" +
@@ -2205,14 +2438,16 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x12assignment_version\x18\x05 \x01(\x04R\x11assignmentVersion\x12-\n" +
 	"\x12registration_nonce\x18\x06 \x01(\x06R\x11registrationNonce\x12.\n" +
 	"\x13format2_signing_key\x18\a \x01(\fR\x11format2SigningKey\x12\x18\n" +
-	"\aversion\x18\b \x01(\tR\aversion\"\xbb\x01\n" +
+	"\aversion\x18\b \x01(\tR\aversion\x12B\n" +
+	"\x1erepair_suspended_until_unix_ms\x18n \x01(\x03R\x1arepairSuspendedUntilUnixMs\"\xf0\x01\n" +
 	"\x04Mesh\x12/\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x0f.fogsum.v1.MeshR\n" +
 	"definition\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12+\n" +
 	"\amembers\x18\x03 \x03(\v2\x11.fogsum.v1.MemberR\amembers\x12?\n" +
-	"\x1cformat2_contention_window_ms\x18\x04 \x01(\rR\x19format2ContentionWindowMs\"\xdd\t\n" +
+	"\x1cformat2_contention_window_ms\x18\x04 \x01(\rR\x19format2ContentionWindowMs\x123\n" +
+	"\x05moves\x18n \x03(\v2\x1d.fogsum.ledger.v1.ReplicaMoveR\x05moves\"\xdd\t\n" +
 	"\x05Group\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -2287,7 +2522,7 @@ func file_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 	return file_ledgerpb_ledger_proto_rawDescData
 }
 
-var file_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_ledgerpb_ledger_proto_goTypes = []any{
 	(*Command)(nil),               // 0: fogsum.ledger.v1.Command
 	(*Audit)(nil),                 // 1: fogsum.ledger.v1.Audit
@@ -2299,80 +2534,87 @@ var file_ledgerpb_ledger_proto_goTypes = []any{
 	(*Upload)(nil),                // 7: fogsum.ledger.v1.Upload
 	(*Expire)(nil),                // 8: fogsum.ledger.v1.Expire
 	(*Finalize)(nil),              // 9: fogsum.ledger.v1.Finalize
-	(*ImportOutcomes)(nil),        // 10: fogsum.ledger.v1.ImportOutcomes
-	(*ImportedOutcome)(nil),       // 11: fogsum.ledger.v1.ImportedOutcome
-	(*Metadata)(nil),              // 12: fogsum.ledger.v1.Metadata
-	(*FogNode)(nil),               // 13: fogsum.ledger.v1.FogNode
-	(*Mesh)(nil),                  // 14: fogsum.ledger.v1.Mesh
-	(*Group)(nil),                 // 15: fogsum.ledger.v1.Group
-	(*Closure)(nil),               // 16: fogsum.ledger.v1.Closure
-	(*Count)(nil),                 // 17: fogsum.ledger.v1.Count
-	(*Withheld)(nil),              // 18: fogsum.ledger.v1.Withheld
-	(*RosterVersion)(nil),         // 19: fogsum.ledger.v1.RosterVersion
-	(*OutcomeDetail)(nil),         // 20: fogsum.ledger.v1.OutcomeDetail
-	(*SegmentCommand)(nil),        // 21: fogsum.ledger.v1.SegmentCommand
-	(*rpc.AuditRecord)(nil),       // 22: fogsum.v1.AuditRecord
-	(*rpc.Freeze)(nil),            // 23: fogsum.v1.Freeze
-	(*Format2_Withhold)(nil),      // 24: fogsum.ledger.v1.Format2.Withhold
-	(*rpc.Lead)(nil),              // 25: fogsum.v1.Lead
-	(*rpc.Count)(nil),             // 26: fogsum.v1.Count
-	(*rpc.SetDiagnosis)(nil),      // 27: fogsum.v1.SetDiagnosis
-	(*rpc.StoreEpochKey)(nil),     // 28: fogsum.v1.StoreEpochKey
-	(*rpc.AddressBackup)(nil),     // 29: fogsum.v1.AddressBackup
-	(*rpc.StoreCapabilities)(nil), // 30: fogsum.v1.StoreCapabilities
-	(*Format1_Clock)(nil),         // 31: fogsum.ledger.v1.Format1.Clock
-	(*rpc.Recovery)(nil),          // 32: fogsum.v1.Recovery
-	(*SegmentState)(nil),          // 33: fogsum.ledger.v1.SegmentState
-	(*rpc.FogNode)(nil),           // 34: fogsum.v1.FogNode
-	(*rpc.Mesh)(nil),              // 35: fogsum.v1.Mesh
-	(*rpc.Member)(nil),            // 36: fogsum.v1.Member
-	(*rpc.GroupState)(nil),        // 37: fogsum.v1.GroupState
-	(*Format1_GroupState)(nil),    // 38: fogsum.ledger.v1.Format1.GroupState
-	(*rpc.SiteChange)(nil),        // 39: fogsum.v1.SiteChange
-	(*rpc.SuppliedReports)(nil),   // 40: fogsum.v1.SuppliedReports
+	(*Repair)(nil),                // 10: fogsum.ledger.v1.Repair
+	(*ReplicaMove)(nil),           // 11: fogsum.ledger.v1.ReplicaMove
+	(*ImportOutcomes)(nil),        // 12: fogsum.ledger.v1.ImportOutcomes
+	(*ImportedOutcome)(nil),       // 13: fogsum.ledger.v1.ImportedOutcome
+	(*Metadata)(nil),              // 14: fogsum.ledger.v1.Metadata
+	(*FogNode)(nil),               // 15: fogsum.ledger.v1.FogNode
+	(*Mesh)(nil),                  // 16: fogsum.ledger.v1.Mesh
+	(*Group)(nil),                 // 17: fogsum.ledger.v1.Group
+	(*Closure)(nil),               // 18: fogsum.ledger.v1.Closure
+	(*Count)(nil),                 // 19: fogsum.ledger.v1.Count
+	(*Withheld)(nil),              // 20: fogsum.ledger.v1.Withheld
+	(*RosterVersion)(nil),         // 21: fogsum.ledger.v1.RosterVersion
+	(*OutcomeDetail)(nil),         // 22: fogsum.ledger.v1.OutcomeDetail
+	(*Repair_Move)(nil),           // 23: fogsum.ledger.v1.Repair.Move
+	(*SegmentCommand)(nil),        // 24: fogsum.ledger.v1.SegmentCommand
+	(*rpc.AuditRecord)(nil),       // 25: fogsum.v1.AuditRecord
+	(*rpc.Freeze)(nil),            // 26: fogsum.v1.Freeze
+	(*Format2_Withhold)(nil),      // 27: fogsum.ledger.v1.Format2.Withhold
+	(*rpc.Lead)(nil),              // 28: fogsum.v1.Lead
+	(*rpc.Count)(nil),             // 29: fogsum.v1.Count
+	(*rpc.SetDiagnosis)(nil),      // 30: fogsum.v1.SetDiagnosis
+	(*rpc.StoreEpochKey)(nil),     // 31: fogsum.v1.StoreEpochKey
+	(*rpc.AddressBackup)(nil),     // 32: fogsum.v1.AddressBackup
+	(*rpc.StoreCapabilities)(nil), // 33: fogsum.v1.StoreCapabilities
+	(*Format1_Clock)(nil),         // 34: fogsum.ledger.v1.Format1.Clock
+	(*rpc.Recovery)(nil),          // 35: fogsum.v1.Recovery
+	(*SegmentState)(nil),          // 36: fogsum.ledger.v1.SegmentState
+	(*rpc.FogNode)(nil),           // 37: fogsum.v1.FogNode
+	(*rpc.Mesh)(nil),              // 38: fogsum.v1.Mesh
+	(*rpc.Member)(nil),            // 39: fogsum.v1.Member
+	(*rpc.GroupState)(nil),        // 40: fogsum.v1.GroupState
+	(*Format1_GroupState)(nil),    // 41: fogsum.ledger.v1.Format1.GroupState
+	(*rpc.SiteChange)(nil),        // 42: fogsum.v1.SiteChange
+	(*rpc.SuppliedReports)(nil),   // 43: fogsum.v1.SuppliedReports
 }
 var file_ledgerpb_ledger_proto_depIdxs = []int32{
 	4,  // 0: fogsum.ledger.v1.Command.exchange:type_name -> fogsum.ledger.v1.Exchange
 	7,  // 1: fogsum.ledger.v1.Command.stage:type_name -> fogsum.ledger.v1.Upload
 	7,  // 2: fogsum.ledger.v1.Command.change:type_name -> fogsum.ledger.v1.Upload
-	10, // 3: fogsum.ledger.v1.Command.import_outcomes:type_name -> fogsum.ledger.v1.ImportOutcomes
+	12, // 3: fogsum.ledger.v1.Command.import_outcomes:type_name -> fogsum.ledger.v1.ImportOutcomes
 	8,  // 4: fogsum.ledger.v1.Command.expire:type_name -> fogsum.ledger.v1.Expire
 	9,  // 5: fogsum.ledger.v1.Command.finalize:type_name -> fogsum.ledger.v1.Finalize
-	21, // 6: fogsum.ledger.v1.Command.segment:type_name -> fogsum.ledger.v1.SegmentCommand
+	24, // 6: fogsum.ledger.v1.Command.segment:type_name -> fogsum.ledger.v1.SegmentCommand
 	1,  // 7: fogsum.ledger.v1.Command.audit:type_name -> fogsum.ledger.v1.Audit
-	3,  // 8: fogsum.ledger.v1.Command.timing:type_name -> fogsum.ledger.v1.Timing
-	22, // 9: fogsum.ledger.v1.Command.audit_records:type_name -> fogsum.v1.AuditRecord
-	5,  // 10: fogsum.ledger.v1.Exchange.writes:type_name -> fogsum.ledger.v1.Write
-	23, // 11: fogsum.ledger.v1.Write.freeze:type_name -> fogsum.v1.Freeze
-	24, // 12: fogsum.ledger.v1.Write.format2_withhold:type_name -> fogsum.ledger.v1.Format2.Withhold
-	6,  // 13: fogsum.ledger.v1.Write.settle:type_name -> fogsum.ledger.v1.Settle
-	25, // 14: fogsum.ledger.v1.Write.lead:type_name -> fogsum.v1.Lead
-	26, // 15: fogsum.ledger.v1.Write.count:type_name -> fogsum.v1.Count
-	27, // 16: fogsum.ledger.v1.Write.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
-	28, // 17: fogsum.ledger.v1.Write.store_epoch_key:type_name -> fogsum.v1.StoreEpochKey
-	29, // 18: fogsum.ledger.v1.Write.store_addresses:type_name -> fogsum.v1.AddressBackup
-	30, // 19: fogsum.ledger.v1.Write.store_capabilities:type_name -> fogsum.v1.StoreCapabilities
-	11, // 20: fogsum.ledger.v1.ImportOutcomes.outcomes:type_name -> fogsum.ledger.v1.ImportedOutcome
-	31, // 21: fogsum.ledger.v1.Metadata.format1_clocks:type_name -> fogsum.ledger.v1.Format1.Clock
-	32, // 22: fogsum.ledger.v1.Metadata.recovery:type_name -> fogsum.v1.Recovery
-	33, // 23: fogsum.ledger.v1.Metadata.segments:type_name -> fogsum.ledger.v1.SegmentState
-	2,  // 24: fogsum.ledger.v1.Metadata.audit:type_name -> fogsum.ledger.v1.AuditState
-	3,  // 25: fogsum.ledger.v1.Metadata.timing:type_name -> fogsum.ledger.v1.Timing
-	34, // 26: fogsum.ledger.v1.FogNode.definition:type_name -> fogsum.v1.FogNode
-	35, // 27: fogsum.ledger.v1.Mesh.definition:type_name -> fogsum.v1.Mesh
-	36, // 28: fogsum.ledger.v1.Mesh.members:type_name -> fogsum.v1.Member
-	37, // 29: fogsum.ledger.v1.Group.state:type_name -> fogsum.v1.GroupState
-	19, // 30: fogsum.ledger.v1.Group.roster_versions:type_name -> fogsum.ledger.v1.RosterVersion
-	38, // 31: fogsum.ledger.v1.Group.format1:type_name -> fogsum.ledger.v1.Format1.GroupState
-	39, // 32: fogsum.ledger.v1.Group.site_changes:type_name -> fogsum.v1.SiteChange
-	18, // 33: fogsum.ledger.v1.Group.last_withheld:type_name -> fogsum.ledger.v1.Withheld
-	16, // 34: fogsum.ledger.v1.Group.closures:type_name -> fogsum.ledger.v1.Closure
-	40, // 35: fogsum.ledger.v1.OutcomeDetail.unconfirmed_reports:type_name -> fogsum.v1.SuppliedReports
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	10, // 8: fogsum.ledger.v1.Command.repair:type_name -> fogsum.ledger.v1.Repair
+	3,  // 9: fogsum.ledger.v1.Command.timing:type_name -> fogsum.ledger.v1.Timing
+	25, // 10: fogsum.ledger.v1.Command.audit_records:type_name -> fogsum.v1.AuditRecord
+	5,  // 11: fogsum.ledger.v1.Exchange.writes:type_name -> fogsum.ledger.v1.Write
+	26, // 12: fogsum.ledger.v1.Write.freeze:type_name -> fogsum.v1.Freeze
+	27, // 13: fogsum.ledger.v1.Write.format2_withhold:type_name -> fogsum.ledger.v1.Format2.Withhold
+	6,  // 14: fogsum.ledger.v1.Write.settle:type_name -> fogsum.ledger.v1.Settle
+	28, // 15: fogsum.ledger.v1.Write.lead:type_name -> fogsum.v1.Lead
+	29, // 16: fogsum.ledger.v1.Write.count:type_name -> fogsum.v1.Count
+	30, // 17: fogsum.ledger.v1.Write.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
+	31, // 18: fogsum.ledger.v1.Write.store_epoch_key:type_name -> fogsum.v1.StoreEpochKey
+	32, // 19: fogsum.ledger.v1.Write.store_addresses:type_name -> fogsum.v1.AddressBackup
+	33, // 20: fogsum.ledger.v1.Write.store_capabilities:type_name -> fogsum.v1.StoreCapabilities
+	23, // 21: fogsum.ledger.v1.Repair.moves:type_name -> fogsum.ledger.v1.Repair.Move
+	13, // 22: fogsum.ledger.v1.ImportOutcomes.outcomes:type_name -> fogsum.ledger.v1.ImportedOutcome
+	34, // 23: fogsum.ledger.v1.Metadata.format1_clocks:type_name -> fogsum.ledger.v1.Format1.Clock
+	35, // 24: fogsum.ledger.v1.Metadata.recovery:type_name -> fogsum.v1.Recovery
+	36, // 25: fogsum.ledger.v1.Metadata.segments:type_name -> fogsum.ledger.v1.SegmentState
+	2,  // 26: fogsum.ledger.v1.Metadata.audit:type_name -> fogsum.ledger.v1.AuditState
+	3,  // 27: fogsum.ledger.v1.Metadata.timing:type_name -> fogsum.ledger.v1.Timing
+	37, // 28: fogsum.ledger.v1.FogNode.definition:type_name -> fogsum.v1.FogNode
+	38, // 29: fogsum.ledger.v1.Mesh.definition:type_name -> fogsum.v1.Mesh
+	39, // 30: fogsum.ledger.v1.Mesh.members:type_name -> fogsum.v1.Member
+	11, // 31: fogsum.ledger.v1.Mesh.moves:type_name -> fogsum.ledger.v1.ReplicaMove
+	40, // 32: fogsum.ledger.v1.Group.state:type_name -> fogsum.v1.GroupState
+	21, // 33: fogsum.ledger.v1.Group.roster_versions:type_name -> fogsum.ledger.v1.RosterVersion
+	41, // 34: fogsum.ledger.v1.Group.format1:type_name -> fogsum.ledger.v1.Format1.GroupState
+	42, // 35: fogsum.ledger.v1.Group.site_changes:type_name -> fogsum.v1.SiteChange
+	20, // 36: fogsum.ledger.v1.Group.last_withheld:type_name -> fogsum.ledger.v1.Withheld
+	18, // 37: fogsum.ledger.v1.Group.closures:type_name -> fogsum.ledger.v1.Closure
+	43, // 38: fogsum.ledger.v1.OutcomeDetail.unconfirmed_reports:type_name -> fogsum.v1.SuppliedReports
+	38, // 39: fogsum.ledger.v1.Repair.Move.previous:type_name -> fogsum.v1.Mesh
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_ledgerpb_ledger_proto_init() }
@@ -2391,6 +2633,7 @@ func file_ledgerpb_ledger_proto_init() {
 		(*Command_Finalize)(nil),
 		(*Command_Segment)(nil),
 		(*Command_Audit)(nil),
+		(*Command_Repair)(nil),
 	}
 	file_ledgerpb_ledger_proto_msgTypes[5].OneofWrappers = []any{
 		(*Write_Freeze)(nil),
@@ -2410,7 +2653,7 @@ func file_ledgerpb_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerpb_ledger_proto_rawDesc), len(file_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

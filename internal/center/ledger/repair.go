@@ -1,0 +1,144 @@
+package ledger
+
+// Package repair plans the moves, and this file applies them as an operator's change of replicas.
+// Invariants, from cluster version 5 on:
+//   - Mesh.HomeReplicas is empty, or has as many distinct fog nodes as Mesh.Replicas, and not the same ones.
+//   - A move applies only to the definition from which it was planned, so it never undoes an operator's change.
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"fogsum.example/fogsum/internal/protocol/clusterversion"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
+)
+
+// maxStoredMoveCount is the number of moves that the record of a mesh keeps.
+const maxStoredMoveCount = 8
+
+// repairUpdate has the steps of an update that concern automatic moves.
+type repairUpdate struct{ *update }
+
+// IsRepairSuspended reports whether, at now, no move may add or remove node.
+func (s *State) IsRepairSuspended(node uint32, now time.Time) bool {
+	return now.UnixMilli() <
+		max(s.Metadata.RepairSuspendedUntilUnixMs, s.GetFogNode(node).GetRepairSuspendedUntilUnixMs())
+}
+
+func (u repairUpdate) applyRepair(repair *ledgerpb.Repair) error {
+	u.recordsFormerReplicas = true
+	for _, move := range repair.GetMoves() {
+		u.applyMove(move)
+	}
+	return nil
+}
+
+func (u repairUpdate) applyMove(move *ledgerpb.Repair_Move) {
+	previous, stored := move.Previous, u.GetMesh(move.Previous.GetNumber())
+	if stored == nil || !proto.Equal(stored.Definition, previous) || len(move.Replicas) != len(previous.Replicas) ||
+		u.validateReplicas(move.Replicas) != nil {
+		return
+	}
+	home := previous.ListHomeReplicas()
+	applied := &ledgerpb.ReplicaMove{
+		Mesh: previous.Number, UnixMs: u.now.UnixMilli(),
+		RemovedNodes: rpc.SubtractNodes(previous.Replicas, move.Replicas),
+		AddedNodes:   rpc.SubtractNodes(move.Replicas, previous.Replicas),
+	}
+	applied.IsReturn = len(rpc.SubtractNodes(applied.AddedNodes, home)) == 0
+	isSuspended := func(node uint32) bool { return u.IsRepairSuspended(node, u.now) }
+	if len(applied.AddedNodes) == 0 ||
+		slices.ContainsFunc(slices.Concat(applied.RemovedNodes, applied.AddedNodes), isSuspended) {
+		return
+	}
+	mesh := proto.CloneOf(stored)
+	mesh.Definition.Replicas, mesh.Definition.HomeReplicas = move.Replicas, selectDisplacedHome(home, move.Replicas)
+	mesh.Members = selectReplicas(mesh.Members, move.Replicas)
+	mesh.Moves = append(mesh.Moves[max(len(mesh.Moves)+1-maxStoredMoveCount, 0):], applied)
+	u.storeMesh(mesh)
+	u.result.Moves = append(u.result.Moves, applied)
+}
+
+// selectDisplacedHome returns home, or nil if replicas has all its nodes.
+func selectDisplacedHome(home, replicas []uint32) []uint32 {
+	if len(rpc.SubtractNodes(home, replicas)) == 0 {
+		return nil
+	}
+	return home
+}
+
+// adjustHomeReplicas carries the operator's change from previous to definition.Replicas over to the home replicas.
+// The successor of a home replica is one too, and that of a substitute is a substitute.
+func (u repairUpdate) adjustHomeReplicas(definition *rpc.Mesh, previous []uint32) {
+	if !u.HasVersion(clusterversion.V5) || len(definition.HomeReplicas) == 0 {
+		return
+	}
+	replicas := definition.Replicas
+	removed := rpc.SubtractNodes(previous, replicas)
+	added := rpc.SubtractNodes(replicas, slices.Concat(previous, definition.HomeReplicas))
+	var home []uint32
+	for _, node := range u.SelectFogNodes(definition.HomeReplicas) {
+		switch isRemoved := slices.Contains(removed, node); {
+		case isRemoved && len(added) > 0:
+			home, added = append(home, added[0]), added[1:]
+		case !isRemoved && !slices.Contains(home, node):
+			home = append(home, node)
+		}
+	}
+	for _, node := range slices.Concat(added, replicas) {
+		if len(home) < len(replicas) && !slices.Contains(home, node) {
+			home = append(home, node)
+		}
+	}
+	for index := len(home) - 1; index >= 0 && len(home) > len(replicas); index-- {
+		if !slices.Contains(replicas, home[index]) {
+			home = slices.Delete(home, index, index+1)
+		}
+	}
+	definition.HomeReplicas = selectDisplacedHome(home, replicas)
+}
+
+// dropRemovedHomeReplicas makes a substitute permanent for each home replica that is no longer a fog node.
+func (u repairUpdate) dropRemovedHomeReplicas() {
+	for _, mesh := range u.clone().Meshes() {
+		if home := mesh.Definition.HomeReplicas; len(u.SelectFogNodes(home)) < len(home) {
+			mesh = proto.CloneOf(mesh)
+			u.adjustHomeReplicas(mesh.Definition, mesh.Definition.Replicas)
+			u.storeMesh(mesh)
+		}
+	}
+}
+
+func (u repairUpdate) suspendRepairs(suspension *rpc.RepairSuspension) error {
+	if !u.HasVersion(clusterversion.V5) || suspension == nil {
+		return nil
+	}
+	if durationMs := suspension.DurationMs; durationMs < 0 || durationMs > rpc.MaxSuspension.Milliseconds() {
+		return Rejectf("repair_suspension: duration_ms is %d, expected 0 to %d",
+			durationMs, rpc.MaxSuspension.Milliseconds())
+	}
+	nodes, untilUnixMs := suspension.Nodes, int64(0)
+	if suspension.DurationMs > 0 {
+		untilUnixMs = u.now.UnixMilli() + suspension.DurationMs
+	}
+	if len(nodes) == 0 {
+		u.Metadata.RepairSuspendedUntilUnixMs = untilUnixMs
+		for node, record := range u.FogNodes() {
+			if untilUnixMs == 0 && record.RepairSuspendedUntilUnixMs != 0 {
+				nodes = append(nodes, node)
+			}
+		}
+	}
+	for _, node := range nodes {
+		record := proto.CloneOf(u.GetFogNode(node))
+		if record == nil {
+			return Rejectf("repair_suspension: fog node %d does not exist", node)
+		}
+		record.RepairSuspendedUntilUnixMs = untilUnixMs
+		u.storeFogNode(record)
+	}
+	return nil
+}

@@ -1,0 +1,167 @@
+package simtest
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"fogsum.example/fogsum/internal/protocol/rpc"
+)
+
+// runRepairScript runs script on one mesh with three spare fog nodes, without and with a NAT.
+func runRepairScript(t *testing.T, seedCount uint64, script func(*simulation)) {
+	t.Helper()
+	for name, natTimeout := range map[string]time.Duration{"direct": 0, "nat": mediumTiming.Cutoff * 2 / 3} {
+		runForSeeds(t, name, seedCount, func(t *testing.T, plan Plan) {
+			plan.FogCount, plan.MeshCount, plan.Mesh.NATTimeout = 6, 1, natTimeout
+			runEpochScript(t, plan, script)
+		})
+	}
+}
+
+// requireReplicas also requires that each replica has the leader's records.
+func (r *repairs) requireReplicas(expected ...uint32) {
+	s := r.sim
+	mesh := s.findMesh(0)
+	if members := s.history.state.ListCurrentMembers(mesh); !slices.Equal(mesh.Definition.Replicas, expected) ||
+		len(members) != len(expected) {
+		s.failf(Liveness, "the replicas are %v with the members %v, expected %v",
+			mesh.Definition.Replicas, members, expected)
+	}
+}
+
+func (r *repairs) requireMoveCount(expected int) {
+	if len(r.moves) != expected {
+		r.sim.failf(JustifiedMove, "the moves are %v, expected %d", r.moves, expected)
+	}
+}
+
+// advanceOnTime requires that each of the next count totals is published by its deadline, with every meter.
+func (r *repairs) advanceOnTime(count int) {
+	for range count {
+		first := r.sim.getOpenInterval()
+		r.sim.advanceIntervals(1)
+		r.sim.requireCompleteTotals(first)
+	}
+}
+
+func TestFailedReplicaIsReplacedAndReturnsWithoutALateTotal(t *testing.T) {
+	runRepairScript(t, 2, func(s *simulation) {
+		s.fogs[0].crashFor(7 * s.Timing.Interval)
+		s.repairs.advanceOnTime(3)
+		s.repairs.requireMoveCount(0)
+		s.repairs.advanceOnTime(2)
+		s.repairs.requireReplicas(1, 2, 3)
+		s.repairs.advanceOnTime(5)
+		s.repairs.requireMoveCount(1)
+		s.repairs.advanceOnTime(6)
+		s.repairs.requireReplicas(0, 1, 2)
+		s.repairs.requireMoveCount(2)
+	})
+}
+
+func TestMeshOutlastsTheSuccessiveLossOfEachReplica(t *testing.T) {
+	runRepairScript(t, 2, func(s *simulation) {
+		for _, f := range s.fogs[:3] {
+			f.crashFor(never / 2)
+			s.repairs.advanceOnTime(6)
+		}
+		s.repairs.requireReplicas(3, 4, 5)
+	})
+}
+
+// The nodes stay in contact with the meters, which therefore learn no substitute.
+func TestReplicasThatWereOnlyCutOffReturnAtOnce(t *testing.T) {
+	runRepairScript(t, 2, func(s *simulation) {
+		for _, f := range s.fogs[:3] {
+			f.disconnectFrom(centerEndpoints|0b111000, s.getDeadlineAfter(7))
+		}
+		s.advanceIntervals(7)
+		s.repairs.requireMoveCount(1)
+		s.advanceIntervals(2)
+		s.requireCompleteTotals(firstInterval)
+		s.repairs.advanceOnTime(6)
+		s.repairs.requireReplicas(0, 1, 2)
+	})
+}
+
+func TestReplicaThatOnlyTheCenterHasLostStays(t *testing.T) {
+	runRepairScript(t, 1, func(s *simulation) {
+		s.fogs[2].disconnectFrom(centerEndpoints, never)
+		s.repairs.advanceOnTime(8)
+		s.repairs.requireMoveCount(0)
+	})
+}
+
+// fog0 has failed for three intervals when each doubt arises, and is replaced four intervals after it has ended.
+func TestDoubtsOfTheCenterDelayAMove(t *testing.T) {
+	for name, causeDoubt := range map[string]func(s *simulation){
+		"restart": func(s *simulation) {
+			for _, c := range s.centers {
+				c.crashFor(time.Second)
+			}
+		},
+		"pause": func(s *simulation) {
+			for _, c := range s.centers {
+				s.applyFault(CenterPause, &c.process, s.Timing.Interval/2)
+			}
+		},
+		"isolation": func(s *simulation) {
+			for _, f := range s.fogs[3:] {
+				f.disconnectFrom(centerEndpoints, s.now+s.Timing.Interval/2)
+			}
+		},
+		"clock step": func(s *simulation) {
+			for _, c := range s.centers {
+				c.clockStep += 4 * time.Second
+			}
+		},
+	} {
+		runForSeeds(t, name, 1, func(t *testing.T, plan Plan) {
+			plan.FogCount, plan.MeshCount = 6, 1
+			runEpochScript(t, plan, func(s *simulation) {
+				s.fogs[0].crashFor(never / 2)
+				s.advanceIntervals(3)
+				causeDoubt(s)
+				s.advanceIntervals(4)
+				s.repairs.requireMoveCount(0)
+				s.advanceIntervals(2)
+				s.repairs.requireReplicas(1, 2, 3)
+			})
+		})
+	}
+}
+
+func TestSuspensionDelaysAMoveUntilItEnds(t *testing.T) {
+	for name, nodes := range map[string][]uint32{"all": nil, "node": {0}} {
+		runForSeeds(t, name, 1, func(t *testing.T, plan Plan) {
+			plan.FogCount, plan.MeshCount = 6, 1
+			runEpochScript(t, plan, func(s *simulation) {
+				s.commitRequest(&rpc.ApplyRequest{RepairSuspension: &rpc.RepairSuspension{
+					Nodes: nodes, DurationMs: (8 * s.Timing.Interval).Milliseconds(),
+				}})
+				s.fogs[0].crashFor(never / 2)
+				s.advanceIntervals(7)
+				s.repairs.requireMoveCount(0)
+				s.advanceIntervals(2)
+				s.repairs.requireReplicas(1, 2, 3)
+			})
+		})
+	}
+}
+
+func TestReplicaReturnsInPlaceOfTheSuccessorOfItsSubstitute(t *testing.T) {
+	runRepairScript(t, 1, func(s *simulation) {
+		s.fogs[0].crashFor(7 * s.Timing.Interval)
+		s.repairs.advanceOnTime(6)
+		definition := proto.CloneOf(s.findMesh(0).Definition)
+		definition.Replicas = []uint32{1, 2, 5}
+		s.commitRequest(&rpc.ApplyRequest{Meshes: []*rpc.Mesh{definition}})
+		s.repairs.advanceOnTime(1)
+		s.repairs.requireReplicas(1, 2, 5)
+		s.repairs.advanceOnTime(7)
+		s.repairs.requireReplicas(0, 1, 2)
+	})
+}
