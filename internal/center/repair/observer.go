@@ -103,12 +103,14 @@ func (o *observer) findDoubt() doubt {
 // getNodeState returns the state of a fog node at the last round.
 func (o *observer) getNodeState(number uint32) NodeState {
 	history := o.nodes[number]
-	switch hasLasted := o.observedAt-max(history.since, o.startedAt) >= GetFailureDelay(o.timing); {
-	case history.isSilent && hasLasted:
+	switch remaining := max(history.since, o.startedAt) + GetFailureDelay(o.timing) - o.observedAt; {
+	case history.isSilent && remaining <= 0:
 		return Failed
+	case history.isSilent && remaining <= o.timing.Interval/8:
+		return Failing
 	case history.isSilent:
 		return Silent
-	case hasLasted:
+	case remaining <= 0:
 		return Stable
 	}
 	return Live

@@ -27,6 +27,8 @@ type NodeState uint8
 const (
 	// Failed means Silent for the whole failure delay.
 	Failed NodeState = iota
+	// Failing means that the node will be Failed within a few rounds.
+	Failing
 	// Silent means that no center node has had a recent request.
 	Silent
 	// Live is the opposite of Silent.
@@ -171,7 +173,11 @@ func (p *planner) replaceFailed(m *Mesh) (replicas []uint32, isBlocked bool) {
 	failed := selectNodes(m.Definition.Replicas, func(node uint32) bool {
 		return p.nodes[node].State == Failed && !p.nodes[node].IsSuspended && !slices.Contains(m.Members, node)
 	})
-	if len(failed) == 0 || !m.HasReported && !p.hasLiveKnownReplica(m) {
+	// Nodes that have stopped together leave in one move, although their last requests had different times.
+	awaitsOther := slices.ContainsFunc(m.Definition.Replicas, func(node uint32) bool {
+		return p.nodes[node].State == Failing
+	})
+	if len(failed) == 0 || awaitsOther || !m.HasReported && !p.hasLiveKnownReplica(m) {
 		return m.Definition.Replicas, false
 	}
 	request := placement.Request{
