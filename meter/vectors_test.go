@@ -58,8 +58,11 @@ func (r *recorder) addDatagram(direction, peer string, datagram []byte) {
 	})
 }
 
+// addRouted leaves out the download of the rendezvous nodes, which is optional and has no fixed order.
 func (r *recorder) addRouted(header wire.Header, datagram []byte) {
-	if header.Type.IsFromMeter() {
+	if isRendezvousDownload(datagram) {
+		return
+	} else if header.Type.IsFromMeter() {
 		r.addDatagram("to", "fog", datagram)
 	} else {
 		r.addDatagram("from", "fog", datagram)

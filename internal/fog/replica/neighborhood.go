@@ -214,3 +214,13 @@ func (n *Neighborhood) FindLeader() *peer.Peer {
 	}
 	return n.Mesh.FindLeader()
 }
+
+// MayLackRoute reports whether every replica has joined in interval or the one before. A live meter may then still be
+// asking its rendezvous nodes for the route.
+func (n *Neighborhood) MayLackRoute(interval uint32) bool {
+	if len(n.ReplicaSince) == 0 {
+		return false
+	}
+	since := slices.Min(n.ReplicaSince)
+	return since <= interval && interval <= since+1
+}

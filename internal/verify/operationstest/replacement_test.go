@@ -8,3 +8,8 @@ func TestTotalsAndTheExportSurviveTheReplacementOfEveryCenterNode(test *testing.
 	t := newTrial(test)
 	t.Log(t.runScript(string(t.readFile("testdata/replacement.sh"))))
 }
+
+func TestFailedFogNodesAreReplacedWithoutAnOperator(test *testing.T) {
+	t := newTrial(test)
+	t.Log(t.runScript(string(t.readFile("testdata/repair.sh"))))
+}

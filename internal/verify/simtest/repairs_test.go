@@ -72,6 +72,20 @@ func TestMeshOutlastsTheSuccessiveLossOfEachReplica(t *testing.T) {
 	})
 }
 
+// Behind a NAT only the meters can make the first contact, through their rendezvous nodes.
+func TestMeshOutlastsTheLossOfAllItsReplicasAtOnce(t *testing.T) {
+	runRepairScript(t, 4, func(s *simulation) {
+		for _, f := range s.fogs[:3] {
+			f.crashFor(10 * s.Timing.Interval)
+		}
+		s.advanceIntervals(7)
+		s.repairs.requireMoveCount(1)
+		s.requireCompleteTotals(firstInterval)
+		s.repairs.advanceOnTime(16)
+		s.repairs.requireReplicas(0, 1, 2)
+	})
+}
+
 // The nodes stay in contact with the meters, which therefore learn no substitute.
 func TestReplicasThatWereOnlyCutOffReturnAtOnce(t *testing.T) {
 	runRepairScript(t, 2, func(s *simulation) {

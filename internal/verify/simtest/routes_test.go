@@ -11,7 +11,6 @@ import (
 	"fogsum.example/fogsum/internal/protocol/rostersync"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/wire"
-	"fogsum.example/fogsum/internal/verify/knownbug"
 	"fogsum.example/fogsum/meter"
 )
 
@@ -118,13 +117,11 @@ func TestMeterBehindANATReturnsToNewNodesAtTheOldAddresses(t *testing.T) {
 	})
 }
 
-// See journal/bugs/roster-delivery/k3-dark-meter-stays-missing.md.
+// The meter finds the route at a rendezvous node. See journal/bugs/roster-delivery/k3-dark-meter-stays-missing.md.
 func TestMeterBehindANATReturnsAfterAllItsFogNodesHaveStopped(t *testing.T) {
 	plan := NewFaultFreePlan(0)
 	plan.FogCount, plan.MeshCount, plan.Mesh.NATTimeout = 6, 1, plan.Timing.Cutoff*2/3
-	knownbug.Expect(t, "k3-dark-meter-stays-missing", "lacks meter0", func() error {
-		return playEpochScript(plan, func(s *simulation) { s.replaceReplicasOfADarkMeter(true) })
-	})
+	runEpochScript(t, plan, func(s *simulation) { s.replaceReplicasOfADarkMeter(true) })
 }
 
 // Behind a NAT, only the source of the move can give the meter the new route.

@@ -10,19 +10,21 @@ import (
 	"fogsum.example/fogsum/meter/internal/holder"
 	"fogsum.example/fogsum/meter/internal/intake"
 	"fogsum.example/fogsum/meter/internal/membership"
+	"fogsum.example/fogsum/meter/internal/rendezvous"
 	"fogsum.example/fogsum/meter/internal/step"
 )
 
-// Dispatcher uses the components of an intake, and the holder.
+// Dispatcher uses the components of an intake, the holder and the rendezvous client.
 type Dispatcher struct {
 	*intake.Components
-	intake *intake.Intake
-	holder *holder.Holder
+	intake     *intake.Intake
+	holder     *holder.Holder
+	rendezvous *rendezvous.Client
 }
 
 // New returns the dispatcher of these components.
-func New(readings *intake.Intake, shareHolder *holder.Holder) *Dispatcher {
-	return &Dispatcher{Components: &readings.Components, intake: readings, holder: shareHolder}
+func New(readings *intake.Intake, shareHolder *holder.Holder, client *rendezvous.Client) *Dispatcher {
+	return &Dispatcher{Components: &readings.Components, intake: readings, holder: shareHolder, rendezvous: client}
 }
 
 // Receive handles a routed datagram. isAccepted is false if it is malformed or forged.
@@ -102,6 +104,8 @@ func (d *Dispatcher) handleMessage(
 	case wire.TypeSyncReply:
 		if rostersync.IsTimeReply(body) {
 			return d.Anchors.HandleReply(now, n, replica, body, out)
+		} else if rostersync.IsRendezvousReply(body) {
+			return d.rendezvous.HandleReply(now, n, body)
 		}
 		return d.Rosters.GetSyncer(n).HandleReply(now, replica, header, body, out)
 	case wire.TypeDiagnosisRequest:

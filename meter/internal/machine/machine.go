@@ -27,6 +27,7 @@ import (
 	"fogsum.example/fogsum/meter/internal/monitor"
 	"fogsum.example/fogsum/meter/internal/outbox"
 	"fogsum.example/fogsum/meter/internal/relay"
+	"fogsum.example/fogsum/meter/internal/rendezvous"
 	"fogsum.example/fogsum/meter/internal/retention"
 	"fogsum.example/fogsum/meter/internal/rosterclient"
 	"fogsum.example/fogsum/meter/internal/routes"
@@ -66,6 +67,7 @@ type Machine struct {
 	Routes      *routes.Acceptor
 	Rosters     *rosterclient.Client
 	Anchors     *anchor.Fetcher
+	Rendezvous  *rendezvous.Client
 	Eraser      *retention.Eraser
 	Intake      *intake.Intake
 	Dispatcher  *dispatch.Dispatcher
@@ -141,7 +143,8 @@ func assembleComponents(config Config) *Machine {
 		Device: d, Directory: m.Directory, History: m.History, Gate: m.Gate, Outbox: m.Outbox, Link: m.Link,
 		Transmitter: m.Transmitter, Rosters: m.Rosters, Anchors: m.Anchors, Eraser: m.Eraser,
 	}, config.MaxReadingWh)
-	m.Dispatcher, m.Monitor = dispatch.New(m.Intake, m.Holder), monitor.New(m.Rosters)
+	m.Rendezvous = rendezvous.New(m.Rosters)
+	m.Dispatcher, m.Monitor = dispatch.New(m.Intake, m.Holder, m.Rendezvous), monitor.New(m.Rosters)
 	return m
 }
 
@@ -198,6 +201,7 @@ func (m *Machine) performDueWork(now step.Time, out *step.Output) error {
 		}
 		m.Anchors.SendRequest(now, out)
 		m.Transmitter.SendReports(now, out)
+		m.Rendezvous.SendRequests(now, out)
 	}
 	m.Transmitter.SendRelayed(now, out)
 	m.Transmitter.ExpediteAnnouncements(now)

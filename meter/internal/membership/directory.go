@@ -102,6 +102,7 @@ func (d *Directory) RemoveNeighborhood(n *Neighborhood) []state.Entry {
 	return []state.Entry{
 		state.KindRoute.MakeDeletion(n.GetID()), state.KindContact.MakeDeletion(n.GetID()),
 		state.KindConfirmation.MakeDeletion(n.GetID()), state.KindServedFrom.MakeDeletion(n.GetID()),
+		state.KindRendezvous.MakeDeletion(n.GetID()),
 	}
 }
 
@@ -153,14 +154,18 @@ func (d *Directory) GetMode() LinkMode {
 func (d *Directory) GetLinkKey(n *Neighborhood, replica int) *keys.Symmetric {
 	key := &n.linkKeys[replica]
 	if *key == (keys.Symmetric{}) {
-		fogKey := n.Route.Replicas[replica].Key
-		secret, err := d.Key.Agree(fogKey)
-		if err != nil {
-			panic(fmt.Sprintf("meter: a verified route has an invalid key: %v", err))
-		}
-		*key = wire.DeriveLinkKey(secret, d.Deployment.ID, d.PublicKey, fogKey)
+		*key = d.DeriveLinkKey(n.Route.Replicas[replica].Key)
 	}
 	return key
+}
+
+// DeriveLinkKey returns the key of the datagrams between the meter and the fog node with fogKey, which is valid.
+func (d *Directory) DeriveLinkKey(fogKey keys.Public) keys.Symmetric {
+	secret, err := d.Key.Agree(fogKey)
+	if err != nil {
+		panic(fmt.Sprintf("meter: a validated fog key is invalid: %v", err))
+	}
+	return wire.DeriveLinkKey(secret, d.Deployment.ID, d.PublicKey, fogKey)
 }
 
 // GetRelayKey returns the key of the meter's relayed reports, or nil if the route of n has no mesh key.

@@ -66,6 +66,7 @@ const (
 	KindHeld          // ID interval: a gate.HeldReading
 	KindStamp         // ID interval: the stamp of a KindReport record, for the case that it returns to the gate
 	KindAnsweredSet   // ID interval: the enrolled slots that the set of a KindAnswer record lacks, if any
+	KindRendezvous    // ID neighborhood: see package rendezvous
 )
 
 // EpochKinds lists the records that are erased with their epoch.
