@@ -170,6 +170,7 @@ func (c *Client) moveReplicas(ctx context.Context, node uint32, output io.Writer
 		return fmt.Sprintf("the replacement %s is %s", newFogIdentity(replacement), state), nil
 	}
 	var changes []meshChange
+	displacedCount := 0
 	for _, status := range topology.Meshes {
 		index := slices.Index(status.Mesh.Replicas, node)
 		if index < 0 && !slices.Contains(status.Mesh.HomeReplicas, node) {
@@ -178,6 +179,7 @@ func (c *Client) moveReplicas(ctx context.Context, node uint32, output io.Writer
 		change := newMeshChange(status)
 		if index < 0 { // The center has moved this replica already, and returns it to the replacement.
 			change.Mesh.HomeReplicas = replaceHomeReplica(status.Mesh.HomeReplicas, node, replacement)
+			displacedCount++
 		} else if slices.Contains(change.Mesh.Replicas, replacement) {
 			change.Mesh.Replicas = slices.Delete(change.Mesh.Replicas, index, index+1)
 		} else {
@@ -191,7 +193,11 @@ func (c *Client) moveReplicas(ctx context.Context, node uint32, output io.Writer
 		return "", err
 	}
 	WriteWarnings(output, warnings)
-	fmt.Fprintf(output, "Moved %d replicas off %s.\n", len(changes), newFogIdentity(node))
+	fmt.Fprintf(output, "Moved %d replicas off %s.\n", len(changes)-displacedCount, newFogIdentity(node))
+	if displacedCount > 0 && replacement != node {
+		fmt.Fprintf(output, "The center had moved %d others, and gives them to %s once that has stayed up.\n",
+			displacedCount, newFogIdentity(replacement))
+	}
 	return "", nil
 }
 

@@ -97,6 +97,9 @@ func (c *Client) applyMeshChanges(
 	for _, change := range changes {
 		change.Mesh.ExpectedPrevious = topology.findMesh(change.Mesh.Number).GetMesh()
 		request.Meshes = append(request.Meshes, change.Mesh)
+		if slices.Equal(change.Mesh.Replicas, change.Mesh.ExpectedPrevious.GetReplicas()) {
+			continue // The meters need no new replica, even if they have yet to learn those of a repair.
+		}
 		for _, status := range topology.Neighborhoods {
 			if status.Neighborhood.Mesh == change.Mesh.Number {
 				if err := c.checkRoutable(topology, status, change.Mesh.Replicas); err != nil {

@@ -88,7 +88,9 @@ func (c *Client) requestList(now step.Time, n *membership.Neighborhood, out *ste
 			c.startDownload(now.Monotonic + r.Timers.DrawJitter(spread))
 		}
 	}
-	if c.download == nil || !r.Link.ExpireOrArmIdle(now, &c.downloadTimer.Due, spread) {
+	// Only a full link spreads the downloads over several idle periods, if those are short.
+	if c.download == nil ||
+		!r.Link.ExpireOrArmIdle(now, &c.downloadTimer.Due, spreadRoundCount*r.Link.GetCongestedTime()) {
 		return
 	}
 	c.download.HandleTimeout()
