@@ -138,7 +138,13 @@ func (n *node) collectMetrics(output chan<- prometheus.Metric) {
 			uint64(count), prometheus.Labels{"neighborhood": neighborhoodID})
 	}
 	emitQuarantined("", 0) // The metric exists in a healthy fleet too.
+	isEmitted := map[[4]string]bool{} // A mesh can have several moves, and a repeated series fails the whole scrape.
 	for _, finding := range status.Findings {
+		series := [4]string{finding.Kind, finding.NeighborhoodId, finding.Subject, finding.Reason}
+		if isEmitted[series] {
+			continue
+		}
+		isEmitted[series] = true
 		emitMetric(prometheus.GaugeValue, "finding", "1 for each finding of fogsum status, up to 100 of a kind.", 1,
 			prometheus.Labels{
 				"kind": finding.Kind, "neighborhood": finding.NeighborhoodId, "subject": finding.Subject,

@@ -24,6 +24,7 @@ var (
 	isTraceEnabled = flag.Bool("print-trace", false, "run only the first seed, and print its trace")
 	linkPattern    = flag.String("link", ".*", "regular expression for the links of TestSeeds, such as channel_nat")
 	isUpgradeOnly  = flag.Bool("upgrades", false, "run only the seeds of TestSeeds that have an upgrade")
+	isLossOnly     = flag.Bool("losses", false, "run only the seeds of TestSeeds that lose fog nodes for long")
 	stopProperty   = flag.String("stop-at", "", "stop TestSeeds at the first violation of this property")
 )
 
@@ -70,7 +71,8 @@ func runSeeds(t *testing.T, count uint64, drawPlan func(seed uint64) Plan) map[s
 	for seed := *firstSeed; seed < *firstSeed+count && ctx.Err() == nil; seed++ {
 		workers.Go(func() error {
 			plan := drawPlan(seed)
-			if !kinds.MatchString(plan.Mesh.getKind()) || *isUpgradeOnly && !plan.HasUpgrade {
+			if !kinds.MatchString(plan.Mesh.getKind()) || *isUpgradeOnly && !plan.HasUpgrade ||
+				*isLossOnly && plan.LostFogCount == 0 {
 				return nil
 			}
 			result := Run(plan, getTraceOutput())
