@@ -44,6 +44,8 @@ fogsum repair resume
 wait_until has_replicas 'fog-[3-5] fog-[3-5] fog-[3-5]'
 wait_until is_complete
 fogsum status
+python3 -c 'import urllib.request as r; print(r.urlopen("http://127.0.74.10:7411/metrics").read().decode())' |
+  grep '^fogsum_center_findings{kind="replica_moved"} 2'
 
 echo '# fog-0 is repaired, fog-1 gets a successor, and fog-2 none.'
 fogsum node replace fog-1 127.0.74.26
