@@ -179,3 +179,32 @@ func TestReplicaReturnsInPlaceOfTheSuccessorOfItsSubstitute(t *testing.T) {
 		s.repairs.requireReplicas(0, 1, 2)
 	})
 }
+
+// Two meters go dark for good with their receipts, so only the failed replicas can bring their total to its floor.
+func TestFormerReplicaGivesItsReceiptedReportsToTheSubstitutes(t *testing.T) {
+	runForSeeds(t, "nat", 2, func(t *testing.T, plan Plan) {
+		plan.FogCount, plan.MeshCount, plan.Mesh.NATTimeout = 6, 1, plan.Timing.Cutoff*2/3
+		runEpochScript(t, plan, func(s *simulation) {
+			id := totalID{0, s.getOpenInterval()}
+			lacksReceipt := func(m *meterNode) bool {
+				return m.readings[id.interval] == nil || m.readings[id.interval].receiptedAt == 0
+			}
+			s.applyFault(MeterDark, &s.meters[2].process, s.getDeadlineAfter(1)-s.now) // The total waits for it.
+			for slices.ContainsFunc(s.meters[:2], lacksReceipt) {
+				s.runNextEvent(never)
+			}
+			s.scheduleFault(MeterDark, s.now, never/2, 0, 1)
+			for _, f := range s.fogs[:3] {
+				f.crashFor(9 * s.Timing.Interval)
+			}
+			s.advanceIntervals(8)
+			if s.repairs.requireMoveCount(1); s.history.totals[id] != nil {
+				s.failf(NoFailure, "%s is frozen before a former replica has returned", id)
+			}
+			s.advanceIntervals(3)
+			if !s.isPublished(id) || len(s.history.totals[id].meters) != len(s.meters) {
+				s.failf(DurableReceipts, "%s is not published with every meter", id)
+			}
+		})
+	})
+}
