@@ -58,7 +58,9 @@ func (t *TotalLink) GetBurstEnd() time.Duration { return t.epoch.mesh.policy.Get
 func (t *TotalLink) GetRetryEnd() time.Duration { return t.epoch.mesh.policy.GetRetryEnd(t) }
 
 // GetPauseEnd implements total.Evidence.
-func (t *TotalLink) GetPauseEnd() time.Duration { return t.epoch.mesh.policy.GetPauseEnd(t) }
+func (t *TotalLink) GetPauseEnd() time.Duration {
+	return max(t.epoch.mesh.policy.GetPauseEnd(t), t.epoch.mesh.policy.GetRouteWaitEnd(t))
+}
 
 // AreMissingSilent implements total.Evidence.
 func (t *TotalLink) AreMissingSilent() bool {

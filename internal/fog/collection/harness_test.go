@@ -121,6 +121,8 @@ func (h *harness) MayBePaused(int, uint32) bool { return false }
 
 func (h *harness) HasFencedMajority() bool { return true }
 
+func (h *harness) GetOldestReplicaSince() uint32 { return 0 }
+
 func (h *harness) MayLackReceiptedReports(uint32) bool { return false }
 
 func (h *harness) GetForwardingDelay(*collection.Meter) time.Duration { return 0 }

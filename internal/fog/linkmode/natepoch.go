@@ -18,9 +18,11 @@ type Replicas interface {
 	MayLackReceiptedReports(interval uint32) bool
 	// HasFencedMajority reports whether a majority of the replicas has ever answered this leader.
 	HasFencedMajority() bool
+	// GetOldestReplicaSince returns the interval in which the oldest replica joined, or 0.
+	GetOldestReplicaSince() uint32
 }
 
-// Epoch is the state of a Mode for one epoch of a neighborhood. Only NAT uses it.
+// Epoch is the state of a Mode for one epoch of a neighborhood.
 type Epoch struct {
 	replicas  Replicas
 	createdAt time.Duration

@@ -32,11 +32,8 @@ func RecordPause(u gateway.Uplink) {
 
 // MayBePaused reports whether m may send nothing until its reading of interval. Once any meter of the neighborhood has
 // paused, so may those for which no node could store a record, because it learned of their epoch or their enrollment
-// only after the outage. So may any meter that has yet to find the route.
+// only after the outage.
 func MayBePaused(m replica.Meter, interval uint32) bool {
-	if m.Neighborhood.MayLackRoute(interval) {
-		return true
-	}
 	hasPauses := func(e *rostercache.Epoch) bool { return m.Neighborhood.GetTable(e.GetPauseKey(interval)) != nil }
 	if !slices.ContainsFunc(m.Neighborhood.Config.Epochs, hasPauses) {
 		return false

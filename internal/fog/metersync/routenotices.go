@@ -8,18 +8,33 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/fog/served"
+	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
 // routeNotices limits the route notices of one epoch.
 type routeNotices struct {
-	// intervals holds, by slot, the open interval at the last call of NotifySilentMeter that queued one.
-	intervals map[int]uint32
+	// periods holds, by slot, the period of the last call of NotifySilentMeter that queued one.
+	periods map[int]noticePeriod
 	// resetAnnouncedAt is the time at which AnnounceReset last queued them.
 	resetAnnouncedAt time.Duration
 }
 
-// NotifySilentMeter sends one notice per interval to a meter that may have been dark while all of its replicas were
+// urgentNoticeCount is the number of notices per interval for which totals wait, after a change of every replica.
+const urgentNoticeCount = 16
+
+// noticePeriod is an interval, or one of its urgentNoticeCount parts.
+type noticePeriod struct {
+	interval uint32
+	part     time.Duration
+}
+
+// mayAllLackRoute reports whether a total from before the arrival of every replica is unsettled.
+func mayAllLackRoute(m served.Meter) bool {
+	return m.Neighborhood.GetSettledBefore() < m.Neighborhood.GetOldestReplicaSince()
+}
+
+// NotifySilentMeter sends one notice per noticePeriod to a meter that may have been dark while all of its replicas were
 // replaced. It can then verify the signed route, but no request.
 // See journal/bugs/roster-delivery/k3-dark-meter-stays-missing.md.
 func (q *Queue) NotifySilentMeter(m served.Meter) {
@@ -27,11 +42,15 @@ func (q *Queue) NotifySilentMeter(m served.Meter) {
 		return
 	}
 	notices := q.routes.Get(m.Served)
-	if notices.intervals == nil {
-		notices.intervals = map[int]uint32{}
+	if notices.periods == nil {
+		notices.periods = map[int]noticePeriod{}
 	}
-	if notices.intervals[m.Slot] != q.mesh.OpenInterval {
-		notices.intervals[m.Slot] = q.mesh.OpenInterval
+	period := noticePeriod{interval: q.mesh.OpenInterval}
+	if mayAllLackRoute(m) && period.interval < m.Neighborhood.GetOldestReplicaSince()+deployment.RouteDelayIntervals {
+		period.part = q.mesh.Timer.Now / (q.mesh.Timing.Interval / urgentNoticeCount)
+	}
+	if notices.periods[m.Slot] != period {
+		notices.periods[m.Slot] = period
 		q.queueRouteNotice(m)
 	}
 }
@@ -76,7 +95,8 @@ func (q *Queue) queueRouteNotice(m served.Meter) {
 	if notice == nil || q.mesh.HasNAT() || !state.IsReachable() {
 		return
 	}
-	if state.GetCollector().IsSilent() { // Its queues wait for an answer, which may need this notice.
+	// The collector's queues wait for answers, which may need this notice.
+	if state.GetCollector().IsSilent() || mayAllLackRoute(m) {
 		q.router.Send(m.Served.GetMember(m.Slot), wire.TypeSyncReply, notice)
 		return
 	}

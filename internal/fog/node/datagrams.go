@@ -11,6 +11,7 @@ import (
 	"fogsum.example/fogsum/internal/fog/metersync"
 	"fogsum.example/fogsum/internal/fog/peer"
 	"fogsum.example/fogsum/internal/fog/replica"
+	"fogsum.example/fogsum/internal/protocol/rostersync"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
@@ -46,6 +47,11 @@ func (n *Node) routeUplink(u gateway.Uplink) gateway.Disposition {
 		m.handleKeepalive(u)
 		return gateway.Accepted
 	}
+	send := func(header wire.Header, body []byte) { n.gateway.Send(u.Meter, u.From, header, body) }
+	if u.Header.Type == wire.TypeSyncRequest && rostersync.IsRouteProbe(u.Body) {
+		// Meters pace their probes. The leader's window stays closed for as long as they drop its requests.
+		return metersync.Serve(u, send)
+	}
 	if l := n.findLeader(u.Neighborhood); l != nil {
 		return l.handleUplink(u)
 	}
@@ -57,7 +63,7 @@ func (n *Node) routeUplink(u gateway.Uplink) gateway.Disposition {
 	}
 	u.StoreFirstAddress(u.From.Address)
 	metersync.RecordPause(u)
-	return metersync.Serve(u, func(header wire.Header, body []byte) { n.gateway.Send(u.Meter, u.From, header, body) })
+	return metersync.Serve(u, send)
 }
 
 func (n *Node) handleRelayedUplink(neighborhood *replica.Neighborhood, sender *peer.Peer, relay *rpc.Relay) {

@@ -215,12 +215,11 @@ func (n *Neighborhood) FindLeader() *peer.Peer {
 	return n.Mesh.FindLeader()
 }
 
-// MayLackRoute reports whether every replica has joined in interval or the one before. A live meter may then still be
-// asking its rendezvous nodes for the route.
-func (n *Neighborhood) MayLackRoute(interval uint32) bool {
+// GetOldestReplicaSince returns the interval in which the oldest replica joined, or 0 if it is one of the first.
+// Meters that have been out of contact since then know none.
+func (n *Neighborhood) GetOldestReplicaSince() uint32 {
 	if len(n.ReplicaSince) == 0 {
-		return false
+		return 0
 	}
-	since := slices.Min(n.ReplicaSince)
-	return since <= interval && interval <= since+1
+	return slices.Min(n.ReplicaSince)
 }

@@ -58,6 +58,9 @@ func (s *Epoch) GetCapabilities(slot int) wire.Capabilities { return s.Latest.Ge
 // HasFencedMajority implements collection.Source.
 func (s *Epoch) HasFencedMajority() bool { return s.Neighborhood.HasFencedMajority() }
 
+// GetOldestReplicaSince implements collection.Source.
+func (s *Epoch) GetOldestReplicaSince() uint32 { return s.Neighborhood.GetOldestReplicaSince() }
+
 // MayLackReceiptedReports implements collection.Source.
 func (s *Epoch) MayLackReceiptedReports(interval uint32) bool {
 	m := s.Mesh

@@ -20,9 +20,14 @@ type requestPath struct{ fog, center uint32 }
 
 type repairs struct {
 	sim *simulation
-	// requestTimes holds the time at which the last request has arrived.
-	requestTimes map[requestPath]time.Duration
-	moves        []*ledgerpb.ReplicaMove
+	// requestTimes holds the time at which the last request has arrived, and resumeTimes that of the first one after
+	// the last silence of an interval.
+	requestTimes, resumeTimes map[requestPath]time.Duration
+	moves                     []*ledgerpb.ReplicaMove
+}
+
+func newRepairs(s *simulation) repairs {
+	return repairs{sim: s, requestTimes: map[requestPath]time.Duration{}, resumeTimes: map[requestPath]time.Duration{}}
 }
 
 // drawFogLoss has at least as many live fog nodes as lost ones, because the center would otherwise move nothing.
@@ -77,11 +82,15 @@ func (r *repairs) startController(c *centerNode) {
 }
 
 func (r *repairs) observeRequest(c *centerNode, fog uint32) {
-	r.requestTimes[requestPath{fog, c.number}] = r.sim.now
+	path := requestPath{fog, c.number}
+	if r.sim.now-r.requestTimes[path] > r.sim.Timing.Interval {
+		r.resumeTimes[path] = r.sim.now
+	}
+	r.requestTimes[path] = r.sim.now
 }
 
 // checkCommand requires that proposer has not heard a replaced node for the failure delay. Nor has any other center
-// node, unless a fault may have kept it from telling proposer.
+// node, unless a fault may have kept it from telling proposer, or the node has just returned.
 func (r *repairs) checkCommand(proposer *centerNode, command *ledgerpb.Repair) {
 	s := r.sim
 	hasCenterFaults := s.HasUpgrade || s.RestoreCount > 0 || s.Backhaul != s.Backhaul.removeImpairments() ||
@@ -94,9 +103,11 @@ func (r *repairs) checkCommand(proposer *centerNode, command *ledgerpb.Repair) {
 				continue
 			}
 			for _, c := range s.centers {
-				heardAt, isHeard := r.requestTimes[requestPath{node, c.number}]
+				path := requestPath{node, c.number}
+				heardAt, isHeard := r.requestTimes[path]
+				isForwarded := !hasCenterFaults && s.now-r.resumeTimes[path] > 2*clockPollPeriod
 				// A center node learns the time of another's request to within half of their round trip.
-				if isHeard && (c == proposer || !hasCenterFaults) &&
+				if isHeard && (c == proposer || isForwarded) &&
 					s.now-heardAt < repair.GetFailureDelay(s.Timing)-time.Second {
 					s.failf(JustifiedMove, "%s replaces fog%d, whose request reached %s %s ago",
 						proposer.name, node, c.name, s.now-heardAt)

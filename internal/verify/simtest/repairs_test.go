@@ -7,7 +7,10 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"fogsum.example/fogsum/internal/protocol/rostersync"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/wire"
+	"fogsum.example/fogsum/meter"
 )
 
 // runRepairScript runs script on one mesh with three spare fog nodes, without and with a NAT.
@@ -207,4 +210,31 @@ func TestFormerReplicaGivesItsReceiptedReportsToTheSubstitutes(t *testing.T) {
 			}
 		})
 	})
+}
+
+// The requests that so many meters drop keep the leader's window closed, so no reply with the route may wait for it.
+// The firmware of 20d2da5b sends no probe.
+func TestLargeMeshOutlastsTheLossOfAllItsReplicas(t *testing.T) {
+	for _, link := range allLinks {
+		for name, hasProbes := range map[string]bool{"probes": true, "notices": false} {
+			if !hasProbes && link.newPlan(0, 1, 1).Mesh.NATTimeout > 0 {
+				continue
+			}
+			runForSeeds(t, link.name+"/"+name, 1, func(t *testing.T, seeded Plan) {
+				plan := link.newPlan(seeded.Seed, 9, 200)
+				plan.FogCount, plan.HasScriptedOutage = 6, true
+				s, lostInterval := newLinkSimulation(plan), uint32(firstInterval+2)
+				s.network.interceptDatagram = func(_ *meterNode, datagram *meter.Datagram) {
+					if _, body, _ := wire.Split(datagram.Data); !hasProbes && rostersync.IsRouteProbe(body) {
+						datagram.Data = nil
+					}
+				}
+				s.scheduleFault(FogCrash, s.getCloseTime(lostInterval)-time.Minute, never/2, 0, 1, 2)
+				requireNoViolation(t, s)
+				requirePublishedBy(t, s, s.listTotalIDs(lostInterval+5), s.getCloseTime(lostInterval+6))
+				t.Logf("the first lost total is published %s after the move", s.history.totals[totalID{0, lostInterval}].
+					settledAt-time.UnixMilli(s.repairs.moves[0].UnixMs).Sub(s.Timing.StartTime(firstInterval)))
+			})
+		}
+	}
 }

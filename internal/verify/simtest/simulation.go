@@ -105,7 +105,7 @@ func newSimulation(plan Plan, traceOutput io.Writer) *simulation {
 	binary.BigEndian.PutUint64(seed[:], plan.Seed)
 	s := &simulation{Plan: plan, entropy: rand.NewChaCha8(seed), history: newHistory()}
 	s.recovery.sim, s.upgrade.sim, s.episodes.sim, s.promises.sim = s, s, s, s
-	s.repairs = repairs{sim: s, requestTimes: map[requestPath]time.Duration{}}
+	s.repairs = newRepairs(s)
 	s.network.traffic = map[trafficClass]*traffic{}
 	s.random = rand.New(s.entropy)
 	s.tracer = tracer{output: traceOutput, clock: &s.now, counts: map[string]int{}}
