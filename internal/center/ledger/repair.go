@@ -6,6 +6,7 @@ package ledger
 //   - A move applies only to the definition from which it was planned, so it never undoes an operator's change.
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -30,17 +31,14 @@ func (s *State) IsRepairSuspended(node uint32, now time.Time) bool {
 
 func (u repairUpdate) applyRepair(repair *ledgerpb.Repair) error {
 	u.recordsFormerReplicas = true
-	for _, move := range repair.GetMoves() {
-		u.applyMove(move)
-	}
-	return nil
+	return applyEach(repair.GetMoves(), u.applyMove)
 }
 
-func (u repairUpdate) applyMove(move *ledgerpb.Repair_Move) {
+func (u repairUpdate) applyMove(move *ledgerpb.Repair_Move) error {
 	previous, stored := move.Previous, u.GetMesh(move.Previous.GetNumber())
 	if stored == nil || !proto.Equal(stored.Definition, previous) || len(move.Replicas) != len(previous.Replicas) ||
 		u.validateReplicas(move.Replicas) != nil {
-		return
+		return nil
 	}
 	home := previous.ListHomeReplicas()
 	applied := &ledgerpb.ReplicaMove{
@@ -52,7 +50,7 @@ func (u repairUpdate) applyMove(move *ledgerpb.Repair_Move) {
 	isSuspended := func(node uint32) bool { return u.IsRepairSuspended(node, u.now) }
 	if len(applied.AddedNodes) == 0 ||
 		slices.ContainsFunc(slices.Concat(applied.RemovedNodes, applied.AddedNodes), isSuspended) {
-		return
+		return nil
 	}
 	mesh := proto.CloneOf(stored)
 	mesh.Definition.Replicas, mesh.Definition.HomeReplicas = move.Replicas, selectDisplacedHome(home, move.Replicas)
@@ -60,6 +58,10 @@ func (u repairUpdate) applyMove(move *ledgerpb.Repair_Move) {
 	mesh.Moves = append(mesh.Moves[max(len(mesh.Moves)+1-maxStoredMoveCount, 0):], applied)
 	u.storeMesh(mesh)
 	u.result.Moves = append(u.result.Moves, applied)
+	return auditUpdate(u).appendRecords(&rpc.AuditRecord{Actor: "center", Action: "move_replicas", Values: []string{
+		fmt.Sprintf("mesh=%q", previous.Name), fmt.Sprint("previous_replicas=", previous.Replicas),
+		fmt.Sprint("replicas=", move.Replicas), fmt.Sprint("is_return=", applied.IsReturn),
+	}})
 }
 
 // selectDisplacedHome returns home, or nil if replicas has all its nodes.

@@ -20,11 +20,11 @@ import (
 const (
 	// silentIntervalCount is below the time after which the center replaces a fog node, and above most outages.
 	silentIntervalCount = 2
-	// spreadRoundCount times the link's round time is the period over which a mesh spreads its downloads, or one probe
-	// of each meter.
+	// spreadRoundCount times the link's round time is the period over which a mesh spreads its urgent downloads, or
+	// one probe of each meter.
 	spreadRoundCount = 6
-	// emptyListLifetime is the time after which a meter that has been given no nodes asks again.
-	emptyListLifetime = 24 * time.Hour
+	// slowSpread is the period over which a mesh spreads the downloads that are not urgent.
+	slowSpread = 24 * time.Hour
 	// maxDoublingCount bounds the backoff of an unanswered download.
 	maxDoublingCount = 4
 )
@@ -37,6 +37,7 @@ type Client struct {
 	download      *rostersync.Download
 	version       listVersion
 	downloadTimer step.RetryTimer
+	isUrgent      bool
 	// probeTimer is zero unless the link has tried all replicas without a reply.
 	probeTimer step.RetryTimer
 }
@@ -69,7 +70,7 @@ func (c *Client) SendRequests(now step.Time, out *step.Output) {
 		return
 	}
 	// A fog node that has confirmed the capabilities also has the section.
-	if c.probeTimer = (step.RetryTimer{}); n != nil && n.HasOpenEnrollment() && c.rosters.Link.IsSetUp() &&
+	if c.probeTimer = (step.RetryTimer{}); n != nil && n.HasOpenEnrollment() && c.rosters.Link.IsMeasured() &&
 		c.rosters.HasStoredCapabilities() && !c.rosters.GetSyncer(n).IsRunning() {
 		c.requestList(now, n, out)
 	}
@@ -80,29 +81,38 @@ func (c *Client) getSpread() time.Duration {
 	return max(c.rosters.Deployment.Timing.Interval/4, spreadRoundCount*c.rosters.Link.GetSchedule().RoundTime)
 }
 
+// requestList downloads at once only the first list, and only on a link with capacity to spare. Otherwise the downloads
+// would take the idle period from the syncs, for which totals wait.
 func (c *Client) requestList(now step.Time, n *membership.Neighborhood, out *step.Output) {
-	r, spread := c.rosters, c.getSpread()
+	r := c.rosters
 	if version := getListVersion(n); version != c.version {
 		c.version, c.download = version, nil
-		if !bytes.HasPrefix(r.Store.Get(state.KindRendezvous, n.GetID()), version.encode()) {
-			c.startDownload(now.Monotonic + r.Timers.DrawJitter(spread))
+		if stored := r.Store.Get(state.KindRendezvous, n.GetID()); !bytes.HasPrefix(stored, version.encode()) {
+			c.scheduleDownload(now, stored == nil)
 		}
 	}
-	// Only a full link spreads the downloads over several idle periods, if those are short.
-	if c.download == nil ||
-		!r.Link.ExpireOrArmIdle(now, &c.downloadTimer.Due, spreadRoundCount*r.Link.GetCongestedTime()) {
+	if c.download == nil || !r.Link.ExpireOrArmIdle(now, &c.downloadTimer.Due, 0) {
+		return
+	}
+	if c.isUrgent && r.Link.GetFallbackSpread()+r.Link.GetCongestedTime() > 0 {
+		c.scheduleDownload(now, false)
 		return
 	}
 	c.download.HandleTimeout()
 	r.Link.Send(n, n.GetPreferred(), c.download.AppendRequest(r.StartRequest(n), r.PublicKey), out)
-	c.downloadTimer.Due = now.Monotonic + r.Timers.DrawUpTo(spread<<c.downloadTimer.AttemptCount)
+	c.downloadTimer.Due = now.Monotonic + r.Timers.DrawUpTo(c.getSpread()<<c.downloadTimer.AttemptCount)
 	c.downloadTimer.AttemptCount = min(c.downloadTimer.AttemptCount+1, maxDoublingCount)
 	r.Timers.ScheduleWakeup(c.downloadTimer.Due)
 }
 
-func (c *Client) startDownload(due time.Duration) {
-	c.download = rostersync.NewDownload(rostersync.SectionRendezvous, c.rosters.Timers.DrawNonce(), nil)
-	c.downloadTimer = step.RetryTimer{Due: due}
+func (c *Client) scheduleDownload(now step.Time, isUrgent bool) {
+	r, spread := c.rosters, c.getSpread()
+	if c.isUrgent = isUrgent; !isUrgent {
+		spread = r.Deployment.Timing.ScalePeriod(slowSpread)
+	}
+	c.download = rostersync.NewDownload(rostersync.SectionRendezvous, r.Timers.DrawNonce(), nil)
+	c.downloadTimer = step.RetryTimer{Due: now.Monotonic + r.Timers.DrawJitter(spread)}
+	r.Timers.ScheduleWakeup(c.downloadTimer.Due)
 }
 
 // HandleReply handles an authentic reply of a replica of n that has SectionRendezvous.
@@ -115,8 +125,8 @@ func (c *Client) HandleReply(now step.Time, n *membership.Neighborhood, body []b
 	}
 	section := c.download.GetResult()
 	if nodes, _ := rostersync.ParseRendezvousNodes(section); len(nodes) == 0 {
-		lifetime := c.rosters.Deployment.Timing.ScalePeriod(emptyListLifetime)
-		c.startDownload(now.Monotonic + c.rosters.Timers.DrawUpTo(lifetime))
+		c.scheduleDownload(now, false)
+		c.downloadTimer.Due += c.rosters.Deployment.Timing.ScalePeriod(slowSpread)
 		return nil
 	}
 	c.download = nil

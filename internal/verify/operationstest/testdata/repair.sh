@@ -53,6 +53,7 @@ fogsum-trial start fog-0 fog-6
 fogsum node drain fog-1
 fogsum node drain fog-2
 wait_until has_replicas 'fog-0 fog-6 fog-[3-5]'
+fogsum audit --actor center | grep move_replicas
 has_status 'fog-6 returned and replaced fog-[3-5]'
 fogsum mesh list --json | grep -Eq '"home_replicas": +\[\]'
 wait_until is_complete
