@@ -137,7 +137,7 @@ func (n *node) collectMetrics(output chan<- prometheus.Metric) {
 		emitMetric(prometheus.GaugeValue, "quarantined_meter", "The quarantined meters of a neighborhood.",
 			uint64(count), prometheus.Labels{"neighborhood": neighborhoodID})
 	}
-	emitQuarantined("", 0) // The metric exists in a healthy fleet too.
+	emitQuarantined("", 0)            // The metric exists in a healthy fleet too.
 	isEmitted := map[[4]string]bool{} // A mesh can have several moves, and a repeated series fails the whole scrape.
 	for _, finding := range status.Findings {
 		series := [4]string{finding.Kind, finding.NeighborhoodId, finding.Subject, finding.Reason}

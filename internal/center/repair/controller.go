@@ -57,7 +57,10 @@ func (c *Controller) RunRound(state *ledger.State) *ledgerpb.Command {
 func (c *Controller) buildSnapshot(state *ledger.State, now time.Time) (snapshot Snapshot) {
 	hasWork := false
 	for number, record := range state.FogNodes() {
-		node := Node{number, record.Definition.FailureDomain, c.getNodeState(number), state.IsRepairSuspended(number, now)}
+		node := Node{
+			Number: number, FailureDomain: record.Definition.FailureDomain, State: c.getNodeState(number),
+			IsSuspended: state.IsRepairSuspended(number, now),
+		}
 		snapshot.Nodes, hasWork = append(snapshot.Nodes, node), hasWork || node.State == Failed
 	}
 	for _, mesh := range state.Meshes() {

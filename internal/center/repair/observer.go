@@ -94,7 +94,7 @@ func (o *observer) observeNodes(state *ledger.State, now time.Time) {
 
 // findDoubt returns what keeps the observation from having lasted for the failure delay, or noDoubt.
 func (o *observer) findDoubt() doubt {
-	if o.observedAt-o.startedAt < GetFailureDelay(o.timing) {
+	if o.observedAt-o.startedAt <= GetFailureDelay(o.timing) {
 		return o.lastDoubt
 	}
 	return noDoubt

@@ -97,9 +97,9 @@ func (r *repairs) checkCommand(proposer *centerNode, command *ledgerpb.Repair) {
 		slices.ContainsFunc(s.Faults, func(fault Fault) bool { return slices.Contains(centerFaults, fault) })
 	for _, move := range command.Moves {
 		home := move.Previous.ListHomeReplicas()
-		returnCount := len(rpc.SubtractNodes(home, move.Previous.Replicas)) - len(rpc.SubtractNodes(home, move.Replicas))
+		isReturn := len(rpc.SubtractNodes(home, move.Replicas)) < len(rpc.SubtractNodes(home, move.Previous.Replicas))
 		for _, node := range rpc.SubtractNodes(move.Previous.Replicas, move.Replicas) {
-			if returnCount > 0 && !slices.Contains(home, node) {
+			if isReturn && !slices.Contains(home, node) {
 				continue
 			}
 			for _, c := range s.centers {

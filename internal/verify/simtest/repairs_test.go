@@ -232,8 +232,9 @@ func TestLargeMeshOutlastsTheLossOfAllItsReplicas(t *testing.T) {
 				s.scheduleFault(FogCrash, s.getCloseTime(lostInterval)-time.Minute, never/2, 0, 1, 2)
 				requireNoViolation(t, s)
 				requirePublishedBy(t, s, s.listTotalIDs(lostInterval+5), s.getCloseTime(lostInterval+6))
-				t.Logf("the first lost total is published %s after the move", s.history.totals[totalID{0, lostInterval}].
-					settledAt-time.UnixMilli(s.repairs.moves[0].UnixMs).Sub(s.Timing.StartTime(firstInterval)))
+				movedAt := time.UnixMilli(s.repairs.moves[0].UnixMs).Sub(s.Timing.StartTime(firstInterval))
+				t.Logf("the first lost total is published %s after the move",
+					s.history.totals[totalID{0, lostInterval}].settledAt-movedAt)
 			})
 		}
 	}
