@@ -80,7 +80,10 @@ func TestNothingMovesUntilARestoredCenterHasServedForTheDelay(t *testing.T) {
 	if count := h.runIntervals(4); count != 0 || !strings.Contains(h.describeFindings(), "has been restored") {
 		t.Fatalf("%d moves and the findings %q during the import, expected a pause", count, h.describeFindings())
 	}
-	h.requireDelayedMove(t)
+	// The import lasts four intervals, and its last round was one before the end of those.
+	if early, due := h.runIntervals(3), h.runIntervals(1); early != 0 || due != 1 {
+		t.Errorf("%d moves in three intervals and %d in the fourth, expected 0 and 1", early, due)
+	}
 }
 
 func TestMoveIsListedWhileItsSubstituteServes(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/rostersync"
 	"fogsum.example/fogsum/internal/protocol/wire"
 	"fogsum.example/fogsum/meter/internal/membership"
@@ -91,11 +92,10 @@ func (c *Client) requestList(now step.Time, n *membership.Neighborhood, out *ste
 			c.scheduleDownload(now, stored == nil)
 		}
 	}
-	if c.download == nil || !r.Link.ExpireOrArmIdle(now, &c.downloadTimer.Due, 0) {
-		return
-	}
-	if c.isUrgent && r.Link.GetFallbackSpread()+r.Link.GetCongestedTime() > 0 {
+	if c.download != nil && c.isUrgent && r.Link.GetFallbackSpread()+r.Link.GetCongestedTime() > 0 {
 		c.scheduleDownload(now, false)
+	}
+	if c.download == nil || !r.Link.ExpireOrArmIdle(now, &c.downloadTimer.Due, 0) {
 		return
 	}
 	c.download.HandleTimeout()
@@ -105,13 +105,17 @@ func (c *Client) requestList(now step.Time, n *membership.Neighborhood, out *ste
 	r.Timers.ScheduleWakeup(c.downloadTimer.Due)
 }
 
+// scheduleDownload leaves the next intervals to the syncs of a new route, unless isUrgent.
 func (c *Client) scheduleDownload(now step.Time, isUrgent bool) {
-	r, spread := c.rosters, c.getSpread()
+	r, timing := c.rosters, c.rosters.Deployment.Timing
+	var random step.Timers // The other components' delays do not depend on whether a list is outdated.
+	random.SeedJitter(binary.BigEndian.Uint64(r.PublicKey[:]), uint64(now.Monotonic))
+	delay := random.DrawJitter(c.getSpread())
 	if c.isUrgent = isUrgent; !isUrgent {
-		spread = r.Deployment.Timing.ScalePeriod(slowSpread)
+		delay = deployment.RouteDelayIntervals*timing.Interval + random.DrawJitter(timing.ScalePeriod(slowSpread))
 	}
-	c.download = rostersync.NewDownload(rostersync.SectionRendezvous, r.Timers.DrawNonce(), nil)
-	c.downloadTimer = step.RetryTimer{Due: now.Monotonic + r.Timers.DrawJitter(spread)}
+	c.download = rostersync.NewDownload(rostersync.SectionRendezvous, random.DrawNonce(), nil)
+	c.downloadTimer = step.RetryTimer{Due: now.Monotonic + delay}
 	r.Timers.ScheduleWakeup(c.downloadTimer.Due)
 }
 
