@@ -72,6 +72,7 @@ fogsum-trial start fog-4
 wait_until_output 'fog-4 *up' node list
 fogsum-trial stop fog-2
 # manual: fogsum node drain fog-2
+# manual: fogsum repair suspend
 
 # manual: fogsum certificate add-ca
 # manual: FOGSUM_TOKEN=$(fogsum token create billing-2
