@@ -14,12 +14,12 @@ Otherwise a stolen signing key of the center would reroute any meter without the
 **Third fix.** A redirect was signed with the center's latest key, which a meter that was dark during a rotation has never seen. The center now signs it with each of its keys, and the node sends them all.
 And a new node at a former one's address dropped the meter's requests, whose tags are for the old key. It now answers a manifest request with a route notice, which passes a NAT as a reply.
 
-**What remains has no fix.** If no fog node listens at any address that the meter knows, and the meter is behind a NAT or at a new address, no datagram of either side reaches the other.
-More addresses in a route would only raise the number of nodes that it takes. The meter then needs a route file.
+**Fourth fix.** If no fog node listens at any address that the meter knows, and the meter is behind a NAT or at a new address, no datagram of either side reaches the other.
+The meter now also knows three [rendezvous nodes](../../self-repair.md) in other failure domains. Only if those are gone too does it need a route file.
 
 **Cost.** One search of all served rosters per former member and roster change. After any change of the route, one datagram per interval for each dead meter. Redirects and notices need new firmware.
 A redirect is one datagram for each of the center's keys. Whoever knows a meter's public key can make a node send two notices a second.
 
 **Test.** `TestMeterFindsAMoveAfterItsEpochIsDropped`, `TestFormerReplicaGivesAMeterItsRoute` and `TestMeterReturnsAfterAllItsFogNodesHaveStopped`, which fails without the second fix, in `internal/verify/simtest`.
 `TestMeterBehindANATReturnsToNewNodesAtTheOldAddresses` there and `TestRedirectVerifiesUnderEachCenterKey` in `internal/center/service` fail without the third.
-`TestMeterBehindANATReturnsAfterAllItsFogNodesHaveStopped` is expected to fail.
+`TestMeterBehindANATReturnsAfterAllItsFogNodesHaveStopped` fails without the fourth.
