@@ -40,6 +40,7 @@ MAX_UNANSWERED_COUNT = 6
 CAPABILITIES = 0x0005  # base and subtotals
 CAPABILITY_REACTIVE = 0x0008
 CAPABILITIES_STORED = 0x8000
+HAS_RENDEZVOUS_NODES = 0x4000
 OUTCOME_STATUSES = (Status.INCLUDED, Status.EXCLUDED, Status.WITHHELD)
 
 
@@ -315,7 +316,7 @@ class Meter:
                 if self.link is not link and request.type == Type.SYNC_REQUEST:
                     raise RouteReplacedError
                 if reply and reply.type == Type.SYNC_REPLY:
-                    reply = reply._replace(epoch=reply.epoch & ~CAPABILITIES_STORED)
+                    reply = reply._replace(epoch=reply.epoch & ~(CAPABILITIES_STORED | HAS_RENDEZVOUS_NODES))
                 if reply and reply[:2] == (reply_type, request.epoch) and reply.body.startswith(reply_prefix):
                     return reply.body.removeprefix(reply_prefix)
 

@@ -38,7 +38,8 @@ A mesh whose meters have reached no substitute therefore takes its home replicas
 | **An unsigned list of rendezvous nodes in a sync section of its own** | One more exchange for each meter and epoch |
 
 Every fog node already redirected the meters of any neighborhood, and meters already took a signed route from anybody once six datagrams were unanswered. Only the first address was missing.
-The list is a function of the mesh's number, so it has no state. It has no capability bit, because no server acts on it.
+The list is a function of the mesh's number, so it has no state. It has no capability bit, because no server acts on it. A flag in each sync reply says that a list exists.
+At first meters inferred that from the confirmation of their capabilities, and polled daily for a list that a deployment of three nodes never has.
 
 ## What failed
 

@@ -17,8 +17,7 @@ func TestMeterSyncsUntilItsCapabilitiesAreStored(t *testing.T) {
 	g.setRoute(0, 1, 2)
 	requestCounts, interval := map[*device]int{}, uint32(firstInterval)
 	n.observe = func(d *device, header wire.Header, datagram []byte) {
-		if _, body, _ := wire.Split(datagram); header.Type == wire.TypeSyncRequest && !rostersync.IsTimeRequest(body) &&
-			!isRendezvousDownload(datagram) {
+		if _, body, _ := wire.Split(datagram); header.Type == wire.TypeSyncRequest && !rostersync.IsTimeRequest(body) {
 			requestCounts[d]++
 			if stated, isStored := header.GetCapabilities(); !stated.Has(wire.CapabilityBase) || isStored {
 				t.Errorf("a sync request has %#x in place of the epoch", header.Epoch)

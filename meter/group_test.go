@@ -305,6 +305,9 @@ func (g *group) makeReplies(d *device, node uint32, datagram []byte) (replies []
 		if !g.ignoresCapabilities {
 			header = header.ConfirmCapabilities()
 		}
+		if len(g.server.RendezvousNodes) > 0 {
+			header = header.AnnounceRendezvousNodes()
+		}
 		return []message{makeMessage(header, wire.TypeSyncReply, body)}
 	case wire.TypeAnswer:
 		if answer := g.parseAnswer(datagram); answer.RetryDelay > 0 && len(answer.Reports) == 0 {

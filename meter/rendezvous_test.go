@@ -13,13 +13,6 @@ import (
 	"fogsum.example/fogsum/meter"
 )
 
-// isRendezvousDownload reports whether datagram asks for SectionRendezvous, or has it.
-func isRendezvousDownload(datagram []byte) bool {
-	header, body, _ := wire.Split(datagram)
-	return header.Type == wire.TypeSyncRequest && rostersync.IsRendezvousReply(body[keys.Size:]) ||
-		header.Type == wire.TypeSyncReply && rostersync.IsRendezvousReply(body)
-}
-
 func TestMeterFindsItsRouteAtARendezvousNode(t *testing.T) {
 	t.Parallel()
 	const meterCount, rendezvousNode = 6, 3
@@ -41,9 +34,10 @@ func TestMeterFindsItsRouteAtARendezvousNode(t *testing.T) {
 			g.server.RendezvousNodes = c.alterList(listed.Append(nil))
 			downloadCount, probeCount := 0, 0
 			n.observeOutput = func(_ *device, datagram meter.Datagram) {
-				if _, body, _ := wire.Split(datagram.Data); rostersync.IsRouteProbe(body) {
+				if header, body, _ := wire.Split(datagram.Data); rostersync.IsRouteProbe(body) {
 					probeCount++
-				} else if isRendezvousDownload(datagram.Data) {
+				} else if header.Type == wire.TypeSyncRequest &&
+					rostersync.Section(body[keys.Size]) == rostersync.SectionRendezvous {
 					downloadCount++
 				}
 			}

@@ -64,9 +64,8 @@ func (r *stepRecorder) exchangeDatagram(_ *device, datagram meter.Datagram) {
 		entry["reply"] = deployment.Hex(reply)
 		r.network.scheduleCall(r.network.delay, func() { r.receiveDatagram(reply) })
 	}
-	// The announcement after a start and the download of the rendezvous nodes have random times, and are left out.
-	isAnnouncement := len(r.steps) == 1 && header.Type == wire.TypeAnswer
-	if step := r.steps[len(r.steps)-1]; !isAnnouncement && !isRendezvousDownload(datagram.Data) {
+	// The announcement after a start has a random time, and is left out.
+	if step := r.steps[len(r.steps)-1]; len(r.steps) > 1 || header.Type != wire.TypeAnswer {
 		step.Sent = append(step.Sent, entry)
 	}
 }

@@ -58,11 +58,8 @@ func (r *recorder) addDatagram(direction, peer string, datagram []byte) {
 	})
 }
 
-// addRouted leaves out the download of the rendezvous nodes, which is optional and has no fixed order.
 func (r *recorder) addRouted(header wire.Header, datagram []byte) {
-	if isRendezvousDownload(datagram) {
-		return
-	} else if header.Type.IsFromMeter() {
+	if header.Type.IsFromMeter() {
 		r.addDatagram("to", "fog", datagram)
 	} else {
 		r.addDatagram("from", "fog", datagram)

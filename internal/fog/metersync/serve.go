@@ -122,7 +122,7 @@ func uploadEpochKey(u gateway.Uplink, send Sender) {
 }
 
 // storeCapabilities passes the capabilities in a sync request to the center, if they are new. It returns send with
-// the confirmation added. No reply waits for the center, because the meter syncs again until it has a confirmation.
+// the header's flags added. No reply waits for the center, because the meter syncs again until it has a confirmation.
 func storeCapabilities(u gateway.Uplink, send Sender) Sender {
 	n := u.Neighborhood
 	stated, _ := u.Header.GetCapabilities()
@@ -155,6 +155,9 @@ func storeCapabilities(u gateway.Uplink, send Sender) Sender {
 	return func(header wire.Header, body []byte) {
 		if e, slot := n.Config.FindMeter(key); e != nil && e.GetCapabilities(slot) == stated {
 			header = header.ConfirmCapabilities()
+		}
+		if len(n.Config.SyncServer.RendezvousNodes) > 0 {
+			header = header.AnnounceRendezvousNodes()
 		}
 		send(header, body)
 	}

@@ -28,6 +28,9 @@ var capabilityNames = []string{"base", "alternate_parents", "subtotals", "reacti
 // storedFlag is set in Header.Epoch of a sync reply if the center has the capabilities of the request.
 const storedFlag = 1 << 15
 
+// rendezvousFlag is set there if the fog node has a list of rendezvous nodes.
+const rendezvousFlag = 1 << 14
+
 // Has reports whether c includes all of required.
 func (c Capabilities) Has(required Capabilities) bool { return c&required == required }
 
@@ -48,7 +51,7 @@ func (c Capabilities) ListNames() (names []string) {
 // GetCapabilities returns the capabilities in the header of a sync request or reply.
 // isStored is the fog node's confirmation in a reply.
 func (h Header) GetCapabilities() (c Capabilities, isStored bool) {
-	return Capabilities(h.Epoch &^ storedFlag), h.Epoch&storedFlag != 0
+	return Capabilities(h.Epoch &^ (storedFlag | rendezvousFlag)), h.Epoch&storedFlag != 0
 }
 
 // ConfirmCapabilities returns the header of a sync reply with the confirmation. A meter that
@@ -59,3 +62,14 @@ func (h Header) ConfirmCapabilities() Header {
 	}
 	return h
 }
+
+// AnnounceRendezvousNodes is ConfirmCapabilities for the flag that HasRendezvousNodes reads.
+func (h Header) AnnounceRendezvousNodes() Header {
+	if h.Epoch != 0 {
+		h.Epoch |= rendezvousFlag
+	}
+	return h
+}
+
+// HasRendezvousNodes reports whether the sender of a sync reply has a list of rendezvous nodes.
+func (h Header) HasRendezvousNodes() bool { return h.Epoch&rendezvousFlag != 0 }

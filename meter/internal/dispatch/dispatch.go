@@ -102,7 +102,7 @@ func (d *Dispatcher) handleMessage(
 			return d.receiveForwarded(now, d.Transmitter.Distribute(now, fetch.Entries, out), out)
 		}
 	case wire.TypeSyncReply:
-		if rostersync.IsTimeReply(body) {
+		if d.rendezvous.ObserveReply(header); rostersync.IsTimeReply(body) {
 			return d.Anchors.HandleReply(now, n, replica, body, out)
 		} else if rostersync.IsRendezvousReply(body) {
 			return d.rendezvous.HandleReply(now, n, body)

@@ -34,6 +34,8 @@ const (
 type Client struct {
 	rosters *rosterclient.Client
 
+	// isAnnounced means that the sender of the last sync reply has a list. A meter gets such a reply at least daily.
+	isAnnounced bool
 	// download is nil unless the stored list is outdated. version is that which its result gets.
 	download      *rostersync.Download
 	version       listVersion
@@ -70,9 +72,10 @@ func (c *Client) SendRequests(now step.Time, out *step.Output) {
 		c.sendProbe(now, n, out)
 		return
 	}
-	// A fog node that has confirmed the capabilities also has the section.
-	if c.probeTimer = (step.RetryTimer{}); n != nil && n.HasOpenEnrollment() && c.rosters.Link.IsMeasured() &&
-		c.rosters.HasStoredCapabilities() && !c.rosters.GetSyncer(n).IsRunning() {
+	if c.probeTimer = (step.RetryTimer{}); n == nil || !c.isAnnounced || !c.rosters.Link.IsMeasured() {
+		return
+	}
+	if n.HasOpenEnrollment() && !c.rosters.GetSyncer(n).IsRunning() {
 		c.requestList(now, n, out)
 	}
 }
@@ -119,6 +122,9 @@ func (c *Client) scheduleDownload(now step.Time, isUrgent bool) {
 	r.Timers.ScheduleWakeup(c.downloadTimer.Due)
 }
 
+// ObserveReply follows every authentic sync reply.
+func (c *Client) ObserveReply(header wire.Header) { c.isAnnounced = header.HasRendezvousNodes() }
+
 // HandleReply handles an authentic reply of a replica of n that has SectionRendezvous.
 func (c *Client) HandleReply(now step.Time, n *membership.Neighborhood, body []byte) error {
 	if c.download == nil || n.Route.Neighborhood != c.version.Neighborhood {
@@ -130,7 +136,6 @@ func (c *Client) HandleReply(now step.Time, n *membership.Neighborhood, body []b
 	section := c.download.GetResult()
 	if nodes, _ := rostersync.ParseRendezvousNodes(section); len(nodes) == 0 {
 		c.scheduleDownload(now, false)
-		c.downloadTimer.Due += c.rosters.Deployment.Timing.ScalePeriod(slowSpread)
 		return nil
 	}
 	c.download = nil

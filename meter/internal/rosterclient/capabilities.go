@@ -35,9 +35,6 @@ type capabilityStatement struct {
 	dueAt time.Duration
 }
 
-// HasStoredCapabilities reports whether the last sync reply has confirmed the statement.
-func (c *Client) HasStoredCapabilities() bool { return c.statement.isStored }
-
 func (s *capabilityStatement) load(dev *device.Device) error {
 	var stored uint32
 	err := dev.Store.LoadIntegers(state.KindCapabilities, 0, &stored)
