@@ -47,6 +47,7 @@ type driverRequest struct {
 	Now          time.Time
 	Interval     uint32
 	Incarnations map[uint32]uint64
+	profileRequest
 }
 
 type driverResponse struct {
@@ -95,6 +96,7 @@ func runDriver(c driverConfig) {
 
 func (d *driver) handleRequest(request driverRequest) driverResponse {
 	response := driverResponse{Incarnations: map[uint32]uint64{}}
+	request.updateProfile()
 	if d.unixNano.Store(request.Now.UnixNano()); request.Step == stepSetClock {
 		return response
 	}

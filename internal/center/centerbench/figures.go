@@ -45,14 +45,20 @@ func (f *fleet) measurePhase(label string, run func()) {
 	f.figures.PhaseSeconds[name] = max(f.figures.PhaseSeconds[name], roundSeconds(duration))
 }
 
-// profileNodes writes the profiles of each node during run, if -profile is set. A killed node writes none.
+// profileNodes writes the profiles of each node and of one driver during run, if -profile is set. A killed node writes none.
 func (c *cluster) profileNodes(name string, run func()) {
 	sendRequests := func(endsProfile bool) {
+		newRequest := func(process any) profileRequest {
+			return profileRequest{filepath.Join(*profileDirectory, fmt.Sprint(name, "-", process)), endsProfile}
+		}
 		for _, n := range c.nodes {
 			if *profileDirectory != "" && n.child != nil {
-				prefix := filepath.Join(*profileDirectory, fmt.Sprintf("%s-%d", name, n.config.Node))
-				n.sendRequest(nodeRequest{Now: c.now, ProfilePrefix: prefix, EndsProfile: endsProfile}, &runtimeUsage{})
+				n.sendRequest(nodeRequest{c.now, newRequest(n.config.Node)}, &runtimeUsage{})
 			}
+		}
+		if *profileDirectory != "" && len(c.drivers) > 0 {
+			c.drivers[0].sendRequest(driverRequest{Step: stepSetClock, Now: c.now, profileRequest: newRequest("fog")},
+				&driverResponse{})
 		}
 	}
 	sendRequests(false)

@@ -129,9 +129,16 @@ func (f *fleet) startDrivers(ctx context.Context) {
 		requireNoError(os.Mkdir(filepath.Join(c.directory, fmt.Sprint("fog", node)), 0o700))
 		configs[int(node)%len(configs)].FogNodes[node] = c.issueFiles(pki.Identity{Role: pki.RoleFog, Node: node})
 	}
+	// Real fog nodes share no Go runtime. These settings keep its threads and its collector from being the limit.
+	environment := []string{"GOGC=200"}
+	if *pinsProcesses {
+		cpuCount := runtime.NumCPU() - *nodeCount**processorCount
+		environment = append(environment, fmt.Sprint("GOMAXPROCS=", 1+(cpuCount-1)/len(configs)))
+	}
 	for index := range configs {
 		c.drivers = append(c.drivers, startChild(ctx, filepath.Join(c.directory, fmt.Sprint("driver", index)),
-			childConfig{Driver: &configs[index]}, formatCPUList(*nodeCount**processorCount, runtime.NumCPU())))
+			childConfig{Driver: &configs[index]}, formatCPUList(*nodeCount**processorCount, runtime.NumCPU()),
+			environment...))
 	}
 	c.setClock(c.now)
 }

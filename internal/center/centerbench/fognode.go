@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -61,7 +62,7 @@ type task struct {
 }
 
 func startFogNode(d *driver, c *config.Fog) *fogNode {
-	logger := slog.New(slog.DiscardHandler)
+	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
 	f := &fogNode{
 		driver: d, number: c.Node, pool: schemetest.Must(fog.NewCenterPool(c, host.System(), logger)),
 		tasks:    map[centerclient.Key]task{},

@@ -40,7 +40,7 @@ var (
 	killsLeader      = flag.Bool("kill-leader", false, "kill the leader in up to three bursts, even with -faults=false")
 	measuresReads    = flag.Bool("reads", true, "measure queries and backups after the bursts")
 	usesArchive      = flag.Bool("archive", false, "archive the bursts, and then restore the center")
-	profileDirectory = flag.String("profile", "", "directory for the center nodes' CPU and heap profiles")
+	profileDirectory = flag.String("profile", "", "directory for CPU and heap profiles")
 	printsPhases     = flag.Bool("phases", false, "print where the time of each burst goes")
 	printsJSON       = flag.Bool("json", false, "print the figures as JSON on the last line")
 	childConfigPath  = flag.String("run-child", "", "internal: run the process with this configuration")

@@ -29,9 +29,23 @@ type nodeConfig struct {
 // nodeRequest sets a center node's wall clock, which stands still in between.
 type nodeRequest struct {
 	Now time.Time
+	profileRequest
+}
+
+type profileRequest struct {
 	// ProfilePrefix starts a CPU profile, or, with EndsProfile, ends it and writes a heap profile.
 	ProfilePrefix string
 	EndsProfile   bool
+}
+
+func (r profileRequest) updateProfile() {
+	switch {
+	case r.EndsProfile:
+		pprof.StopCPUProfile()
+		requireNoError(pprof.WriteHeapProfile(schemetest.Must(os.Create(r.ProfilePrefix + ".heap"))))
+	case r.ProfilePrefix != "":
+		requireNoError(pprof.StartCPUProfile(schemetest.Must(os.Create(r.ProfilePrefix + ".cpu"))))
+	}
 }
 
 // runNode is the child process. It starts the center node at the first request.
@@ -46,13 +60,8 @@ func runNode(c nodeConfig) {
 	})
 	serveParent(func(request nodeRequest) runtimeUsage {
 		unixNano.Store(request.Now.UnixNano())
-		switch start(); {
-		case request.EndsProfile:
-			pprof.StopCPUProfile()
-			requireNoError(pprof.WriteHeapProfile(schemetest.Must(os.Create(request.ProfilePrefix + ".heap"))))
-		case request.ProfilePrefix != "":
-			requireNoError(pprof.StartCPUProfile(schemetest.Must(os.Create(request.ProfilePrefix + ".cpu"))))
-		}
+		start()
+		request.updateProfile()
 		return readRuntimeUsage()
 	})
 }
