@@ -9,6 +9,10 @@ import (
 	"fogsum.example/fogsum/internal/center/consensus/core"
 )
 
+// proposalHoldTime follows the loss of proposals on the way to the leader. The sockets of a killed process close
+// one by one, so the election can start later than that loss, and callers would use up their attempts meanwhile.
+const proposalHoldTime = 300 * time.Millisecond
+
 // eventLoop is the only user of the core. It never waits for I/O.
 type eventLoop struct {
 	node *Node
@@ -17,6 +21,8 @@ type eventLoop struct {
 	proposed map[uint64]*request
 	barriers []*request
 	tickedAt time.Time
+	// No proposal is submitted before heldUntil.
+	heldUntil time.Time
 }
 
 func (l *eventLoop) run(ctx context.Context) error {
@@ -28,7 +34,7 @@ func (l *eventLoop) run(ctx context.Context) error {
 			return err
 		}
 		proposals := l.node.proposals
-		if l.core.IsElecting() {
+		if l.core.IsElecting() || time.Now().Before(l.heldUntil) {
 			proposals = nil
 		}
 		select {
@@ -102,6 +108,11 @@ func (l *eventLoop) executeOutput(output core.Output) error {
 	if output.Err != nil {
 		return output.Err
 	}
+	previous, current := l.node.published.Load().status, l.core.GetStatus()
+	hasSameLeader := current.HasLeader && previous.HasLeader && current.Term == previous.Term
+	if !hasSameLeader {
+		l.heldUntil = time.Time{}
+	}
 	l.publishStatus()
 	l.node.peers.updateMembership(l.core.GetMembership())
 	for _, m := range output.Messages {
@@ -114,7 +125,11 @@ func (l *eventLoop) executeOutput(output core.Output) error {
 		l.dispatchBatch(batch)
 	}
 	if output.ProposalsAborted > 0 {
+		pendingCount := len(l.proposed)
 		l.abortProposals(func(r *request) bool { return r.id <= output.ProposalsAborted })
+		if hasSameLeader && len(l.proposed) < pendingCount {
+			l.heldUntil = time.Now().Add(proposalHoldTime)
+		}
 	}
 	l.resolveBarriers(nil, func(r *request) bool { return r.id <= output.ReadsReady })
 	l.resolveBarriers(ErrNoLeader, func(r *request) bool { return r.id <= output.ReadsAborted })
