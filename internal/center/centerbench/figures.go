@@ -45,7 +45,8 @@ func (f *fleet) measurePhase(label string, run func()) {
 	f.figures.PhaseSeconds[name] = max(f.figures.PhaseSeconds[name], roundSeconds(duration))
 }
 
-// profileNodes writes the profiles of each node and of one driver during run, if -profile is set. A killed node writes none.
+// profileNodes writes the profiles of each node and of one driver during run, if -profile is set.
+// A killed node writes none.
 func (c *cluster) profileNodes(name string, run func()) {
 	sendRequests := func(endsProfile bool) {
 		newRequest := func(process any) profileRequest {
