@@ -4,6 +4,9 @@ install_debian_packages chromium libxml2-utils
 if ! command -v npm >/dev/null; then install_debian_packages npm; fi
 npm ci --prefix internal/center/api/dashboard --no-audit --no-fund
 
+# The tests start their own servers.
+if ! compgen -G '/usr/lib/postgresql/*/bin/initdb' >/dev/null; then install_debian_packages postgresql; fi
+
 export PATH="$PATH:$CI_TOOLS/duckdb/bin"
 if ! command -v duckdb >/dev/null; then
   micromamba create --yes --quiet --prefix "$CI_TOOLS/duckdb" --channel conda-forge duckdb-cli ||

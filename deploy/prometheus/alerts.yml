@@ -149,6 +149,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The export has not caught up for 30 minutes. Read the log of fogsum-export.service."
+      - alert: FogsumPostgresExportStalled
+        expr: time() - max(max_over_time(fogsum_api_feed_caught_up_timestamp_seconds{token=~"postgres.*"}[1w])) > 30 * 60
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The export to PostgreSQL has not caught up for 30 minutes. Read the log of fogsum-postgres.service."
       - alert: FogsumNodeDown
         expr: up{job="fogsum"} == 0
         for: 5m

@@ -28,6 +28,7 @@ tests:
       - {series: 'fogsum_center_last_backup_timestamp_seconds{instance="leader"}', values: -85800x60 _x160}
       - {series: 'fogsum_api_feed_caught_up_timestamp_seconds{instance="leader",token="export"}', values: 0+60x40 2400x180}
       - {series: 'fogsum_api_feed_caught_up_timestamp_seconds{instance="follower",token="export-2"}', values: _x41 2460+60x79 7200x100}
+      - {series: 'fogsum_api_feed_caught_up_timestamp_seconds{instance="leader",token="postgres"}', values: 0+60x120 _x100}
       - {series: 'fogsum_api_feed_caught_up_timestamp_seconds{instance="leader",token="billing"}', values: 0+60x220}
       - {series: 'fogsum_center_finding{instance="leader",kind="low_disk",subject="center-1"}', values: _x121 1x100}
       - {series: 'fogsum_center_missing_segments{instance="leader"}', values: 0x120 1x100}
@@ -47,7 +48,7 @@ tests:
     promql_expr_test:
       - {eval_time: 119m, expr: ALERTS, exp_samples: []}
       # Every rule but FogsumCenterHasNoLeader.
-      - {eval_time: 195m, expr: 'count(ALERTS{alertstate="firing"})', exp_samples: [{value: 30}]}
+      - {eval_time: 195m, expr: 'count(ALERTS{alertstate="firing"})', exp_samples: [{value: 31}]}
       - {eval_time: 210m, expr: 'count(ALERTS{alertstate="firing",alertname="FogsumCenterHasNoLeader"})', exp_samples: [{value: 1}]}
     alert_rule_test:
       - eval_time: 195m

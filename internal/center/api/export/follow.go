@@ -17,18 +17,19 @@ import (
 
 // Follower copies the feed into an archive. It is not safe for concurrent use.
 type Follower struct {
-	directory string
-	logger    *slog.Logger
+	directory    string
+	withIncluded bool
+	logger       *slog.Logger
 	// hasConnected means that the center has answered, in any call of FollowFeed.
 	hasConnected bool
 }
 
-// NewFollower returns a Follower for the archive in directory.
-func NewFollower(directory string, logger *slog.Logger) *Follower {
-	return &Follower{directory: directory, logger: logger}
+// NewFollower returns a Follower for the archive in directory. withIncluded adds the meter lists to each row.
+func NewFollower(directory string, withIncluded bool, logger *slog.Logger) *Follower {
+	return &Follower{directory: directory, withIncluded: withIncluded, logger: logger}
 }
 
-// FollowFeed appends every final outcome, with its meter lists, to the archive
+// FollowFeed appends every final outcome to the archive
 // exactly once. Once connected, it waits through outages. It returns nil when ctx is done.
 func (f *Follower) FollowFeed(ctx context.Context, c *client.Client) (err error) {
 	if err := os.MkdirAll(f.directory, 0o700); err != nil {
@@ -84,7 +85,7 @@ func (f *Follower) copyFeed(ctx context.Context, c *client.Client, a *archive) e
 		if err == nil {
 			batch.Totals, err = a.reserveNewTotals(batch.Totals)
 		}
-		if err == nil {
+		if err == nil && f.withIncluded {
 			batch.Totals, err = c.GetIncluded(ctx, batch)
 		}
 		if err != nil && ctx.Err() != nil {

@@ -25,7 +25,7 @@ func followFeed(t *testing.T, cluster *apitest.Cluster, directory string, steps 
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	result := make(chan error, 1)
-	go func() { result <- export.NewFollower(directory, discardLogger).FollowFeed(ctx, cluster.Client) }()
+	go func() { result <- export.NewFollower(directory, true, discardLogger).FollowFeed(ctx, cluster.Client) }()
 	for _, step := range slices.Insert(steps, 0, func() {}) {
 		step()
 		info, err := cluster.Client.GetInfo(ctx)
@@ -68,7 +68,7 @@ func TestContinuousExportHasNoGapOrDuplicate(t *testing.T) {
 
 	var oldCursor, oldRows []byte
 	followFeed(t, cluster, ".", func() {
-		if err := export.NewFollower(".", discardLogger).FollowFeed(t.Context(), cluster.Client); err == nil {
+		if err := export.NewFollower(".", true, discardLogger).FollowFeed(t.Context(), cluster.Client); err == nil {
 			t.Error("a second export opened the same directory")
 		}
 		oldCursor, oldRows = readFile(t, "cursor.json"), readFile(t, "2027-01-04.jsonl")
@@ -129,7 +129,7 @@ func TestContinuousExportRefusesTheArchiveOfAnotherDeployment(t *testing.T) {
 	path := writeFile(t, "cursor.json", `{"format_version":1,"deployment_id":"02","cursor":"`+info.FeedCursor+`"}`)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	err = export.NewFollower(filepath.Dir(path), discardLogger).FollowFeed(ctx, cluster.Client)
+	err = export.NewFollower(filepath.Dir(path), true, discardLogger).FollowFeed(ctx, cluster.Client)
 	if err == nil || !strings.Contains(err.Error(), "holds the totals of deployment 02") {
 		t.Errorf("error is %v, expected one that names deployment 02", err)
 	}
@@ -149,7 +149,7 @@ func TestContinuousExportWaitsThroughAnOutageAfterARewind(t *testing.T) {
 		store.Update(func(state *apitest.State) { state.HasNoQuorum = true })
 		time.AfterFunc(outage, cancel)
 	})
-	err := export.NewFollower(directory, logger).FollowFeed(ctx, cluster.Client)
+	err := export.NewFollower(directory, true, logger).FollowFeed(ctx, cluster.Client)
 	if !errors.Is(ctx.Err(), context.Canceled) {
 		t.Errorf("the export ended with error %v and its context with %v, expected it to wait", err, ctx.Err())
 	}
@@ -162,7 +162,7 @@ func TestContinuousExportEndsOnALocalError(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
 	logger := newObservingLogger("following the feed", func() { _ = os.RemoveAll(directory) })
-	err := export.NewFollower(directory, logger).FollowFeed(ctx, cluster.Client)
+	err := export.NewFollower(directory, true, logger).FollowFeed(ctx, cluster.Client)
 	if !errors.Is(err, os.ErrNotExist) {
 		t.Errorf("error is %v, expected that of the removed directory", err)
 	}

@@ -68,7 +68,7 @@ func (a *threeDayArchive) moveToOtherDisk(name string) {
 func (a *threeDayArchive) expectStartToFailWithoutSpace() {
 	ctx, cancel := context.WithTimeout(a.t.Context(), time.Minute)
 	defer cancel()
-	err := export.NewFollower(".", discardLogger).FollowFeed(ctx, a.cluster.Client)
+	err := export.NewFollower(".", true, discardLogger).FollowFeed(ctx, a.cluster.Client)
 	if !errors.Is(err, syscall.ENOSPC) {
 		a.t.Fatalf("the export ended with the error %v, expected ENOSPC", err)
 	}

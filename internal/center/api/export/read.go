@@ -63,10 +63,10 @@ func (f derivedFields) applyTo(total *client.Total) {
 // unsignedColumns are not needed for verification, so a file may lack them.
 var unsignedColumns = []string{"feeder", "settled_at", "name", "substation", "coverage_percent", "final", "closing"}
 
-// booleans has the words for true and false in the locales of spreadsheets.
+// booleans has the words for true and false in PostgreSQL and the locales of spreadsheets.
 var booleans = map[string]bool{
-	"true": true, "1": true, "wahr": true, "waar": true, "vrai": true, "vero": true, "verdadero": true,
-	"false": false, "0": false, "falsch": false, "onwaar": false, "faux": false, "falso": false, "": false,
+	"true": true, "t": true, "1": true, "wahr": true, "waar": true, "vrai": true, "vero": true, "verdadero": true,
+	"false": false, "f": false, "0": false, "falsch": false, "onwaar": false, "faux": false, "falso": false, "": false,
 }
 
 func readCSV(file *os.File, visit totalVisitor) error {
