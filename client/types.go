@@ -76,6 +76,11 @@ type Total struct {
 	PowerFactor *float64 `json:"power_factor,omitzero" parquet:"power_factor"`
 	// ReactiveSignature is hexadecimal, and covers TotalVarh and the fields of Signature.
 	ReactiveSignature string `json:"reactive_signature,omitempty" parquet:"reactive_signature,optional"`
+	// NoSupplyCount is the number of missing meters that have stated a loss of supply, and have no reading.
+	// SupplyOutage means that they alone put the total below its floor, so that waiting will not help. Both are
+	// advisory and not signed, and are zero unless the total is provisional.
+	NoSupplyCount int  `json:"no_supply_count,omitzero" parquet:"no_supply_count,optional"`
+	SupplyOutage  bool `json:"supply_outage,omitzero" parquet:"supply_outage,optional"`
 }
 
 // IsProvisional reports whether t is withheld, and may still be published. It is false

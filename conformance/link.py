@@ -43,6 +43,7 @@ class Status(IntEnum):
     NEED_OFFSETS = 7
     WRONG_EPOCH = 8
     PREMATURE = 9
+    STATEMENT_STORED = 10
 
 
 class Flag(IntFlag):
@@ -53,6 +54,7 @@ class Flag(IntFlag):
     PARENT = 0x10
     HELD = 0x20
     FETCHED = 0x40
+    NO_SUPPLY = 0x80
 
 
 class Section(IntEnum):

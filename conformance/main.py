@@ -34,7 +34,9 @@ def main() -> None:
             meter.complete_setup()
             if udp_socket.fileno() in select.select([udp_socket.fileno(), lines.fileno()], [], [])[0]:
                 meter.serve_datagram(timeout_s=1)
-            elif line := lines.readline():
+            elif (line := lines.readline()).startswith(b"outage "):
+                meter.outages.append(int(line.split()[1]))
+            elif line:
                 interval, *values, duration_s = line.split()
                 meter.report_reading(int(interval), list(map(int, values)), float(duration_s))
             else:

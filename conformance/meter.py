@@ -33,11 +33,12 @@ from primitives import TAG_SIZE, ProtocolError, encode_u32, generate_key_pair, r
 from relay import FORWARD_BYTE, LINK_LOCAL_BYTES, MAX_PATH_LENGTH, Relay, get_interval
 from roster import ELGAMAL, NO_KEY, Roster, decode_enrollment, encode_key_fields, encode_key_message
 from state import State
+from supply import encode_statement, find_gap
 
 RETRY_TICKS = 7
 FETCH_PREFIX_SIZE = 16
 MAX_UNANSWERED_COUNT = 6
-CAPABILITIES = 0x0005  # base and subtotals
+CAPABILITIES = 0x0025  # base, subtotals and supply_statements
 CAPABILITY_REACTIVE = 0x0008
 CAPABILITIES_STORED = 0x8000
 HAS_RENDEZVOUS_NODES = 0x4000
@@ -67,6 +68,8 @@ class Meter:
         self.clock_origin_s = 0.0
         self.relay: Relay | None = None
         self.capabilities = CAPABILITIES
+        # One interval of each loss of supply that has not been stated.
+        self.outages: list[int] = []
         self.gate = Gate(self.deployment.interval_s)
 
     def create_link(self, data: bytes) -> Link:
@@ -256,6 +259,8 @@ class Meter:
         interval, status, earlier_count, generation, leader, poll_delay = struct.unpack(">IBHBB4xB", ack.body)
         epoch = self.get_epoch(ack)
         require(ack.slot == epoch.roster.slot, f"the ack has slot {ack.slot}, expected {epoch.roster.slot}")
+        if status == Status.STATEMENT_STORED:
+            return
         if (generation == self.generation or status == Status.OFFSETS_STORED) and leader < len(self.link.keys):
             self.preferred_index = leader
         is_before_cutoff = time.time() - (interval + 1) * self.deployment.interval_s < self.get_cutoff_s()
@@ -431,6 +436,18 @@ class Meter:
             self.log_event(f"held {interval}")
         for other, verified in self.gate.release_readings():
             self.send_report(other, verified.values)
+        self.send_statements()
+
+    def send_statements(self) -> None:
+        """States each outage that a verified reading follows."""
+        for outage in list(self.outages):
+            gap = find_gap(outage, self.state.reported_intervals, self.gate.held, self.state.retention)
+            if gap is not None:
+                self.outages.remove(outage)
+            if gap:
+                statement = self.state.find_epoch(gap.stop).build_message(Type.ANSWER, encode_statement(gap))
+                self.send_request(statement, Type.ACK, struct.pack(">IB", gap.stop, Status.STATEMENT_STORED))
+                self.log_event(f"stated {gap.start} {len(gap)}")
 
     def send_report(self, interval: int, values: list[int] | None) -> None:
         """Encrypts and sends a verified reading. Without values, it sends the stored report again."""

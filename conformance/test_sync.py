@@ -9,7 +9,7 @@ from deployment import decode_route, split_routes
 from link import Address
 from meter import Meter
 from primitives import derive_key_pair
-from test_vectors import create_state, patch_request_ids, read_vectors
+from test_vectors import CAPABILITY_OVERLOAD, create_state, patch_request_ids, read_vectors
 
 
 class ScriptedFog:
@@ -49,6 +49,7 @@ class SyncVectorTest(unittest.TestCase):
         vectors, fog = read_vectors("sync.json"), ScriptedFog()
         udp_socket = mock.Mock(socket.socket, wraps=fog)
         meter = Meter(udp_socket, create_state(vectors, vectors), bytes.fromhex(vectors["route"]), mock.Mock())
+        meter.capabilities |= CAPABILITY_OVERLOAD
         next_keys = [derive_key_pair(bytes.fromhex(key)) for key in vectors["next_epoch_private_keys"]]
         with (
             mock.patch("time.time", lambda: fog.wall_origin_s + fog.monotonic_s),

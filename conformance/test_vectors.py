@@ -20,6 +20,8 @@ from state import State
 
 ADDRESSES = {"fog": ("127.0.0.1", 7000), "parent": ("fe80::3a", 4000), "child": ("fe80::3b", 4000)}
 CHUNK_OFFSET = 20
+# The meter of the vectors states it. Their acks never ask for that feature, which this meter lacks.
+CAPABILITY_OVERLOAD = 0x0010
 
 
 def read_vectors(name: str) -> Any:
@@ -50,6 +52,7 @@ def create_meter(vectors: Any, vector: Any) -> tuple[Meter, mock.Mock]:
     udp_socket.recvfrom.side_effect = list_datagrams(vector, "from")
     meter = Meter(udp_socket, create_state(vectors, vector), bytes.fromhex(vectors["epoch"]["route"]), mock.Mock())
     meter.relay = Relay() if vector["is_relay"] else None
+    meter.capabilities |= CAPABILITY_OVERLOAD
     if any("varh" in entry for entry in vector["transcript"]):
         meter.capabilities |= CAPABILITY_REACTIVE
     return meter, udp_socket

@@ -134,6 +134,11 @@ func (c *Client) Record(reading Reading) error {
 	})
 }
 
+// RecordOutage is Meter.RecordOutage.
+func (c *Client) RecordOutage(interval uint32) error {
+	return c.applyInput(func(now Time, out *Output) error { return c.meter.RecordOutage(now, interval, out) })
+}
+
 // ObserveSourceClock is Meter.ObserveSourceClock.
 func (c *Client) ObserveSourceClock(clock SourceClock) error {
 	return c.applyInput(func(now Time, out *Output) error {

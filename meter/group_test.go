@@ -40,6 +40,7 @@ type group struct {
 	forwards map[keys.Public][]byte
 	// ignoresCapabilities makes the sync replies those of cluster version 4.
 	ignoresCapabilities bool
+	ignoresStatements   bool
 	// skew is the error of the time section.
 	skew time.Duration
 	// medianSkew, if set, is the error of the meters' time in that section.
@@ -312,6 +313,8 @@ func (g *group) makeReplies(d *device, node uint32, datagram []byte) (replies []
 	case wire.TypeAnswer:
 		if answer := g.parseAnswer(datagram); answer.RetryDelay > 0 && len(answer.Reports) == 0 {
 			return []message{g.makeAck(header, answer.Interval, wire.StatusPending)}
+		} else if answer.NoSupply.Count > 0 && !g.ignoresStatements {
+			return []message{g.makeAck(header, answer.Interval, wire.StatusStatementStored)}
 		}
 	case wire.TypeOffsets:
 		g.storeOnce(g.offsets, messageID{d, uint32(header.Epoch)}, body[:len(body)-wire.ContextPrefixSize])

@@ -50,6 +50,14 @@ func (m *Meter) Record(now Time, reading Reading, out *Output) error {
 	return m.machine.Record(step.Time(now), intake.Reading(reading), (*step.Output)(out))
 }
 
+// RecordOutage persists that the home lacked supply in interval, or until it began. Call it after a start that a loss
+// of supply has caused, with the open interval. Record calls it for a reading with an Outage, also if it refuses that
+// with ErrNoSupply. Once the next reading is verified, the meter tells the fog which intervals since the previous one
+// have none, so that operators do not wait for them. That changes no total, and refuses no later reading.
+func (m *Meter) RecordOutage(now Time, interval uint32, out *Output) error {
+	return m.machine.RecordOutage(step.Time(now), interval, (*step.Output)(out))
+}
+
 // HasReading reports whether a reading of interval is in the history, or is held.
 func (m *Meter) HasReading(interval uint32) bool {
 	return m.machine.History.HasReading(interval) || m.machine.Gate.FindReading(interval) != nil

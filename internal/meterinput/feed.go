@@ -15,6 +15,7 @@ const pollPeriod = 50 * time.Millisecond
 type Recorder interface {
 	CheckReading(meter.Reading) error
 	Record(meter.Reading) error
+	RecordOutage(interval uint32) error
 	HasReading(interval uint32) bool
 	PendingCount() int
 	EstimateCenterTime() (_ time.Time, found bool)

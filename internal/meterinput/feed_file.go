@@ -88,7 +88,9 @@ func listRefusals(path string, steps []fileStep, rowErrors []error) (refusals []
 // clock, and would hold or refuse it for ever if that was wrong. So after a step of that clock, every row is recorded
 // again, and a row that the meter finds too old waits for such a step unless f.exitsWhenDone.
 func (f *feeder) performSteps(ctx context.Context, steps []fileStep) error {
-	steps = slices.DeleteFunc(steps, func(step fileStep) bool { return step.err != nil })
+	steps = slices.DeleteFunc(steps, func(step fileStep) bool {
+		return step.err != nil && !errors.Is(step.err, meter.ErrNoSupply)
+	})
 	origin, nextIndex, visitedCount, hasOldRow := f.readClocks(), 0, 0, false
 	for ctx.Err() == nil {
 		now := f.readClocks()
@@ -102,7 +104,7 @@ func (f *feeder) performSteps(ctx context.Context, steps []fileStep) error {
 			time.Sleep(pollPeriod)
 			continue
 		}
-		err := f.client.Record(steps[nextIndex].reading)
+		err := f.performStep(steps[nextIndex])
 		isOld := errors.Is(err, meter.ErrEvicted)
 		if isOld {
 			err = fmt.Errorf("%w; the other rows of that age are skipped too", err)
@@ -117,4 +119,12 @@ func (f *feeder) performSteps(ctx context.Context, steps []fileStep) error {
 		visitedCount, hasOldRow = max(visitedCount, nextIndex), hasOldRow || isOld
 	}
 	return ctx.Err()
+}
+
+// performStep records the reading of step or, if the row was refused for its outage, only that outage.
+func (f *feeder) performStep(step fileStep) error {
+	if step.err != nil {
+		return f.client.RecordOutage(step.reading.Interval)
+	}
+	return f.client.Record(step.reading)
 }

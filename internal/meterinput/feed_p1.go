@@ -185,6 +185,11 @@ func (p *p1Feeder) addTelegram(telegram dsmr.Telegram, now meter.Time) error {
 	if err := p.reportError("P1", p.client.ObserveSourceClock(clock)); err != nil {
 		return err
 	}
+	for _, interval := range p.listOutages(p.active.sampler.latest, &telegram) {
+		if err := p.reportError("P1", p.client.RecordOutage(interval)); err != nil {
+			return err
+		}
+	}
 	reading, err := p.active.addTelegram(telegram, now.Monotonic)
 	var reactiveErr error
 	if p.reactive != nil {

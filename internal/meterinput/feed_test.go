@@ -22,6 +22,12 @@ type fakeRecorder struct {
 	readings     []meter.Reading
 	sourceClocks []meter.SourceClock
 	centerTime   time.Time
+	outages      []uint32
+}
+
+func (r *fakeRecorder) RecordOutage(interval uint32) error {
+	r.outages = append(r.outages, interval)
+	return nil
 }
 
 func (r *fakeRecorder) EstimateCenterTime() (time.Time, bool) {

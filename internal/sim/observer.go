@@ -195,7 +195,7 @@ func (o *observer) convertTotal(total client.Total, observedMs int64) record.Tot
 		Neighborhood: total.Neighborhood, Interval: int(total.Interval) - int(o.run.plan.FirstInterval),
 		ObservedMs: observedMs,
 		Status:     total.Status, TotalWh: total.TotalWh, Included: total.Included, Reason: total.Reason,
-		TotalVarh: total.TotalVarh,
+		TotalVarh: total.TotalVarh, NoSupplyCount: total.NoSupplyCount, IsSupplyOutage: total.SupplyOutage,
 	}
 	for _, subtotal := range total.Subtotals {
 		if subtotal.TotalWh != nil {

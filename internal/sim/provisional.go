@@ -78,6 +78,7 @@ func (o *observer) recordNonFinal(total client.Total) {
 	case o.seen[key]: // the feed has overtaken this read
 	case line != nil:
 		line.IsPendingAgain = total.Status == client.StatusPending
+		line.NoSupplyCount, line.IsSupplyOutage = total.NoSupplyCount, total.SupplyOutage
 	case total.Status == client.StatusWithheld:
 		o.provisional[key] = new(o.convertTotal(total, time.Now().UnixMilli()))
 		if o.run.OnOutcome != nil {

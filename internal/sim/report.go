@@ -90,6 +90,9 @@ func PrintSummary(output io.Writer, s *record.Summary) {
 	const megabyte = 1e6
 	fmt.Fprintf(output, "totals    %d published (%d of them withheld first), %d withheld, %d pending (%d meters, %s)\n",
 		s.Published, s.PublishedLate, s.Withheld, s.Pending, s.Meters, s.Scheme)
+	if s.SupplyOutages > 0 {
+		fmt.Fprintf(output, "supply    %d of the withheld totals read as a supply outage\n", s.SupplyOutages)
+	}
 	fmt.Fprintf(output, "included  %.2f%% of enrolled meters, %.2f%% of live meters\n",
 		100*s.IncludedFraction, 100*s.LiveIncludedFraction)
 	fmt.Fprintf(output, "acks      %d reports acked, p99 %d ms; %d readings of live meters unanswered\n",
@@ -160,6 +163,7 @@ func CheckSummary(s *record.Summary, expected scenario.Expectation) error {
 	compareCount("published", s.Published, expected.Published)
 	compareCount("published_late", s.PublishedLate, expected.PublishedLate)
 	compareCount("withheld", s.Withheld, expected.Withheld)
+	compareCount("supply_outages", s.SupplyOutages, expected.SupplyOutages)
 	compareCount("pending", s.Pending, expected.Pending)
 	for _, reason := range slices.Sorted(maps.Keys(expected.Reasons)) {
 		compareCount("reasons."+reason, s.WithheldReasons[reason], new(expected.Reasons[reason]))

@@ -394,6 +394,8 @@ components:
         total_varh: {type: integer, format: int64, description: "Net reactive energy of the included meters; positive for an inductive load. Present if the total is published and its neighborhood has reactive energy."}
         power_factor: {type: number, minimum: 0, maximum: 1, description: "abs(total_wh) / sqrt(total_wh^2 + total_varh^2), to four decimals. Absent without total_varh, or if both are 0."}
         reactive_signature: {type: string, pattern: "^[0-9a-f]{128}$", description: "Ed25519, over total_varh and the total."}
+        no_supply_count: {type: integer, minimum: 1, description: "Missing meters that have stated a loss of supply, and have no reading. Advisory and not signed. Present only in a provisional row."}
+        supply_outage: {type: boolean, enum: [true], description: "Present if the meters of no_supply_count alone put the total below its floor, so that waiting will not help. Advisory and not signed."}
     Subtotal:
       type: object
       required: [label, total_wh, included_count, enrolled_count]

@@ -138,6 +138,7 @@ func (s *server) newTotalVisitor(c *call, emit func(*client.Total) error) visito
 			Status: row.Status.String(), Reason: row.Reason.String(), Final: row.IsFinal(),
 			Closing:       rowSpan.neighborhood.closesAt(row.Interval + 1),
 			IncludedCount: int(row.IncludedCount()), EnrolledCount: int(row.EnrolledCount),
+			NoSupplyCount: int(row.NoSupplyCount), SupplyOutage: row.IsSupplyOutage,
 			CoveragePercent: outcome.ComputeCoveragePercent(int64(row.IncludedCount()), int64(row.EnrolledCount)),
 		}
 		if row.Status != outcome.Pending {

@@ -54,7 +54,9 @@ func (g *Group) ReadProvisional(reader keyvalue.Reader, interval uint32) (*Recor
 		EnrolledCount: uint32(r.Enrolled(interval).Count()),
 	}}
 	if record.CountedUnixMs = count.UnixMs; count.Epoch == record.Epoch {
-		record.Slots = count.Reported
+		record.Slots, record.NoSupply = count.Reported, count.NoSupply
+		record.NoSupplyCount = uint32(record.NoSupply.Count())
+		record.IsSupplyOutage = containsSorted(g.SupplyOutages, interval)
 	}
 	switch record.ReportedCount = uint32(record.Slots.Count()); {
 	case !r.Covers(interval):
@@ -80,48 +82,66 @@ func (s *State) IsCountRedundant(
 	}
 	stored, err := group.ReadProvisional(reader, request.Interval)
 	return stored != nil && bytes.Equal(stored.Slots, trimSlots(request.Reported)) &&
+		slotset.Set(request.NoSupply).Subtract(stored.NoSupply).Count() == 0 &&
 		(stored.Epoch == request.Epoch || stored.Reason == outcome.ReasonNoRoster), err
 }
 
-func (u *update) storeCount(group *Group, request *rpc.Count) *rpc.Result {
+func (u *update) storeCount(group *Group, request *rpc.Count) (*rpc.Result, error) {
 	interval, reported := request.Interval, trimSlots(request.Reported)
 	if group.State.IsDecided(interval) {
-		return nil
+		return nil, nil
 	}
 	current, failure := u.findClosedRoster(group, interval)
 	if failure != nil {
-		return failure
+		return failure, nil
 	}
 	if !current.Covers(interval) {
 		reported = nil
 	} else if failure := checkEnrolled(current, interval, request.Epoch, reported); failure != nil {
-		return failure
+		return failure, nil
 	}
 	if !u.hasElapsed(interval, u.ApplyMeshTiming(group, u.timing).Cutoff) {
-		return u.failTooEarly(interval, "cutoff")
+		return u.failTooEarly(interval, "cutoff"), nil
 	}
-	if len(reported) == 0 && group.IsProvisional(interval) && current.Covers(interval) {
-		return nil // A leader that had no room for the reports has forgotten them, and the meters have not.
+	stored, err := group.ReadProvisional(u.tx, interval)
+	if err != nil {
+		return nil, err
 	}
-	enrolledCount := current.Enrolled(interval).Count()
+	// A leader that had no room for the reports has forgotten them, and the meters have not.
+	keepsReported := len(reported) == 0 && stored != nil && current.Covers(interval)
+	if keepsReported {
+		reported = stored.Slots
+	}
+	enrolled, noSupply := current.Enrolled(interval), slotset.Set(nil)
+	if current.Covers(interval) {
+		noSupply = u.mergeNoSupply(stored, request, reported, enrolled)
+	}
+	if keepsReported && bytes.Equal(noSupply, stored.NoSupply) {
+		return nil, nil
+	}
+	enrolledCount := enrolled.Count()
 	if current.Limits.Permit(reported.Count(), enrolledCount) {
 		u.deleteCount(group, interval)
 	} else {
 		if !group.IsProvisional(interval) {
 			group.Provisional = insertSorted(group.Provisional, interval)
 		}
-		count := &ledgerpb.Count{Epoch: uint32(current.Epoch), Reported: reported, UnixMs: u.now.UnixMilli()}
+		group.setSupplyOutage(interval, isSupplyOutage(current.Limits, noSupply.Count(), enrolledCount))
+		count := &ledgerpb.Count{
+			Epoch: uint32(current.Epoch), Reported: reported, NoSupply: noSupply, UnixMs: u.now.UnixMilli(),
+		}
 		u.setMessage(makeKey(prefixCount, group.Number, interval), count)
 	}
 	group.advancePassed(interval, reported.Count(), enrolledCount)
 	u.storeGroup(group)
-	return nil
+	return nil, nil
 }
 
 // deleteCount ends the provisional state of interval, if it has one. The caller stores group.
 func (u *update) deleteCount(group *Group, interval uint32) {
 	if index, found := slices.BinarySearch(group.Provisional, interval); found {
 		group.Provisional = slices.Delete(group.Provisional, index, index+1)
+		group.setSupplyOutage(interval, false)
 		u.deleteKey(makeKey(prefixCount, group.Number, interval))
 	}
 }

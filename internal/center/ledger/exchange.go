@@ -75,7 +75,7 @@ func (u *update) applyWrite(caller *rpc.Member, operation *ledgerpb.Write) (resu
 		}
 	case *ledgerpb.Write_Count:
 		if result = checkFence(u.GetMesh(group.Mesh), caller, kind.Count.Fence); result == nil {
-			result = u.storeCount(holdUpdate{u}.shortenHold(group, kind.Count.TermStart), kind.Count)
+			result, err = u.storeCount(holdUpdate{u}.shortenHold(group, kind.Count.TermStart), kind.Count)
 		}
 	case *ledgerpb.Write_SetDiagnosis:
 		result = u.setDiagnosis(group, caller, kind.SetDiagnosis)

@@ -33,6 +33,8 @@ type Record struct {
 	LacksMeterLists bool
 	// CountedUnixMs is the time of a provisional total's count, or 0.
 	CountedUnixMs int64
+	// NoSupply has the slots of NoSupplyCount.
+	NoSupply slotset.Set
 }
 
 // Encode returns the stored form: the outcome, and then a ledgerpb.OutcomeDetail

@@ -168,10 +168,11 @@ func (s *Service) Explain(
 		response.Detail = strings.TrimSpace(response.Detail + " The retention has deleted its meter lists.")
 	}
 	if record.IsProvisional {
-		response.Detail += " " + s.describeProvisional(interval)
 		if record.Reason != outcome.ReasonNoRoster {
 			response.Remedy = cmp.Or(s.describeCongestion(group, interval), belowFloorRemedy)
 		}
+		explainSupply(record, response)
+		response.Detail += " " + s.describeProvisional(record)
 	}
 	return response, explainReactive(reader, record, r, response)
 }

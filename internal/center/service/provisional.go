@@ -13,7 +13,8 @@ import (
 )
 
 // belowFloorRemedy is the remedy of a provisional total that has a roster.
-const belowFloorRemedy = "The total is published by itself if enough meters return with their readings. " + repairRemedy
+const belowFloorRemedy = "The total is published by itself if enough meters return with their readings. " +
+	"Homes that have lost supply have none, and state that after their return. " + repairRemedy
 
 // ReadProvisional returns the provisional total of a neighborhood's interval, or nil. It
 // ignores a count that wrong clocks have left behind.
@@ -57,10 +58,13 @@ func (s *Service) ReadTotal(
 }
 
 // describeProvisional returns what Explain adds to the detail of a provisional total.
-func (s *Service) describeProvisional(interval uint32) string {
+func (s *Service) describeProvisional(record *ledger.Record) string {
 	timing := s.config.Deployment.Timing
-	return fmt.Sprintf("This is not final: the total can be published until %s.",
-		formatTime(timing.CloseTime(interval+s.ledger.GetState().CountRetainedIntervals(timing))))
+	expiry := formatTime(timing.CloseTime(record.Interval + s.ledger.GetState().CountRetainedIntervals(timing)))
+	if record.IsSupplyOutage {
+		return fmt.Sprintf("Their statements are not signed, so the total becomes final only at %s.", expiry)
+	}
+	return fmt.Sprintf("This is not final: the total can be published until %s.", expiry)
 }
 
 // checkProvisional counts the provisional totals of group, and names the missing meters of the
@@ -73,6 +77,7 @@ func (b *statusBuilder) checkProvisional(
 	openInterval := timing.IntervalAt(b.now)
 	intervals := group.ListProvisional(openInterval)
 	b.response.ProvisionalCount += uint64(len(intervals))
+	b.checkSupply(group, openInterval)
 	var latest *ledger.Record
 	for _, interval := range intervals[max(len(intervals)-recentIntervalCount, 0):] {
 		if interval+recentIntervalCount+1 < openInterval {
@@ -84,7 +89,9 @@ func (b *statusBuilder) checkProvisional(
 		}
 		if record != nil && hasReportedSlots(record) &&
 			!slices.ContainsFunc(records, func(other *ledger.Record) bool { return other.Interval == interval }) {
-			records, latest = append(records, record), record
+			if records = append(records, record); !record.IsSupplyOutage {
+				latest = record
+			}
 		}
 	}
 	if latest != nil && b.now.Sub(timing.CloseTime(latest.Interval)) <= timing.Deadline+2*timing.Interval {

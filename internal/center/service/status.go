@@ -37,6 +37,7 @@ var findingRemedies = map[string]string{
 	"repair_paused":      "End a suspension with fogsum repair resume. Any other pause ends with its cause.",
 	"repair_blocked":     "Start the failed node, or add a fog node (fogsum node add).",
 	"below_floor":        belowFloorRemedy,
+	supplyOutageKind:     supplyOutageRemedy,
 	"withheld":           "Run fogsum explain for the interval.",
 	"clock_skew":         "Repair the node's time synchronization.",
 	"low_disk":           lowDiskRemedy,

@@ -61,6 +61,13 @@ func (a *Sender) ReplyToOffsets(u served.Uplink) {
 	}
 }
 
+// ReplyToStatement ends the meter's retries of the statement that ends before interval, once a majority has it.
+func (a *Sender) ReplyToStatement(u served.Uplink, interval uint32) {
+	if u.Neighborhood.HasMergedMajority() {
+		a.queueDurableReply(waitingReply{meter: u.Meter, to: u.From, interval: interval}, wire.StatusStatementStored)
+	}
+}
+
 // ReplyWithStatus answers a meter's own retry or poll with the state of its total.
 func (a *Sender) ReplyWithStatus(m served.Meter, to gateway.Path, interval uint32) {
 	reply := waitingReply{meter: m, to: to, interval: interval}

@@ -249,7 +249,7 @@ func (h *harness) advanceTotal(t *collection.TotalLink) (wakeAt time.Duration) {
 	result := t.Advance(total.Prerequisites{HasCurrentConfig: true})
 	if result.Action == total.ActionCount {
 		h.events = append(h.events, event{"count", t.Interval, result.Counted.Count(), h.now})
-		t.HandleCount(result.Counted.Count())
+		t.HandleCount(result.Counted.Count(), 0)
 		result = t.Advance(total.Prerequisites{HasCurrentConfig: true})
 	}
 	recordState()

@@ -41,7 +41,9 @@ func (l *leader) dispatchUplink(u served.Uplink) (_ gateway.Disposition, isFresh
 			return disposition, disposition == gateway.Accepted
 		}
 	case wire.TypeAnswer:
-		if answer, err := wire.ParseAnswer(u.Body, sizes.Report); err == nil {
+		if answer, err := wire.ParseAnswer(u.Body, sizes.Report); err == nil && answer.NoSupply.Count > 0 {
+			return l.settler.AcceptStatement(u, answer.NoSupply), false
+		} else if err == nil {
 			return l.handleAnswer(u, &answer)
 		}
 	case wire.TypeOffsets:

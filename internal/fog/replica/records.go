@@ -75,7 +75,7 @@ func (n *Neighborhood) acceptsRecord(record store.Record) bool {
 		return false
 	case record.Kind == store.KindReport:
 		return size == m.Epoch.Sizes.Report
-	case record.Kind == store.KindPause:
+	case record.Kind == store.KindPause, record.Kind == store.KindNoSupply:
 		return size == 1
 	case record.Kind == store.KindFrozenSet:
 		return record.Slot == 0

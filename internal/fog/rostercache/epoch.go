@@ -74,6 +74,11 @@ func (e *Epoch) GetPauseKey(interval uint32) store.TableKey {
 	return store.TableKey{Kind: store.KindPause, Epoch: e.Roster.Epoch, Interval: interval}
 }
 
+// GetNoSupplyKey returns the key of the meters that have stated a loss of supply for interval.
+func (e *Epoch) GetNoSupplyKey(interval uint32) store.TableKey {
+	return store.TableKey{Kind: store.KindNoSupply, Epoch: e.Roster.Epoch, Interval: interval}
+}
+
 // GetCapabilities returns what the center is known to have for slot. Another replica's StoreCapabilities shows only
 // with the next config, Config.ReplaceCapabilities or the meter's next sync request.
 func (e *Epoch) GetCapabilities(slot int) wire.Capabilities {

@@ -33,14 +33,15 @@ func (s *Settler) proposeCount(t *total.Total, reported slotset.Set) {
 	if t.Neighborhood.CountOperations() >= maxBacklogTotals && s.mesh.Collection.IsBacklog(t.Interval) {
 		return
 	}
+	noSupply := t.ListNoSupply()
 	t.Neighborhood.Request(s.mesh.MakeTotalKey(centerclient.Count, t.Interval), func() *rpc.Operation {
 		return &rpc.Operation{Kind: &rpc.Operation_Count{Count: &rpc.Count{
 			Fence: s.mesh.Term.Fence, Interval: t.Interval, Epoch: uint32(t.Epoch.Roster.Epoch), Reported: reported,
-			TermStart: s.mesh.DescribeTermStart(t.Neighborhood, t.Interval),
+			NoSupply: noSupply, TermStart: s.mesh.DescribeTermStart(t.Neighborhood, t.Interval),
 		}}}
 	}, func(result *rpc.Result) {
 		if result.Code == rpc.Code_CODE_OK {
-			t.HandleCount(reported.Count())
+			t.HandleCount(reported.Count(), noSupply.Count())
 		}
 	})
 }

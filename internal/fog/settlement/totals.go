@@ -63,6 +63,9 @@ func (s *Settler) updateEpochTotals(e *served.Epoch) (active []*total.Total) {
 		if n.State.IsFrozen(interval) {
 			t.HandleFreeze()
 		}
+		if t.IsSuspended() {
+			t.HandleStatement()
+		}
 		if t.LoadStoredReports(); !t.IsSuspended() {
 			active = append(active, t.Total)
 		}

@@ -29,11 +29,15 @@ const (
 	KindCertificateKey
 	// KindPause marks a meter that may send nothing until its reading of the interval.
 	KindPause
+	// KindNoSupply marks a meter that has stated a loss of supply for the interval. It needs cluster version 5.
+	KindNoSupply
 	kindCount
 )
 
 // IsPerTotal reports whether records of this kind are obsolete once their interval is settled.
-func (k Kind) IsPerTotal() bool { return k == KindReport || k == KindFrozenSet || k == KindPause }
+func (k Kind) IsPerTotal() bool {
+	return k == KindReport || k == KindFrozenSet || k == KindPause || k == KindNoSupply
+}
 
 const (
 	recordHeaderSize = 11

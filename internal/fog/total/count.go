@@ -1,9 +1,14 @@
 package total
 
 // A count tells the center which meters have reported. While the latest one is below the floor, the total reads
-// withheld, provisionally. It decides nothing.
+// withheld, provisionally. It decides nothing. It also has the meters that have stated a loss of supply, and is the
+// only reader of their statements.
 
-import "time"
+import (
+	"time"
+
+	"fogsum.example/fogsum/internal/protocol/slotset"
+)
 
 type countStatus uint8
 
@@ -16,23 +21,39 @@ const (
 	countCommitted
 )
 
-// count is the latest that the center has. reportCount and committedAt are valid with countCommitted.
+// count is the latest that the center has. The other fields are valid with countCommitted.
 type count struct {
-	status      countStatus
-	reportCount int
-	committedAt time.Duration
+	status                     countStatus
+	reportCount, noSupplyCount int
+	committedAt                time.Duration
 }
 
-// HandleCount records that the center has committed a count of reportCount reports.
-func (t *Total) HandleCount(reportCount int) {
-	t.count = count{countCommitted, reportCount, t.getTime()}
+// HandleCount records that the center has committed a count of reportCount reports, with noSupplyCount
+// slots from ListNoSupply.
+func (t *Total) HandleCount(reportCount, noSupplyCount int) {
+	t.count = count{countCommitted, reportCount, noSupplyCount, t.getTime()}
 	t.markDue()
+}
+
+// ListNoSupply returns the slots that have stated a loss of supply. A report overrides a statement.
+func (t *Total) ListNoSupply() slotset.Set {
+	return t.Neighborhood.GetTable(t.Epoch.GetNoSupplyKey(t.Interval)).Slots().Subtract(t.reported)
+}
+
+// HandleStatement follows a new statement, from a meter or a merge. A suspended total resumes until it is counted.
+func (t *Total) HandleStatement() {
+	if t.HasCount() && !t.MeetsFloor() && !t.isCountCurrent() {
+		t.markDue()
+		t.applyEvent(eventStatementAdded)
+	}
 }
 
 // HasCount reports whether the center has committed a count of this leader.
 func (t *Total) HasCount() bool { return t.count.status == countCommitted }
 
-func (t *Total) isCountCurrent() bool { return t.HasCount() && t.count.reportCount == t.reportedCount }
+func (t *Total) isCountCurrent() bool {
+	return t.HasCount() && t.count.reportCount == t.reportedCount && t.count.noSupplyCount == t.ListNoSupply().Count()
+}
 
 func (t *Total) isCountBelowFloor() bool {
 	return t.HasCount() && t.count.reportCount < t.requiredCount

@@ -49,6 +49,7 @@ const (
 	eventSealDecided                      // advanceSeal
 	eventWithheld                         // advanceCollection
 	eventReportAdded                      // includeReport
+	eventStatementAdded                   // HandleStatement
 	eventFloorLost                        // excludeReports
 	eventProposalReady                    // advanceProposal
 	eventProposalBlocked                  // advanceProposal
@@ -69,7 +70,7 @@ var transitions = [StateCount]map[event]State{
 		eventFinalRoundCancelled: Requesting, eventSealDecided: Sealed, eventWithheld: Suspended,
 		eventFreezeCommitted: Frozen,
 	},
-	Suspended:  {eventReportAdded: Requesting, eventFreezeCommitted: Frozen},
+	Suspended:  {eventReportAdded: Requesting, eventStatementAdded: Requesting, eventFreezeCommitted: Frozen},
 	Sealed:     {eventProposalReady: Freezing, eventFloorLost: Requesting, eventFreezeCommitted: Frozen},
 	Freezing:   {eventProposalBlocked: Sealed, eventFloorLost: Requesting, eventFreezeCommitted: Frozen},
 	Frozen:     {eventFrozenSetRead: Recovering},

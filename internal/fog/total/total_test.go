@@ -100,7 +100,7 @@ func (h *history) advance() {
 	}
 	switch result.Action {
 	case total.ActionCount:
-		h.total.HandleCount(result.Counted.Count())
+		h.total.HandleCount(result.Counted.Count(), 0)
 	case total.ActionFreeze:
 		h.checkProposal()
 	default:
@@ -204,7 +204,7 @@ func TestOnlyATotalWithACauseIsDue(t *testing.T) {
 		t.Fatal(err)
 	}
 	requireDue("a report", 0, second)
-	first.HandleCount(0)
+	first.HandleCount(0, 0)
 	requireDue("a count", 0, first)
 }
 

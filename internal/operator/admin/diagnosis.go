@@ -60,6 +60,10 @@ func (c *Client) WriteStatus(ctx context.Context, output io.Writer, status *rpc.
 		status.NeighborhoodCount-status.ActiveGroupCount)
 	fmt.Fprintf(output, "Totals:         %d published, %d withheld, %d overdue, %d withheld provisionally\n",
 		status.PublishedCount, status.WithheldCount, status.OverdueCount, status.ProvisionalCount)
+	if status.SupplyOutageCount > 0 {
+		fmt.Fprintf(output, "  Note: waiting will not help %d of the provisional ones, whose homes had lost supply.\n",
+			status.SupplyOutageCount)
+	}
 	fmt.Fprintf(output, "Silent meters:  %d\n", status.SilentMeterCount)
 	if status.OmitsMeterIds {
 		fmt.Fprintf(output, "  Note: %s.\n", omittedMetersNotice)

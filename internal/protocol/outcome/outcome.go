@@ -40,6 +40,10 @@ type Outcome struct {
 	// IsProvisional marks a withheld total that may still be published. It has no
 	// signature, and its Reason may also be ReasonNoRoster.
 	IsProvisional bool
+	// NoSupplyCount is the number of missing meters of a provisional total that have stated a loss of supply.
+	// IsSupplyOutage means that they alone put it below its floor. Both are advisory, and never signed or stored.
+	IsSupplyOutage bool
+	NoSupplyCount  uint32
 	// ReportedCount is the size of the frozen set, or else of the leader's last count.
 	ReportedCount, EnrolledCount uint32
 	// TotalWh and IncludedHash are zero unless the total is published.

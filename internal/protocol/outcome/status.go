@@ -86,7 +86,8 @@ var reasons = []struct {
 		Pending, "restore_hold", "The center was restored from a backup, and may have settled the interval before.",
 	},
 	ReasonBelowFloor: {
-		Pending, "below_floor", "Too few meters have reported so far. The total is published if enough of them return.",
+		Pending, "below_floor", "Too few meters have reported so far. " +
+			"The total is published if enough of them return with readings.",
 	},
 	ReasonNoMajority: {Pending, "no_majority", "Fewer than a majority of the neighborhood's fog replicas are serving."},
 }

@@ -2520,6 +2520,8 @@ type GetStatusResponse struct {
 	WithheldCount        uint64 `protobuf:"varint,14,opt,name=withheld_count,json=withheldCount,proto3" json:"withheld_count,omitempty"`
 	// Totals that are withheld and may still be published. withheld_count omits them.
 	ProvisionalCount uint64 `protobuf:"varint,50,opt,name=provisional_count,json=provisionalCount,proto3" json:"provisional_count,omitempty"`
+	// The part of provisional_count that a loss of supply keeps below the floor.
+	SupplyOutageCount uint64 `protobuf:"varint,160,opt,name=supply_outage_count,json=supplyOutageCount,proto3" json:"supply_outage_count,omitempty"`
 	// Intervals that are past their deadline, have no outcome and are not provisional.
 	OverdueCount uint64 `protobuf:"varint,15,opt,name=overdue_count,json=overdueCount,proto3" json:"overdue_count,omitempty"`
 	// The sum of the meters in all silent_meters findings.
@@ -2748,6 +2750,13 @@ func (x *GetStatusResponse) GetWithheldCount() uint64 {
 func (x *GetStatusResponse) GetProvisionalCount() uint64 {
 	if x != nil {
 		return x.ProvisionalCount
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetSupplyOutageCount() uint64 {
+	if x != nil {
+		return x.SupplyOutageCount
 	}
 	return 0
 }
@@ -3076,6 +3085,9 @@ type ExplainResponse struct {
 	Final bool `protobuf:"varint,50,opt,name=final,proto3" json:"final,omitempty"`
 	// The time at which it became final, or zero.
 	SettledUnixMs int64 `protobuf:"varint,51,opt,name=settled_unix_ms,json=settledUnixMs,proto3" json:"settled_unix_ms,omitempty"`
+	// As in a provisional row of the HTTP API.
+	NoSupplyCount uint32 `protobuf:"varint,52,opt,name=no_supply_count,json=noSupplyCount,proto3" json:"no_supply_count,omitempty"`
+	SupplyOutage  bool   `protobuf:"varint,53,opt,name=supply_outage,json=supplyOutage,proto3" json:"supply_outage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3206,6 +3218,20 @@ func (x *ExplainResponse) GetSettledUnixMs() int64 {
 		return x.SettledUnixMs
 	}
 	return 0
+}
+
+func (x *ExplainResponse) GetNoSupplyCount() uint32 {
+	if x != nil {
+		return x.NoSupplyCount
+	}
+	return 0
+}
+
+func (x *ExplainResponse) GetSupplyOutage() bool {
+	if x != nil {
+		return x.SupplyOutage
+	}
+	return false
 }
 
 type FindMeterRequest struct {
@@ -3687,7 +3713,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x10GetStatusRequest\x12#\n" +
 	"\rfinding_limit\x18\x01 \x01(\rR\ffindingLimit\x12!\n" +
 	"\ffinding_kind\x18P \x01(\tR\vfindingKind\x122\n" +
-	"\ffinding_page\x18Q \x01(\v2\x0f.fogsum.v1.PageR\vfindingPage\"\xbf\f\n" +
+	"\ffinding_page\x18Q \x01(\v2\x0f.fogsum.v1.PageR\vfindingPage\"\xf0\f\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1b\n" +
 	"\x06leader\x18\x02 \x01(\rH\x00R\x06leader\x88\x01\x01\x12\x14\n" +
@@ -3715,7 +3741,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x16unprepared_epoch_count\x18\f \x01(\rR\x14unpreparedEpochCount\x12'\n" +
 	"\x0fpublished_count\x18\r \x01(\x04R\x0epublishedCount\x12%\n" +
 	"\x0ewithheld_count\x18\x0e \x01(\x04R\rwithheldCount\x12+\n" +
-	"\x11provisional_count\x182 \x01(\x04R\x10provisionalCount\x12#\n" +
+	"\x11provisional_count\x182 \x01(\x04R\x10provisionalCount\x12/\n" +
+	"\x13supply_outage_count\x18\xa0\x01 \x01(\x04R\x11supplyOutageCount\x12#\n" +
 	"\roverdue_count\x18\x0f \x01(\x04R\foverdueCount\x12,\n" +
 	"\x12silent_meter_count\x18\x12 \x01(\rR\x10silentMeterCount\x12*\n" +
 	"\x11center_key_serial\x18# \x01(\rR\x0fcenterKeySerial\x12V\n" +
@@ -3753,7 +3780,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x06reason\x18\x1e \x01(\tR\x06reason\"U\n" +
 	"\x0eExplainRequest\x12'\n" +
 	"\x0fneighborhood_id\x18\x01 \x01(\tR\x0eneighborhoodId\x12\x1a\n" +
-	"\binterval\x18\x02 \x01(\rR\binterval\"\xfc\x03\n" +
+	"\binterval\x18\x02 \x01(\rR\binterval\"\xc9\x04\n" +
 	"\x0fExplainResponse\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\tR\x06status\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x16\n" +
@@ -3771,7 +3798,9 @@ const file_admin_proto_rawDesc = "" +
 	"quarantine\x18( \x01(\v2\x12.fogsum.v1.FindingR\n" +
 	"quarantine\x12\x14\n" +
 	"\x05final\x182 \x01(\bR\x05final\x12&\n" +
-	"\x0fsettled_unix_ms\x183 \x01(\x03R\rsettledUnixMs\"-\n" +
+	"\x0fsettled_unix_ms\x183 \x01(\x03R\rsettledUnixMs\x12&\n" +
+	"\x0fno_supply_count\x184 \x01(\rR\rnoSupplyCount\x12#\n" +
+	"\rsupply_outage\x185 \x01(\bR\fsupplyOutage\"-\n" +
 	"\x10FindMeterRequest\x12\x19\n" +
 	"\bmeter_id\x18\x01 \x01(\tR\ameterId\"\xbe\x02\n" +
 	"\x11FindMeterResponse\x12=\n" +

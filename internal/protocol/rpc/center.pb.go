@@ -1773,6 +1773,8 @@ type Count struct {
 	// covers interval.
 	Reported []byte `protobuf:"bytes,3,opt,name=reported,proto3" json:"reported,omitempty"`
 	Fence    uint64 `protobuf:"varint,4,opt,name=fence,proto3" json:"fence,omitempty"`
+	// The other slots whose meters have stated a loss of supply. From cluster version 5 on.
+	NoSupply []byte `protobuf:"bytes,5,opt,name=no_supply,json=noSupply,proto3" json:"no_supply,omitempty"`
 	// Only for a held interval.
 	TermStart     *TermStart `protobuf:"bytes,100,opt,name=term_start,json=termStart,proto3" json:"term_start,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1835,6 +1837,13 @@ func (x *Count) GetFence() uint64 {
 		return x.Fence
 	}
 	return 0
+}
+
+func (x *Count) GetNoSupply() []byte {
+	if x != nil {
+		return x.NoSupply
+	}
+	return nil
 }
 
 func (x *Count) GetTermStart() *TermStart {
@@ -2680,12 +2689,13 @@ const file_center_proto_rawDesc = "" +
 	"\taggregate\x18\x05 \x01(\fR\taggregate\x12\x14\n" +
 	"\x05fence\x18\a \x01(\x04R\x05fence\x123\n" +
 	"\n" +
-	"term_start\x18d \x01(\v2\x14.fogsum.v1.TermStartR\ttermStartJ\x04\b\x01\x10\x02J\x04\b\x06\x10\a\"\xa0\x01\n" +
+	"term_start\x18d \x01(\v2\x14.fogsum.v1.TermStartR\ttermStartJ\x04\b\x01\x10\x02J\x04\b\x06\x10\a\"\xbd\x01\n" +
 	"\x05Count\x12\x1a\n" +
 	"\binterval\x18\x01 \x01(\rR\binterval\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1a\n" +
 	"\breported\x18\x03 \x01(\fR\breported\x12\x14\n" +
-	"\x05fence\x18\x04 \x01(\x04R\x05fence\x123\n" +
+	"\x05fence\x18\x04 \x01(\x04R\x05fence\x12\x1b\n" +
+	"\tno_supply\x18\x05 \x01(\fR\bnoSupply\x123\n" +
 	"\n" +
 	"term_start\x18d \x01(\v2\x14.fogsum.v1.TermStartR\ttermStart\"\xeb\x01\n" +
 	"\aPublish\x12\x1a\n" +

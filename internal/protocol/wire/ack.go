@@ -52,12 +52,14 @@ const (
 	StatusWrongEpoch Status = 8
 	// StatusPremature means that the interval is in the future, by the center's clock and by the other meters'.
 	StatusPremature Status = 9
+	// StatusStatementStored answers an Answer with NoSupply, and repeats its Interval. It says nothing of any report.
+	StatusStatementStored Status = 10
 )
 
 var statusNames = [...]string{
 	StatusIncluded: "included", StatusExcluded: "excluded", StatusWithheld: "withheld", StatusPending: "pending",
 	StatusReceipt: "receipt", StatusOffsetsStored: "offsets_stored", StatusNeedOffsets: "need_offsets",
-	StatusWrongEpoch: "wrong_epoch", StatusPremature: "premature",
+	StatusWrongEpoch: "wrong_epoch", StatusPremature: "premature", StatusStatementStored: "statement_stored",
 }
 
 func (s Status) isValid() bool { return s != 0 && int(s) < len(statusNames) }

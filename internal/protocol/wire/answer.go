@@ -3,7 +3,6 @@ package wire
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"time"
 )
 
@@ -16,7 +15,7 @@ const (
 	flagParent
 	flagHeld
 	flagFetched
-	knownFlags = flagFetched<<1 - 1
+	flagNoSupply
 )
 
 const (
@@ -51,6 +50,8 @@ type Answer struct {
 	Relayed           Bundle
 	// Fetched is nil unless a head answers a Fetch.
 	Fetched *Fetched
+	// NoSupply is present unless its Count is 0. Interval is then its end, and every other field is zero.
+	NoSupply NoSupply
 	// Reports are the meter's own, each at most 255 intervals before Interval.
 	Reports []Report
 }
@@ -84,7 +85,7 @@ func (a *Answer) Append(dst []byte) []byte {
 	flags := selectFlag(flagRetry, a.RetryDelay != 0) | selectFlag(flagAwaitsRoster, a.AwaitsRoster) |
 		selectFlag(flagTime, !a.Time.IsZero()) | selectFlag(flagPrevious, a.Previous != 0) |
 		selectFlag(flagParent, parent.Type != 0) | selectFlag(flagHeld, a.HeldCount != 0) |
-		selectFlag(flagFetched, a.Fetched != nil)
+		selectFlag(flagFetched, a.Fetched != nil) | selectFlag(flagNoSupply, a.NoSupply.Count != 0)
 	dst = append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(dst, a.Sequence), a.Interval), flags)
 	if flags&flagRetry != 0 {
 		dst = binary.BigEndian.AppendUint16(dst, a.RetryDelay)
@@ -105,6 +106,9 @@ func (a *Answer) Append(dst []byte) []byte {
 	if flags&flagFetched != 0 {
 		dst = a.Fetched.append(dst)
 	}
+	if flags&flagNoSupply != 0 {
+		dst = a.NoSupply.append(dst)
+	}
 	for _, report := range a.Reports {
 		dst = append(append(dst, byte(a.Interval-report.Interval)), report.Payload...)
 	}
@@ -118,8 +122,11 @@ func ParseAnswer(body []byte, payloadSize int) (a Answer, err error) {
 	}
 	a.Sequence, a.Interval = binary.BigEndian.Uint32(body), binary.BigEndian.Uint32(body[sequenceSize:])
 	flags, r := body[answerPrefixSize-1], fieldReader{rest: body[answerPrefixSize:]}
-	if flags&^knownFlags != 0 {
-		return Answer{}, fmt.Errorf("answer flags %#x are unknown", flags)
+	if flags&flagNoSupply != 0 {
+		if err := parseNoSupply(&a, flags, r.rest); err != nil {
+			return Answer{}, err
+		}
+		return a, nil
 	}
 	a.AwaitsRoster = flags&flagAwaitsRoster != 0
 	if flags&flagRetry != 0 {

@@ -21,9 +21,13 @@ const (
 	CapabilityReactive
 	// CapabilityOverload is set by a meter that reads Ack.IsOverloaded and Ack.IncludedCount.
 	CapabilityOverload
+	// CapabilitySupplyStatements is set by a meter that sends NoSupply.
+	CapabilitySupplyStatements
 )
 
-var capabilityNames = []string{"base", "alternate_parents", "subtotals", "reactive", "overload"}
+var capabilityNames = []string{
+	"base", "alternate_parents", "subtotals", "reactive", "overload", "supply_statements",
+}
 
 // storedFlag is set in Header.Epoch of a sync reply if the center has the capabilities of the request.
 const storedFlag = 1 << 15

@@ -198,7 +198,8 @@ func TestMalformedBodiesAreRejected(t *testing.T) {
 		return err
 	}
 	for name, err := range map[string]error{
-		"answer with an unknown flag":        parseAnswer(0x40),
+		"answer with a truncated fetch":      parseAnswer(flagFetched),
+		"answer with a truncated statement":  parseAnswer(flagNoSupply, 0, 0, 0, 0, 1),
 		"answer with a truncated report":     parseAnswer(0, 0, 1, 2, 0, 1),
 		"answer with fewer relayed reports":  parseAnswer(append([]byte{flagHeld, 0, 2, 0, 0, 2}, makeBundle(1)...)...),
 		"handoff with a truncated report":    parseHandoff(makeBundle(2)[1:]),

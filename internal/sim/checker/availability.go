@@ -146,7 +146,7 @@ func (h *faultHistory) hasThreshold(neighborhood *record.Neighborhood, window pe
 		}
 		return len(holders)
 	}
-	darkCount := countHolders(scenario.MetersDark, scenario.MetersReboot)
+	darkCount := countHolders(scenario.DisconnectingActions...)
 	wrongCount := countHolders(scenario.WrongHolders)
 	// Among wrong holders, one more than the threshold must be correct.
 	return darkCount+wrongCount+min(wrongCount, 1) <= neighborhood.SpareHolders

@@ -37,6 +37,8 @@ const (
 	LiveReadingsMissing = "live_readings_missing"
 	// No lost total.
 	LostTotal = "lost_total"
+	// The advisory fields of a provisional total are true.
+	WrongSupplyHint = "wrong_supply_hint"
 	// A node exited although no fault hit it.
 	NodeExited = "node_exited"
 )

@@ -126,7 +126,7 @@ func checkDeadline(
 // the close and were dark during window. Such a reading was available, and may never have been sent.
 func canMeetFloor(history *faultHistory, neighborhood *record.Neighborhood, v verdict, window period) bool {
 	darkCount := 0
-	for _, fault := range history.listMeterFaults(neighborhood, window, scenario.MetersDark, scenario.MetersReboot) {
+	for _, fault := range history.listMeterFaults(neighborhood, window, scenario.DisconnectingActions...) {
 		if fault.StartMs > v.closeMs {
 			darkCount += fault.MeterCount
 		}

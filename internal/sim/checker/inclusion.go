@@ -1,6 +1,8 @@
 package checker
 
 import (
+	"slices"
+
 	"fogsum.example/fogsum/internal/sim/record"
 	"fogsum.example/fogsum/internal/sim/scenario"
 )
@@ -34,7 +36,7 @@ func countOmittedMeters(r *run, history *faultHistory, result *record.Result) in
 	count := result.LiveCount - result.LiveIncludedCount
 	window := period{r.topology.GetCloseMs(result.Interval), *result.ObservedMs}
 	for _, fault := range history.listMeterFaults(neighborhood, window,
-		scenario.CorruptReports, scenario.MetersDark, scenario.MetersReboot) {
+		append(slices.Clip(scenario.DisconnectingActions), scenario.CorruptReports)...) {
 		// A meter that is dark from the close to the cutoff is not live.
 		isLive := fault.StartMs >= window.startMs || getTime(fault.EndMs) <= window.startMs+r.topology.CutoffMs
 		if isLive || fault.Action == scenario.CorruptReports {

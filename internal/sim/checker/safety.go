@@ -230,6 +230,7 @@ func (t *totalState) addProvisional(line *record.Total) error {
 	if result.WithheldMs = &line.ObservedMs; result.ObservedMs == nil && !line.IsPendingAgain {
 		result.Status, result.Reason = line.Status, line.Reason
 	}
+	result.NoSupplyCount, result.IsSupplyOutage = line.NoSupplyCount, line.IsSupplyOutage
 	return nil
 }
 

@@ -28,7 +28,8 @@ func summarize(r *run, history *faultHistory) record.Summary {
 		neighborhood := &topology.Neighborhoods[index/intervalCount]
 		v := evaluateFreshness(r, history, neighborhood, &r.results[index])
 		violations = append(violations, v.Violations...)
-		violation := cmp.Or(checkOutcomeTime(topology, history, neighborhood, v.Result), v.violation)
+		violation := cmp.Or(checkOutcomeTime(topology, history, neighborhood, v.Result), v.violation,
+			checkSupply(history, neighborhood, v.Result))
 		if violation != nil {
 			violations = append(violations, *violation)
 		}
@@ -90,7 +91,9 @@ func computeFigures(verdicts []verdict, endMs int64) record.Figures {
 			liveIncludedCount += v.LiveIncludedCount
 			liveCount += v.LiveCount
 		case record.StatusWithheld:
-			figures.Withheld++
+			if figures.Withheld++; v.IsSupplyOutage {
+				figures.SupplyOutages++
+			}
 		default:
 			figures.Pending++
 		}

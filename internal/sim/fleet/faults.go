@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"slices"
 
+	"fogsum.example/fogsum/internal/sim/events"
 	"fogsum.example/fogsum/internal/sim/record"
 	"fogsum.example/fogsum/internal/sim/scenario"
+	"fogsum.example/fogsum/meter"
 )
 
 // activeFault is one fault on one meter.
@@ -59,14 +61,20 @@ func (f *Fleet) StartFault(faultIndex int) (effects []record.MeterFault, heal fu
 	enqueueForMeters(allTargets, func(m *simulatedMeter) {
 		m.faults = append(m.faults, &activeFault{fault, fault.AfterAck})
 		m.shard.hasDelayedFaults = m.shard.hasDelayedFaults || fault.AfterAck
+		if fault.Action == scenario.MetersLoseSupply {
+			m.loseSupply(fault)
+		}
 		m.applyDarkState()
 	})
 	return effects, func() {
 		enqueueForMeters(allTargets, func(m *simulatedMeter) {
 			m.faults = slices.DeleteFunc(m.faults, func(active *activeFault) bool { return active.Fault == fault })
 			m.applyDarkState()
-			if fault.Action == scenario.MetersReboot && m.machine != nil {
+			if fault.Action.RebootsMeters() && m.machine != nil {
 				m.bootMeter()
+			}
+			if fault.Action == scenario.MetersLoseSupply {
+				m.recordOutage()
 			}
 		})
 	}
@@ -79,7 +87,7 @@ func (f *Fleet) isNodeReachable(node uint32) bool { return !(*f.unreachableNodes
 
 func (m *simulatedMeter) isDark() bool {
 	return m.shard.readClock() < m.silentUntil || slices.ContainsFunc(m.faults, func(fault *activeFault) bool {
-		return !fault.awaitsDelivery && (fault.Action == scenario.MetersDark || fault.Action == scenario.MetersReboot)
+		return !fault.awaitsDelivery && fault.Action.DisconnectsMeters()
 	})
 }
 
@@ -119,4 +127,20 @@ func (m *simulatedMeter) applyTransmitFaults(datagram []byte) (data []byte, copy
 		}
 	}
 	return datagram, copyCount
+}
+
+// loseSupply starts an outage that lasts as long as fault.
+func (m *simulatedMeter) loseSupply(fault *scenario.Fault) {
+	now, end := m.shard.readClock(), events.Never
+	if fault.For != nil {
+		end = now + *fault.For
+	}
+	m.outages.Add(now, end)
+}
+
+// recordOutage follows the boot at the end of an outage.
+func (m *simulatedMeter) recordOutage() {
+	m.stepMachine(func(machine *meter.Meter, now meter.Time, output *meter.Output) error {
+		return machine.RecordOutage(now, m.shard.fleet.Deployment.Timing.IntervalAt(now.Wall), output)
+	})
 }

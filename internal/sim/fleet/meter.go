@@ -7,6 +7,7 @@ import (
 
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/sim/events"
+	"fogsum.example/fogsum/internal/sim/scenario"
 	"fogsum.example/fogsum/meter"
 )
 
@@ -41,6 +42,7 @@ type simulatedMeter struct {
 	wakeup      time.Duration
 	silentUntil time.Duration
 	faults      []*activeFault
+	outages     scenario.SupplyOutages
 	readings    []openReading
 	// skippedContact is the datagram that stands for the contacts between key setup and the first close, or nil.
 	skippedContact []byte

@@ -26,6 +26,9 @@ func (m *simulatedMeter) takeReading(scenarioInterval int, closeTime time.Durati
 		return
 	}
 	localCloseTime := closeTime - f.Scenario.DrawMeterSkew(m.drawIndex)
+	if m.outages.PreventsReading(localCloseTime, timing.Interval) {
+		return
+	}
 	wh, ok := f.Scenario.DrawReading(m.drawIndex, scenarioInterval)
 	if !ok {
 		m.silentUntil = localCloseTime + timing.Interval

@@ -107,6 +107,9 @@ type Total struct {
 	Center *int `json:"center,omitempty"`
 	// IsPendingAgain marks a provisional row whose total was pending at the end of the run.
 	IsPendingAgain bool `json:"pending_again,omitempty"`
+	// These are the advisory fields of a provisional total, as they were last read.
+	NoSupplyCount  int  `json:"no_supply_count,omitempty"`
+	IsSupplyOutage bool `json:"supply_outage,omitempty"`
 }
 
 // AddSubtotal sets one element of SubtotalWh.

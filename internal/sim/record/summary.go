@@ -98,6 +98,9 @@ type Result struct {
 	ReadyMs    *int64 `json:"ready_ms"`
 	ObservedMs *int64 `json:"observed_ms"`
 	WithheldMs *int64 `json:"withheld_ms"`
+	// These are the advisory fields of a provisional total, as they were last read.
+	NoSupplyCount  int  `json:"no_supply_count,omitempty"`
+	IsSupplyOutage bool `json:"supply_outage,omitempty"`
 	// AckHistogram counts acks by latency in ms, rounded up to 2 significant digits.
 	AckHistogram map[int64]int `json:"ack_histogram"`
 	Violations   []Violation   `json:"violations,omitempty"`
@@ -109,6 +112,8 @@ type Figures struct {
 	Withheld  int `json:"withheld"`
 	Pending   int `json:"pending"`
 	Eligible  int `json:"eligible"`
+	// SupplyOutages counts the withheld totals that read supply_outage.
+	SupplyOutages int `json:"supply_outages,omitempty"`
 	// PublishedLate counts the published totals that were withheld first.
 	PublishedLate int `json:"published_late"`
 	// IncludedFraction is included over enrolled meters in published totals.

@@ -14,11 +14,12 @@ type Action string
 
 // Faults of meters.
 const (
-	MetersDark     Action = "meters_dark"
-	MetersReboot   Action = "meters_reboot"
-	MetersRepeat   Action = "meters_repeat"
-	WrongHolders   Action = "wrong_holders"
-	CorruptReports Action = "corrupt_reports"
+	MetersDark       Action = "meters_dark"
+	MetersReboot     Action = "meters_reboot"
+	MetersLoseSupply Action = "meters_lose_supply"
+	MetersRepeat     Action = "meters_repeat"
+	WrongHolders     Action = "wrong_holders"
+	CorruptReports   Action = "corrupt_reports"
 )
 
 // RadioDegraded removes a fraction of every mesh's bandwidth.
@@ -244,7 +245,7 @@ func (s *Scenario) drawRandomFaults() []Fault {
 		duration := scaleDuration(s.RandomFaults.MaxDuration, 0.1+0.9*generator.Float64())
 		fault := Fault{Action: actions[generator.IntN(len(actions))], At: start, For: &duration}
 		switch {
-		case fault.Action == MetersDark || fault.Action == MetersReboot:
+		case fault.Action.DisconnectsMeters():
 			fault.Fraction = new(0.08)
 		case generator.IntN(4) == 0:
 			fault.Center = []CenterTarget{CenterTarget(generator.IntN(s.CenterNodes))}

@@ -104,6 +104,8 @@ type Expectation struct {
 	PublishedLate *int `yaml:"published_late"`
 	Withheld      *int `yaml:"withheld"`
 	Pending       *int `yaml:"pending"`
+	// SupplyOutages counts the withheld totals that read supply_outage at the end of the run.
+	SupplyOutages *int `yaml:"supply_outages"`
 	MaxWithheld   *int `yaml:"max_withheld"`
 	// Reasons counts the withheld totals by reason.
 	Reasons                 map[string]int `yaml:"reasons"`

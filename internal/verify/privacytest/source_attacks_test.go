@@ -24,6 +24,8 @@ func (r measurementRecorder) HasReading(interval uint32) bool { return r.meter.H
 
 func (measurementRecorder) EstimateCenterTime() (time.Time, bool) { return time.Time{}, false }
 
+func (measurementRecorder) RecordOutage(uint32) error { return nil }
+
 func (measurementRecorder) PendingCount() int { return 0 }
 
 func (measurementRecorder) ObserveSourceClock(meter.SourceClock) error { return nil }

@@ -48,6 +48,8 @@ const (
 	MeterDark      Fault = "meter_dark"
 	MeterReboot    Fault = "meter_reboot"
 	MeterClockStep Fault = "meter_clock_step"
+	// MeterSupplyLoss is a reboot that also costs the reading of each interval that it touches.
+	MeterSupplyLoss Fault = "meter_supply_loss"
 )
 
 // Partitions have many shapes, so they are listed more than once.
@@ -199,7 +201,8 @@ func (s *simulation) applyFault(fault Fault, target *process, duration time.Dura
 	s.tracef("fault: %s hits %s for %s", fault, target.name, duration)
 	end := s.now + duration
 	switch fault {
-	case FogCrash, FogEmptyDisk, FogOldDisk, FogCorruptDisk, CenterCrash, CenterEmptyDisk, CenterOldDisk, MeterReboot:
+	case FogCrash, FogEmptyDisk, FogOldDisk, FogCorruptDisk, CenterCrash, CenterEmptyDisk, CenterOldDisk, MeterReboot,
+		MeterSupplyLoss:
 		target.crashFor(duration)
 	case FogPause, CenterPause:
 		target.resumeAt = max(target.resumeAt, end)
@@ -213,6 +216,8 @@ func (s *simulation) applyFault(fault Fault, target *process, duration time.Dura
 	case *meterNode:
 		if node.markImpaired(end); fault == MeterDark {
 			node.darkUntil = max(node.darkUntil, end)
+		} else if fault == MeterSupplyLoss {
+			node.loseSupplyUntil(end)
 		}
 		node.stopForwardingUntil(end)
 	}

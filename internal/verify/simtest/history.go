@@ -229,6 +229,9 @@ func (s *simulation) observeDatagram(sender, receiver *process, m *meterNode, da
 		summary = requireValue(wire.ParseReport(body)).Interval
 		s.observeOwnReports(m, datagram)
 	case wire.TypeAnswer:
+		if statement := s.parseAnswer(header, body).NoSupply; statement.Count > 0 {
+			s.promises.checkStatement(m, statement)
+		}
 		s.observeOwnShares(m, datagram)
 		if s.observeOwnReports(m, datagram); s.isTracing() {
 			summary = describeAnswer(s.parseAnswer(header, body))

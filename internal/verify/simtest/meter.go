@@ -9,6 +9,7 @@ import (
 
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/platform/simhook"
+	"fogsum.example/fogsum/internal/sim/scenario"
 	"fogsum.example/fogsum/meter"
 )
 
@@ -38,6 +39,9 @@ type meterNode struct {
 	isSourceStalled bool
 	// lacksReactive means that its readings have no reactive energy, although the other meters' have.
 	lacksReactive bool
+	// hasLostSupply is true from the start of one of outages until the meter has recorded it.
+	outages       scenario.SupplyOutages
+	hasLostSupply bool
 }
 
 // reading is what became of one reading.
@@ -102,6 +106,7 @@ func (m *meterNode) startProgram() bool {
 	m.machine = requireValue(meter.New(m.config))
 	m.announceAddress()
 	m.tickMachine()
+	m.recordOutage()
 	return true
 }
 
@@ -142,6 +147,9 @@ func (m *meterNode) recordReading(interval uint32) {
 }
 
 func (m *meterNode) recordValue(interval uint32, wh int64) {
+	if m.lacksSupply(interval) {
+		return
+	}
 	s, varh := m.sim, m.deriveVarh(wh)
 	m.callMachine(func(now meter.Time, output *meter.Output) error {
 		err := m.machine.Record(now, meter.Reading{

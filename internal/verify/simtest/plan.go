@@ -68,6 +68,10 @@ type Plan struct {
 	MaxAddedLatency time.Duration
 	// DarkAfterReceiptPercent of the meters go dark as they get a receipt.
 	DarkAfterReceiptPercent int
+	// RequiresStatements means that every loss of supply must reach the provisional totals that it touches.
+	RequiresStatements bool
+	// HasForgedStatements permits a count to have meters without supply that had it.
+	HasForgedStatements bool
 	// HidesAddresses means that the firmware never calls Meter.SetLocalAddress.
 	HidesAddresses bool
 	// KeepsPorts means that a reboot changes no port, as with `fogsum meter run`. Otherwise half of them do.

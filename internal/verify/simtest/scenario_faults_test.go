@@ -65,7 +65,7 @@ func (r *scenarioRun) startFault(fault *scheduledFault) {
 	r.tracef("fault: %s until %s", fault.Action, fault.end)
 	switch fault.Action {
 	case scenario.MetersDark, scenario.MetersReboot, scenario.MetersRepeat, scenario.WrongHolders,
-		scenario.CorruptReports:
+		scenario.CorruptReports, scenario.MetersLoseSupply:
 		for _, number := range r.scenario.ListTargetNeighborhoods(fault.Fault) {
 			r.startMeterFault(fault, number)
 		}
@@ -206,12 +206,15 @@ func (r *scenarioRun) startMeterFault(fault *scheduledFault, number int) {
 		Holders: holders, StartMs: fault.start.Milliseconds(), EndMs: convertTime(fault.end),
 	})
 	for _, m := range targets {
-		if fault.Action != scenario.MetersDark && fault.Action != scenario.MetersReboot {
+		if !fault.Action.DisconnectsMeters() {
 			r.startSenderFault(fault, m)
 			continue
 		}
 		r.disconnectMeter(fault, m)
-		if fault.Action == scenario.MetersReboot {
+		if fault.Action == scenario.MetersLoseSupply {
+			m.loseSupplyUntil(fault.end)
+		}
+		if fault.Action.RebootsMeters() {
 			r.scheduleAt(fault.end, func() {
 				m.crashFor(0)
 				m.startIfDue()

@@ -240,7 +240,8 @@ func (r *scenarioRun) writeRecord(directory string, leaderChangeCount int) {
 			provisionals = append(provisionals, record.Total{
 				Neighborhood: neighborhoodID, Interval: offset, ObservedMs: w.firstAt.Milliseconds(),
 				Status: record.StatusWithheld, Reason: w.record.Reason.String(),
-				IsPendingAgain: !r.isWithheldProvisionally(id),
+				IsPendingAgain: !r.isWithheldProvisionally(id), NoSupplyCount: int(w.record.NoSupplyCount),
+				IsSupplyOutage: w.record.IsSupplyOutage,
 			})
 		}
 		if r.history.isSettled(id) {

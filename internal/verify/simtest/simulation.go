@@ -45,6 +45,8 @@ const (
 	Inclusion Property = "inclusion"
 	Freshness Property = "freshness"
 	Liveness  Property = "liveness"
+	// SupplyHints: a statement, and what a provisional total says of it, is true and arrives.
+	SupplyHints Property = "supply_hints"
 	// NoFailure: no state machine panics, spins or returns an unexpected error.
 	NoFailure Property = "no_failure"
 )
@@ -124,6 +126,7 @@ func (s *simulation) runToEnd() Result {
 		s.runUntil(s.getHealTime())
 		s.tracef("all faults have healed")
 		s.promises.checkLiveness()
+		s.promises.checkStatementsArrive()
 		s.promises.checkSegments()
 		s.promises.checkCenterCopies()
 	})

@@ -34,12 +34,13 @@ func (s *simulation) observeProvisional(reader consensus.Reader, group *ledger.G
 			w = &withholding{firstAt: s.now}
 			s.history.withholdings[id] = w
 			s.counts["provisional/"+record.Reason.String()]++
-		} else if w.record.ReportedCount == record.ReportedCount {
+		} else if w.record.ReportedCount == record.ReportedCount && slices.Equal(w.record.NoSupply, record.NoSupply) {
 			continue
 		}
 		w.record = record
 		s.tracef("commit: %s is withheld provisionally with %d meters", id, record.ReportedCount)
 		s.promises.checkProvisional(id, record)
+		s.promises.checkSupplyHint(id, record)
 	}
 }
 

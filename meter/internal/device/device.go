@@ -72,3 +72,6 @@ func (d *Device) IsFuture(now step.Time, interval uint32) bool {
 
 // GetRetention returns the number of intervals of uptime after which a reading or an ended epoch is erased.
 func (d *Device) GetRetention() int64 { return int64(d.Deployment.Timing.CountErasureIntervals()) }
+
+// HasUpgradedServers relies on the center, which stores capabilities only once every node has been upgraded.
+func (d *Device) HasUpgradedServers() bool { return d.Store.Get(state.KindCapabilities, 0) != nil }

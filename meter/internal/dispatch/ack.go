@@ -19,6 +19,9 @@ var finalEvents = map[wire.Status]step.EventKind{
 }
 
 func (d *Dispatcher) handleAck(now step.Time, e *membership.Epoch, from source, ack wire.Ack, out *step.Output) error {
+	if ack.Status == wire.StatusStatementStored { // Such an ack confirms nothing else.
+		return d.Supply.HandleAck(ack.Interval)
+	}
 	n := e.Neighborhood
 	// Ack.Leader is an index into the sender's route, which is the meter's only if the generations are equal.
 	// The offsets are stored during a sync, which has fetched the route but sets n.Generation only at its end.

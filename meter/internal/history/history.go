@@ -129,6 +129,24 @@ func (h *History) FindEnd() (end uint32) {
 	return end
 }
 
+// NoEnd is the End of a gap that no reading follows.
+const NoEnd = math.MaxUint32
+
+// FindGap returns the intervals between the last reading before interval and the first one from interval on.
+func (h *History) FindGap(interval uint32) Range {
+	gap := Range{End: NoEnd}
+	for _, pageID := range h.Store.ListIDs(state.KindReadings) {
+		for entry := range slices.Chunk(h.Store.Get(state.KindReadings, pageID), readingEntrySize) {
+			if other := getInterval(pageID, entry); other < interval {
+				gap.First = max(gap.First, other+1)
+			} else {
+				gap.End = min(gap.End, other)
+			}
+		}
+	}
+	return gap
+}
+
 // AddReadings adds readings, whose intervals must ascend, and be neither recorded nor evicted.
 func (h *History) AddReadings(readings []Reading) (changes []state.Entry) {
 	for _, reading := range readings {

@@ -20,6 +20,7 @@ import (
 	"fogsum.example/fogsum/meter/internal/rosterclient"
 	"fogsum.example/fogsum/meter/internal/state"
 	"fogsum.example/fogsum/meter/internal/step"
+	"fogsum.example/fogsum/meter/internal/supply"
 	"fogsum.example/fogsum/meter/internal/transmit"
 )
 
@@ -67,6 +68,7 @@ type Components struct {
 	Rosters     *rosterclient.Client
 	Anchors     *anchor.Fetcher
 	Eraser      *retention.Eraser
+	Supply      *supply.Sender
 }
 
 // Intake owns only the pacing of a backlog's encryption.

@@ -3,6 +3,7 @@
 package machine
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -33,6 +34,7 @@ import (
 	"fogsum.example/fogsum/meter/internal/routes"
 	"fogsum.example/fogsum/meter/internal/state"
 	"fogsum.example/fogsum/meter/internal/step"
+	"fogsum.example/fogsum/meter/internal/supply"
 	"fogsum.example/fogsum/meter/internal/transmit"
 	"fogsum.example/fogsum/meter/internal/verifier"
 )
@@ -69,6 +71,7 @@ type Machine struct {
 	Anchors     *anchor.Fetcher
 	Rendezvous  *rendezvous.Client
 	Eraser      *retention.Eraser
+	Supply      *supply.Sender
 	Intake      *intake.Intake
 	Dispatcher  *dispatch.Dispatcher
 	Monitor     *monitor.Monitor
@@ -91,7 +94,7 @@ func New(config Config) (*Machine, error) {
 	for _, load := range []func() error{
 		m.Device.Load, func() error { return m.Link.Load(config.ReportSpread) }, m.Directory.Load, m.Rosters.Load,
 		m.History.Load, func() error { return m.Gate.Load(&m.Device.Store, m.Device.Uptime.CountIntervals()) },
-		m.Outbox.Load, m.Holder.Load,
+		m.Outbox.Load, m.Holder.Load, m.Supply.Load,
 	} {
 		if err := load(); err != nil {
 			return nil, err
@@ -139,9 +142,10 @@ func assembleComponents(config Config) *Machine {
 		Hook: config.Hook,
 	})
 	m.Anchors, m.Eraser = anchor.New(m.Gate, m.Rosters), retention.New(m.History, m.Gate, m.Rosters)
+	m.Supply = supply.New(m.Directory, m.History, m.Gate, m.Link)
 	m.Intake = intake.New(intake.Components{
 		Device: d, Directory: m.Directory, History: m.History, Gate: m.Gate, Outbox: m.Outbox, Link: m.Link,
-		Transmitter: m.Transmitter, Rosters: m.Rosters, Anchors: m.Anchors, Eraser: m.Eraser,
+		Transmitter: m.Transmitter, Rosters: m.Rosters, Anchors: m.Anchors, Eraser: m.Eraser, Supply: m.Supply,
 	}, config.MaxReadingWh)
 	m.Rendezvous = rendezvous.New(m.Rosters)
 	m.Dispatcher, m.Monitor = dispatch.New(m.Intake, m.Holder, m.Rendezvous), monitor.New(m.Rosters)
@@ -202,6 +206,9 @@ func (m *Machine) performDueWork(now step.Time, out *step.Output) error {
 		m.Anchors.SendRequest(now, out)
 		m.Transmitter.SendReports(now, out)
 		m.Rendezvous.SendRequests(now, out)
+		if err := m.Supply.SendStatement(now, out); err != nil {
+			return err
+		}
 	}
 	m.Transmitter.SendRelayed(now, out)
 	m.Transmitter.ExpediteAnnouncements(now)
@@ -229,7 +236,22 @@ func (m *Machine) Record(now step.Time, reading intake.Reading, out *step.Output
 		return err
 	}
 	isNew, err := m.Intake.Record(now, reading, out)
-	if !isNew || err != nil {
+	isAccepted := isNew && err == nil
+	if reading.Outage > 0 && (isAccepted || errors.Is(err, intake.ErrNoSupply)) {
+		err = cmp.Or(m.Supply.RecordOutage(reading.Interval), err)
+	}
+	if !isAccepted || err != nil {
+		return err
+	}
+	return m.performDueWork(now, out)
+}
+
+// RecordOutage is Meter.RecordOutage.
+func (m *Machine) RecordOutage(now step.Time, interval uint32, out *step.Output) error {
+	if err := m.Device.Store.Err(); err != nil {
+		return err
+	}
+	if err := m.Supply.RecordOutage(interval); err != nil {
 		return err
 	}
 	return m.performDueWork(now, out)

@@ -14,7 +14,8 @@ import (
 )
 
 // firmwareCapabilities is what this package supports in any device.
-const firmwareCapabilities = wire.CapabilityBase | wire.CapabilitySubtotals | wire.CapabilityOverload
+const firmwareCapabilities = wire.CapabilityBase | wire.CapabilitySubtotals | wire.CapabilityOverload |
+	wire.CapabilitySupplyStatements
 
 func getCapabilities(dev *device.Device) wire.Capabilities {
 	return firmwareCapabilities | dev.HostCapabilities

@@ -67,6 +67,7 @@ const (
 	KindStamp         // ID interval: the stamp of a KindReport record, for the case that it returns to the gate
 	KindAnsweredSet   // ID interval: the enrolled slots that the set of a KindAnswer record lacks, if any
 	KindRendezvous    // ID neighborhood: see package rendezvous
+	KindOutages       // ID 0: see package supply
 )
 
 // EpochKinds lists the records that are erased with their epoch.

@@ -13,7 +13,6 @@ import (
 	"fogsum.example/fogsum/meter/internal/link"
 	"fogsum.example/fogsum/meter/internal/membership"
 	"fogsum.example/fogsum/meter/internal/outbox"
-	"fogsum.example/fogsum/meter/internal/state"
 	"fogsum.example/fogsum/meter/internal/step"
 )
 
@@ -123,8 +122,7 @@ func (h relayHost) MakeHeader(interval uint32, datagramType wire.Type) wire.Head
 	return h.t.directory.FindEpoch(interval).MakeHeader(datagramType)
 }
 
-// HasUpgradedServers relies on the center, which stores capabilities only once every node has been upgraded.
-func (h relayHost) HasUpgradedServers() bool { return h.t.Store.Get(state.KindCapabilities, 0) != nil }
+func (h relayHost) HasUpgradedServers() bool { return h.t.HasUpgradedServers() }
 
 func (h relayHost) IsOwnName(header wire.Header) bool {
 	n := h.t.directory.FindNeighborhood(header.Neighborhood)

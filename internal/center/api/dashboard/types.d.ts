@@ -103,6 +103,8 @@ interface Total extends Site {
   final: boolean;
   settled_at?: string;
   power_factor?: number;
+  no_supply_count?: number;
+  supply_outage?: boolean;
   subtotals?: { label: string; total_wh: number | null }[];
   subtotals_by?: string;
   subtotals_reason?: string;

@@ -54,7 +54,7 @@ var totalColumns = slices.Concat([]column[client.Total]{
 	}},
 	{"final", cellToken, func(b []byte, t *client.Total) []byte { return strconv.AppendBool(b, t.Final) }},
 	{"closing", cellToken, func(b []byte, t *client.Total) []byte { return strconv.AppendBool(b, t.Closing) }},
-}, listSubtotalColumns(), reactiveColumns)
+}, listSubtotalColumns(), reactiveColumns, supplyColumns)
 
 var rollupColumns = append([]column[client.Rollup]{
 	{"neighborhood", cellText, func(b []byte, r *client.Rollup) []byte { return append(b, r.Neighborhood...) }},
@@ -121,7 +121,8 @@ const maxGapsInTable = 2
 // A table has fewer columns, so that it fits a terminal.
 var (
 	totalTableColumns = append(selectColumns(totalColumns, "name", "feeder", "interval_start", "status", "reason",
-		"total_wh", "total_varh", "power_factor", "included_count", "enrolled_count", "coverage_percent", "final"),
+		"total_wh", "total_varh", "power_factor", "included_count", "enrolled_count", "coverage_percent", "final",
+		"no_supply_count", "supply_outage"),
 		column[client.Total]{"subtotals", cellText, appendSubtotalSummary})
 	rollupTableColumns = slices.Concat(
 		selectColumns(rollupColumns, "name", "feeder", "substation", "period_start", "label", "published_wh",

@@ -61,7 +61,10 @@ func (f derivedFields) applyTo(total *client.Total) {
 }
 
 // unsignedColumns are not needed for verification, so a file may lack them.
-var unsignedColumns = []string{"feeder", "settled_at", "name", "substation", "coverage_percent", "final", "closing"}
+var unsignedColumns = []string{
+	"feeder", "settled_at", "name", "substation", "coverage_percent", "final", "closing", "no_supply_count",
+	"supply_outage",
+}
 
 // booleans has the words for true and false in PostgreSQL and the locales of spreadsheets.
 var booleans = map[string]bool{

@@ -19,6 +19,7 @@ var headingReplacer = strings.NewReplacer("_count", "", "_percent", "%", "name",
 
 // optionalTableColumns are shown only once a row has filled them.
 var optionalTableColumns = []string{
+	"no_supply_count", "supply_outage",
 	"subtotals", "label", "total_varh", "published_varh", "power_factor", "peak_kw", "peak_start",
 	"peak_coverage_percent", "load",
 }

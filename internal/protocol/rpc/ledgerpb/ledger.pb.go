@@ -1638,6 +1638,8 @@ type Group struct {
 	LastWithheld *Withheld `protobuf:"bytes,31,opt,name=last_withheld,json=lastWithheld,proto3" json:"last_withheld,omitempty"`
 	// Ascending: the intervals that have a Count.
 	Provisional []uint32 `protobuf:"varint,32,rep,packed,name=provisional,proto3" json:"provisional,omitempty"`
+	// Ascending: those of them that the meters without supply alone put below the floor.
+	SupplyOutages []uint32 `protobuf:"varint,90,rep,packed,name=supply_outages,json=supplyOutages,proto3" json:"supply_outages,omitempty"`
 	// An operator has stated that no fog node has the held intervals. A restore that holds more clears it.
 	IsHoldDismissed bool `protobuf:"varint,33,opt,name=is_hold_dismissed,json=isHoldDismissed,proto3" json:"is_hold_dismissed,omitempty"`
 	// The number of published totals after which route_version rises once more after a restore, or zero.
@@ -1832,6 +1834,13 @@ func (x *Group) GetProvisional() []uint32 {
 	return nil
 }
 
+func (x *Group) GetSupplyOutages() []uint32 {
+	if x != nil {
+		return x.SupplyOutages
+	}
+	return nil
+}
+
 func (x *Group) GetIsHoldDismissed() bool {
 	if x != nil {
 		return x.IsHoldDismissed
@@ -1961,7 +1970,9 @@ type Count struct {
 	Epoch    uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Reported []byte                 `protobuf:"bytes,2,opt,name=reported,proto3" json:"reported,omitempty"`
 	// The center's time when it was stored. Zero before format 4.
-	UnixMs        int64 `protobuf:"varint,3,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	UnixMs int64 `protobuf:"varint,3,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// The enrolled slots without a report whose meters have stated a loss of supply.
+	NoSupply      []byte `protobuf:"bytes,4,opt,name=no_supply,json=noSupply,proto3" json:"no_supply,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2015,6 +2026,13 @@ func (x *Count) GetUnixMs() int64 {
 		return x.UnixMs
 	}
 	return 0
+}
+
+func (x *Count) GetNoSupply() []byte {
+	if x != nil {
+		return x.NoSupply
+	}
+	return nil
 }
 
 type Withheld struct {
@@ -2447,7 +2465,8 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12+\n" +
 	"\amembers\x18\x03 \x03(\v2\x11.fogsum.v1.MemberR\amembers\x12?\n" +
 	"\x1cformat2_contention_window_ms\x18\x04 \x01(\rR\x19format2ContentionWindowMs\x123\n" +
-	"\x05moves\x18n \x03(\v2\x1d.fogsum.ledger.v1.ReplicaMoveR\x05moves\"\xdd\t\n" +
+	"\x05moves\x18n \x03(\v2\x1d.fogsum.ledger.v1.ReplicaMoveR\x05moves\"\x84\n" +
+	"\n" +
 	"\x05Group\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -2471,7 +2490,8 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\aformat1\x18\x11 \x01(\v2$.fogsum.ledger.v1.Format1.GroupStateR\aformat1\x128\n" +
 	"\fsite_changes\x18\x1e \x03(\v2\x15.fogsum.v1.SiteChangeR\vsiteChanges\x12?\n" +
 	"\rlast_withheld\x18\x1f \x01(\v2\x1a.fogsum.ledger.v1.WithheldR\flastWithheld\x12 \n" +
-	"\vprovisional\x18  \x03(\rR\vprovisional\x12*\n" +
+	"\vprovisional\x18  \x03(\rR\vprovisional\x12%\n" +
+	"\x0esupply_outages\x18Z \x03(\rR\rsupplyOutages\x12*\n" +
 	"\x11is_hold_dismissed\x18! \x01(\bR\x0fisHoldDismissed\x12)\n" +
 	"\x10resync_countdown\x18\" \x01(\rR\x0fresyncCountdown\x12.\n" +
 	"\x13awaits_first_leader\x18F \x01(\bR\x11awaitsFirstLeader\x12&\n" +
@@ -2484,11 +2504,12 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\bclosures\x18P \x03(\v2\x19.fogsum.ledger.v1.ClosureR\bclosures\"3\n" +
 	"\aClosure\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x14\n" +
-	"\x05until\x18\x02 \x01(\rR\x05until\"R\n" +
+	"\x05until\x18\x02 \x01(\rR\x05until\"o\n" +
 	"\x05Count\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x1a\n" +
 	"\breported\x18\x02 \x01(\fR\breported\x12\x17\n" +
-	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\"f\n" +
+	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x12\x1b\n" +
+	"\tno_supply\x18\x04 \x01(\fR\bnoSupply\"f\n" +
 	"\bWithheld\x12\x1a\n" +
 	"\binterval\x18\x01 \x01(\rR\binterval\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\rR\x06reason\x12&\n" +

@@ -68,4 +68,12 @@ fogsum authority sign authority rotation.proposal --output rotation.signed --yes
 fogsum roster apply rotation.signed
 
 run_interval $first_interval -8388608 elgamal.jsonl
+echo "outage $((second_interval - 1))" >&3
 run_interval $second_interval 123457 paillier.jsonl
+
+# The Python meter's statement has the slot of the second epoch, and concerns the three last totals of the first.
+has_statement() {
+  fogsum totals --from "$(format_start $((first_interval + 1)))" --to "$(format_start $second_interval)" \
+    --format jsonl | grep -c '"no_supply_count":1' | grep -qx 3
+}
+wait_until has_statement

@@ -114,6 +114,10 @@ export function describeTotal(info, total) {
     const required = permittedCount === null ? "" : ` A total needs ${formatCount(enrolledCount - permittedCount)}.`;
     lines.push(`${counts}, ${formatPercent(dropoutPercent)} missing.${required}`);
   }
+  if (total.no_supply_count) {
+    const advice = total.supply_outage ? " Waiting will not help." : "";
+    lines.push(`${formatCount(total.no_supply_count)} of the missing had no supply, and have no reading.${advice}`);
+  }
   const deadline = `Its deadline is ${formatDuration(total.thresholds.deadline_ms / 1000)}`;
   if (latencySeconds !== null) lines.push(`Published after ${formatDuration(latencySeconds)}. ${deadline}.`);
   if (total.status === "pending") lines.push(`${deadline} after the close.`);
