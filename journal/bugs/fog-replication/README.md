@@ -23,13 +23,13 @@
 | [majority-waits-for-overdue-total](majority-waits-for-overdue-total.md) | Three healthy replicas of five replaced a leader without the center only after the deadline |
 | [majority-without-meters-keeps-mesh](majority-without-meters-keeps-mesh.md) | A majority that heard no meter kept the mesh from the replica that heard them all |
 | [meter-cut-from-leader](meter-cut-from-leader.md) | A meter that reached both followers but not the leader was left out of nearly every total |
-| [minority-leaders-alternate](minority-leaders-alternate.md) | Behind a NAT, leaders without a majority replaced each other (partly open) |
+| [minority-leaders-alternate](minority-leaders-alternate.md) | Behind a NAT, leaders without a majority replaced each other |
 | [nat-follower-failure-after-failback](nat-follower-failure-after-failback.md) | Behind a NAT, a follower's failure after a failback delayed a total by 12 s |
 | [nat-informed-leader-omits-meters](nat-informed-leader-omits-meters.md) | Behind a NAT, a lone leader that no longer waited for receipts left out live meters |
 | [nat-lone-leader-omits-receipted](nat-lone-leader-omits-receipted.md) | Behind a NAT, a lone leader left out live meters that had receipts |
 | [nat-retries-avoid-leader](nat-retries-avoid-leader.md) | Behind a NAT, retries never returned to a live leader |
 | [offsets-table-size](offsets-table-size.md) | One record of the wrong size blocked all share offsets of an epoch |
-| [partial-partition-adds-timeouts](partial-partition-adds-timeouts.md) | A partial partition of the leader delays a total by over 3 s |
+| [partial-partition-adds-timeouts](partial-partition-adds-timeouts.md) | A partial partition of the leader delayed a total by over 3 s |
 | [pause-lost-at-new-epoch](pause-lost-at-new-epoch.md) | The totals of an epoch that began during a center outage omitted paused meters |
 | [provisional-incarnation-takeover](provisional-incarnation-takeover.md) | A follower replaced a working leader because of an old provisional incarnation |
 | [receipt-under-stale-state](receipt-under-stale-state.md) | A new leader could give a receipt for a total that was already frozen |

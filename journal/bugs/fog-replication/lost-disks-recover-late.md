@@ -23,7 +23,7 @@ Each figure of the scenario is one run. Charging the rate for two small datagram
 
 **Test.** `TestFullLinkRecoversFromTheLossOfEveryDiskWithSlack` in `internal/verify/simtest` allows 180 s, and fails without the fix.
 
-## Still open: a deep queue
+## A deep queue
 
 **Found by** the auditor, in one of six runs. The deterministic copy never came near the limit: 150 to 187 s in 60 seeds, and 152 to 193 s in 16 with the scenario's earlier faults.
 
@@ -42,4 +42,6 @@ A short queue drops that excess. A deep one fills, so uploads time out and are r
 Seed 7402083 of `TestSeedsOfASlowMeshBehindANAT` then failed, and no other test. Its overloaded mesh was still delivering reports at the seal, 4.8 s after the close with a deadline of 8 s, and the total lacked two of 30 meters.
 [Other changes](slow-follower-blocks-totals.md) flip that seed too, so it needs a fix of its own first.
 
-**Test.** `TestDeepQueueRecoversFromTheLossOfEveryDisk` is expected to fail.
+**Fix.** The same charge, a round later, when that seed passed with it. Leadership has no part in this bug. With the deep queue, seeds 0 to 39 took 153 to 187 s before and at most 172 s after, and seeds 1000 to 1039 took 150 to 174 s.
+
+**Test.** `TestDeepQueueRecoversFromTheLossOfEveryDisk` allows 180 s, and fails for 3 of its 40 seeds without the fix.

@@ -8,8 +8,9 @@
 
 **Fix.** `f875472` is undone, with its field in the center's results. Its own bug needs a withheld total and a slow backhaul too, so it is the lesser one.
 
-**Cost.** That bug is a known issue again. The two sides take turns: in `scenarios/finds/run.py majority-without-meters-keeps-mesh`, 10 of 12 totals are published, nearly all late (one run of each variant without a NAT).
+**Cost.** That bug was a known issue again. The two sides took turns: in `scenarios/finds/run.py majority-without-meters-keeps-mesh`, 10 of 12 totals were published, nearly all late (one run of each variant without a NAT).
 
-**Open behind a NAT.** The variant `primary-nat` still publishes none of 12, as at `f674837`. `TestReplicaBehindANATReplacesAMajorityWithoutMeters` is an expected failure. The cause was not traced. Probably the majority takes the mesh back while the lone leader [waits for meters](nat-lone-leader-omits-receipted.md).
+**Behind a NAT,** the variant `primary-nat` still published none of 12, as at `f674837`. The cause was not traced. Probably the majority took the mesh back while the lone leader [waited for meters](nat-lone-leader-omits-receipted.md).
+That and the turns ended with [the rule of fitness](../../leader-fitness.md), and `TestReplicaBehindANATReplacesAMajorityWithoutMeters` passes.
 
 **Test.** `TestReplicaWithTheMetersReplacesAMajorityWithoutThem` in `internal/verify/simtest`. Its follower case was seen to fail with the attempt in place of the fix.

@@ -10,7 +10,7 @@
 
 **Test.** `TestChangeOfTheMeshDoesNotAwaitAFollowerThatIsAlreadyMerged` in `internal/fog/node`, which fails without the fix.
 
-## The follower also took the mesh from the working majority (open)
+## The follower also took the mesh from the working majority
 
 **Found by** the same model, with a cutoff of 5 s and 64 kbit/s (`scenarios/finds/run.py slow-follower-blocks-totals:return`). The returning follower reached the center before its peers and led, and no total was published in the remaining 2 minutes. It waits a quarter of the cutoff for its peers, which is 11 s by default; real processes were not run at that timing.
 
@@ -28,5 +28,7 @@ The count shows that the leader was alive in that interval, and the members that
 **Two seeds of `TestSeedsOfASlowMeshBehindANAT`** flip with any change of the messages, because their mesh is overloaded. In an intermediate version, 7402083 sealed without a meter whose five attempts had not arrived,
 while the leader sent 52 share requests for its backlog. It passes in the final version, and so does 7404694, which had been expected to fail. Neither pass is evidence of a fix.
 
-**Tests.** In `internal/verify/simtest`, `TestReturningFollowerDoesNotTakeOverForAWithheldTotal` and `TestFollowerThatLosesItsPeersDoesNotTakeOverForAWithheldTotal` are expected failures: they have several leaders instead of 1.
+**Fix.** Under [the rule of fitness](../../leader-fitness.md), an overdue total is no reason for a takeover.
+
+**Tests.** In `internal/verify/simtest`, `TestReturningFollowerDoesNotTakeOverForAWithheldTotal` and `TestFollowerThatLosesItsPeersDoesNotTakeOverForAWithheldTotal` had several leaders instead of 1 before it.
 `TestLastReplicaTakesOverForAWithheldTotal` and `TestLoneFollowerReplacesALeaderThatReachesOnlyTheCenter` guard the takeovers that must remain.
