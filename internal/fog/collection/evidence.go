@@ -95,7 +95,7 @@ func (t *TotalLink) isAbsent(meter *Meter, since time.Duration) bool {
 	m := t.epoch.mesh
 	if t.hasNoReading(meter) {
 		return true
-	} else if t.IsLate() && t.hasRecentContact(meter) {
+	} else if meter.isUploadingOffsets() || t.IsLate() && t.hasRecentContact(meter) {
 		return false
 	} else if t.isChecked(meter) {
 		return true

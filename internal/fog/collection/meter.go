@@ -3,6 +3,7 @@ package collection
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"fogsum.example/fogsum/internal/fog/link"
 	"fogsum.example/fogsum/internal/fog/liveness"
@@ -30,6 +31,8 @@ type Meter struct {
 	omittedInterval uint32
 	// exchangeSequence is that of the last share or diagnosis request.
 	exchangeSequence uint32
+	// uploadEndAt is the time by which the last request for its share offsets has brought them and a report.
+	uploadEndAt time.Duration
 	// collector is nil while the address is unknown.
 	collector *Collector
 	// head is nil, or of the last interval in which the meter was one.

@@ -22,6 +22,7 @@ func (meter *Meter) RequestOffsets(offsetsSize int, sendRequest func()) {
 	meter.AwaitOffsets()
 	c.UrgentSetup.Add(fmt.Sprint(meter.GetID()), func() {
 		delete(c.lackingOffsets, meter)
+		meter.uploadEndAt = meter.Epoch.mesh.now + 2*c.GetTimeout()
 		sendRequest()
 		meter.AddOneWay(ackSize)
 		meter.AddOneWay(uploadSize)
@@ -36,6 +37,13 @@ func (meter *Meter) RequestOffsets(offsetsSize int, sendRequest func()) {
 // meter due again.
 func (c *Collector) isOffsetsRequestQueued(meter *Meter) bool {
 	return c.lackingOffsets[meter] && !c.UrgentSetup.IsEmpty()
+}
+
+// isUploadingOffsets reports whether the meter waits for its turn to upload, or has just had it. The fog has discarded
+// its report, so its misses show no absence.
+func (meter *Meter) isUploadingOffsets() bool {
+	c := meter.collector
+	return c != nil && c.isOffsetsRequestQueued(meter) || meter.Epoch.mesh.now < meter.uploadEndAt
 }
 
 // AwaitOffsets follows a request for the meter's share offsets, without which a report is of no use.
