@@ -1,6 +1,6 @@
 # shellcheck shell=bash
 # The independent readers of the exports, and the dashboard's browser and checkers.
-install_debian_packages chromium libxml2-utils
+install_debian_packages chromium libxml2-utils python3-pandas
 if ! command -v npm >/dev/null; then install_debian_packages npm; fi
 npm ci --prefix internal/center/api/dashboard --no-audit --no-fund
 

@@ -11,9 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
-
 	"fogsum.example/fogsum/client"
 )
 
@@ -63,9 +60,9 @@ var formats = []Format{
 	{
 		Name: "jsonl", Extension: ".jsonl", ContentType: "application/jsonl", HoldsIncluded: true,
 		NewTotalWriter: func(w io.Writer, _ Options) Writer[client.Total] {
-			return NewJSONLinesWriter[client.Total](w)
+			return newJSONLinesWriter[client.Total](w, true)
 		},
-		NewRollupWriter: NewJSONLinesWriter[client.Rollup],
+		NewRollupWriter: func(w io.Writer) Writer[client.Rollup] { return newJSONLinesWriter[client.Rollup](w, true) },
 	},
 	{
 		Name: "parquet", Extension: ".parquet", ContentType: "application/vnd.apache.parquet", HoldsIncluded: true,
@@ -109,14 +106,3 @@ func InferFormatName(path string) string {
 	}
 	return ""
 }
-
-type jsonLinesWriter[Row any] struct{ encoder *jsontext.Encoder }
-
-// NewJSONLinesWriter returns a Writer that passes each row to output as one line.
-func NewJSONLinesWriter[Row any](output io.Writer) Writer[Row] {
-	return jsonLinesWriter[Row]{jsontext.NewEncoder(output, json.FormatNilSliceAsNull(true))}
-}
-
-func (w jsonLinesWriter[Row]) Write(row *Row) error { return json.MarshalEncode(w.encoder, row) }
-
-func (jsonLinesWriter[Row]) Close() error { return nil }

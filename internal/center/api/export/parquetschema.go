@@ -19,7 +19,8 @@ import (
 )
 
 // checkParquetColumns fails unless each column of file converts exactly to its own field of parquetRow.
-func checkParquetColumns(file *parquet.File) error {
+// retyped.decodeInto checks the conversion of its columns.
+func checkParquetColumns(file *parquet.File, retyped retypedColumns) error {
 	schema, isPresent := parquet.SchemaOf(parquetRow{}), map[string]bool{}
 	for _, field := range file.Schema().Fields() {
 		name := field.Name()
@@ -39,6 +40,9 @@ func checkParquetColumns(file *parquet.File) error {
 	for index, path := range file.Schema().Columns() {
 		actual, _ := file.Schema().Lookup(path...)
 		expected, isKnown := schema.Lookup(path...)
+		if _, isRetyped := retyped[index]; isRetyped {
+			expected, isKnown = actual, true
+		}
 		var err error
 		switch {
 		case table.IsAnnotation(path[0]):
@@ -146,9 +150,6 @@ func parseBound(columnType parquet.Type, encoded, deprecated []byte) parquet.Val
 func isLossless(value parquet.Value, actual, expected parquet.Type) bool {
 	switch target := getLogicalType(expected).(type) {
 	case *format.TimestampType:
-		if actual.Kind() == parquet.Int96 {
-			return isInt96Microseconds(value.Int96())
-		}
 		source, isTimestamp := getLogicalType(actual).(*format.TimestampType)
 		return isTimestamp && (source.Unit.String() != "NANOS" || value.Int64()%1000 == 0) &&
 			(source.Unit.String() != "MILLIS" || math.Abs(float64(value.Int64())) < math.MaxInt64/1e6)

@@ -135,7 +135,7 @@ func TestVerifyRefusesAlteredParquetStatistics(t *testing.T) {
 	}
 }
 
-func TestVerifyAcceptsTheStatisticsOfManyRowGroups(t *testing.T) {
+func TestVerifyAcceptsTheStatisticsOfMjsonRowGroups(t *testing.T) {
 	const neighborhoodCount, intervalCount = 180, 100
 	state := apitest.NewState(neighborhoodCount, 7, firstInterval)
 	state.Neighborhoods[3].Sites[0].Name = strings.Repeat("Zürichberg ", 20)

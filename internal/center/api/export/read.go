@@ -66,6 +66,9 @@ var unsignedColumns = []string{
 	"supply_outage",
 }
 
+// listColumns are not in a CSV export. A conversion from another format has them, and they must be empty.
+var listColumns = []string{"included", "included_salt", "missing_meters", "subtotals"}
+
 // booleans has the words for true and false in PostgreSQL and the locales of spreadsheets.
 var booleans = map[string]bool{
 	"true": true, "t": true, "1": true, "wahr": true, "waar": true, "vrai": true, "vero": true, "verdadero": true,
@@ -78,6 +81,9 @@ func readCSV(file *os.File, visit totalVisitor) error {
 		isOptional := slices.Contains(unsignedColumns, column.name) || isSubtotalColumn(column.name) ||
 			isReactiveColumn(column.name)
 		columns = append(columns, table.Column{Name: column.name, Optional: isOptional})
+	}
+	for _, name := range listColumns {
+		columns = append(columns, table.Column{Name: name, Optional: true})
 	}
 	// The bytes up to the first row are copied, because file may be a pipe.
 	var prefix bytes.Buffer
@@ -136,6 +142,12 @@ func parseCSVRow(row table.Row) (*client.Total, error) {
 	}
 	if row.Text("reported_count") != "" {
 		total.ReportedCount = new(int(parseInteger("reported_count", 0, math.MaxInt32)))
+	}
+	for _, name := range listColumns {
+		if text := row.Text(name); text != "" && text != "[]" {
+			return nil, row.Errorf("%s has a value, but CSV has no lists: save the rows as Parquet or JSON Lines, "+
+				"or start from a CSV export", name)
+		}
 	}
 	parseCSVSubtotals(total, row, parseInteger)
 	reactiveErr := parseCSVReactive(total, row, parseInteger)
@@ -203,28 +215,33 @@ func readParquet(file *os.File, visit totalVisitor) (err error) {
 	if err != nil {
 		return fmt.Errorf("%s: not a Parquet export of totals: %w", file.Name(), err)
 	}
-	if err := checkParquetColumns(opened); err != nil {
+	retyped, schema := findRetypedColumns(opened.Schema())
+	if err := checkParquetColumns(opened, retyped); err != nil {
 		return fmt.Errorf("%s: %w", file.Name(), err)
 	}
 	if opened.NumRows() == 0 {
 		return nil // Package parquet cannot seek in an empty row group.
 	}
-	reader, int96Columns := parquet.NewReader(opened), listInt96Columns(opened.Schema())
+	reader := parquet.NewReader(opened)
 	defer reader.Close()
 	// client.Total reads a null as false or 0.
-	decodeTotal, decodeDerived := newRowDecoder[parquetRow](opened), newRowDecoder[derivedFields](opened)
+	decodeTotal, decodeDerived := newRowDecoder[parquetRow](schema), newRowDecoder[derivedFields](schema)
 	for rowNumber, rows := 1, make([]parquet.Row, 256); ; {
 		count, readErr := reader.ReadRows(rows)
 		for _, row := range rows[:count] {
-			convertInt96Timestamps(row, int96Columns)
 			total, totalErr := decodeTotal(row)
 			derived, derivedErr := decodeDerived(row)
 			if err := cmp.Or(totalErr, derivedErr); err != nil {
 				return fmt.Errorf("%s: row %d: %w", file.Name(), rowNumber, err)
 			}
-			derived.applyTo(&total.Total)
-			total.appendTo(&total.Total)
-			if err := visit(rowNumber, &total.Total); err != nil {
+			fields := &jsonRow{
+				Total: total.Total, FlatSubtotals: total.FlatSubtotals,
+				Final: derived.Final, CoveragePercent: derived.CoveragePercent,
+			}
+			if err := retyped.decodeInto(fields, row); err != nil {
+				return fmt.Errorf("%s: row %d: %w", file.Name(), rowNumber, err)
+			}
+			if err := visit(rowNumber, fields.buildTotal()); err != nil {
 				return err
 			}
 			rowNumber++
@@ -237,10 +254,10 @@ func readParquet(file *os.File, visit totalVisitor) (err error) {
 	}
 }
 
-// newRowDecoder returns a function that converts a row of file to a new Value, and leaves the row unchanged.
-func newRowDecoder[Value any](file *parquet.File) func(parquet.Row) (*Value, error) {
+// newRowDecoder returns a function that converts a row of source to a new Value, and leaves the row unchanged.
+func newRowDecoder[Value any](source parquet.Node) func(parquet.Row) (*Value, error) {
 	schema := parquet.SchemaOf(new(Value))
-	conversion, schemaErr := parquet.Convert(schema, file.Schema())
+	conversion, schemaErr := parquet.Convert(schema, source)
 	return func(row parquet.Row) (*Value, error) {
 		if schemaErr != nil {
 			return nil, schemaErr

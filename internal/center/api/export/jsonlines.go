@@ -1,0 +1,62 @@
+package export
+
+// DuckDB takes a file's keys from its first 20,480 rows, and refuses the file if a later row has another. So the
+// first row has every key, with null for those that the API omits.
+
+import (
+	"io"
+	"reflect"
+	"strings"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+type jsonLinesWriter[Row any] struct {
+	encoder *jsontext.Encoder
+	// needsEveryKey is true until the first row of a file.
+	needsEveryKey bool
+}
+
+// NewJSONLinesWriter returns a Writer that passes each row to output as one line. Its rows omit keys, as the API's do.
+func NewJSONLinesWriter[Row any](output io.Writer) Writer[Row] {
+	return newJSONLinesWriter[Row](output, false)
+}
+
+func newJSONLinesWriter[Row any](output io.Writer, startsFile bool) Writer[Row] {
+	return &jsonLinesWriter[Row]{jsontext.NewEncoder(output, json.FormatNilSliceAsNull(true)), startsFile}
+}
+
+func (w *jsonLinesWriter[Row]) Write(row *Row) error {
+	if !w.needsEveryKey {
+		return json.MarshalEncode(w.encoder, row)
+	}
+	w.needsEveryKey = false
+	object, err := json.Marshal(row, w.encoder.Options(), json.WithMarshalers(json.MarshalFunc(marshalLocalTime)))
+	if err != nil {
+		return err
+	}
+	var members map[string]jsontext.Value
+	if err := json.Unmarshal(object, &members); err != nil {
+		return err
+	}
+	object = object[:len(object)-len("}")]
+	for field := range reflect.TypeFor[Row]().Fields() {
+		if key, _, _ := strings.Cut(field.Tag.Get("json"), ","); members[key] == nil {
+			object = append(object, `,"`+key+`":null`...)
+		}
+	}
+	return w.encoder.WriteValue(append(object, '}'))
+}
+
+// marshalLocalTime writes a local offset of zero as "+00:00". If DuckDB sees only "Z", as in London's winter, it
+// refuses the offset of a later row.
+func marshalLocalTime(instant time.Time) ([]byte, error) {
+	if instant.Location() == time.UTC {
+		return instant.MarshalJSON()
+	}
+	return json.Marshal(instant.Format("2006-01-02T15:04:05.999999999-07:00"))
+}
+
+func (*jsonLinesWriter[Row]) Close() error { return nil }
