@@ -32,6 +32,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
 const scriptMeterCount = 20
@@ -288,7 +289,11 @@ func (s *script) buildOperation(name string, leader uint32, fence uint64) proto.
 	case "freeze":
 		return &rpc.Freeze{Fence: fence, Interval: interval, Epoch: epoch, Included: slots, Aggregate: []byte("opaque")}
 	case "count":
-		return &rpc.Count{Fence: fence, Interval: interval, Epoch: epoch, Reported: slots}
+		noSupply := slotset.New()
+		for _, slot := range s.takeList("no_supply", "") {
+			noSupply.Add(int(slot))
+		}
+		return &rpc.Count{Fence: fence, Interval: interval, Epoch: epoch, Reported: slots, NoSupply: noSupply}
 	case "get-frozen":
 		return &rpc.GetFrozen{Interval: interval}
 	case "publish":
@@ -304,6 +309,10 @@ func (s *script) formatOutcome(interval uint32) string {
 	explained := schemetest.Must(s.Explain(s.Store, "n0", interval, s.Now))
 	if record := schemetest.Must(ledger.ReadRecord(s.Store, 0, interval)); record != nil {
 		schemetest.Must(record, record.Verify(s.Deployment, "n0"))
+	}
+	if explained.NoSupplyCount > 0 {
+		return fmt.Sprintf("%s %s, %d reported, %d without supply, outage %t", explained.Status, explained.Reason,
+			explained.ReportedCount, explained.NoSupplyCount, explained.SupplyOutage)
 	}
 	if explained.Status == outcome.Withheld.String() && !explained.Final {
 		return "withheld " + explained.Reason + ", not final"

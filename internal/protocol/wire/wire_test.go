@@ -205,7 +205,7 @@ func TestMalformedBodiesAreRejected(t *testing.T) {
 		"handoff with a truncated report":    parseHandoff(makeBundle(2)[1:]),
 		"handoff above the bundle limit":     parseHandoff(makeBundle(MaxBundleCount + 1)),
 		"ack with status 0":                  parseAck(Ack{}.Append(nil)),
-		"ack with a status above the last":   parseAck(Ack{Status: StatusPremature + 1}.Append(nil)),
+		"ack with a status above the last":   parseAck(Ack{Status: StatusStatementStored + 1}.Append(nil)),
 		"ack with a byte after its last one": parseAck(append(Ack{Status: StatusIncluded}.Append(nil), 0)),
 	} {
 		if err == nil {
