@@ -63,6 +63,20 @@ func (f *feeder) reportError(position string, err error) error {
 	return nil
 }
 
+// dropInvalidVarh removes a Varh that is out of range from reading, and returns why. The active energy is then still
+// reported, unless the neighborhood needs both.
+func (f *feeder) dropInvalidVarh(reading *meter.Reading) error {
+	if reading.Varh == nil {
+		return nil
+	}
+	err := f.client.CheckReading(meter.Reading{Varh: reading.Varh})
+	if !errors.Is(err, meter.ErrOutOfRange) {
+		return nil
+	}
+	reading.Varh = nil
+	return fmt.Errorf("reactive energy: %w", err)
+}
+
 func isStopped(err error) bool {
 	return errors.Is(err, meter.ErrStorage) || errors.Is(err, meter.ErrNoKey)
 }

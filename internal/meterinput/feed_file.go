@@ -18,8 +18,8 @@ const rowsPerInvalidRow = 100
 type fileStep struct {
 	position string
 	reading  meter.Reading
-	// err is why the row has no reading.
-	err error
+	// err is why the row has no reading, and reactiveErr why its reading has no reactive energy.
+	err, reactiveErr error
 }
 
 // feedFile records the readings of the file at path as their intervals close. It skips
@@ -36,6 +36,7 @@ func (f *feeder) feedFile(ctx context.Context, path string) error {
 		step := fileStep{position: fmt.Sprintf("%s row %d", path, s.rowNumber), err: s.err}
 		if step.err == nil {
 			step.reading = carrier.roundSample(s)
+			step.reactiveErr = addRemedy(f.dropInvalidVarh(&step.reading))
 			step.err = addRemedy(f.client.CheckReading(step.reading))
 		}
 		steps[index] = step
@@ -64,7 +65,9 @@ func listRefusals(path string, steps []fileStep, rowErrors []error) (refusals []
 	for _, step := range steps {
 		switch {
 		case step.err == nil:
-			validCount++
+			if validCount++; step.reactiveErr != nil { // Many such rows mean a wrong unit, or a register.
+				rowErrors = append(rowErrors, fmt.Errorf("%s: %w", step.position, step.reactiveErr))
+			}
 		case errors.Is(step.err, errDisputedRow): // rowErrors has its error.
 		case errors.Is(step.err, meter.ErrEvicted):
 			evictedCount++

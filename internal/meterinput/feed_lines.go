@@ -2,6 +2,7 @@ package meterinput
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -72,6 +73,7 @@ func (l *lineFeeder) recordLine(line string) error {
 	if err != nil {
 		return err
 	}
+	reactiveErr := l.dropInvalidVarh(&reading)
 	now, closeTime, hasField := l.readClocks(), l.timing.CloseTime(reading.Interval), reading.ClosedAt != 0
 	age, tolerance := now.Wall.Sub(closeTime), l.getTolerance()
 	if !hasField {
@@ -97,7 +99,7 @@ func (l *lineFeeder) recordLine(line string) error {
 		return fmt.Errorf("%w: it closes in %s; interval_start must be that of an interval that has closed",
 			meter.ErrFuture, -age.Round(time.Second))
 	}
-	return addRemedy(l.client.Record(reading))
+	return addRemedy(cmp.Or(l.client.Record(reading), reactiveErr))
 }
 
 // estimateArrival returns the raw timer's value when the line of reading was written. After a stall of this process

@@ -224,10 +224,8 @@ func (p *p1Feeder) addReactive(telegram dsmr.Telegram, readAt time.Duration, rea
 	case reactive == nil || reactive.ClosedAt != reading.ClosedAt || reactive.Duration != reading.Duration:
 		return errReactiveSpan
 	default:
-		if reading.Varh = &reactive.Wh; errors.Is(p.client.CheckReading(*reactive), meter.ErrOutOfRange) {
-			reading.Varh = nil
-			return fmt.Errorf("reactive energy: %w", meter.ErrOutOfRange)
-		}
+		reading.Varh = &reactive.Wh
+		return p.dropInvalidVarh(reading)
 	}
 	return nil
 }

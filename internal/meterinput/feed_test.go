@@ -46,6 +46,9 @@ func (r *fakeRecorder) ObserveSourceClock(clock meter.SourceClock) error {
 }
 
 func (r *fakeRecorder) CheckReading(reading meter.Reading) error {
+	if reading.Varh != nil && max(*reading.Varh, -*reading.Varh) > meter.DefaultMaxReadingWh {
+		return meter.ErrOutOfRange
+	}
 	if max(reading.Wh, -reading.Wh) > meter.DefaultMaxReadingWh {
 		return fmt.Errorf("%w: %d Wh, expected less", meter.ErrOutOfRange, reading.Wh)
 	}

@@ -93,6 +93,18 @@ func TestReactiveLinesAndFiles(t *testing.T) {
 			text:     formatRows(lineHeader, "410,-35,900,0", "411,,900,0", "412,1.5,900,0", "413,0,900,0"),
 			readings: "0:410/-35 1:411 3:413/0", problem: "varh is not a whole number",
 		},
+		"line with a register": {
+			text:     formatRows(lineHeader, "410,900000,900,0", "411,7,900,0"),
+			readings: "0:410 1:411/7", problem: "reactive energy: reading is out of range",
+		},
+		"row with a spike": {
+			isFile: true, text: formatRows("interval_start,wh,varh", "410,-900000", "411,7"),
+			readings: "0:410 1:411/7", problem: "reactive energy: reading is out of range",
+		},
+		"file with a register": {
+			isFile: true, text: formatRows("interval_start,wh,varh", "410,249990", "411,250010", "412,250030"),
+			problem: "nothing was recorded",
+		},
 		"lines without varh": {text: formatRows("", "410,900,0", "410,900,0,3600"), problem: "duration is 0s"},
 		"header without varh": {
 			text: "interval_start,wh,duration_s,outage_s", problem: "header is not " + lineHeader,
