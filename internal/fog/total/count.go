@@ -42,7 +42,7 @@ func (t *Total) ListNoSupply() slotset.Set {
 
 // HandleStatement follows a new statement, from a meter or a merge. A suspended total resumes until it is counted.
 func (t *Total) HandleStatement() {
-	if t.HasCount() && !t.MeetsFloor() && !t.isCountCurrent() {
+	if t.HasCount() && !t.MeetsFloor() && t.count.noSupplyCount != t.ListNoSupply().Count() {
 		t.markDue()
 		t.applyEvent(eventStatementAdded)
 	}
