@@ -45,7 +45,7 @@ func Serve(u gateway.Uplink, send Sender) gateway.Disposition {
 		})
 		return gateway.Unavailable
 	}
-	reply, err := respondToSync(n, key, u.Body)
+	reply, err := respondToSync(n, key, u.Header, u.Body)
 	if err != nil {
 		return gateway.Malformed
 	}
@@ -79,12 +79,15 @@ func mayBeEnrolledElsewhere(n *replica.Neighborhood, key keys.Public) bool {
 }
 
 // respondToSync withholds a manifest that may be outdated, so that the meter asks the next replica.
-func respondToSync(n *replica.Neighborhood, key keys.Public, body []byte) ([]byte, error) {
+func respondToSync(n *replica.Neighborhood, key keys.Public, header wire.Header, body []byte) ([]byte, error) {
 	if rostersync.IsManifestRequest(body) && !n.CanConfirmRoster() {
 		return rostersync.MakeEmptyReply(body), nil
 	}
 	if rostersync.IsTimeRequest(body) {
 		return makeTimeReply(n, body), nil
+	}
+	if stated, _ := header.GetCapabilities(); stated&(wire.CapabilitySubtotals|wire.CapabilityReactive) == 0 {
+		return n.Config.SyncServer.RespondWithoutExtendedFormat(key, body)
 	}
 	return n.Config.SyncServer.Respond(key, body)
 }

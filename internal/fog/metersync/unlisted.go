@@ -124,7 +124,7 @@ func (s *UnlistedServer) serveUnlisted(n *replica.Neighborhood, source netip.Add
 		return
 	}
 	respond := func() {
-		if reply, err := respondToSync(n, r.key, r.body); err == nil {
+		if reply, err := respondToSync(n, r.key, r.header, r.body); err == nil {
 			s.replyToUnlisted(r, reply)
 		}
 	}

@@ -3,6 +3,7 @@ package rostersync
 import (
 	"bytes"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
@@ -167,4 +168,36 @@ func FuzzParseSections(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestEarlierFirmwareIsNotStoppedByAPastEpochOfTheExtendedFormat(t *testing.T) {
+	server, r := newTestServer(t, 20)
+	server.epochs = make([]servedEpoch, 4)
+	for index, isExtended := range []bool{false, true, false, true} {
+		other := *r
+		if other.Epoch = uint16(index + 1); isExtended {
+			other.Format = roster.ExtendedFormat
+		}
+		server.epochs[index].Roster = &other
+	}
+	listEpochs := func(respond func(keys.Public, []byte) ([]byte, error)) (epochs []uint16) {
+		download := NewDownload(SectionManifest, 7, nil)
+		reply, err := respond(r.Members[0].Key, download.AppendRequest(nil, r.Members[0].Key))
+		_, replyErr := download.HandleReply(reply)
+		manifest, parseErr := ParseManifest(download.GetResult())
+		if err := errors.Join(err, replyErr, parseErr); err != nil {
+			t.Fatal(err)
+		}
+		for _, entry := range manifest.Epochs {
+			epochs = append(epochs, entry.Epoch)
+		}
+		return epochs
+	}
+	// The last epoch stays, so that the meter names its format as the cause of its absence.
+	if epochs := listEpochs(server.RespondWithoutExtendedFormat); !slices.Equal(epochs, []uint16{1, 3, 4}) {
+		t.Errorf("earlier firmware gets the epochs %v, expected 1, 3 and 4", epochs)
+	}
+	if epochs := listEpochs(server.Respond); len(epochs) != 4 {
+		t.Errorf("other firmware gets the epochs %v, expected all 4", epochs)
+	}
 }

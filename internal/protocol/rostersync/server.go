@@ -167,6 +167,28 @@ func (s *Server) Respond(key keys.Public, requestBody []byte) (replyBody []byte,
 	return makeReply(address, section), nil
 }
 
+// RespondWithoutExtendedFormat is Respond for firmware that cannot parse roster.ExtendedFormat. Its manifest omits
+// such epochs before the last one that it can parse. The meter syncs in order, and would otherwise stop at a past
+// epoch for as long as that is served, which is until the epoch after the next.
+func (s *Server) RespondWithoutExtendedFormat(key keys.Public, requestBody []byte) (replyBody []byte, err error) {
+	if replyBody, err = s.Respond(key, requestBody); err != nil || !IsManifestRequest(requestBody) {
+		return replyBody, err
+	}
+	var omitted, trailing []uint16
+	for index := range s.epochs {
+		if r := s.epochs[index].Roster; r.Format == roster.ExtendedFormat {
+			trailing = append(trailing, r.Epoch)
+		} else {
+			omitted, trailing = append(omitted, trailing...), nil
+		}
+	}
+	manifest := s.makeManifest(key)
+	manifest.Epochs = slices.DeleteFunc(manifest.Epochs, func(entry ManifestEntry) bool {
+		return slices.Contains(omitted, entry.Epoch)
+	})
+	return makeReply(parseChunkAddress(requestBody[keys.Size:]), manifest.Append(nil)), nil
+}
+
 func (s *Server) makeManifest(key keys.Public) *Manifest {
 	manifest := &Manifest{
 		Generation: s.Generation(), RouteVersion: s.routeVersion, ForwardCount: uint8(len(s.listForwards(key))),
