@@ -14,7 +14,7 @@ node must hand out the same key, also after a restore.
 | Derived from the route version | No state, but a new cutoff or address changes the key, and relaying fails until the meters have the route. |
 | **Derived from the set of replicas and their keys** | Adding a replica changes it too. |
 
-With the last, only members of a set have ever received its key, whatever the history. A restore of the same set gives the same key.
+With the last, only members of a set and [their substitutes](self-repair.md) have ever received its key, whatever the history. A restore of the same set gives the same key.
 
 The derivation uses the center's agreement key in the neighborhood's latest roster. Using the first key forever would keep one key for each
 mesh, but a thief of that key could then forge relayed reports after its revocation. The cost: during a rotation, the neighborhoods of

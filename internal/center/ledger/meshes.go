@@ -181,7 +181,9 @@ func (u *update) storeMesh(mesh *ledgerpb.Mesh) {
 	u.indexMesh(mesh)
 	u.setMessage(makeKey(prefixMesh, number), mesh)
 	u.raiseAssignmentVersions(mergeSorted(previousReplicas, replicas))
-	if buildLink(previous) != buildLink(mesh) || changesRoutes || !slices.Equal(previousReplicas, replicas) {
+	changesKey := !slices.Equal(u.listKeyedReplicas(previous.GetDefinition()), u.listKeyedReplicas(mesh.Definition))
+	if buildLink(previous) != buildLink(mesh) || changesRoutes || changesKey ||
+		!slices.Equal(previousReplicas, replicas) {
 		u.raiseRouteVersions(u.ListMeshGroups(number))
 	}
 }

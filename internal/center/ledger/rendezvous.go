@@ -37,14 +37,11 @@ func (s *State) ListRendezvousNodes(mesh *rpc.Mesh) (nodes []uint32) {
 
 // EncodeRendezvousNodes returns the rostersync.SectionRendezvous of group.
 func (s *State) EncodeRendezvousNodes(group *Group) (section []byte, _ error) {
-	for _, node := range s.ListRendezvousNodes(s.GetMesh(group.Mesh).Definition) {
-		endpoint, err := ParseEndpoint(s.GetFogNode(node).Definition)
-		if err != nil {
-			return nil, err
-		}
+	endpoints, err := s.listEndpoints(s.ListRendezvousNodes(s.GetMesh(group.Mesh).Definition))
+	for _, endpoint := range endpoints {
 		section = endpoint.Append(section)
 	}
-	return section, nil
+	return section, err
 }
 
 // sampleFogNodes returns random fog nodes, possibly with repetitions, and all of them if there are few.

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"testing"
@@ -9,7 +10,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fogsum.example/fogsum/internal/center/centertest"
+	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
@@ -40,6 +43,23 @@ func TestMoveKeepsTheHomeAndTheFormerReplicas(t *testing.T) {
 	if !commitMove(c, moved, 0, 1, 2) || !proto.Equal(c.GetMesh(0).Definition, original) ||
 		!c.GetMesh(0).Moves[1].IsReturn {
 		t.Errorf("after the return, the mesh is %v", c.GetMesh(0))
+	}
+}
+
+func TestMeshKeyChangesOnlyWithTheHomeReplicas(t *testing.T) {
+	c := centertest.NewProvisionedCenter(centertest.NewSpec(0, 5))
+	centerKey := schemetest.Must(keys.NewPrivate(bytes.Repeat([]byte{1}, keys.Size)))
+	buildRoute := func() *roster.Route {
+		route, _, err := c.Ledger().GetState().BuildRoute(c.GetGroup(0), centerKey)
+		return schemetest.Must(route, err)
+	}
+	original := buildRoute()
+	commitMove(c, c.GetMesh(0).Definition, 1, 2, 3)
+	moved := buildRoute()
+	schemetest.Must(c.CommitChange(&rpc.ApplyRequest{RemovedFogNodes: []uint32{0}}))
+	if drained := buildRoute(); moved.MeshKey != original.MeshKey || drained.MeshKey == moved.MeshKey ||
+		drained.Version <= moved.Version {
+		t.Errorf("the routes are %+v, %+v after the move and %+v after the removal", original, moved, drained)
 	}
 }
 

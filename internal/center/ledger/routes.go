@@ -6,7 +6,9 @@ import (
 	"slices"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
+	"fogsum.example/fogsum/internal/protocol/clusterversion"
 	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 const meshKeyLabel = "fogsum/v3/mesh-key"
@@ -19,14 +21,15 @@ func (s *State) BuildRoute(group *Group, centerKey *keys.Private) (*roster.Route
 		Neighborhood: group.Number, KeySerial: group.GetCenterKeySerial(),
 		Version: group.RouteVersion, Link: buildLink(mesh),
 	}
-	for _, node := range mesh.Definition.Replicas {
-		endpoint, err := ParseEndpoint(s.GetFogNode(node).Definition)
-		if err != nil {
-			return nil, nil, err
-		}
-		route.Replicas = append(route.Replicas, endpoint)
+	var err error
+	if route.Replicas, err = s.listEndpoints(mesh.Definition.Replicas); err != nil {
+		return nil, nil, err
 	}
-	meshKey, err := deriveMeshKey(centerKey, group.Mesh, route.Replicas)
+	home, err := s.listEndpoints(s.SelectFogNodes(s.listKeyedReplicas(mesh.Definition)))
+	if err != nil {
+		return nil, nil, err
+	}
+	meshKey, err := deriveMeshKey(centerKey, group.Mesh, home)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -34,7 +37,27 @@ func (s *State) BuildRoute(group *Group, centerKey *keys.Private) (*roster.Route
 	return route, meshKey, nil
 }
 
-// deriveMeshKey returns a key that is a function of the set of replicas, so only a member
+func (s *State) listEndpoints(nodes []uint32) (endpoints []roster.Endpoint, _ error) {
+	for _, node := range nodes {
+		endpoint, err := ParseEndpoint(s.GetFogNode(node).Definition)
+		if err != nil {
+			return nil, err
+		}
+		endpoints = append(endpoints, endpoint)
+	}
+	return endpoints, nil
+}
+
+// listKeyedReplicas returns the nodes from which the mesh key derives. A move by the center keeps them, because
+// the fog would refuse every relayed report of the next interval, in which the meters only learn of the new route.
+func (s *State) listKeyedReplicas(mesh *rpc.Mesh) []uint32 {
+	if s.HasVersion(clusterversion.V5) && len(mesh.GetHomeReplicas()) > 0 {
+		return mesh.HomeReplicas
+	}
+	return mesh.GetReplicas()
+}
+
+// deriveMeshKey returns a key that is a function of the set of replicas, so only a member or a substitute
 // of that set has ever received it. It is not stored, and thus needs no care in a restore.
 func deriveMeshKey(centerKey *keys.Private, mesh uint32, replicas []roster.Endpoint) (*keys.Private, error) {
 	context := binary.BigEndian.AppendUint32(nil, mesh)

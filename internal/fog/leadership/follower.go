@@ -111,7 +111,7 @@ func (f *Follower) findRecordedLeader() *peer.Peer {
 // leader does. Otherwise it might lose a gateway, which would take the mesh from it, and lose it to leader again.
 func (f *Follower) isFailbackDue(leader *peer.Peer) bool {
 	m := f.mesh
-	if m.State.Mesh.Replicas[0] != m.Node || !m.IsJoined() || !m.LeaderStatus.GetIdle() {
+	if m.State.Mesh.Replicas[0] != m.Node || !m.IsJoined() || !m.LeaderStatus.GetIdle() || m.IsPrimaryNew() {
 		return false
 	}
 	return hasCenter(leader) &&

@@ -108,6 +108,17 @@ func (m *Mesh) HasNAT() bool { return m.State.Mesh.GetRadio().GetNat() }
 // HasReplica reports whether node, which may be this one, is a replica of the mesh.
 func (m *Mesh) HasReplica(node uint32) bool { return slices.Contains(m.State.Mesh.GetReplicas(), node) }
 
+// IsPrimaryNew reports whether meters may not know the primary yet. As a leader, it could send them nothing through
+// relays, because those datagrams have its own tag.
+func (m *Mesh) IsPrimaryNew() bool {
+	interval := m.Timing.IntervalAt(m.Center.GetTime())
+	return slices.ContainsFunc(m.Neighborhoods, func(n *Neighborhood) bool {
+		// An interval in the future comes from a wrong clock.
+		return len(n.ReplicaSince) > 0 && n.ReplicaSince[0] <= interval+1 &&
+			interval < n.ReplicaSince[0]+deployment.RouteDelayIntervals
+	})
+}
+
 // GetReportSize returns the bytes of the stored reports.
 func (m *Mesh) GetReportSize() (size int) {
 	for _, n := range m.Neighborhoods {

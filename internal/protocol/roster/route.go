@@ -49,8 +49,8 @@ type Route struct {
 	// Replicas is in order of preference for leadership.
 	Replicas []Endpoint
 	Link     Link
-	// MeshKey is the X25519 key whose private half the replicas share. It changes when a
-	// replica leaves, and is zero in formats 1 and 2.
+	// MeshKey is the X25519 key whose private half the replicas share. It changes when an
+	// operator changes them, and is zero in formats 1 and 2.
 	MeshKey   keys.Public
 	Signature []byte
 

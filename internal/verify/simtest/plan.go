@@ -137,9 +137,6 @@ func DrawPlan(seed uint64) Plan {
 		p.drawMixedFaults(random)
 	}
 	p.HasUpgrade = p.EpisodeCount > 0 && !p.HasHealthyMajority && drawChance(random, 10)
-	if p.EpisodeCount > 0 && !p.HasHealthyMajority && p.Timing.Interval < time.Minute && drawChance(random, 10) {
-		p.drawFogLoss(random)
-	}
 	return p
 }
 

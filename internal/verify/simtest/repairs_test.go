@@ -239,3 +239,20 @@ func TestLargeMeshOutlastsTheLossOfAllItsReplicas(t *testing.T) {
 		}
 	}
 }
+
+// The meters learn of a move only in the next collection, so it must keep the key of their relayed reports.
+func TestMovesOnARelayedMeshDelayNoTotal(t *testing.T) {
+	runForSeeds(t, "relays", 1, func(t *testing.T, seeded Plan) {
+		plan := multihopLink.newPlan(seeded.Seed, 7, 500, 500)
+		useRelays(&plan)
+		plan.FogCount, plan.HasScriptedFailure = 4, true
+		s := newLinkSimulation(plan)
+		s.scheduleFault(FogCrash, s.getCloseTime(firstInterval)+s.Timing.Interval/2, never/2, 0)
+		requireNoViolation(t, s)
+		s.repairs.requireMoveCount(1)
+		for _, id := range s.listTotalIDs(firstInterval + 7) {
+			requirePublishedBy(t, s, []totalID{id}, s.getCloseTime(id.interval)+s.Timing.Deadline)
+			t.Logf("%s takes %s", id, s.history.totals[id].settledAt-s.getCloseTime(id.interval))
+		}
+	})
+}

@@ -14,6 +14,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -47,13 +48,17 @@ func getTraceOutput() io.Writer {
 
 func TestSeeds(t *testing.T) { runSeeds(t, *seedCount, drawSeedPlan) }
 
-// drawSeedPlan adds partial partitions to a third of the plans with several faults. It draws from a stream of its own,
-// so that the regression tests which name a seed of DrawPlan keep their faults.
+// drawSeedPlan adds partial partitions to a third of the plans with several faults, and lost fog nodes to a tenth.
+// It draws from a stream of its own, so that the regression tests which name a seed of DrawPlan keep their faults.
 func drawSeedPlan(seed uint64) Plan {
 	const partitionStream = 46
 	plan, random := DrawPlan(seed), rand.New(rand.NewPCG(seed, partitionStream))
 	if plan.EpisodeCount > 0 && plan.MaxAddedLatency == 0 && drawChance(random, 33) {
 		plan.Faults = slices.Concat(plan.Faults, slices.Repeat([]Fault{FogPartialPartition}, 1+len(plan.Faults)/3))
+	}
+	if plan.EpisodeCount > 0 && !plan.HasHealthyMajority && plan.Timing.Interval < time.Minute &&
+		drawChance(random, 10) {
+		plan.drawFogLoss(random)
 	}
 	return plan
 }
