@@ -37,6 +37,11 @@ func (c *Collector) sendStatusRound() (wakeAt time.Duration) {
 	if !c.mayBeCollapsed() || m.now-c.answeredAt < m.Timing.MaxBackoff()/2 {
 		return never
 	}
+	// Without retries, a collapse from the burst ends when its frames expire. The acks would only prolong it.
+	if endAt := m.closedAt + m.Timing.Burst() + m.Timing.MaxBackoff(); m.now < endAt &&
+		m.policy.Retries.GetStatedPeriod() == 0 {
+		return endAt
+	}
 	if isOverdue := m.IsOverdue(m.closedInterval); round.interval != m.closedInterval || round.isOverdue != isOverdue {
 		round.interval, round.isOverdue, round.remaining = m.closedInterval, isOverdue, c.listMeters()
 	}

@@ -35,7 +35,7 @@ func (d *Dispatcher) handleReportRequest(
 		further = d.Transmitter.AddRelayed(now, fetch, header.Type == wire.TypeFetch, &answer, out)
 	}
 	if len(answer.Reports) > 0 && d.Link.IsOverdue(now, request.Interval) {
-		d.Transmitter.PostponeRetries(now, false)
+		d.Transmitter.PostponeRetriesForRequest(now)
 	}
 	header.Type = wire.TypeAnswer
 	d.Link.SendAnswer(n, replica, header, &answer, out)

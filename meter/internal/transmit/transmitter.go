@@ -242,6 +242,15 @@ func (t *Transmitter) PostponeRetries(now step.Time, isFinal bool) {
 	t.retries = step.RetryTimer{Due: now.Monotonic + delay + t.Timers.DrawJitter(2*delay)}
 }
 
+// PostponeRetriesForRequest is PostponeRetries after an answer with overdue reports. A link without spare capacity may
+// need most of an interval for the other meters' answers, and unasked retries would collapse it meanwhile.
+func (t *Transmitter) PostponeRetriesForRequest(now step.Time) {
+	if t.PostponeRetries(now, false); t.link.GetFallbackSpread() > 0 {
+		interval := t.link.GetTiming().Interval
+		t.retries.Due = max(t.retries.Due, now.Monotonic+interval/2+t.Timers.DrawJitter(interval/2))
+	}
+}
+
 // PostponeRetriesForAck is PostponeRetries after the ack of a pending report. It does not lengthen an earlier
 // postponement, because the acks of each new interval would then keep an older report from its retry.
 func (t *Transmitter) PostponeRetriesForAck(now step.Time, isFinal bool) {
