@@ -74,7 +74,7 @@ func (n NAT) RecordManifest(e *Epoch, slot int, isWithheld bool) {
 func (n NAT) GetPauseEnd(t Total) time.Duration {
 	end, e, mesh, timing := n.getMinorityWaitEnd(t), t.GetEpoch(), n.p.mesh, n.p.timing
 	for interval := n.p.getClosedInterval() + 2; ; interval-- {
-		readingEnd := mesh.GetCloseTime(interval) + timing.Burst() + timing.Cutoff
+		readingEnd := mesh.GetCloseTime(interval) + n.p.GetSpreadEnd() + timing.Cutoff
 		if readingEnd <= mesh.GetTime() {
 			return end
 		}

@@ -54,6 +54,8 @@ func (q *Queue) HandleRequest(u served.Uplink) gateway.Disposition {
 		}
 	}
 	setQueued(true)
+	// Behind a NAT only a manifest confirms a roster. Like an ack it is short, and ends retries that no window limits.
+	isPrompt := q.mesh.HasNAT() && rostersync.IsManifestRequest(u.Body) && !isInFirstSetup(u.Meter)
 	serve := func() {
 		setQueued(false)
 		if rostersync.IsManifestRequest(u.Body) {
@@ -63,15 +65,20 @@ func (q *Queue) HandleRequest(u served.Uplink) gateway.Disposition {
 		}
 		Serve(gateway.Uplink{Meter: u.Meter.Meter, Message: u.Message}, func(header wire.Header, body []byte) {
 			q.router.SendTo(u.Meter, u.From, header, body)
-			state.AddOneWay(wire.Overhead + len(body))
+			if !isPrompt {
+				state.AddOneWay(wire.Overhead + len(body))
+			}
 			state.AwaitSetup(func() bool { return isInFirstSetup(u.Meter) })
 			q.servedAt[u.GetID()] = q.mesh.Timer.Now
 		})
 	}
+	switch {
+	case isPrompt:
+		state.Reply(wire.Overhead+len(u.Body), serve)
 	// A meter without a slot cannot announce its address, and echoes to the old one may be keeping the window closed.
-	if state.GetCollector().IsSilent() && !address.IsStored(u.Meter, u.From.Address) {
+	case state.GetCollector().IsSilent() && !address.IsStored(u.Meter, u.From.Address):
 		state.Reply(0, serve)
-	} else {
+	default:
 		queue.Add(string(u.Body), serve)
 	}
 	return gateway.Accepted

@@ -25,12 +25,15 @@ type mode struct {
 	suppressesOverdueConfirmation bool
 	// hasShortUrgentBackoff is needed because a queued reply is lost once the NAT's binding has expired.
 	hasShortUrgentBackoff bool
+	// confirmsAtSendTime is needed because no request confirms a reading, so after an outage every meter asks.
+	confirmsAtSendTime bool
 }
 
 var modes = [...]mode{
 	membership.Direct: {}, membership.Relayed: {},
 	membership.NAT: {
 		checksForReset: true, asksAllAfterPause: true, suppressesOverdueConfirmation: true, hasShortUrgentBackoff: true,
+		confirmsAtSendTime: true,
 	},
 }
 
@@ -84,6 +87,12 @@ func (s *Syncer) isConfirmationDue(now step.Time, isFallback bool) bool {
 		}
 		if s.suppressConfirmation(now) || !s.Timers.ExpireOrArm(now, current.confirmAt) ||
 			s.Link.DeferRouted(now, &current.confirmAt, s.Link.GetRelaySpread(now)) {
+			return false
+		}
+	}
+	if modes[s.n.Mode].confirmsAtSendTime && s.Link.GetCongestedTime() > 0 && s.Outbox.HasUnencryptedReading() {
+		closeAt := now.ConvertToMonotonic(s.Link.GetTiming().CloseTime(s.GetOpenInterval(now) - 1))
+		if !s.Timers.ExpireOrArm(now, closeAt+s.Link.GetSchedule().SendDelay) {
 			return false
 		}
 	}
