@@ -35,7 +35,7 @@ func (t *echoTargets) addCandidate(meter *Meter) {
 func (m *Mesh) CheckLink() (wakeAt time.Duration) {
 	wakeAt = m.monitorBurst()
 	for _, c := range m.collectors {
-		timeout, maxPeriod := c.GetTimeout(), m.Timing.MaxBackoff()/4
+		timeout, maxPeriod := c.getEchoTimeout(), m.Timing.MaxBackoff()/4
 		if !c.HasQueued() { // A link with spare capacity can afford to have its return noticed sooner.
 			maxPeriod = m.Timing.RadioTimeout()
 		}
@@ -55,6 +55,18 @@ func (m *Mesh) CheckLink() (wakeAt time.Duration) {
 		wakeAt = min(wakeAt, c.GetEchoTime(timeout, maxPeriod), c.sendStatusRound())
 	}
 	return wakeAt
+}
+
+// getEchoTimeout keeps the echoes to a small part of a slow link behind a NAT while that delivers other datagrams.
+// Their answers would otherwise sustain its collapse.
+func (c *Collector) getEchoTimeout() time.Duration {
+	const exchangesPerEcho = 20
+	m := c.mesh
+	if !m.policy.NeedsBinding() || !c.HasQueued() || m.now-c.lastReceivedAt >= m.Timing.RadioTimeout() {
+		return c.GetTimeout()
+	}
+	period := time.Duration(exchangesPerEcho / max(c.GetRate(), 1) * float64(time.Second))
+	return max(c.GetTimeout(), min(period, 2*m.Timing.RadioTimeout()))
 }
 
 // monitorBurst sends an echo when a fast link is idle while reports should be arriving, and returns the time of the
@@ -126,7 +138,7 @@ func (c *Collector) sendEchoToLastSender() {
 	m, t := c.mesh, &c.echoTargets
 	if !m.policy.NeedsBinding() && !m.HasHeads() || !c.IsSilent() {
 		t.lastSender = nil
-	} else if t.lastSender != nil && m.now >= t.senderEchoAt+c.GetTimeout() {
+	} else if t.lastSender != nil && m.now >= t.senderEchoAt+c.getEchoTimeout() {
 		t.lastSender.sendEcho(scheduler.KindLinkCheck)
 		t.lastSender, t.senderEchoAt = nil, m.now
 	}

@@ -13,10 +13,11 @@ func (meter *Meter) HasOverloadSchedule() bool {
 	return meter.Epoch.mesh.policy.AssignsOverloadSpread() && meter.supportsOverload()
 }
 
-// NeedsIncludedCount reports whether the meter may have had HasOverloadSchedule since the previous close.
+// NeedsIncludedCount reports whether an ack should save the meter its polls for earlier outcomes. It should behind a
+// NAT on any link that has been at its capacity, as an overloaded one has.
 func (meter *Meter) NeedsIncludedCount() bool {
-	policy := meter.Epoch.mesh.policy
-	return (policy.AssignsOverloadSpread() || policy.GetOverloadSpread() > 0) && meter.supportsOverload()
+	c := meter.collector
+	return c != nil && c.mesh.policy.NeedsBinding() && c.HasQueued() && meter.supportsOverload()
 }
 
 func (meter *Meter) supportsOverload() bool {
