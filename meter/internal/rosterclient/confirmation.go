@@ -94,7 +94,7 @@ func (s *Syncer) observeGeneration(now step.Time, interval uint32, generation ui
 	switch {
 	case isUnconfirmed:
 	case !s.hasManifest() && generation == known:
-		s.withheldCount, n.ConfirmedThrough = 0, min(max(n.ConfirmedThrough, provenHorizon), horizon)
+		s.withheld, n.ConfirmedThrough = withheldManifests{}, min(max(n.ConfirmedThrough, provenHorizon), horizon)
 		if current != nil && current.goal == goalConfirmation && n.ConfirmedThrough == horizon {
 			s.session = nil
 		}

@@ -86,7 +86,7 @@ func (s *Syncer) handleManifest(now step.Time, section []byte, out *step.Output)
 		return err
 	}
 	current.manifestHorizon = min(current.requestHorizon, s.client.getContactHorizon(now))
-	current.isLeaving, s.withheldCount = current.manifest.ForwardCount > 0, 0
+	current.isLeaving, s.withheld = current.manifest.ForwardCount > 0, withheldManifests{}
 	s.observeResetStep(now, current.manifest.Generation)
 	entries := current.manifest.Epochs
 	if len(entries) > 0 {

@@ -2,6 +2,7 @@ package rosterclient
 
 import (
 	"fmt"
+	"math/bits"
 
 	"fogsum.example/fogsum/internal/protocol/rostersync"
 	"fogsum.example/fogsum/internal/protocol/wire"
@@ -21,8 +22,7 @@ type Syncer struct {
 	syncedThrough uint32
 	// resetCheckInterval is the last interval that scheduleResetCheck has handled.
 	resetCheckInterval uint32
-	// withheldCount counts the replicas that have withheld the manifest: see handleWithheldManifest.
-	withheldCount int
+	withheld           withheldManifests
 }
 
 func (s *Syncer) hasManifest() bool { return s.session != nil && s.session.manifest != nil }
@@ -74,16 +74,28 @@ func (s *Syncer) retry(now step.Time) {
 	s.session.delayStart(now, s.Link.DrawBackoff(s.session.failureCount))
 }
 
+// withheldManifests counts the replies without a manifest. replicas has a bit for the route index of each sender.
+type withheldManifests struct {
+	count    int
+	replicas uint16
+}
+
 // handleWithheldManifest follows the reply of a replica without the center. Once each replica has given that reply,
 // the session pauses for an interval.
 func (s *Syncer) handleWithheldManifest(now step.Time) {
 	previousGoal, replicaCount := s.session.goal, len(s.n.Route.Replicas)
+	s.withheld.count++
+	s.withheld.replicas |= 1 << s.n.GetPreferred()
 	s.session.failureCount = 0
 	s.retry(now)
 	s.session.goal = previousGoal
-	if s.withheldCount++; s.withheldCount >= replicaCount {
-		if s.withheldCount = replicaCount - 1; modes[s.n.Mode].asksAllAfterPause {
-			s.withheldCount = 0
+	asksAll, minCount := modes[s.n.Mode].asksAllAfterPause, replicaCount
+	if asksAll && bits.OnesCount16(s.withheld.replicas) < replicaCount {
+		minCount *= 2 // The silent replica may be the only one with the center, and one lost request must not hide it.
+	}
+	if s.withheld.count >= minCount {
+		if s.withheld = (withheldManifests{}); !asksAll {
+			s.withheld.count = replicaCount - 1
 		}
 		interval := s.Deployment.Timing.Interval
 		s.session.activity = paused

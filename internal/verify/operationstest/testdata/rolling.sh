@@ -159,7 +159,7 @@ until fogsum totals --from "$(<first-start)" --to "$end" --included --format jso
   ! grep -q '"final":false' final.jsonl; do sleep 0.5; done
 fogsum upgrade status --neighborhood oak | tee status.txt
 grep -E '^- +3 +oak-1 oak-2 oak-3$' status.txt
-grep -E '^base subtotals +7 ' status.txt
+grep -E '^base subtotals overload supply_statements +7 ' status.txt
 fogsum verify final.jsonl --deployment deployment/deployment.yaml
 touch load-stop
 wait "$previous_load"
