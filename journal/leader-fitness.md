@@ -27,17 +27,25 @@ Only the leader reports, and only while a replica is unreachable. Reports held d
 `TestLastingPartialPartitionEndsWithOneLeaderThatServesTheMesh`, with 90 seeds in each row, before and after. Each partition has 12 totals of the neighborhood that meets its floor.
 Many leave no replica with both the center and the meters.
 
-@@TABLE@@
+| Replicas | Takeovers | Most in one partition | Partitions with one after 8 intervals | On time, of 1,080 | Unpublished although servable |
+| --- | --- | --- | --- | --- | --- |
+| 3 | 167, 32 | 15, 1 | 6, 0 | 712, 732 | 6, 0 |
+| 3, NAT | 200, 31 | 13, 2 | 10, 0 | 799, 853 | 35, 0 |
+| 5 | 324, 44 | 21, 2 | 15, 0 | 991, 1,019 | 0, 0 |
+| 5, NAT | 303, 43 | 21, 1 | 14, 0 | 925, 971 | 17, 0 |
+
+No partition has fewer timely totals than before. 720 others, from seed 5000, pass too. Of 6,000 fresh seeds of `TestSeeds`, with 6,737 partial partitions, only 46005301 fails, as it did before:
+it has 40 relays on 50 kbit/s behind a NAT.
 
 | Case, in virtual time | Before | After |
 | --- | --- | --- |
-| Only a cut-off replica hears the meters: its first total | 138 to 153 s | @@DIRECT@@ |
-| The same behind a NAT | Not during the partition | @@NAT@@ |
+| Only a cut-off replica hears the meters: its first total | 138 to 153 s | 102 to 112 s |
+| The same behind a NAT | Not during the partition | 134 to 162 s |
 | Two of three replicas crash, 15 and 30 s after the close | The survivor waited for the deadline | Published within 3 s of the cutoff |
 | The leader loses its meters, a follower and two center nodes at the freeze | Over 3 s added in 11 of 20 seeds | In none |
 | `relays-150`, 20 seeds: median and worst storm total | 48.1 and 53.7 s | 48.3 and 52.5 s |
 
-The four `fog-partition*` scenarios on real processes added 0.4 to 2.1 s in two runs each, and `fog-kill` 0.4 s.
+The four `fog-partition*` scenarios on real processes added 0.4 to 2.1 s in two runs each, and `fog-kill` 0.4 s. `five-replicas` added 4.9 to 5.4 s before and 5.2 to 6.1 s after, in three runs each.
 
 ## What the model and the tests found
 
@@ -52,9 +60,15 @@ The four `fog-partition*` scenarios on real processes added 0.4 to 2.1 s in two 
 | One timeout of 34 s suffices for a leader's silence. In a run of 2.4 million meters, the slowest totals had lost two replicas for 60 s, and this would have gained them nothing. | Their timelines | The leader reports as soon as it misses a heartbeat, so the first report is due within 8 s. |
 | Every preferred follower sees what this one does. One that had lost the leader never saw it lose the center, and cost 0.75 s. | The trace of `partial-partition-adds-timeouts` | Such a follower does not count in the rank. |
 
+The model's three properties hold in each of these:
+
 | Replicas | Groups of meters | Shortfalls of an earlier partition | States |
 | --- | --- | --- | --- |
-@@STATES@@
+| 3 | 3 | no | 170,000 |
+| 3 | 2 | yes | 115,000 |
+| 4 | 2 | no | 1.7 million |
+| 5 | 1 | yes | 39.8 million |
+| 5 | 2 | no | 272.9 million |
 
 ## A slow center
 

@@ -81,9 +81,9 @@ var mutations = []mutation{
 		Freshness,
 	},
 	{
-		"ignore_the_backhaul_round_trip", "fog/centerclient/client.go",
-		"c.Delays.StallTimeout + 3*c.roundTrip",
-		"c.Delays.StallTimeout / 2",
+		"ignore_the_backhaul_round_trip", "fog/peer/peer.go",
+		"p.tolerance + 3*p.roundTrip/2",
+		"p.tolerance / 20",
 		StableLeader,
 	},
 	{
