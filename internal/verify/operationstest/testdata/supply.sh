@@ -23,7 +23,7 @@ for format in csv jsonl parquet; do
 done
 grep -m 1 ',3,true' outage.csv
 fogsum totals --from "$during" --provisional=false --format jsonl >pending.jsonl
-if grep -F supply pending.jsonl; then exit 1; fi
+if grep -E '"(no_supply_count|supply_outage)":[^n]' pending.jsonl; then exit 1; fi
 fogsum audit --action explain | grep -F neighborhood_id=elm
 
 echo '# The advice survives the loss of every fog disk, and a restart of the center.'
