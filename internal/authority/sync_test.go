@@ -8,9 +8,11 @@ import (
 	"strings"
 	"testing"
 
+	"fogsum.example/fogsum/internal/center/site"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/operator/enrollment"
 	"fogsum.example/fogsum/internal/operator/inventory"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 // listExportRows returns the rows of meter and neighborhood for newMoveFixture, without omittedIDs.
@@ -130,4 +132,15 @@ func TestDoubtfulFeedersNeedConfirmation(t *testing.T) {
 	f.requireText(err, `feeder "01" is at substation "s0"`)
 	_, err = f.planChanges("add,c,ash,,02,s1")
 	f.requireText(err, `on the feeders ["02"], so this creates them`)
+}
+
+func TestRowsMayHaveAFormerFeederName(t *testing.T) {
+	f := newEmptyFixture(t)
+	f.fleet.AskConfirmation = errors.New
+	f.applyProposal(f.proposeChanges("add,a,elm,,east,s0"), "size:elm")
+	f.fleet.Feeders = site.IndexFeeders([]*rpc.Feeder{{Names: []string{"01", "east"}}})
+	_, err := f.planChanges("add,b,elm,,01,s0", "add,c,oak,,01,s0", "add,d,oak,,east,s0")
+	f.requireSuccess(err)
+	_, err = f.planChanges("add,c,ash,,01,s1")
+	f.requireText(err, `feeder "east" is at substation "s0"`)
 }

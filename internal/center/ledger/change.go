@@ -123,7 +123,8 @@ func (u *update) putNeighborhood(neighborhood *rpc.Neighborhood) error {
 		return err
 	}
 	if u.GetGroup(group.Number) == nil {
-		group.Feeder = neighborhood.Feeder
+		// The feeder may have been renamed since the roster was planned.
+		group.Feeder = u.Feeders.GetCurrentName(neighborhood.Feeder)
 	} else {
 		group.SiteChanges = u.ListSiteChanges(group) // The first substation outlives a change of mesh.
 	}

@@ -97,3 +97,17 @@ func TestRatingsNeedClusterVersion5(t *testing.T) {
 		t.Errorf("the feeders are %s, expected none, as in the release of version 4", actual)
 	}
 }
+
+func TestNeighborhoodThatWasPlannedBeforeARenameGetsTheNewName(t *testing.T) {
+	c := centertest.NewProvisionedCenter(centertest.NewSpec(0, 5))
+	added := &rpc.Neighborhood{Number: 1, Id: "n1", Feeder: "f0", Mesh: c.GetGroup(0).Mesh}
+	rename := &rpc.FeederChange{Name: "f0", NewName: "east"}
+	schemetest.Must(c.CommitChange(&rpc.ApplyRequest{FeederChanges: []*rpc.FeederChange{rename}}))
+	for range 2 {
+		schemetest.Must(c.CommitChange(&rpc.ApplyRequest{Neighborhoods: []*rpc.Neighborhood{added}}))
+		if changes := c.Ledger().GetState().ListSiteChanges(c.GetGroup(1)); len(changes) != 1 ||
+			changes[0].Feeder != "east" {
+			t.Errorf("the sites are %v, expected one on feeder east", changes)
+		}
+	}
+}

@@ -44,13 +44,13 @@ func FetchFeederDirectory(ctx context.Context, c *Client) (*FeederDirectory, err
 	return newFeederDirectory(c.Deployment.Timing, c.getOpenInterval(), neighborhoods, response.GetFeeders()), err
 }
 
-// resolveFeederName returns the current name of a feeder, so that a former one does not split its roll-ups.
-func resolveFeederName(ctx context.Context, c *Client, name string) (string, error) {
+// FetchFeeders returns the feeders that have a rating or a former name.
+func FetchFeeders(ctx context.Context, c *Client) (site.Feeders, error) {
 	if version, err := c.GetClusterVersion(ctx); err != nil || version < clusterversion.V5 {
-		return name, err
+		return nil, err
 	}
 	response, err := callUnary(ctx, c, rpcgrpc.AdminClient.ListFeeders, &rpc.ListFeedersRequest{})
-	return site.IndexFeeders(response.GetFeeders()).GetCurrentName(name), err
+	return site.IndexFeeders(response.GetFeeders()), err
 }
 
 func newFeederDirectory(
@@ -235,4 +235,46 @@ func (d *FeederDirectory) PlanRename(name, newName string) (*rpc.ApplyRequest, e
 		}
 	}
 	return request, nil
+}
+
+// PlanMove returns the entries that put a neighborhood on the feeder of change. A rename applies from the next
+// interval, so until then the neighborhood must take the name that the others have, or it would split their roll-ups.
+func (d *FeederDirectory) PlanMove(status *rpc.NeighborhoodStatus, change *rpc.SiteChange) []*rpc.SiteChange {
+	current, first := d.feeders.GetCurrentName(change.Feeder), cmp.Or(change.FirstInterval, d.openInterval)
+	changes := []*rpc.SiteChange{change}
+	change.Feeder = current
+	var histories []site.History
+	for _, other := range d.neighborhoods {
+		if len(d.feeders[current].GetNames()) > 1 {
+			histories = append(histories, site.BuildHistory(other.SiteChanges))
+		}
+	}
+	findName := func(interval uint32) string {
+		for _, history := range histories {
+			if name := history.FindSite(interval).Feeder; d.feeders.GetCurrentName(name) == current {
+				return name
+			}
+		}
+		return current
+	}
+	if first > d.openInterval || findName(first) == current {
+		return changes
+	}
+	change.FirstInterval, change.Feeder = first, findName(first)
+	for interval := first + 1; changes[len(changes)-1].Feeder != current; interval++ {
+		if slices.ContainsFunc(site.ListEntries(status.SiteChanges...), func(entry site.Entry) bool {
+			return entry.Field == site.FieldFeeder && entry.FirstInterval == interval
+		}) {
+			break // That entry ends the move.
+		}
+		name := findName(interval)
+		if interval > d.openInterval {
+			name = current
+		}
+		if name != changes[len(changes)-1].Feeder {
+			changes = append(changes,
+				&rpc.SiteChange{Neighborhood: change.Neighborhood, FirstInterval: interval, Feeder: name})
+		}
+	}
+	return changes
 }

@@ -72,3 +72,24 @@ func TestFeederRenameKeepsScheduledMoves(t *testing.T) {
 		}
 	}
 }
+
+func TestMoveTakesTheNameThatItsFeederHasInEachInterval(t *testing.T) {
+	for _, move := range []struct {
+		openInterval, firstInterval uint32
+		feeder, expected            string
+	}{
+		{19, 0, "East", "[{19 feeder f0} {20 feeder East}]"},
+		{19, 30, "f0", "[{30 feeder East}]"},
+		{21, 18, "f0", "[{18 feeder f0} {20 feeder East}]"},
+		{21, 0, "f0", "[{0 feeder East}]"},
+		{19, 0, "007", "[{0 feeder 007}]"},
+	} {
+		d := newTestFeederDirectory()
+		d.openInterval = move.openInterval
+		changes := d.PlanMove(d.neighborhoods[2],
+			&rpc.SiteChange{FirstInterval: move.firstInterval, Feeder: move.feeder})
+		if actual := fmt.Sprint(site.ListEntries(changes...)); actual != move.expected {
+			t.Errorf("the entries of %+v are %s", move, actual)
+		}
+	}
+}

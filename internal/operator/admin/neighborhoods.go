@@ -117,9 +117,11 @@ func (c *Client) ChangeSite(
 	if err := topology.checkNameUnused(status, change.Name); err != nil {
 		return nil, err
 	}
-	if change.Feeder, err = resolveFeederName(ctx, c, change.Feeder); err != nil {
+	feeders, err := FetchFeeders(ctx, c)
+	if err != nil {
 		return nil, err
 	}
+	change.Feeder = feeders.GetCurrentName(change.Feeder)
 	switch known := topology.findFeeder(change.Feeder); known {
 	case change.Feeder:
 	case "":
@@ -132,7 +134,8 @@ func (c *Client) ChangeSite(
 	}
 	n := proto.CloneOf(status.Neighborhood)
 	change.Neighborhood = n.Number
-	request := &rpc.ApplyRequest{SiteChanges: []*rpc.SiteChange{change}}
+	directory := newFeederDirectory(c.Deployment.Timing, c.getOpenInterval(), topology.Neighborhoods, feeders.List())
+	request := &rpc.ApplyRequest{SiteChanges: directory.PlanMove(status, change)}
 	if change.Substation != "" && change.Substation != topology.findMesh(n.Mesh).GetMesh().GetName() {
 		if warnings, err = c.moveNeighborhood(topology, status, n, change.Substation); err != nil {
 			return nil, err
@@ -173,6 +176,22 @@ func (c *Client) WithdrawSiteChange(
 	request := &rpc.ApplyRequest{SiteWithdrawals: []*rpc.SiteWithdrawal{
 		{Neighborhood: n.Number, FirstInterval: firstInterval, Field: string(field)},
 	}}
+	if field == site.FieldFeeder {
+		feeders, err := FetchFeeders(ctx, c)
+		if err != nil {
+			return nil, err
+		}
+		// Without the entry, the neighborhood would stay on a former name for good.
+		previous := site.BuildHistory(remaining).FindSite(firstInterval).Feeder
+		switch feeders.GetCurrentName(previous) {
+		case previous:
+		case site.BuildHistory(status.SiteChanges).FindSite(firstInterval).Feeder:
+			return nil, fmt.Errorf("that change renames feeder %q; to undo it, use fogsum feeder rename", previous)
+		default:
+			return c.ChangeSite(ctx, name, &rpc.SiteChange{FirstInterval: firstInterval, Feeder: previous},
+				func(string) error { return nil })
+		}
+	}
 	withdrawn := site.BuildHistory(status.SiteChanges).FindSite(firstInterval).Substation
 	last := site.BuildHistory(remaining).FindSite(math.MaxUint32).Substation
 	_, hasFogNode := topology.MapSubstations()[last]

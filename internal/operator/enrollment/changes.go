@@ -324,6 +324,7 @@ func (p *changePlanner) addMeter(n *neighborhood, member roster.Member, rowNumbe
 func (p *changePlanner) findOrCreateNeighborhood(site inventory.Site) (*neighborhood, error) {
 	n := p.neighborhoods[site.Neighborhood]
 	_, hasFogNode := p.fogByName[site.Substation]
+	site.Feeder = p.Feeders.GetCurrentName(site.Feeder)
 	switch {
 	case n == nil && (site.Feeder == "" || site.Substation == ""):
 		return nil, fmt.Errorf("neighborhood %q does not exist; to create it, give its feeder and substation",
@@ -341,7 +342,7 @@ func (p *changePlanner) findOrCreateNeighborhood(site inventory.Site) (*neighbor
 		n.waiting.ReplicaCount, p.isCreated[n] = uint32(p.ReplicaCount), true
 		n.isListed = true
 		p.applySettings(n)
-	case site.Feeder != "" && site.Feeder != n.waiting.Feeder:
+	case site.Feeder != "" && site.Feeder != p.Feeders.GetCurrentName(n.waiting.Feeder):
 		return nil, fmt.Errorf("neighborhood %q is on feeder %q, not %q", n.id, n.waiting.Feeder, site.Feeder)
 	case site.Substation == "" || site.Substation == n.waiting.Substation || n.waiting.Substation == "":
 	case n.isNew:

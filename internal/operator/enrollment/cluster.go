@@ -32,6 +32,9 @@ func FetchFleet(ctx context.Context, client *admin.Client) (fleet *Fleet, err er
 	if fleet.ClusterVersion, err = client.GetClusterVersion(ctx); err != nil {
 		return nil, err
 	}
+	if fleet.Feeders, err = admin.FetchFeeders(ctx, client); err != nil {
+		return nil, err
+	}
 	fleet.ScanRosters = func(ids []string, selection rpc.RosterSelection, visit func(roster.Schedule)) error {
 		return client.ScanRosters(ctx, ids, selection, visit)
 	}

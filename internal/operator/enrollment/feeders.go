@@ -16,7 +16,8 @@ func (p *changePlanner) confirmFeeders() error {
 		return n.latest == nil ||
 			!n.latest.IsClosing()
 	}) {
-		feeder, first := n.waiting.Feeder, firstByFeeder[n.waiting.Feeder]
+		feeder := p.Feeders.GetCurrentName(n.waiting.Feeder)
+		first := firstByFeeder[feeder]
 		if first == nil {
 			firstByFeeder[feeder] = n
 		}

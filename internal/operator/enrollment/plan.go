@@ -34,6 +34,8 @@ import (
 type Fleet struct {
 	Deployment *deployment.Deployment
 	Topology   admin.Topology
+	// Feeders resolves the former names of renamed feeders.
+	Feeders site.Feeders
 	// Rosters holds the roster.Schedule of one neighborhood after another. With ScanRosters, it needs only the
 	// latest roster of each, and no members.
 	Rosters []*roster.Roster
