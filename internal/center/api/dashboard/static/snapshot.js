@@ -2,7 +2,7 @@
 
 import { encodeRange, fetchRows, sendRequest } from "./api.js";
 import { fetchDirectory } from "./directory.js";
-import { catchFailure } from "./failures.js";
+import { fetchPart } from "./failures.js";
 import { fetchMeter } from "./meter.js";
 import { fetchPhases } from "./phases.js";
 import { fetchHistory } from "./steps.js";
@@ -71,14 +71,23 @@ export async function fetchSnapshot(view, previous) {
   const feederKey = JSON.stringify([feederRange, slowKey, view.ranksByPeak || info.feed_cursor]);
   /** @type {import("./failures.js").Failures} */
   const failures = new Map();
+  /** @type {Partial<Record<import("./failures.js").Part, unknown>>} */
+  const parameters = {
+    totals: single,
+    curves: [view.group, range],
+    phases: [view.group, range],
+    feeders: feederRange,
+    meter: view.meterID,
+    "names and limits": firstInterval,
+  };
   /**
    * @template Result
    * @param {import("./failures.js").Part} part
-   * @param {() => Promise<Result> | null} fetchPart
+   * @param {() => Promise<Result> | null} requestPart
    * @param {Result | false} [current] that of previous, if it is still current
    */
-  const loadPart = (part, fetchPart, current) =>
-    catchFailure(failures, part, current && !previous?.failures.has(part) ? current : fetchPart());
+  const loadPart = async (part, requestPart, current) =>
+    current && !previous?.failures.has(part) ? current : fetchPart(failures, part, parameters[part], requestPart);
   const [totals, history, phases, overdue, provisional, feeders, meter, fogNodes, findings, collectors] =
     await Promise.all([
       loadPart(
@@ -104,13 +113,14 @@ export async function fetchSnapshot(view, previous) {
     (row) => !row.neighborhood || previous?.directory.has(row.neighborhood),
   );
   const knownDirectory = hasKnownNames ? previous?.directory : undefined;
-  const directoryRequest =
-    knownDirectory && previous?.directoryKey === directoryKey && !previous.failures.has("names and limits")
-      ? knownDirectory
-      : fetchDirectory(info, firstInterval);
+  const requestDirectory = () => fetchDirectory(info, firstInterval);
   const directory = knownDirectory
-    ? ((await catchFailure(failures, "names and limits", directoryRequest)) ?? knownDirectory)
-    : await directoryRequest;
+    ? ((await loadPart(
+        "names and limits",
+        requestDirectory,
+        previous?.directoryKey === directoryKey && knownDirectory,
+      )) ?? knownDirectory)
+    : await requestDirectory();
   const keys = { historyKey, slowKey, directoryKey, feederKey };
   const lists = { totals: totals ?? [], overdue: overdue ?? [], provisional: provisional ?? [] };
   const parts = { history, phases, feeders, meter, fogNodes, findings, collectors };

@@ -22,7 +22,8 @@ describe("dashboard", () => {
       assert.equal(await page.locator(`#fleet-grid .${state}`).count(), expectedCount, state);
     }
     const lastCell = await page.locator("#fleet-grid .cell").last().boundingBox();
-    assert.ok(lastCell && lastCell.width >= 6, JSON.stringify(lastCell));
+    const feedersHeight = (await page.locator("#feeders-card").boundingBox())?.height ?? 0;
+    assert.ok(lastCell && lastCell.width >= 6 && lastCell.y - feedersHeight < 700, JSON.stringify(lastCell));
     await checkOnScreen(page, "#fleet-grid");
     await waitForText(page, ".notice.overdue", "n4797 2 totals since Jan 7, 19:00");
     await waitForText(page, "#fog-legend", "1,196 serving1 degraded3 down");
@@ -102,7 +103,7 @@ describe("dashboard", () => {
     await waitForText(page, "#history-note", "Of 11 intervals");
     assert.match(
       await downloadCSV(page),
-      /\n,,2027-01-06T22:00:00Z,.*,s2,[\d.]+,0,true,,0,.*,2027-01-06T22:00:00Z,[\d.]+\n$/,
+      /\n,,2027-01-06T22:00:00Z,.*,s2,[\d.]+,0,true,,0,0,,,(,[\d.]+){3},2027-01-06T22:00:00Z,[\d.]+\n$/,
     );
   });
 

@@ -115,6 +115,19 @@ describe("health", () => {
     });
   }
 
+  testPage("keeps refreshing while one request hangs, and shows its late answer", FLEET_URL, async (page) => {
+    await waitForText(page, "#summary", "Net load");
+    /** @type {import("playwright-core").Route[]} */
+    const heldRoutes = [];
+    await page.route("**/v1/fog-nodes*", (route) => void heldRoutes.push(route));
+    await waitForText(page, "#partial", "Not loaded: fog nodes. The center has not answered yet.");
+    await waitForText(page, "#fog-card .failure", "its state is unknown");
+    for (let count = 0; count < 3; count++) await page.waitForRequest("**/v1/overdue*");
+    assert.equal(heldRoutes.length, 1);
+    await heldRoutes[0].continue();
+    await page.locator("#partial").waitFor({ state: "hidden" });
+  });
+
   testPage("asks for no sign-in after a reload during an outage", FLEET_URL, async (page) => {
     await waitForText(page, "#summary", "Net load");
     await page.route("**/v1/*", (route) => route.fulfill({ status: 503 }));
