@@ -35,7 +35,7 @@ Many leave no replica with both the center and the meters.
 | 5, NAT | 303, 43 | 21, 1 | 14, 0 | 925, 971 | 17, 0 |
 
 No partition has fewer timely totals than before. 720 others, from seed 5000, pass too. Of 6,000 fresh seeds of `TestSeeds`, with 6,737 partial partitions, only 46005301 fails, as it did before:
-it has 40 relays on 50 kbit/s behind a NAT.
+it has 40 relays on 50 kbit/s behind a NAT. Seeds 583 (a late ack on 50 kbit/s behind a NAT) and 4452 (relays, a late total just after a failback) fail too, and were not traced to a cause.
 
 | Case, in virtual time | Before | After |
 | --- | --- | --- |

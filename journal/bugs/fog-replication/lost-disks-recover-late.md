@@ -43,7 +43,7 @@ Seed 7402083 of `TestSeedsOfASlowMeshBehindANAT` then failed, and no other test.
 [Other changes](slow-follower-blocks-totals.md) flip that seed too, so it needs a fix of its own first.
 
 **Fix.** The same charge, a round later. That seed still flips with any change: with 40 other draws each, the seven plans of its test fail 13 times before the new leadership, 20 times with it, and 16 times with this charge too.
-Seeds 7402083 and 7404614 now fail. Deferring the backlog until the retry limit, also with short intervals, left that count at 16, and was undone. Leadership has no part in this bug. With the deep queue, seeds 0 to 39 took 153 to 187 s before and at most 172 s after, and seeds 1000 to 1039 took 150 to 174 s.
+Seeds 7402083 and 7404614 failed then, and passed again after other changes, which is no evidence of a fix. Deferring the backlog until the retry limit, also with short intervals, left that count at 16, and was undone. Leadership has no part in this bug. With the deep queue, seeds 0 to 39 took 153 to 187 s before and at most 172 s after, and seeds 1000 to 1039 took 150 to 174 s.
 
 The slower uploads exposed an older bug. A meter whose report had been discarded counted as silent while the request for its offsets was still queued, and the last one was left out
 in 4 of 24 runs of `TestRelayWhoseNewAddressIsLostWithEveryDiskIsNotLeftOut`. Such a meter is no longer silent.
