@@ -41,6 +41,8 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 | [totals-by-events](totals-by-events.md) | A total advances for an event, a deadline or an awaited input, and not in every step. |
 | [collection-packages](collection-packages.md) | Liveness, scheduling and the link modes are packages of their own. |
 | [leadership-model](leadership-model.md) | A new leader merges from every replica that it reaches, and a model checks what a receipt means. |
+| [leader-fitness](leader-fitness.md) | A follower takes over if it is fitter than the leader, whose report the center relays. |
+| [self-repair](self-repair.md) | The center replaces failed fog nodes, and meters ask rendezvous nodes for a lost route. |
 | [late-totals](late-totals.md) | A total below the floor stays open, and is sealed when its meters return. |
 | [replication](replication.md) | Views with a leader. Superseded by acks after the freeze. |
 | [view-model](view-model.md) | A model of those views. Superseded by the leadership model. |
@@ -130,6 +132,7 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 | [meter-input](meter-input.md) | Lines and files give interval energy only, and P1 has one rule against the last accepted telegram. |
 | [bad-samples](bad-samples.md) | A reading is refused if one bad sample of a register could explain it. |
 | [live-sources](live-sources.md) | A live source states each length, or the meter times a P1 port itself. |
+| [supply-outages](supply-outages.md) | An advisory statement in its own datagram, which only counts read. |
 | [grid-changes](grid-changes.md) | A new epoch can close a neighborhood or supersede scheduled changes. |
 | [api-design](api-design.md) | Each outcome is signed, and the feed is in commit order. |
 | [api-queries](api-queries.md) | Queries read the ledger in tiles, in constant memory. |
@@ -152,6 +155,7 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 | [independent-check-restore-and-upgrade](independent-check-restore-and-upgrade.md) | Random runs lost nothing, and directed cases found lost totals and commands. |
 | [independent-check-history](independent-check-history.md) | An independent check found five defects in history segments, one of which could lose history. |
 | [independent-check-subtotals](independent-check-subtotals.md) | Subtotals on relayed meshes were exact under faults, and a mixed mesh without neighbor tables collapses. |
+| [independent-check-reactive](independent-check-reactive.md) | Reactive energy on real processes: no wrong total, and two causes of missing meters. |
 | [independent-check-growth](independent-check-growth.md) | The history check after the restructuring of the fog found no wrong total. |
 | [simulator](simulator.md) | Simulated meters share event loops and sockets. |
 | [deterministic-simulation](deterministic-simulation.md) | Seeded runs use the real state machines and real cryptography. |
