@@ -142,7 +142,7 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations:
-          summary: "History accumulates in the Raft snapshot, which slows a new node. Run fogsum upgrade status, and read the leader's log."
+          summary: "History accumulates in the Raft snapshot, which slows a new node. Check the archive in fogsum status, run fogsum upgrade status, and read the leader's log."
       - alert: FogsumExportStalled
         expr: time() - (max(max_over_time(fogsum_api_feed_caught_up_timestamp_seconds{token=~"export.*"}[1h])) or vector(0)) > 30 * 60
         for: 10m

@@ -88,6 +88,29 @@ func TestCommitWaitsForTheArchiveWithoutATimeout(t *testing.T) {
 	}
 }
 
+func TestWaitForTheArchiveIsAFindingUntilItIsForgotten(t *testing.T) {
+	f := newFixture(1)
+	checkFindingCount := func(expected uint32) {
+		t.Helper()
+		counts := schemetest.Must(f.GetStatus(f.Store, 1, f.Now)).FindingCounts
+		if counts["sealing_stalled"] != expected {
+			t.Errorf("the findings are %v, expected %d of sealing_stalled", counts, expected)
+		}
+	}
+	schemetest.Must(f.CommitChange(&rpc.ApplyRequest{HasArchive: new(true)}))
+	f.addIntervals(first, first+13)
+	f.Now = f.Now.Add(3 * time.Hour)
+	f.runKeepers(voters...)
+	checkFindingCount(0)
+	f.Now = f.Now.Add(11 * time.Minute)
+	checkFindingCount(1)
+	schemetest.Must(f.CommitChange(&rpc.ApplyRequest{HasArchive: new(false)}))
+	f.runKeepers(voters...)
+	if checkFindingCount(0); len(f.listSegments()) == 0 {
+		t.Error("the manifest is empty, expected the segment that had waited")
+	}
+}
+
 // faultyDisk holds the segments of one node. Each write fails with ENOSPC once freeWriteCount is 0.
 type faultyDisk struct {
 	files          *vfs.MemFS

@@ -26,11 +26,16 @@ const (
 	noticeIntervalCount = 8640
 	// outcomeBytes is about the size of an outcome with subtotals.
 	outcomeBytes = 250
+	// A segment's copies are overdue after maxSealingWait, or after maxSealingWaitIntervals if that is shorter.
+	maxSealingWait          = 10 * time.Minute
+	maxSealingWaitIntervals = 4
 
 	lowDiskRemedy = "Enlarge the disk, or shorten a retention (fogsum history set). All center nodes store the " +
 		"same data, so equal disks fill together."
 	missingSegmentsRemedy = "Wait while the node copies them, and erase or remove no other center node meanwhile. " +
 		"For those that no peer has, start the archive, or copy the files from a backup into the node's segments/."
+	sealingStalledRemedy = "Start the archive and every center node, and check their disks. If the archive is gone " +
+		"for good, start a new one, or run fogsum backup forget-archive."
 	unlistedSegmentsRemedy = "They may be the only copy of the history that followed a backup. Copy them, and " +
 		"restore from a later source, or with fogsum center restore --segments. Delete them only if that history " +
 		"is not needed."
@@ -103,6 +108,13 @@ func describeHistory(state *ledger.State, nodes []*rpc.StorageStatus) *rpc.Histo
 
 func (b *statusBuilder) checkStorage() {
 	b.response.History = describeHistory(b.state, b.ListStorage(b.now))
+	timeout := min(maxSealingWait, maxSealingWaitIntervals*b.config.Deployment.Timing.Interval)
+	if proposal := b.state.GetSegmentState().Proposal; proposal != nil && b.state.Metadata.Recovery.GetHasArchive() &&
+		b.state.GetProposalAge(b.now) > timeout {
+		b.appendFinding(&rpc.Finding{Kind: "sealing_stalled", Subject: "center", Detail: fmt.Sprintf(
+			"The next segment waits for the archive's copy, and %d center nodes have theirs. Meanwhile the database "+
+				"grows, and the retention deletes no meter list.", len(proposal.ConfirmedNodes))})
+	}
 	for _, node := range b.response.History.Nodes {
 		name := pki.Identity{Role: pki.RoleCenter, Node: node.Node}.String()
 		if b.IsDiskLow(node) {

@@ -65,7 +65,7 @@ func writeRecovery(output io.Writer, status *rpc.GetStatusResponse) {
 	switch lag := (time.Duration(status.ArchiveLagMs) * time.Millisecond).Round(time.Second); {
 	case status.ArchivedIndex > 0 && lag <= maxArchiveLag:
 		description = fmt.Sprintf("current, at log entry %d", status.ArchivedIndex)
-	case status.ArchivedIndex > 0:
+	case status.ArchivedIndex > 0 && (status.Recovery == nil || status.Recovery.HasArchive): // It is not forgotten.
 		description = fmt.Sprintf("BEHIND by %s, at log entry %d", lag, status.ArchivedIndex)
 	case status.Recovery.GetHasArchive():
 		description = fmt.Sprintf("BEHIND: it has reported no snapshot of this center for %s", lag)
