@@ -7,6 +7,7 @@ import (
 
 	"fogsum.example/fogsum/internal/fog/linkmode"
 	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
 // meshView implements linkmode.Mesh, whose methods would otherwise be part of the interface of Mesh.
@@ -81,7 +82,13 @@ func (meter *Meter) GetSchedule() (roundTime, sendDelay time.Duration) {
 		rank = deployment.GetSlotRank(meter.Epoch.Neighborhood, meter.Slot)
 		minRoundTime = min(minRoundTime, c.mesh.Timing.Burst())
 	}
-	return max(c.GetRoundTime(), minRoundTime), c.mesh.policy.GetSendDelay(c.getLoad(), rank)
+	return max(c.GetRoundTime(), minRoundTime), c.mesh.policy.GetSendDelay(c.getLoad(), meter.describeSender(rank))
+}
+
+func (meter *Meter) describeSender(rank uint32) linkmode.Sender {
+	e := meter.Epoch
+	retries := e.mesh.Timing.IsMultihop() && e.source.GetCapabilities(int(meter.Slot)).Has(wire.CapabilityBase)
+	return linkmode.Sender{Rank: rank, RetriesDeferred: retries}
 }
 
 // IsLinkFull is linkmode.Mode.IsFull for the meter's collector.

@@ -5,6 +5,7 @@ package collection
 import (
 	"time"
 
+	"fogsum.example/fogsum/internal/fog/linkmode"
 	"fogsum.example/fogsum/internal/fog/liveness"
 	"fogsum.example/fogsum/internal/fog/scheduler"
 	"fogsum.example/fogsum/internal/protocol/wire"
@@ -39,7 +40,8 @@ func (meter *Meter) schedule(dueAt time.Duration) {
 		return
 	}
 	if t, _ := meter.findMissingTotal(); t != nil && meter.IsReachable() {
-		meter.collector.QueueRequest(&meter.entry, meter.selectClass(t), max(dueAt, t.getRequestStart(meter)))
+		dueAt = max(dueAt, t.getRequestStart(meter), t.getBurstWait(meter))
+		meter.collector.QueueRequest(&meter.entry, meter.selectClass(t), dueAt)
 	}
 }
 
@@ -121,16 +123,28 @@ func (meter *Meter) addMiss(hasAnswered bool) {
 		HasAnswered: hasAnswered, IsLinkLossy: meter.isLinkLossy(), IsResumed: meter.Epoch.isResumed(),
 		Slot: meter.Slot,
 	})
-	if tickCount > 0 {
+	switch {
+	case tickCount > 0 || meter.describeSender(meter.rank).RetriesDeferred:
 		meter.schedule(m.now + time.Duration(tickCount)*m.Timing.Tick())
-	} else { // A deferred meter's route is repaired later, so its retry precedes the others to meet the same seal.
+	default: // A deferred meter's route is repaired later, so its retry precedes the others to meet the same seal.
 		meter.schedule(m.now - meter.getDeferral())
 	}
 }
 
+// getBurstWait returns the time before which a request to meter would collapse a link that the unasked reports fill,
+// as after a failover in the burst. One meter in probeStride is exempt, so that a failed gateway is found meanwhile.
+func (t *TotalLink) getBurstWait(meter *Meter) time.Duration {
+	const probeStride = 16
+	m, c := t.epoch.mesh, meter.collector
+	if !m.Timing.IsMultihop() || meter.rank%probeStride == 0 || m.policy.GetDeferral(c.getLoad(), linkmode.Sender{}) == 0 {
+		return minTime
+	}
+	return t.GetCloseTime() + m.Timing.Burst() + time.Duration(t.getRequestPosition(meter))
+}
+
 func (meter *Meter) getDeferral() time.Duration {
 	if c := meter.collector; c != nil {
-		return c.mesh.policy.GetDeferral(c.getLoad(), meter.rank)
+		return c.mesh.policy.GetDeferral(c.getLoad(), meter.describeSender(meter.rank))
 	}
 	return 0
 }

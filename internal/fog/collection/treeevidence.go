@@ -20,9 +20,9 @@ const (
 	rerouteTicks, idleProbeTicks = 12, 4
 	// noticeTicks is the time in which a head that is not polled announces new reports.
 	noticeTicks = 8
-	// repairTicks is the time in which a network stack usually replaces a parent that has lost a datagram, and
-	// slowRepairTicks that in which it always has, and the border router knows the new route.
-	repairTicks, slowRepairTicks = 40, 56
+	// repairTicks is the time in which a network stack replaces a parent that has lost a datagram, and the border router
+	// learns the new route.
+	repairTicks = 56
 	// After stallTicks without a new report from any head, the meters probably wait for requests.
 	stallTicks = 12
 	// sampleSize is the number of requests to a collector's missing meters that must time out.
@@ -174,32 +174,35 @@ func (c *Collector) hasDrainedHeads() bool {
 // GetRepairEnd implements total.Link. A mesh with alternate parents needs no longer cutoff, not even for its other
 // meters.
 func (t *TotalLink) GetRepairEnd() time.Duration {
-	m, closeAt, end := t.epoch.mesh, t.GetCloseTime(), t.getUnaskedEnd()
-	if t.Interval != m.closedInterval ||
-		!slices.ContainsFunc(m.tree.heads, func(h *head) bool { return h.meter.hasAlternateParents() }) {
+	m, end := t.epoch.mesh, t.getUnaskedEnd()
+	hasTree := slices.ContainsFunc(m.tree.heads, func(h *head) bool { return h.meter.hasAlternateParents() })
+	if t.Interval != m.closedInterval || m.policy.NeedsBinding() || !hasTree && !m.Timing.IsMultihop() {
 		return end
 	}
-	end = max(end, m.getRerouteEnd())
-	if slices.ContainsFunc(m.tree.heads, func(h *head) bool { return h.isActive() && !h.expectsPolls }) {
+	if hasTree {
+		end = max(end, m.getRerouteEnd())
+	}
+	if hasTree && slices.ContainsFunc(m.tree.heads, func(h *head) bool { return h.isActive() && !h.expectsPolls }) {
 		end = max(end, m.getRerouteEnd()+m.convertTicks(noticeTicks))
 	}
 	// A relay without alternate parents also keeps the reports of other neighborhoods.
 	for _, e := range m.epochs {
-		if other := e.FindTotal(t.Interval); other != nil && other.lacksMeterOutsideTree() {
-			if 50*other.CountMissing() > other.CountEnrolled() { // With so many dark, some are probably parents.
-				return max(end, closeAt+m.Timing.Burst()+m.convertTicks(slowRepairTicks))
-			}
-			end = max(end, closeAt+m.Timing.Burst()+m.convertTicks(repairTicks))
+		if other := e.FindTotal(t.Interval); other != nil && (other == t || m.HasHeads()) {
+			end = max(end, other.getRouteRepairEnd())
 		}
 	}
 	return end
 }
 
-func (t *TotalLink) lacksMeterOutsideTree() bool {
+// getRouteRepairEnd returns the time by which each missing meter outside the tree has a route, if it is alive. Its
+// report starts that repair. One that the previous total lacks has started it an interval ago.
+func (t *TotalLink) getRouteRepairEnd() time.Duration {
+	m, end := t.epoch.mesh, minTime
 	for meter := range t.iterateMissing {
-		if meter.collector != nil && !t.usesTree(meter) && !t.hasNoReading(meter) {
-			return true
+		if meter.collector != nil && !t.usesTree(meter) && !t.hasNoReading(meter) &&
+			meter.omittedInterval != t.Interval-1 {
+			end = max(end, t.GetCloseTime()+m.Timing.Burst()+meter.getDeferral()+m.convertTicks(repairTicks))
 		}
 	}
-	return false
+	return end
 }

@@ -21,6 +21,8 @@ const (
 	maxRoundBursts = 4.0 / 3
 	// A meter replaces a failed parent only after it has sent. A longer deferral would leave too little time for that.
 	minDeferralTicks, maxDeferralTicks = 5, 11
+	// A meter that retries needs no request after that repair. So it can wait until the round of requests has passed it.
+	minRetriedDeferralTicks, maxRetriedDeferralTicks = 6, 21
 )
 
 // NeedsBinding implements Mode.
@@ -60,10 +62,10 @@ func (Direct) IsFull(Load) bool { return false }
 func (d Direct) GetRetryStart() time.Duration { return d.p.GetSpreadEnd() }
 
 // GetSendDelay implements Mode.
-func (d Direct) GetSendDelay(load Load, rank uint32) time.Duration {
-	if delay := d.getSpreadDelay(load, rank); delay > 0 {
+func (d Direct) GetSendDelay(load Load, sender Sender) time.Duration {
+	if delay := d.getSpreadDelay(load, sender.Rank); delay > 0 {
 		return delay
-	} else if deferral := d.computeDeferral(load, load.Rate, rank); deferral > 0 {
+	} else if deferral := d.computeDeferral(load, load.Rate, sender); deferral > 0 {
 		return d.p.timing.Burst() + deferral
 	}
 	return 0
@@ -80,18 +82,21 @@ func (d Direct) getSpreadDelay(load Load, rank uint32) time.Duration {
 }
 
 // GetDeferral implements Mode.
-func (d Direct) GetDeferral(load Load, rank uint32) time.Duration {
-	return d.computeDeferral(load, load.PreviousRate, rank)
+func (d Direct) GetDeferral(load Load, sender Sender) time.Duration {
+	return d.computeDeferral(load, load.PreviousRate, sender)
 }
 
-// computeDeferral returns the time after the burst at which the meter with rank sends on a link with rate, or 0.
-func (d Direct) computeDeferral(load Load, rate float64, rank uint32) time.Duration {
-	deferredCount := d.countDeferred(load, rate)
-	if int(rank) >= deferredCount {
+// computeDeferral returns the time after the burst at which sender sends on a link with rate, or 0.
+func (d Direct) computeDeferral(load Load, rate float64, sender Sender) time.Duration {
+	deferredCount, rank := d.countDeferred(load, rate), int(sender.Rank)
+	if rank >= deferredCount {
 		return 0
 	}
-	tickCount := minDeferralTicks + (maxDeferralTicks-minDeferralTicks)*int(rank)/deferredCount
-	return time.Duration(tickCount) * d.p.timing.Tick()
+	first, last := minDeferralTicks, maxDeferralTicks
+	if sender.RetriesDeferred {
+		first, last = minRetriedDeferralTicks, maxRetriedDeferralTicks
+	}
+	return time.Duration(first+(last-first)*rank/deferredCount) * d.p.timing.Tick()
 }
 
 // countDeferred returns the number of deferred meters on a link with rate. They have the lowest ranks.

@@ -33,10 +33,10 @@ type Mode interface {
 	IsFull(load Load) bool
 	// GetRetryStart returns the time after a close from which no meter defers an attempt.
 	GetRetryStart() time.Duration
-	// GetSendDelay returns the time after a close at which the meter with rank should send unasked.
-	GetSendDelay(load Load, rank uint32) time.Duration
-	// GetDeferral returns by how much the send delay that this meter got in the previous interval exceeds the burst.
-	GetDeferral(load Load, rank uint32) time.Duration
+	// GetSendDelay returns the time after a close at which sender should send unasked.
+	GetSendDelay(load Load, sender Sender) time.Duration
+	// GetDeferral returns by how much the send delay that sender got in the previous interval exceeds the burst.
+	GetDeferral(load Load, sender Sender) time.Duration
 	// GetPollTime returns the time that the link needs for the holders' polls of one deadline, or 0 if that is small.
 	GetPollTime(load Load) time.Duration
 	// GetShareRate returns the share exchanges per second that the link is expected to carry, or 0.
@@ -100,6 +100,14 @@ type Load struct {
 	// HasCollected means that the rates are from a collection behind a NAT, and not from a key setup.
 	HasCollected bool
 	RoundTrip    time.Duration
+}
+
+// Sender describes one meter of a collector.
+type Sender struct {
+	// Rank is its position among them.
+	Rank uint32
+	// RetriesDeferred means that it repeats a deferred report until a request or an ack arrives.
+	RetriesDeferred bool
 }
 
 // Activity holds the times of a mesh's last close, last new report or answer, and last datagram of any kind.

@@ -28,7 +28,7 @@ func TestOnlyADirectMeshDefersMeters(t *testing.T) {
 	p := linkmode.NewPolicy(linkmode.Config{Timing: timing}, &fakeMesh{})
 	for _, hasHeads := range []bool{false, true, false} {
 		p.SetHasHeads(hasHeads)
-		if delay := p.GetSendDelay(load, 0); (delay > timing.Burst()) == hasHeads {
+		if delay := p.GetSendDelay(load, linkmode.Sender{}); (delay > timing.Burst()) == hasHeads {
 			t.Errorf("hasHeads=%t gives a send delay of %s, expected a deferral only without heads", hasHeads, delay)
 		}
 	}

@@ -122,7 +122,7 @@ func computeLevelDelay(fraction, spread, burst float64) float64 {
 }
 
 // GetDeferral implements Mode.
-func (NAT) GetDeferral(Load, uint32) time.Duration { return 0 }
+func (NAT) GetDeferral(Load, Sender) time.Duration { return 0 }
 
 // GetPollTime implements Mode. It is 0 unless the neighborhoods are so small that the polls outnumber the reports. The
 // meters' timeouts follow the round time in an ack, which must then cover the polls.

@@ -6,12 +6,12 @@ import "time"
 type Relayed struct{ Direct }
 
 // GetSendDelay implements Mode. No meter is deferred, because handoffs do not pass the border router.
-func (r Relayed) GetSendDelay(load Load, rank uint32) time.Duration {
-	return r.getSpreadDelay(load, rank)
+func (r Relayed) GetSendDelay(load Load, sender Sender) time.Duration {
+	return r.getSpreadDelay(load, sender.Rank)
 }
 
 // GetDeferral implements Mode.
-func (Relayed) GetDeferral(Load, uint32) time.Duration { return 0 }
+func (Relayed) GetDeferral(Load, Sender) time.Duration { return 0 }
 
 // GetShareRate implements Mode. The bundles of this interval do not show how many single exchanges the link carries.
 func (Relayed) GetShareRate(load Load) float64 { return max(load.Rate, load.PreviousRate) }

@@ -53,6 +53,30 @@ func (directMode) scheduleOverdueRetry(l *Link, now step.Time, timer *step.Retry
 	return l.GetRetryDelay(now, *timer)
 }
 
-func (directMode) limitBackoff(*Link, step.Time, *step.RetryTimer, uint32) {}
+// deferredRetryTicks bounds the time between the retries of a deferred report, until Timing.RetryLimit.
+const deferredRetryTicks = 8
+
+// IsDeferred reports whether a fog node without a NAT means to request each report before its first attempt.
+func (l *Link) IsDeferred() bool {
+	return l.schedule.RoundTime > 0 && l.schedule.SendDelay > l.GetTiming().Burst()
+}
+
+// DrawDeferredRetry returns the time of the first retry of a deferred report. By then the fog has usually asked every
+// meter that it can reach.
+func (l *Link) DrawDeferredRetry(now step.Time, interval uint32) time.Duration {
+	timing := l.GetTiming()
+	period, closeAt := deferredRetryTicks*timing.Tick(), now.ConvertToMonotonic(timing.CloseTime(interval))
+	return max(now.Monotonic+period, closeAt+timing.Deadline*3/5) + l.Timers.DrawJitter(period)
+}
+
+// limitBackoff sends a deferred report soon after the repair of its route. A request could follow that only once the
+// border router knows the route, and the requests to all absent meters have timed out.
+func (directMode) limitBackoff(l *Link, now step.Time, timer *step.RetryTimer, interval uint32) {
+	timing := l.GetTiming()
+	age := now.Wall.Sub(timing.CloseTime(interval))
+	if l.IsDeferred() && timing.IsMultihop() && age >= timing.Deadline*3/5 && age < timing.RetryLimit() {
+		timer.Due = min(timer.Due, now.Monotonic+l.Timers.DrawUpTo(deferredRetryTicks*timing.Tick()))
+	}
+}
 
 func (directMode) deferRouted(*Link, step.Time, *time.Duration, time.Duration) bool { return false }

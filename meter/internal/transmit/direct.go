@@ -16,13 +16,13 @@ const longBacklogCount = 16
 type directMode struct{}
 
 func (directMode) sendFirstAttempt(t *Transmitter, now step.Time, report *outbox.Report, out *step.Output) {
-	switch schedule := t.link.GetSchedule(); {
+	switch {
 	case !t.link.IsAnswered(): // The fog may be unable to request the report.
 		t.startRetries(now, report)
-	case !t.address.IsValid() && schedule.RoundTime > 0 && schedule.SendDelay > t.link.GetTiming().Burst():
-		// The fog usually asks before such a SendDelay has passed, so the address may have changed, which this firmware
-		// does not report. The fog may also be merely slow, so it gets one RoundTime to ask.
-		due := now.Monotonic + schedule.RoundTime + t.Timers.DrawJitter(schedule.RoundTime/3)
+	case t.link.IsDeferred() && (t.link.GetTiming().IsMultihop() || !t.address.IsValid()):
+		// The fog usually asks before such a SendDelay has passed, so the route has probably failed, or the address has
+		// changed unnoticed. The fog may also be merely slow, and earlier retries would then collapse the link.
+		due := t.link.DrawDeferredRetry(now, report.Interval)
 		t.retries = step.RetryTimer{Due: due, AttemptCount: 1}
 		t.Timers.ScheduleWakeup(due)
 	default:
