@@ -66,7 +66,7 @@ func (meter *Meter) finishRequestOf(
 	return scheduler.Request{}, 0, false
 }
 
-// recoverFromOutage discards the final rounds and misses that fell into the outage of c. A seal on them would leave
+// recoverFromOutage discards the final rounds, timeouts and misses that fell into the outage of c. A seal on them would leave
 // out live meters.
 func (c *Collector) recoverFromOutage(wasMeshDown bool) {
 	m := c.mesh
@@ -79,6 +79,7 @@ func (c *Collector) recoverFromOutage(wasMeshDown bool) {
 		if e.IsIn(c) {
 			for _, t := range e.Totals {
 				t.CancelFinalRound()
+				t.setDarkCount(0)
 			}
 			e.resetAfterOutage(c)
 		}

@@ -90,7 +90,7 @@ func (meter *Meter) RecordEntry(origin *Meter, e wire.Entry, isNewShare bool) {
 func (meter *Meter) setRoute(h *head, e wire.Entry) {
 	r := &meter.route
 	isFirst := !r.isCurrent()
-	r.hasShareRequest = r.hasShareRequest && !isFirst
+	r.hasShareRequest = r.hasShareRequest && r.head == h
 	r.head, r.isForwardable = h, !e.HasNoRoute
 	if isFirst && meter.collector == nil { // Without an address it gets no request, and so has no timeout.
 		meter.requestAddress()
@@ -228,10 +228,18 @@ func (d *downlink) confirmShareRequests(isLatest bool, now time.Duration) {
 // needs a drained head, so that a backlog of entries causes no direct requests.
 func (d *downlink) pruneShares(h *head) {
 	timeout := shareTicks*h.getMesh().Timing.Tick() + shareRoundTrips*h.meter.collector.GetRoundTrip()
+	hasOverdue := false
 	d.shares = slices.DeleteFunc(d.shares, func(s forwardedShare) bool {
-		t := s.meter.Epoch.FindTotal(h.interval)
-		return t == nil || !t.IsRecovering() || s.deliveredAt != never && h.drainedAt >= s.deliveredAt+timeout
+		if t := s.meter.Epoch.FindTotal(h.interval); t == nil || !t.IsRecovering() {
+			return true
+		}
+		isOverdue := s.deliveredAt != never && h.drainedAt >= s.deliveredAt+timeout
+		hasOverdue = hasOverdue || isOverdue
+		return isOverdue
 	})
+	if hasOverdue {
+		h.getMesh().refreshRoutes()
+	}
 }
 
 // forwardAck reports whether the meter's next ack will travel through a head.
