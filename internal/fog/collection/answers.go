@@ -57,7 +57,9 @@ func (meter *Meter) finishRequestOf(
 		meter.confirmGateway(r.GatewayIndex)
 		isInTime := c.FinishRequest(sequence)
 		wasDown := m.IsLinkDown()
-		if m.answeredAt = m.now; c.AddAnswer(isInTime) {
+		if m.answeredAt = m.now; isInTime && c.isBypassed(r.GatewayIndex) {
+			return r, sentAt, true
+		} else if c.AddAnswer(isInTime) {
 			c.recoverFromOutage(wasDown)
 		}
 		c.answeredAt, c.sample.confirmedCount = m.now, c.sample.timeoutCount

@@ -68,7 +68,16 @@ func (meter *Meter) confirmGateway(gatewayIndex uint8) {
 	meter.followAnswer(gatewayIndex)
 	meter.gatewayIndex, meter.hasOwnGateway = gatewayIndex, gatewayIndex != c.gateway.index
 	meter.liveness.ResetTimeouts()
-	c.gateway.activeAt = c.mesh.now
+	if !c.isBypassed(gatewayIndex) {
+		c.gateway.activeAt = c.mesh.now
+	}
+}
+
+// isBypassed reports whether an answer through gatewayIndex says nothing of the collector's own gateway. The retries of
+// a few meters would otherwise keep a failed one in use. Behind a NAT each meter's binding selects its gateway.
+func (c *Collector) isBypassed(gatewayIndex uint8) bool {
+	count := max(c.mesh.ReplicaCount, 1)
+	return int(gatewayIndex)%count != int(c.gateway.index)%count && !c.IsDown() && !c.mesh.policy.NeedsBinding()
 }
 
 // followAnswer replaces a gateway that brings no answer while the retries through another do. Those answers keep the
