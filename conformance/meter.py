@@ -248,7 +248,7 @@ class Meter:
         relay = self.select_relay(interval) if relayed_count > 0 else None
         if relay and request.type == Type.FETCH:
             (name_end,) = struct.unpack_from(">H", request.body, 13)
-            first, *rest = relay.build_fetched_fields(relayed_count, cursor, name_end, len(own_reports))
+            first, *rest = relay.build_fetched_fields(relayed_count, cursor, name_end, own_reports)
         else:
             first, *rest = relay.build_answer_fields(relayed_count, cursor, len(own_reports)) if relay else [{}]
         bodies = [encode_answer(sequence, interval, fields | first, own_reports)]

@@ -216,13 +216,17 @@ class Relay:
         return answers
 
     def build_fetched_fields(
-        self, bundle_count: int, cursor: int, name_end: int, own_report_count: int
+        self, bundle_count: int, cursor: int, name_end: int, own_reports: list[bytes]
     ) -> list[dict[Flag, bytes]]:
-        """Returns the fields of the answer to a fetch, and of each further one."""
-        offset, parent_fields = self.start_answer(cursor, own_report_count)
+        """Returns the fields of the answer to a fetch, and of each further one. An own report starts with its age."""
+        offset, parent_fields = self.start_answer(cursor, len(own_reports))
         if not self.is_head():
             return [parent_fields]
-        entries = [entry.get_name() if offset + index < name_end else entry for index, entry in enumerate(self.log)]
+        payload = own_reports[0][1:] if own_reports and own_reports[0][0] == 0 else None
+        entries = [
+            entry.get_name() if offset + index < name_end or (payload and payload in entry.datagram) else entry
+            for index, entry in enumerate(self.log)
+        ]
         start = min(max(cursor - offset, 0), len(entries))
         bundles: list[tuple[int, bytes]] = []
         while not bundles or (start < len(entries) and len(bundles) < min(bundle_count, MAX_FETCHED_BUNDLES)):

@@ -214,10 +214,12 @@ func (r *recorder) runPackedRelay(parent, child *device, reports wire.Bundle) {
 		handoff := wire.PackedHandoff{Interval: secondInterval, End: end, Entries: entries}
 		deliver("child", child, handoff.Encode())
 	}
-	for _, fetch := range []wire.Fetch{{}, {NameEnd: 13, Entries: []wire.Entry{makeAck(child)}}} {
+	for _, fetch := range []wire.Fetch{
+		{}, {ReportRequest: wire.ReportRequest{OwnCount: 1}}, {NameEnd: 13, Entries: []wire.Entry{makeAck(child)}},
+	} {
 		fetch.ReportRequest = wire.ReportRequest{
 			Sequence: uint32(len(r.transcript)), Interval: secondInterval, Generation: r.group.server.Generation(),
-			RelayedCount: wire.MaxFetchedBundles,
+			OwnCount: fetch.OwnCount, RelayedCount: wire.MaxFetchedBundles,
 		}
 		r.deliverFromFog(wire.TypeFetch, fetch.Append(nil))
 	}

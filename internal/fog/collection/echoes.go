@@ -39,6 +39,15 @@ func (m *Mesh) CheckLink() (wakeAt time.Duration) {
 		if !c.HasQueued() { // A link with spare capacity can afford to have its return noticed sooner.
 			maxPeriod = m.Timing.RadioTimeout()
 		}
+		// The answer to an echo collides with a hidden head's long frame, whose retries then cause the next timeout. The
+		// request to the next head checks the link as well.
+		if m.HasHeads() && c.HasQueued() {
+			timeout *= 2
+		}
+		if endAt := c.getReservationEnd(); m.now < endAt {
+			wakeAt = min(wakeAt, endAt)
+			continue
+		}
 		if m.now >= c.GetEchoTime(timeout, maxPeriod) {
 			if c.AddEcho(m.now) {
 				if c.rotateGateway(); m.now >= m.answeredAt+2*timeout {
@@ -133,10 +142,12 @@ func (c *Collector) sendEchoes(count int) {
 // sendEchoToLastSender ends the silence of a link behind a NAT as soon as a meter gets through. Only that meter's
 // binding is certain, because the NAT may have lost the others.
 // See journal/bugs/collection/lost-bindings-silence-link.md.
-// It does the same on a relayed mesh, whose few heads are the only candidates, and can all be dark.
+// It does the same on a relayed mesh that is down through two gateways, because its few heads are the only candidates,
+// and can all be dark.
 func (c *Collector) sendEchoToLastSender() {
 	m, t := c.mesh, &c.echoTargets
-	if !m.policy.NeedsBinding() && !m.HasHeads() || !c.IsSilent() {
+	if isRelayedOutage := m.HasHeads() && c.HasNextGatewayFailed(); !m.policy.NeedsBinding() && !isRelayedOutage ||
+		!c.IsSilent() {
 		t.lastSender = nil
 	} else if t.lastSender != nil && m.now >= t.senderEchoAt+c.getEchoTimeout() {
 		t.lastSender.sendEcho(scheduler.KindLinkCheck)

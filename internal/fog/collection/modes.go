@@ -87,7 +87,8 @@ func (meter *Meter) GetSchedule() (roundTime, sendDelay time.Duration) {
 
 func (meter *Meter) describeSender(rank uint32) linkmode.Sender {
 	e := meter.Epoch
-	retries := e.mesh.Timing.IsMultihop() && e.source.GetCapabilities(int(meter.Slot)).Has(wire.CapabilityBase)
+	retries := e.mesh.Timing.IsMultihop() && !e.mesh.policy.NeedsBinding() &&
+		e.source.GetCapabilities(int(meter.Slot)).Has(wire.CapabilityBase)
 	return linkmode.Sender{Rank: rank, RetriesDeferred: retries}
 }
 

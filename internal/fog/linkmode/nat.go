@@ -97,8 +97,8 @@ func (n NAT) GetRetryStart() time.Duration {
 }
 
 // GetSendDelay implements Mode.
-func (n NAT) GetSendDelay(load Load, rank uint32) time.Duration {
-	fraction := deployment.GetRankPosition(rank)
+func (n NAT) GetSendDelay(load Load, sender Sender) time.Duration {
+	fraction := deployment.GetRankPosition(sender.Rank)
 	spread := n.GetSpread(load)
 	n.p.overload.assignedSpread = max(n.p.overload.assignedSpread, n.p.overload.nextSpread)
 	delay := computeLevelDelay(fraction, float64(spread), float64(n.p.timing.Burst()))

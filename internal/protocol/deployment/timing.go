@@ -112,9 +112,6 @@ func (t Timing) RadioTimeout() time.Duration { return min(t.Cutoff/15, 3*t.Tick(
 // Burst is the time after the close by which a healthy meter has its reading: 30 s by default.
 func (t Timing) Burst() time.Duration { return min(t.Cutoff*2/3, 30*t.Tick()) }
 
-// IsMultihop reports whether the operator has raised the cutoff, as for a mesh whose routes must heal.
-func (t Timing) IsMultihop() bool { return t.Cutoff > t.Deadline/2 }
-
 // HeadTimeout returns the period after a close in which the heads that no request has reached send their own reports.
 // On a link with roundTime, the fog has asked most heads by its start. hasManyHeads means that every child of the
 // border router is a head. The timeouts of absent ones then prolong the round, and the others' reports would collide.

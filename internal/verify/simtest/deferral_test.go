@@ -13,9 +13,9 @@ func TestBurstDoesNotCollapseAMeasuredMesh(t *testing.T) {
 		m, _ := c.measureSeed(*firstSeed + index)
 		passedCount, droppedCount = passedCount+c.countPassed(m.current), droppedCount+m.collection.hops.RetryDropCount
 	}
-	if limit := seedCount * meterCount / 2; droppedCount > limit || passedCount == 0 {
-		t.Errorf("%d datagrams are dropped and %d totals pass, expected at most %d and at least 1",
-			droppedCount, passedCount, limit)
+	if limit := seedCount * meterCount / 8; droppedCount > limit || passedCount < seedCount-2 {
+		t.Errorf("%d datagrams are dropped and %d totals pass, expected at most %d and at least %d",
+			droppedCount, passedCount, limit, seedCount-2)
 	}
 }
 

@@ -12,10 +12,9 @@ import (
 // These multi-hop cases of TestRadio miss its target by far. Move a case that passes to defaultCases.
 func TestKnownFailingRadioCases(t *testing.T) {
 	for name, errorPattern := range map[string]string{
-		"multihop-dark-after-report": "totals fail|is published after",
-		"multihop-hidden-addresses":  "totals fail|is published after|is not published",
-		"multihop-overload":          "the goodput is",
-		"nat-multihop-overload":      "is published after",
+		"multihop-hidden-addresses": "totals fail|is published after|is not published",
+		"multihop-overload":         "the goodput is",
+		"nat-multihop-overload":     "is published after",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -61,3 +61,28 @@ func TestRelaysThatRestartAfterTheBurstHandOverTheirReportsAgain(t *testing.T) {
 		}
 	})
 }
+
+// The restart erases the routes to the holders, and half of them return at a port that no direct request reaches.
+func TestRelaysThatRestartDuringTheRecoveryAreFoundBelowTheirNewHeads(t *testing.T) {
+	rebootAtFreeze := func(s *simulation, closeTime time.Duration) {
+		isRestarted := false
+		for at := closeTime + s.Burst; at < closeTime+s.Timing.Cutoff; at += 100 * time.Millisecond {
+			s.scheduleAt(at, func() {
+				if !isRestarted && s.history.totals[totalID{0, s.getOpenInterval() - 1}] != nil {
+					isRestarted = true
+					s.scheduleFault(MeterReboot, s.now, s.now+5*time.Second, listIndexes(len(s.meters))...)
+				}
+			})
+		}
+	}
+	c := radioCase{plan: newMultihopPlan(150, 1000, useRelays), faults: []radioFault{rebootAtFreeze}}
+	runForSeeds(t, "relays", 3, func(t *testing.T, seeded Plan) {
+		m, _ := c.measureSeed(seeded.Seed)
+		for _, total := range m.current {
+			if len(m.failures) > 0 || !c.isPassed(total) || total.delay > c.plan.Timing.RetryLimit() {
+				t.Errorf("%s lacks %d meters after %s, with failures %q",
+					total.totalID, len(total.omitted), total.delay, m.failures)
+			}
+		}
+	})
+}
