@@ -73,11 +73,13 @@ func (meter *Meter) confirmGateway(gatewayIndex uint8) {
 	}
 }
 
-// isBypassed reports whether an answer through gatewayIndex says nothing of the collector's own gateway. The retries of
-// a few meters would otherwise keep a failed one in use. Behind a NAT each meter's binding selects its gateway.
+// isBypassed reports whether an answer through gatewayIndex leaves the collector's own gateway in doubt, which has
+// brought none for a timeout. The retries of a few meters would otherwise keep a failed one in use. Behind a NAT each
+// meter's binding selects its gateway.
 func (c *Collector) isBypassed(gatewayIndex uint8) bool {
-	count := max(c.mesh.ReplicaCount, 1)
-	return int(gatewayIndex)%count != int(c.gateway.index)%count && !c.IsDown() && !c.mesh.policy.NeedsBinding()
+	m, g := c.mesh, &c.gateway
+	isOther := int(gatewayIndex)%max(m.ReplicaCount, 1) != int(g.index)%max(m.ReplicaCount, 1)
+	return isOther && m.now >= g.confirmedAt+c.GetTimeout() && !c.IsDown() && !m.policy.NeedsBinding()
 }
 
 // followAnswer replaces a gateway that brings no answer while the retries through another do. Those answers keep the
