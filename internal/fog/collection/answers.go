@@ -68,8 +68,8 @@ func (meter *Meter) finishRequestOf(
 	return scheduler.Request{}, 0, false
 }
 
-// recoverFromOutage discards the final rounds, timeouts and misses that fell into the outage of c. A seal on them would leave
-// out live meters.
+// recoverFromOutage discards the final rounds, timeouts and misses that fell into the outage of c. A seal on them
+// would leave out live meters.
 func (c *Collector) recoverFromOutage(wasMeshDown bool) {
 	m := c.mesh
 	if wasMeshDown {

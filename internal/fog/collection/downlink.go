@@ -238,7 +238,7 @@ func (d *downlink) pruneShares(h *head) {
 		return isOverdue
 	})
 	if hasOverdue {
-		h.getMesh().refreshRoutes()
+		h.getMesh().refreshRoutes(h)
 	}
 }
 

@@ -39,8 +39,8 @@ func (m *Mesh) CheckLink() (wakeAt time.Duration) {
 		if !c.HasQueued() { // A link with spare capacity can afford to have its return noticed sooner.
 			maxPeriod = m.Timing.RadioTimeout()
 		}
-		// The answer to an echo collides with a hidden head's long frame, whose retries then cause the next timeout. The
-		// request to the next head checks the link as well.
+		// The answer to an echo collides with a hidden head's long frame, whose retries then cause the next timeout.
+		// The request to the next head checks the link as well.
 		if m.HasHeads() && c.HasQueued() {
 			timeout *= 2
 		}

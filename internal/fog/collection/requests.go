@@ -136,7 +136,8 @@ func (meter *Meter) addMiss(hasAnswered bool) {
 func (t *TotalLink) getBurstWait(meter *Meter) time.Duration {
 	const probeStride = 16
 	m, c := t.epoch.mesh, meter.collector
-	if !m.Timing.IsMultihop() || meter.rank%probeStride == 0 || m.policy.GetDeferral(c.getLoad(), linkmode.Sender{}) == 0 {
+	if !m.Timing.IsMultihop() || meter.rank%probeStride == 0 ||
+		m.policy.GetDeferral(c.getLoad(), linkmode.Sender{}) == 0 {
 		return minTime
 	}
 	return t.GetCloseTime() + m.Timing.Burst() + time.Duration(t.getRequestPosition(meter))

@@ -20,8 +20,8 @@ const (
 	rerouteTicks, idleProbeTicks = 12, 4
 	// noticeTicks is the time in which a head that is not polled announces new reports.
 	noticeTicks = 8
-	// repairTicks is the time in which a network stack replaces a parent that has lost a datagram, and the border router
-	// learns the new route.
+	// repairTicks is the time in which a network stack replaces a parent that has lost a datagram, and the border
+	// router learns the new route.
 	repairTicks = 56
 	// After stallTicks without a new report from any head, the meters probably wait for requests.
 	stallTicks = 12

@@ -21,7 +21,7 @@ const (
 	maxRoundBursts = 4.0 / 3
 	// A meter replaces a failed parent only after it has sent. A longer deferral would leave too little time for that.
 	minDeferralTicks, maxDeferralTicks = 5, 11
-	// A meter that retries needs no request after that repair. So it can wait until the round of requests has passed it.
+	// A meter that retries needs no request after that repair. So it can wait for its turn in the round of requests.
 	minRetriedDeferralTicks, maxRetriedDeferralTicks = 6, 21
 )
 
