@@ -22,7 +22,7 @@ func (meter *Meter) RequestOffsets(offsetsSize int, sendRequest func()) {
 	meter.AwaitOffsets()
 	c.UrgentSetup.Add(fmt.Sprint(meter.GetID()), func() {
 		delete(c.lackingOffsets, meter)
-		meter.uploadEndAt = meter.Epoch.mesh.now + 2*c.GetTimeout()
+		meter.uploadEndAt = c.mesh.now + c.GetTimeout() + 3*c.mesh.Timing.RadioTimeout() // It repeats a lost upload.
 		sendRequest()
 		meter.AddOneWay(ackSize)
 		meter.AddOneWay(uploadSize)
