@@ -39,6 +39,11 @@ const (
 	stepPublish      fogStep = "publish"
 	stepFetchCopies  fogStep = "fetch copies"
 	stepCheckCopies  fogStep = "check copies"
+
+	stepSignUploads  fogStep = "sign uploads"
+	stepStartUploads fogStep = "start uploads"
+	stepAwaitUploads fogStep = "await uploads"
+	stepCheckUploads fogStep = "check uploads"
 )
 
 // driverRequest has every fog node of a driver run Step at once. A node registers with its first step.
@@ -46,6 +51,7 @@ type driverRequest struct {
 	Step         fogStep
 	Now          time.Time
 	Interval     uint32
+	KeySetup     keySetup
 	Incarnations map[uint32]uint64
 	profileRequest
 }
@@ -63,12 +69,17 @@ type fogCounts struct {
 	UnreachableCount int
 	// Latencies has the samples of each phase of stepPublish.
 	Latencies [phaseCount][]time.Duration
+	// UploadLatencies has a sample for each key that was stored, of UploadCount.
+	UploadLatencies []time.Duration
+	UploadCount     int
 }
 
 func (c *fogCounts) add(other fogCounts) {
 	c.ExchangeCount += other.ExchangeCount
 	c.FailedExchangeCount += other.FailedExchangeCount
 	c.UnreachableCount += other.UnreachableCount
+	c.UploadLatencies = append(c.UploadLatencies, other.UploadLatencies...)
+	c.UploadCount += other.UploadCount
 	for phase, samples := range other.Latencies {
 		c.Latencies[phase] = append(c.Latencies[phase], samples...)
 	}
@@ -142,6 +153,14 @@ func (f *fogNode) runRequest(request driverRequest) {
 		f.fetchCopies()
 	case stepCheckCopies:
 		f.checkCopies()
+	case stepSignUploads:
+		f.signUploads(request.KeySetup)
+	case stepStartUploads:
+		f.uploader.startUploads(request.KeySetup)
+	case stepAwaitUploads:
+		f.uploader.awaitUploads()
+	case stepCheckUploads:
+		f.uploader.checkUploads()
 	case stepSetClock:
 	}
 }

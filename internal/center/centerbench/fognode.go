@@ -19,7 +19,6 @@ import (
 	"fogsum.example/fogsum/internal/fog/tuning"
 	"fogsum.example/fogsum/internal/fog/wakeup"
 	"fogsum.example/fogsum/internal/platform/config"
-	"fogsum.example/fogsum/internal/platform/host"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
@@ -47,6 +46,7 @@ type fogNode struct {
 
 	assignment *rpc.Assignment
 	led        []*neighborhood
+	uploader   *keyUploader
 
 	copyPage *rpc.CopyPage
 	// copies holds those of copyInterval, by neighborhood.
@@ -64,7 +64,7 @@ type task struct {
 func startFogNode(d *driver, c *config.Fog) *fogNode {
 	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
 	f := &fogNode{
-		driver: d, number: c.Node, pool: schemetest.Must(fog.NewCenterPool(c, host.System(), logger)),
+		driver: d, number: c.Node, pool: schemetest.Must(fog.NewCenterPool(c, d.newHost(), logger)),
 		tasks:    map[centerclient.Key]task{},
 		copyPage: &rpc.CopyPage{NextCursor: &rpc.CopyCursor{History: math.MaxUint64}},
 	}

@@ -4,13 +4,16 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"fogsum.example/fogsum/internal/center/centertest"
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/platform/host"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/slotset"
+	"fogsum.example/fogsum/internal/sim/simnode"
 )
 
 const (
@@ -27,7 +30,13 @@ const (
 // layout determines the fleet. Every process derives the same keys and placement from it.
 type layout struct {
 	NeighborhoodCount, FogNodeCount uint32
-	Interval                        time.Duration
+	Interval, RoundTrip             time.Duration
+}
+
+func (l layout) newHost() host.Host {
+	h := host.System()
+	h.Dial = simnode.DelayConnections(h.Dial, l.RoundTrip)
+	return h
 }
 
 func (l layout) newTestFleet() *centertest.Fleet {
@@ -67,6 +76,8 @@ type keyPool struct {
 	members []roster.Member
 	// secrets[i] is what the center shares with the epoch key of members[i].
 	secrets []keys.Secret
+	// identities returns the long-term private key of each of members.
+	identities func() []*keys.Private
 }
 
 func newKeyPool(f *centertest.Fleet) keyPool {
@@ -74,6 +85,12 @@ func newKeyPool(f *centertest.Fleet) keyPool {
 	for _, member := range p.members {
 		p.secrets = append(p.secrets, schemetest.Must(f.Secrets.Agreement.Agree(member.EpochKey)))
 	}
+	p.identities = sync.OnceValue(func() (identities []*keys.Private) {
+		for _, member := range p.members {
+			identities = append(identities, centertest.DeriveKey(member.ID))
+		}
+		return identities
+	})
 	return p
 }
 

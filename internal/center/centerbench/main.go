@@ -1,7 +1,7 @@
 // Command centerbench measures a center at fleet scale, without meters. Each center node is a process that runs
 // center.Run on a real disk. Other processes stand in for the fog nodes: over mutual TLS they register, lead, fetch
-// configs and outcome copies, poll, store addresses and capabilities, and freeze and publish ElGamal totals.
-// It needs Linux, and panics on any wrong answer.
+// configs and outcome copies, poll, store addresses, keys and capabilities, and freeze and publish ElGamal
+// totals. It needs Linux, and panics on any wrong answer.
 //
 //	go run ./internal/center/centerbench -neighborhoods 48000 -next-epoch -faults=false -kill-leader -json
 //	go run ./internal/center/centerbench -history 2976
@@ -31,10 +31,18 @@ var (
 	burstCount         = flag.Int("bursts", 5, "intervals to publish without a fault")
 	collectionDuration = flag.Duration("collection", 2*time.Second,
 		"real time between the close of an interval and its cutoff")
-	exportDuration = flag.Duration("exports", 0, "time for which one node serves concurrent exports")
-	nodeCount      = flag.Int("nodes", 3, "number of center nodes, at least 3")
-	processorCount = flag.Int("processors", 8, "GOMAXPROCS of each center node")
-	pinsProcesses  = flag.Bool("pin", false,
+	keySetupDuration = flag.Duration("key-setup", 0,
+		"time within which the meters upload their next epoch keys and capabilities, before the bursts")
+	keySetupFraction    = flag.Float64("key-setup-fraction", 1, "part of each neighborhood's meters that upload")
+	keySetupTimeout     = flag.Duration("key-setup-timeout", 10*time.Minute, "time after which the meters give up")
+	publishesInKeySetup = flag.Bool("key-setup-burst", false, "publish an interval halfway through -key-setup")
+	locatesMeters       = flag.Bool("key-setup-lookups", false, "also look up each meter, as after a rotation")
+	statusPollerCount   = flag.Int("status-pollers", 1, "clients that poll each node's status during -key-setup")
+	roundTrip           = flag.Duration("round-trip", 0, "delay between center nodes, and to the fog nodes")
+	exportDuration      = flag.Duration("exports", 0, "time for which one node serves concurrent exports")
+	nodeCount           = flag.Int("nodes", 3, "number of center nodes, at least 3")
+	processorCount      = flag.Int("processors", 8, "GOMAXPROCS of each center node")
+	pinsProcesses       = flag.Bool("pin", false,
 		"give each center node its own CPUs, from CPU 0 on, and the fog nodes the rest; needs taskset")
 	injectsFaults    = flag.Bool("faults", true, "also kill the leader, and restart nodes with kept and empty disks")
 	killsLeader      = flag.Bool("kill-leader", false, "kill the leader in up to three bursts, even with -faults=false")
@@ -72,7 +80,7 @@ func newLayout() layout {
 	if *fogNodeCount == 0 {
 		*fogNodeCount = *neighborhoodCount / 4
 	}
-	return layout{uint32(*neighborhoodCount), uint32(max(*fogNodeCount, replicaCount)), *intervalLength}
+	return layout{uint32(*neighborhoodCount), uint32(max(*fogNodeCount, replicaCount)), *intervalLength, *roundTrip}
 }
 
 func runBenchmark(ctx context.Context, directory string) figures {
@@ -89,6 +97,9 @@ func runBenchmark(ctx context.Context, directory string) figures {
 		f.measurePhase("fetch all configs", func() { c.runFogStep(driverRequest{Step: stepFetchConfigs}) })
 	})
 	fmt.Printf("  peak RSS so far: %s MB\n", c.formatPeakMemory())
+	if *keySetupDuration > 0 {
+		f.measureKeySetup(ctx)
+	}
 	f.measureBursts(ctx)
 	f.figures.ElectionCount = c.nodes[0].waitUntilReady(ctx).Term - term
 	if *usesArchive {

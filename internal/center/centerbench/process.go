@@ -16,7 +16,6 @@ import (
 	"fogsum.example/fogsum/internal/center"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/platform/config"
-	"fogsum.example/fogsum/internal/platform/host"
 	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
 )
 
@@ -50,7 +49,7 @@ func (r profileRequest) updateProfile() {
 
 // runNode is the child process. It starts the center node at the first request.
 func runNode(c nodeConfig) {
-	fleet, h := c.Layout.newTestFleet(), host.System()
+	fleet, h := c.Layout.newTestFleet(), c.Layout.newHost()
 	c.Center.Deployment, c.Center.Secrets = fleet.Deployment, fleet.Secrets
 	var unixNano atomic.Int64
 	h.Now = func() time.Time { return time.Unix(0, unixNano.Load()) }

@@ -82,11 +82,16 @@ func (b backhaul) wrapDial(dial dialFunc) dialFunc {
 // delaySiteLinks gives each connection the round trip of its address.
 func delaySiteLinks(dial dialFunc, roundTrips map[string]time.Duration) dialFunc {
 	return func(ctx context.Context, address string) (net.Conn, error) {
-		if roundTrip := roundTrips[address]; roundTrip > 0 {
-			return backhaul{roundTrip, new(atomic.Int64)}.wrapDial(dial)(ctx, address)
-		}
-		return dial(ctx, address)
+		return DelayConnections(dial, roundTrips[address])(ctx, address)
 	}
+}
+
+// DelayConnections adds roundTrip to each connection of dial.
+func DelayConnections(dial dialFunc, roundTrip time.Duration) dialFunc {
+	if roundTrip == 0 {
+		return dial
+	}
+	return backhaul{roundTrip, new(atomic.Int64)}.wrapDial(dial)
 }
 
 // copyWithDelay writes each byte of source, and then its end, to destination after delay.
