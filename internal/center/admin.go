@@ -240,7 +240,7 @@ func (s *adminServer) GetStatus(ctx context.Context, request *rpc.GetStatusReque
 		return nil, err
 	}
 	raftStatus := s.raft.Status()
-	response, err := s.service.GetStatus(s.getReader(), request.FindingLimit, s.now())
+	response, err := s.status.getStatus(ctx, request.FindingLimit)
 	if err != nil {
 		return nil, s.convertError(err)
 	}

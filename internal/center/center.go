@@ -108,7 +108,7 @@ func runService(
 		service: service.New(serviceConfig), queryGate: newQueryGate(), archive: newArchiveTracker(),
 		segments: segment.NewStore(h.FS, c.DataDirectory),
 	}
-	n.keys, auditor.node = newKeyPreparer(n, secrets), n
+	n.keys, n.status, auditor.node = newKeyPreparer(n, secrets), newStatusRunner(n), n
 	if err := n.loadLaterHistory(); err != nil {
 		return err
 	}
@@ -119,7 +119,9 @@ func runService(
 	segments := newSegmentService(groupCtx, n, h)
 	n.metrics = registerMetrics(registry, n)
 	n.raft.Register(rpcServer)
-	rpcgrpc.RegisterCenterServer(rpcServer, &exchangeServer{node: n, stages: registerStages(registry, n, workers)})
+	rpcgrpc.RegisterCenterServer(rpcServer, &exchangeServer{
+		node: n, stages: registerStages(registry, n, workers), bulk: newBulkGate(registry),
+	})
 	rpcgrpc.RegisterClockServer(rpcServer, &clockServer{node: n})
 	admin := &adminServer{node: n, host: h, startTime: time.Now()}
 	rpcgrpc.RegisterAdminServer(rpcServer, admin)

@@ -20,7 +20,7 @@ import (
 
 const (
 	// maxExchangesPerFogNode bounds the memory and the share of the workers that a
-	// faulty fog node can take. A correct one has at most 5 requests in progress,
+	// faulty fog node can take. A correct one has at most 6 requests in progress,
 	// and one poll for each. A refused poll would make it copy a request to another node.
 	maxExchangesPerFogNode = 16
 	// maxProposalCount allows for the broken connection to a leader, the loss of that leader, and the next term.
@@ -36,6 +36,7 @@ type exchangeServer struct {
 	rpcgrpc.UnimplementedCenterServer
 	*node
 	stages *stageMetrics
+	bulk   *bulkGate
 	// requestCounts maps a fog node to its requests in progress, as an *atomic.Int32.
 	requestCounts sync.Map
 	// totalRequestCount is the sum of requestCounts.
@@ -80,6 +81,20 @@ func (s *exchangeServer) serveExchange(
 		return nil, status.Errorf(codes.Unavailable, "fog node %d already has %d requests in progress",
 			fogNode, maxExchangesPerFogNode)
 	}
+	serve := func(request *rpc.ExchangeRequest) (*rpc.ExchangeResponse, error) {
+		return s.serveAdmitted(ctx, fogNode, request)
+	}
+	if request.IsBulk() {
+		return s.bulk.serveRequest(ctx, request, serve)
+	}
+	s.queryGate.recordOperations(len(request.Operations))
+	defer s.queryGate.recordOperations(len(request.Operations))
+	return serve(request)
+}
+
+func (s *exchangeServer) serveAdmitted(
+	ctx context.Context, fogNode uint32, request *rpc.ExchangeRequest,
+) (*rpc.ExchangeResponse, error) {
 	timer := s.stages.startTimer(request)
 	s.awaitElection(ctx)
 	if err := cmp.Or(s.checkCurrent(), s.checkNotDrill()); err != nil {
@@ -94,9 +109,7 @@ func (s *exchangeServer) serveExchange(
 	if request.ReturnedCopies != nil {
 		return s.importCopies(ctx, fogNode, request.ReturnedCopies.Copies)
 	}
-	s.queryGate.recordOperations(len(request.Operations))
-	defer s.queryGate.recordOperations(len(request.Operations))
-	if err := s.awaitLedger(ctx, fogNode, request); err != nil {
+	if err := cmp.Or(s.awaitLedger(ctx, fogNode, request), ctx.Err()); err != nil {
 		return nil, err
 	}
 	timer.finishStage(stageAwait)

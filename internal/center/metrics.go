@@ -1,6 +1,7 @@
 package center
 
 import (
+	"context"
 	"strings"
 	"time"
 
@@ -113,7 +114,7 @@ func (n *node) collectMetrics(output chan<- prometheus.Metric) {
 		output <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(offsetMs)/1000)
 	}
 
-	status, err := n.service.GetStatus(n.getReader(), maxFindingSeries, n.now())
+	status, err := n.status.getStatus(context.Background(), maxFindingSeries)
 	if err != nil {
 		n.logger.Error("ledger metrics are unavailable", "error", err)
 		return

@@ -42,6 +42,7 @@ type node struct {
 	// laterHistory is that of the latest restore of which an archive has told this node, or 0.
 	laterHistory atomic.Uint64
 	keys         *keyPreparer
+	status       *statusRunner
 	// preparedInterval is the interval that was open when prepareForCutoff last ran.
 	preparedInterval uint32
 }

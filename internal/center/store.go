@@ -170,7 +170,7 @@ func (s *apiStore) CountProvisional(neighborhood uint32) (count, oldestInterval 
 }
 
 func (s *apiStore) GetStatus(findingLimit uint32) (*rpc.GetStatusResponse, error) {
-	return s.service.GetStatus(s.getReader(), findingLimit, s.now())
+	return s.status.getStatus(context.Background(), findingLimit)
 }
 
 func (*apiStore) GetRemedy(reason outcome.Reason) string { return service.GetRemedy(reason) }

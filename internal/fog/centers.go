@@ -91,7 +91,13 @@ func (p *CenterPool) Exchange(ctx context.Context, request *rpc.ExchangeRequest)
 	// A node that has failed by its silence may still respond.
 	responses, failures := make(chan *rpc.ExchangeResponse, len(conns)), make(chan error, len(conns))
 	var causes []error
-	for _, conn := range conns {
+	firstAttemptTime := time.Now()
+	for index, conn := range conns {
+		request := request
+		if index > 0 && request.NowUnixMs != 0 { // The center would take the earlier attempts' time for clock skew.
+			request = proto.CloneOf(request)
+			request.NowUnixMs += time.Since(firstAttemptTime).Milliseconds()
+		}
 		reportFailure := func(cause error) {
 			if cause = cmp.Or(context.Cause(ctx), cause); !isAbandoned() {
 				p.recordFailure(conn.address)

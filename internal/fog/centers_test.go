@@ -37,7 +37,9 @@ type scriptedCenter struct {
 	history                 uint64
 	busyMs                  uint32
 
-	pollCount   atomic.Int32
+	pollCount atomic.Int32
+	// skewMs is the time in the last request that is not a poll, minus that of its arrival.
+	skewMs      atomic.Int64
 	incarnation uint64
 	// nonces receives the nonce of each request that is not a poll.
 	nonces chan uint64
@@ -47,6 +49,7 @@ func (c *scriptedCenter) Exchange(ctx context.Context, request *rpc.ExchangeRequ
 	delay := c.pollDelay
 	if request.Incarnation != math.MaxUint64 {
 		delay = c.requestDelay
+		c.skewMs.Store(request.NowUnixMs - time.Now().UnixMilli())
 		c.nonces <- request.RegistrationNonce
 	} else {
 		c.pollCount.Add(1)
@@ -219,6 +222,18 @@ func TestPoolFailsAfterOneRequestToEachFaultyNodeAndLogsTheCauses(t *testing.T) 
 			if strings.Count(pool.log.String(), cause) != 1 {
 				t.Errorf("log is %q, expected %q once", &pool.log, cause)
 			}
+		}
+	})
+}
+
+func TestPoolStatesTheTimeOfEachAttempt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		overloaded, next := newFailedCenter(), &scriptedCenter{}
+		overloaded.requestDelay = 10 * time.Second
+		pool := startCenterPool(t, overloaded, next)
+		response := pool.Exchange(t.Context(), &rpc.ExchangeRequest{NowUnixMs: time.Now().UnixMilli()})
+		if skewMs := next.skewMs.Load(); response == nil || max(skewMs, -skewMs) > 100 {
+			t.Errorf("response is %v, and the second node saw a skew of %d ms, expected none", response, skewMs)
 		}
 	})
 }

@@ -3,7 +3,7 @@
 // another leader. See journal/center-at-scale.md.
 //
 // Each class of work has a first-in, first-out queue. The waiting classes get equal shares of the workers' time,
-// except that Background gets an eighth of one.
+// except that Bulk and Background get an eighth of one.
 package admission
 
 import (
@@ -22,17 +22,19 @@ const (
 	// Poll is a fog node's request without operations, from which the node concludes that the center is reachable.
 	Poll Class = iota
 	Handshake
-	// Total is any operation that is not of the class Config.
+	// Total is any operation that is not of the class Config or Bulk.
 	Total
 	// Config is a fog node's request for rosters and grants, or for old outcome copies.
 	Config
 	Operator
 	// Background is the preparation of keys for which no request waits.
 	Background
+	// Bulk is a fog node's request with only keys, capabilities, addresses or lookups of meters.
+	Bulk
 	classCount
 )
 
-var classNames = [classCount]string{"poll", "handshake", "total", "config", "operator", "background"}
+var classNames = [classCount]string{"poll", "handshake", "total", "config", "operator", "background", "bulk"}
 
 func (c Class) String() string { return classNames[c] }
 
@@ -45,7 +47,7 @@ const timeSlice = 5 * time.Millisecond
 // computeCost returns what elapsed adds to the usedTime of class.
 func computeCost(class Class, elapsed time.Duration) time.Duration {
 	const backgroundFactor = 8
-	if class == Background {
+	if class == Background || class == Bulk {
 		return backgroundFactor * elapsed
 	}
 	return elapsed

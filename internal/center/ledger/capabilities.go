@@ -23,8 +23,8 @@ func (u *update) storeCapabilities(group *Group, request *rpc.StoreCapabilities)
 	if request.GetCapabilities() > math.MaxUint16 {
 		return Failf(rpc.Code_CODE_INVALID, "capabilities is %#x, expected 16 bits", request.Capabilities), nil
 	}
-	for _, summary := range group.Rosters {
-		if _, slot, err := u.findMeter(summary, request.GetMeterKey()); err != nil {
+	for _, summary := range slices.Backward(group.Rosters) {
+		if slot, err := u.findMeter(summary, request.GetMeterKey()); err != nil {
 			return nil, err
 		} else if slot >= 0 {
 			key := append(makeKey(prefixCapabilities, group.Number), request.MeterKey[:len(meterKeyPrefix{})]...)

@@ -26,34 +26,34 @@ func (u *update) storeEpochKey(group *Group, request *rpc.StoreEpochKey) (*rpc.R
 	if latest != nil && signed.Epoch == latest.Epoch+1 {
 		summary = latest
 	}
-	r, slot, err := u.findMeter(summary, request.MeterKey)
-	switch {
+	switch slot, err := u.findMeter(summary, request.MeterKey); {
 	case err != nil:
 		return nil, err
 	case slot < 0:
 		return Failf(rpc.Code_CODE_NOT_FOUND, "meter %x needs no key for epoch %d", request.MeterKey, signed.Epoch), nil
-	case r.Epoch != signed.Epoch:
+	case summary.Epoch == signed.Epoch:
+		return u.storeLateKey(group, summary, roster.LateKey{Slot: slot, Key: signed.Key, Signature: signed.Signature})
+	default:
 		u.setValue(makeKey(prefixNextKey, group.Number, uint32(slot)), request.SignedKey)
-	case !r.CanReport(slot):
-		next := r.AddLateKeys(roster.LateKey{Slot: slot, Key: signed.Key, Signature: signed.Signature})
-		group.Rosters[slices.Index(group.Rosters, summary)] = u.storeRoster(next)
-		group.ConfigVersion++
-		u.storeGroup(group)
-	case r.GetEpochKey(slot) != signed.Key:
-		return Failf(rpc.Code_CODE_INVALID, "slot %d of epoch %d has another key", slot, r.Epoch), nil
+		return &rpc.Result{}, nil
 	}
-	return &rpc.Result{}, nil
 }
 
-// findMeter returns the roster of summary, which may be nil, and the slot of the meter with key there, or -1.
-func (u *update) findMeter(summary *RosterSummary, key []byte) (r *roster.Roster, slot int, err error) {
-	if summary == nil || len(key) != keys.Size {
-		return nil, -1, nil
+func (u *update) storeLateKey(group *Group, summary *RosterSummary, late roster.LateKey) (*rpc.Result, error) {
+	switch r, err := u.readRoster(summary); {
+	case err != nil:
+		return nil, err
+	case !r.CanReport(late.Slot):
+		next := u.storeRoster(r.AddLateKeys(late))
+		u.rosterCache.slots.replaceSummary(summary, next)
+		group = group.clone()
+		group.Rosters[slices.Index(group.Rosters, summary)] = next
+		group.ConfigVersion++
+		u.storeGroup(group)
+	case r.GetEpochKey(late.Slot) != late.Key:
+		return Failf(rpc.Code_CODE_INVALID, "slot %d of epoch %d has another key", late.Slot, r.Epoch), nil
 	}
-	if r, err = u.readRoster(summary); err != nil {
-		return nil, -1, err
-	}
-	return r, FindSlot(r, keys.Public(key)), nil
+	return &rpc.Result{}, nil
 }
 
 // FindSlot returns the slot of the member of r with key, or -1.

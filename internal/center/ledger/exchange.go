@@ -66,8 +66,10 @@ func (u *update) applyWrite(caller *rpc.Member, operation *ledgerpb.Write) (resu
 	if group == nil {
 		return NewNotAssignedResult(caller.Node, operation.Neighborhood), nil
 	}
-	// Each handler stores the clone if it changes it.
-	group = group.clone()
+	// Each handler stores the clone if it changes it. Those of a meter's uploads leave group unchanged.
+	if operation.GetStoreEpochKey() == nil && operation.GetStoreCapabilities() == nil {
+		group = group.clone()
+	}
 	switch kind := operation.Kind.(type) {
 	case *ledgerpb.Write_Freeze:
 		if result = checkFence(u.GetMesh(group.Mesh), caller, kind.Freeze.Fence); result == nil {

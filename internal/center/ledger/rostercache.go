@@ -10,7 +10,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/roster"
 )
 
-// maxCachedSlotCount takes about 55 MB. It covers the neighborhoods whose meters upload keys at one time.
+// maxCachedSlotCount takes about 55 MB. It covers the neighborhoods whose rosters change at one time.
 const maxCachedSlotCount = 1 << 19
 
 // rosterCache holds the rosters that were used last. It affects no result, and is safe for concurrent use.
@@ -20,6 +20,7 @@ type rosterCache struct {
 	// recency has a cachedRoster for each of elements, the most recently used first.
 	recency  list.List
 	elements map[*RosterSummary]*list.Element
+	slots    slotIndex
 }
 
 type cachedRoster struct {

@@ -206,6 +206,7 @@ func (s *Service) PrepareKeys(reader keyvalue.Reader, rosters ...*ledger.RosterS
 
 // EvictKeys drops the keys of the epochs that are not in force, and the secrets of those that no config has.
 func (s *Service) EvictKeys(now time.Time) {
+	s.ledger.GetState().EvictSlotIndexes()
 	// A request may add an epoch at any time, so each call uses the latest state.
 	findEpoch := func(neighborhood uint32, epoch uint16) (*ledger.Group, *ledger.RosterSummary) {
 		if group := s.ledger.GetState().GetGroup(neighborhood); group != nil {

@@ -46,8 +46,9 @@ type storedLeaderReport struct {
 func (r *LeaderReports) HandleExchange(
 	node uint32, request *rpc.ExchangeRequest, response *rpc.ExchangeResponse, duration time.Duration,
 ) {
-	// A config may take long on a center that answers all else at once.
-	isSlow := duration >= slowExchangeTime && classifyRequest(request) != admission.Config
+	// A config or a bulk request may take long on a center that answers all else at once.
+	isSlow := duration >= slowExchangeTime && classifyRequest(request) != admission.Config &&
+		!request.IsBulk() && !response.IsDeferred
 	if !isSlow && len(request.LeaderReports) == 0 && len(request.WatchedMeshes) == 0 {
 		return
 	}

@@ -6,7 +6,6 @@ import (
 	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/crypto/keys"
-	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rostersync"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
@@ -48,16 +47,19 @@ func (s *Service) addRoute(
 func (m *moveIndex) locateMeter(
 	reader keyvalue.Reader, state *ledger.State, source *ledger.Group, key []byte,
 ) (groups []*ledger.Group, _ error) {
-	schedule, err := source.Rosters.Read(reader)
-	if err != nil || len(key) != keys.Size {
-		return nil, err
+	if len(key) != keys.Size {
+		return nil, nil
 	}
 	meterKey := keys.Public(key)
+	isMember, err := source.Rosters.HasMember(reader, meterKey)
+	if err != nil {
+		return nil, err
+	}
 	leavingPeriods, err := m.listPeriods(reader, state, meterKey, true)
 	if err != nil {
 		return nil, err
 	}
-	if slices.ContainsFunc(schedule, func(r *roster.Roster) bool { return ledger.FindSlot(r, meterKey) >= 0 }) {
+	if isMember {
 		if destination := findDestination(state, source, leavingPeriods); destination != nil {
 			groups = append(groups, destination)
 		}

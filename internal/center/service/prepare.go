@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"fogsum.example/fogsum/internal/center/admission"
 	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/crypto/scheme"
@@ -96,7 +95,7 @@ func (s *Service) Prepare(
 	if isRedundant && !needsOpenInterval || err != nil {
 		return nil, err
 	}
-	err = s.runInClass(admission.Total, len(computations), func(index int) error { return computations[index]() })
+	err = s.runInClass(classifyRequest(request), len(computations), func(index int) error { return computations[index]() })
 	if err != nil {
 		return nil, err
 	}

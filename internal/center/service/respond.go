@@ -118,6 +118,8 @@ func classifyRequest(request *rpc.ExchangeRequest) admission.Class {
 	switch {
 	case request.CopyInventory != nil || slices.ContainsFunc(request.Operations, isConfig):
 		return admission.Config
+	case request.IsBulk():
+		return admission.Bulk
 	case len(request.Operations) > 0:
 		return admission.Total
 	default:

@@ -52,6 +52,7 @@ type session struct {
 	inFlight           map[uint64]pendingExchange
 	inFlightCounts     [exchangeKindCount]int
 	backlog            backlogWindow
+	bulk               bulkLane
 	// No exchange is sent before retryAt. failureCount is the number of consecutive failed exchanges.
 	retryAt      time.Duration
 	failureCount int
@@ -122,7 +123,13 @@ func (c *Client) HandleResume() {
 
 // Enqueue queues an operation that has no Key. finish gets its result, or nil if the exchange fails.
 func (c *Client) Enqueue(operation *rpc.Operation, finish func(*rpc.Result)) {
-	c.queue = append(c.queue, queuedOperation{operation, finish})
+	queue := &c.queue
+	if operation.GetGetConfig() != nil {
+		queue = &c.configQueue
+	} else if operation.IsBulk() {
+		queue = &c.bulk.queue
+	}
+	*queue = append(*queue, queuedOperation{operation, finish})
 }
 
 // AddMeasurement sends measurement with the next exchange. It is lost if that exchange fails.

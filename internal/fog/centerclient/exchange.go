@@ -26,6 +26,7 @@ const (
 	exchangeOperations exchangeKind = iota
 	// Configs can be slow to compute, so they travel in an exchange of their own.
 	exchangeConfigs
+	exchangeBulk
 	exchangePoll
 	exchangeKindCount
 )
@@ -56,6 +57,10 @@ func (c *Client) TakeExchanges() (exchanges []Exchange) {
 		operations := takeOperations(&c.queue, maxOperationsPerExchange)
 		exchanges = append(exchanges, c.startExchange(exchangeOperations, operations))
 	}
+	if len(c.bulk.queue) > 0 && c.inFlightCounts[exchangeBulk] == 0 && !c.Timer.WaitUntil(c.bulk.getSendTime()) {
+		operations := takeOperations(&c.bulk.queue, maxOperationsPerExchange)
+		exchanges = append(exchanges, c.startExchange(exchangeBulk, operations))
+	}
 	if c.inFlightCounts[exchangePoll] > 0 {
 		return exchanges
 	}
@@ -82,7 +87,7 @@ func takeOperations(queue *[]queuedOperation, limit int) (taken []queuedOperatio
 func (c *Client) startExchange(kind exchangeKind, operations []queuedOperation) Exchange {
 	request := &rpc.ExchangeRequest{
 		Incarnation: c.incarnation, AssignmentVersion: c.assignmentVersion,
-		NowUnixMs: c.clock.wallOrigin.Add(c.Timer.Now).UnixMilli(),
+		NowUnixMs: c.clock.wallOrigin.Add(c.Timer.Now).UnixMilli(), MayDefer: kind == exchangeBulk,
 	}
 	if c.incarnation == 0 {
 		request.Version = clusterversion.DescribeProgram(c.Version)
@@ -129,6 +134,12 @@ func (c *Client) HandleResponse(id uint64, response *rpc.ExchangeResponse) Respo
 	delete(c.inFlight, id)
 	c.inFlightCounts[exchange.kind]--
 	c.revision++
+	if exchange.kind == exchangeBulk && response != nil {
+		c.bulk.handleResponse(response, exchange.operations, c.Timer.Now, c.Delays.CenterRetry)
+		if response.IsDeferred {
+			exchange.operations = nil
+		}
+	}
 	switch {
 	case response.GetStaleIncarnation():
 		c.Logger.Warn("incarnation is stale, registering again", "incarnation", c.incarnation)

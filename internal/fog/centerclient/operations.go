@@ -62,11 +62,7 @@ func (o Operations) Request(key Key, build func() *rpc.Operation, handle func(*r
 		return
 	}
 	o.retryAt[key] = wakeup.Never
-	queue := &c.queue
-	if key.Kind == GetConfig {
-		queue = &c.configQueue
-	}
-	*queue = append(*queue, queuedOperation{operation: build(), finish: func(result *rpc.Result) {
+	c.Enqueue(build(), func(result *rpc.Result) {
 		now := c.Timer.Now
 		if isBacklog {
 			c.backlog.finishOperation(result != nil, now-queuedAt, c.Delays.StallTimeout+3*c.minRoundTrip)
@@ -79,7 +75,7 @@ func (o Operations) Request(key Key, build func() *rpc.Operation, handle func(*r
 		}
 		o.retryAt[key] += c.getRetryDelay(result.Code)
 		handle(result)
-	}})
+	})
 }
 
 // getRetryDelay is never 0, because a read may be stale, and repeating it at once could loop.

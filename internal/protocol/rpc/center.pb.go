@@ -99,7 +99,7 @@ type ExchangeRequest struct {
 	// If not zero, copies of a registration with this random value get one
 	// incarnation between them.
 	RegistrationNonce uint64 `protobuf:"fixed64,4,opt,name=registration_nonce,json=registrationNonce,proto3" json:"registration_nonce,omitempty"`
-	// The node's wall clock, only so that the center can report a wrong one.
+	// The node's wall clock, as of this attempt.
 	NowUnixMs int64 `protobuf:"varint,6,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"`
 	// In a registration: the node's clusterversion.DescribeProgram.
 	Version string `protobuf:"bytes,7,opt,name=version,proto3" json:"version,omitempty"`
@@ -117,6 +117,8 @@ type ExchangeRequest struct {
 	LeaderReports []*LeaderReport `protobuf:"bytes,130,rep,name=leader_reports,json=leaderReports,proto3" json:"leader_reports,omitempty"`
 	// The meshes whose leader this follower doubts.
 	WatchedMeshes []uint32 `protobuf:"varint,131,rep,packed,name=watched_meshes,json=watchedMeshes,proto3" json:"watched_meshes,omitempty"`
+	// All operations are bulk (Operation.IsBulk), and the caller understands is_deferred.
+	MayDefer      bool `protobuf:"varint,150,opt,name=may_defer,json=mayDefer,proto3" json:"may_defer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -249,6 +251,13 @@ func (x *ExchangeRequest) GetWatchedMeshes() []uint32 {
 	return nil
 }
 
+func (x *ExchangeRequest) GetMayDefer() bool {
+	if x != nil {
+		return x.MayDefer
+	}
+	return false
+}
+
 type ExchangeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The new incarnation, if the request registered the node.
@@ -279,8 +288,13 @@ type ExchangeResponse struct {
 	BusyMs uint32 `protobuf:"varint,110,opt,name=busy_ms,json=busyMs,proto3" json:"busy_ms,omitempty"`
 	// One for each of watched_meshes of which the caller is a replica.
 	LeaderEvidence []*LeaderEvidence `protobuf:"bytes,130,rep,name=leader_evidence,json=leaderEvidence,proto3" json:"leader_evidence,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// After bulk operations: the time for which the caller collects the next ones, unless they fill a request.
+	BulkDelayMs uint32 `protobuf:"varint,150,opt,name=bulk_delay_ms,json=bulkDelayMs,proto3" json:"bulk_delay_ms,omitempty"`
+	// The center is overloaded, and results is empty. The caller repeats the operations after bulk_delay_ms.
+	// They may or may not have been applied.
+	IsDeferred    bool `protobuf:"varint,151,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExchangeResponse) Reset() {
@@ -409,6 +423,20 @@ func (x *ExchangeResponse) GetLeaderEvidence() []*LeaderEvidence {
 		return x.LeaderEvidence
 	}
 	return nil
+}
+
+func (x *ExchangeResponse) GetBulkDelayMs() uint32 {
+	if x != nil {
+		return x.BulkDelayMs
+	}
+	return 0
+}
+
+func (x *ExchangeResponse) GetIsDeferred() bool {
+	if x != nil {
+		return x.IsDeferred
+	}
+	return false
 }
 
 // Assignment lists the meshes of which a node is a replica, and their neighborhoods.
@@ -2555,7 +2583,7 @@ var File_center_proto protoreflect.FileDescriptor
 const file_center_proto_rawDesc = "" +
 	"\n" +
 	"\fcenter.proto\x12\tfogsum.v1\x1a\x11clocknotice.proto\x1a\x0fdiagnosis.proto\x1a\x10leadership.proto\x1a\n" +
-	"link.proto\x1a\x13outcomecopies.proto\x1a\x0eversions.proto\"\xc3\x05\n" +
+	"link.proto\x1a\x13outcomecopies.proto\x1a\x0eversions.proto\"\xe1\x05\n" +
 	"\x0fExchangeRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12-\n" +
 	"\x12assignment_version\x18\x02 \x01(\x04R\x11assignmentVersion\x124\n" +
@@ -2573,7 +2601,8 @@ const file_center_proto_rawDesc = "" +
 	"\x0ecopy_inventory\x18\x16 \x01(\v2\x18.fogsum.v1.CopyInventoryR\rcopyInventory\x12\x18\n" +
 	"\ahistory\x18\x17 \x01(\x04R\ahistory\x12?\n" +
 	"\x0eleader_reports\x18\x82\x01 \x03(\v2\x17.fogsum.v1.LeaderReportR\rleaderReports\x12&\n" +
-	"\x0ewatched_meshes\x18\x83\x01 \x03(\rR\rwatchedMeshesJ\x04\b\x05\x10\x06\"\x86\x05\n" +
+	"\x0ewatched_meshes\x18\x83\x01 \x03(\rR\rwatchedMeshes\x12\x1c\n" +
+	"\tmay_defer\x18\x96\x01 \x01(\bR\bmayDeferJ\x04\b\x05\x10\x06\"\xcd\x05\n" +
 	"\x10ExchangeResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12+\n" +
 	"\x11stale_incarnation\x18\x02 \x01(\bR\x10staleIncarnation\x125\n" +
@@ -2591,7 +2620,10 @@ const file_center_proto_rawDesc = "" +
 	"\x11standby_addresses\x18F \x03(\tR\x10standbyAddresses\x12'\n" +
 	"\x0fcluster_version\x18( \x01(\rR\x0eclusterVersion\x12\x17\n" +
 	"\abusy_ms\x18n \x01(\rR\x06busyMs\x12C\n" +
-	"\x0fleader_evidence\x18\x82\x01 \x03(\v2\x19.fogsum.v1.LeaderEvidenceR\x0eleaderEvidence\"\xc2\x02\n" +
+	"\x0fleader_evidence\x18\x82\x01 \x03(\v2\x19.fogsum.v1.LeaderEvidenceR\x0eleaderEvidence\x12#\n" +
+	"\rbulk_delay_ms\x18\x96\x01 \x01(\rR\vbulkDelayMs\x12 \n" +
+	"\vis_deferred\x18\x97\x01 \x01(\bR\n" +
+	"isDeferred\"\xc2\x02\n" +
 	"\n" +
 	"Assignment\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12E\n" +
