@@ -41,11 +41,13 @@ func newBulkGate(registry prometheus.Registerer) *bulkGate {
 func (g *bulkGate) serveRequest(
 	ctx context.Context, request *rpc.ExchangeRequest, serve serveFunc,
 ) (*rpc.ExchangeResponse, error) {
-	response, err := g.serveInWindow(ctx, request, serve)
+	size, serviceTime := proto.Size(request), time.Duration(0)
+	response, err := g.serveInWindow(ctx, request, size, serve)
 	isOverloaded := errors.Is(err, context.DeadlineExceeded) || errors.Is(err, consensus.ErrOverloaded)
 	if isOverloaded && request.MayDefer && ctx.Err() == nil {
 		g.deferrals.Inc()
-		request.Operations = nil
+		// Deferred callers return at the rate at which they can be served.
+		request.Operations, serviceTime = nil, g.window.EstimateServiceTime(size)
 		if response, err = serve(request); err == nil {
 			response.IsDeferred = true
 		}
@@ -53,20 +55,20 @@ func (g *bulkGate) serveRequest(
 	if err != nil {
 		return nil, err
 	}
-	response.BulkDelayMs = uint32(g.pacer.ReserveDelay(time.Now()).Milliseconds())
+	response.BulkDelayMs = uint32(g.pacer.ReserveDelay(time.Now(), serviceTime).Milliseconds())
 	return response, nil
 }
 
 // serveInWindow lets a caller that cannot be deferred wait for as long as it stays.
 func (g *bulkGate) serveInWindow(
-	ctx context.Context, request *rpc.ExchangeRequest, serve serveFunc,
+	ctx context.Context, request *rpc.ExchangeRequest, size int, serve serveFunc,
 ) (*rpc.ExchangeResponse, error) {
 	if request.MayDefer {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, maxBulkWait)
 		defer cancel()
 	}
-	release, err := g.window.Acquire(ctx, proto.Size(request))
+	release, err := g.window.Acquire(ctx, size)
 	if err != nil {
 		return nil, err
 	}

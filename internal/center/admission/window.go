@@ -15,7 +15,7 @@ const (
 
 	// requestSpacing limits a node to about 500 bulk requests a second that are not full.
 	requestSpacing = 2 * time.Millisecond
-	maxPacingDelay = 5 * time.Second
+	maxPacingDelay = 10 * time.Second
 )
 
 // Window limits the bulk requests between their admission and their response. The log has one queue, so what is
@@ -40,6 +40,11 @@ func (w *Window) GetSize() int {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	return w.size
+}
+
+// EstimateServiceTime returns the time in which a full window makes room for size bytes.
+func (w *Window) EstimateServiceTime(size int) time.Duration {
+	return targetLatency * time.Duration(size) / time.Duration(w.GetSize())
 }
 
 // Acquire waits, in order of arrival, until the window has room or ctx is done. After a nil error, the
@@ -100,11 +105,11 @@ type Pacer struct {
 	freeAt time.Time
 }
 
-// ReserveDelay returns the time from now until the next free time for a request.
-func (p *Pacer) ReserveDelay(now time.Time) time.Duration {
+// ReserveDelay returns the time from now until the next free time for a request, and reserves serviceTime from then on.
+func (p *Pacer) ReserveDelay(now time.Time, serviceTime time.Duration) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	delay := min(max(p.freeAt.Sub(now), 0), maxPacingDelay)
-	p.freeAt = now.Add(delay + requestSpacing)
+	p.freeAt = now.Add(delay + max(serviceTime, requestSpacing))
 	return delay
 }

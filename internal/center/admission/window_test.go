@@ -48,12 +48,15 @@ func TestWindowKeepsASerialServerBusyAndItsQueueShort(t *testing.T) {
 func TestPacerDelayGrowsWithTheCallersUpToALimit(t *testing.T) {
 	var pacer Pacer
 	now := time.Unix(1, 0)
-	for index := range time.Duration(5000) {
-		if actual, expected := pacer.ReserveDelay(now), min(index*requestSpacing, maxPacingDelay); actual != expected {
+	for index := range time.Duration(6000) {
+		actual, expected := pacer.ReserveDelay(now, 0), min(index*requestSpacing, maxPacingDelay)
+		if actual != expected {
 			t.Fatalf("caller %d has the delay %v, expected %v", index, actual, expected)
 		}
 	}
-	if delay := pacer.ReserveDelay(now.Add(2 * maxPacingDelay)); delay != 0 {
-		t.Errorf("the delay after a pause is %v, expected 0", delay)
+	now = now.Add(2 * maxPacingDelay)
+	if first, second := pacer.ReserveDelay(now, time.Second), pacer.ReserveDelay(now, 0); first != 0 ||
+		second != time.Second {
+		t.Errorf("the delays after a pause are %v and %v, expected 0 and the service time of 1s", first, second)
 	}
 }
