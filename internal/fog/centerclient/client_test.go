@@ -87,7 +87,7 @@ func TestCenterIsUnreachableAfterTheTimeoutUnlessTheProcessWasPaused(t *testing.
 
 func TestStaleIncarnationDiscardsTheResponsesInFlight(t *testing.T) {
 	h := newHarness()
-	h.request(centerclient.Key{Kind: centerclient.GetConfig})
+	h.Enqueue(&rpc.Operation{Kind: &rpc.Operation_GetConfig{GetConfig: &rpc.GetConfig{}}}, func(*rpc.Result) {})
 	h.request(centerclient.Key{Kind: centerclient.GetState})
 	exchanges := h.TakeExchanges()
 	if !h.HandleResponse(exchanges[0].ID, &rpc.ExchangeResponse{StaleIncarnation: true}).IsIncarnationStale {
