@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"fogsum.example/fogsum/client"
@@ -124,16 +125,21 @@ func (f *fleet) measureEmptyNode(ctx context.Context) {
 	requireNoError(os.RemoveAll(follower.config.DataDirectory))
 	f.runBurst(ctx, leader, nil) // Moves the follower's clients to other nodes.
 	ready := make(chan struct{}, 1)
+	var awaitsSegments atomic.Bool
 	results := []burstResult{f.runBurst(ctx, leader, func() {
 		f.cluster.startNode(ctx, follower)
 		go func() {
 			f.measurePhase("empty node until ready", func() { follower.waitUntilReady(ctx) })
+			awaitsSegments.Store(true)
 			f.measurePhase("  and then until it has every segment", func() { follower.waitForSegments(ctx) })
 			ready <- struct{}{}
 		}()
 	})}
 	for len(ready) == 0 {
-		results = append(results, f.runBurst(ctx, leader, nil))
+		if results = append(results, f.runBurst(ctx, leader, nil)); awaitsSegments.Load() {
+			// A node reports its storage once a second, and each step of the clock makes that report expire.
+			time.Sleep(2 * time.Second)
+		}
 	}
 	slices.SortFunc(results, func(a, b burstResult) int { return cmp.Compare(a.maximum, b.maximum) })
 	fmt.Printf("  median of %d bursts meanwhile: %v\n  slowest: %v\n",
