@@ -48,8 +48,8 @@ func TestWindowKeepsASerialServerBusyAndItsQueueShort(t *testing.T) {
 func TestPacerDelayGrowsWithTheCallersUpToALimit(t *testing.T) {
 	var pacer Pacer
 	now := time.Unix(1, 0)
-	for index := range time.Duration(6000) {
-		actual, expected := pacer.ReserveDelay(now, 0), min(index*requestSpacing, maxPacingDelay)
+	for index := range 6000 {
+		actual, expected := pacer.ReserveDelay(now, 0), min(time.Duration(index)*requestSpacing, maxPacingDelay)
 		if actual != expected {
 			t.Fatalf("caller %d has the delay %v, expected %v", index, actual, expected)
 		}

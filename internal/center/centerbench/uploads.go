@@ -141,7 +141,9 @@ func (u *keyUploader) checkUploads() {
 func (f *fleet) measureKeySetup(ctx context.Context) {
 	c := f.cluster
 	setup := keySetup{*keySetupFraction, *keySetupDuration, *keySetupTimeout, *locatesMeters}
-	f.measurePhase("sign the epoch keys", func() { c.runFogStep(driverRequest{Step: stepSignUploads, KeySetup: setup}) })
+	f.measurePhase("sign the epoch keys", func() {
+		c.runFogStep(driverRequest{Step: stepSignUploads, KeySetup: setup})
+	})
 	firstIndex, start, finishUsage := c.nodes[0].waitUntilReady(ctx).AppliedIndex, time.Now(), c.startUsage(ctx)
 	stopPolling := c.startStatusPolls(ctx)
 	var counts fogCounts

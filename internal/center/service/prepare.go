@@ -95,8 +95,8 @@ func (s *Service) Prepare(
 	if isRedundant && !needsOpenInterval || err != nil {
 		return nil, err
 	}
-	err = s.runInClass(classifyRequest(request), len(computations), func(index int) error { return computations[index]() })
-	if err != nil {
+	compute := func(index int) error { return computations[index]() }
+	if err := s.runInClass(classifyRequest(request), len(computations), compute); err != nil {
 		return nil, err
 	}
 	command := &ledgerpb.Command{Kind: &ledgerpb.Command_Exchange{Exchange: exchange}}
