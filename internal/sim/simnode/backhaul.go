@@ -23,7 +23,8 @@ const (
 	maxSegmentsInFlight = 4096
 )
 
-type dialFunc = func(ctx context.Context, address string) (net.Conn, error)
+// DialFunc is the type of host.Host.Dial.
+type DialFunc = func(ctx context.Context, address string) (net.Conn, error)
 
 // backhaul is a fog node's link to the other fog nodes and the center.
 type backhaul struct {
@@ -58,7 +59,7 @@ func (p Parameters) ReadBackhaulBytes() int64 {
 	return int64(binary.NativeEndian.Uint64(content))
 }
 
-func (b backhaul) wrapDial(dial dialFunc) dialFunc {
+func (b backhaul) wrapDial(dial DialFunc) DialFunc {
 	return func(ctx context.Context, address string) (net.Conn, error) {
 		select {
 		case <-time.After(b.roundTrip): // the TCP handshake
@@ -80,14 +81,14 @@ func (b backhaul) wrapDial(dial dialFunc) dialFunc {
 }
 
 // delaySiteLinks gives each connection the round trip of its address.
-func delaySiteLinks(dial dialFunc, roundTrips map[string]time.Duration) dialFunc {
+func delaySiteLinks(dial DialFunc, roundTrips map[string]time.Duration) DialFunc {
 	return func(ctx context.Context, address string) (net.Conn, error) {
 		return DelayConnections(dial, roundTrips[address])(ctx, address)
 	}
 }
 
 // DelayConnections adds roundTrip to each connection of dial.
-func DelayConnections(dial dialFunc, roundTrip time.Duration) dialFunc {
+func DelayConnections(dial DialFunc, roundTrip time.Duration) DialFunc {
 	if roundTrip == 0 {
 		return dial
 	}
