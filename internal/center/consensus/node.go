@@ -1,7 +1,7 @@
 // Package consensus replicates the center's state machine with Raft. It is the
 // I/O shell of package core: Pebble storage, the gRPC transport and snapshots.
 //
-// A running node has four goroutines, so that neither a slow fsync nor a slow
+// A running node has four main goroutines, so that neither a slow fsync nor a slow
 // command delays a heartbeat. The event loop owns the core, the log writer owns
 // the log's keys, and the applier owns the state machine. The committer stores
 // the writes of one batch while the applier executes the next.
@@ -120,7 +120,7 @@ func (n *Node) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { n.database.fail(ErrStopped) })()
 	running := n.database.health
 	var group sync.WaitGroup
-	for _, run := range []func(context.Context) error{n.loop.run, n.runLogWriter, n.runApplier, n.runCommitter} {
+	for _, run := range []func(context.Context) error{n.loop.run, n.runLogWriter, n.runApplier, n.runCommitter, n.reportStateSize} {
 		group.Go(func() { n.database.fail(run(running)) })
 	}
 	group.Wait()

@@ -15,6 +15,23 @@ func (n *Node) GetBusyTimes() (writeTime, applyTime time.Duration) {
 	return time.Duration(n.writes.busyTime.Load()), time.Duration(n.applies.busyTime.Load())
 }
 
+// reportStateSize keeps the core informed, which retains more of the log where a snapshot is costly.
+func (n *Node) reportStateSize(ctx context.Context) error {
+	const period = 10 * time.Second
+	for ticks := time.Tick(period); ; {
+		select {
+		case <-ctx.Done():
+			return ErrStopped
+		case <-ticks:
+		}
+		size, err := n.database.estimateStateSize()
+		if err != nil {
+			return err
+		}
+		n.enqueueEvent(func() { n.loop.core.SetStateSize(size) })
+	}
+}
+
 // runLogWriter commits all writes that queue up during one fsync with the next.
 func (n *Node) runLogWriter(ctx context.Context) error {
 	return n.writes.consume(ctx, func(writes []core.Write) error {

@@ -70,6 +70,7 @@ type Core struct {
 	offeredSnapshot *Snapshot
 	lastProposal    uint64
 	foreignClusters map[uint32]uint64
+	stateBytes      uint64
 	// After promotionDelay ticks, a learner that has promotionIndex is promoted.
 	promotionDelay int
 	promotionIndex uint64
@@ -122,6 +123,9 @@ func New(config Config, state State) (*Core, error) {
 	c.startGate(config.Peers)
 	return c, nil
 }
+
+// SetStateSize reports the approximate size of a snapshot.
+func (c *Core) SetStateSize(stateBytes uint64) { c.stateBytes = stateBytes }
 
 // Tick advances the node's timers by TickInterval.
 func (c *Core) Tick() {

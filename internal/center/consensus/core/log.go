@@ -109,6 +109,11 @@ func (l *stableLog) recordApplied(checkpoint *rpc.RaftCheckpoint, entries []*raf
 
 func measureEntry(entry *raftpb.Entry) int { return len(entry.GetData()) + entryOverheadBytes }
 
+// isCheaperThan reports whether the longest retained log is smaller than a snapshot of stateBytes.
+func (l *stableLog) isCheaperThan(stateBytes uint64) bool {
+	return uint64(l.retainedBytes*followerRetentionFactor) < stateBytes
+}
+
 // compact discards applied entries beyond retainedBytes, in steps of a quarter of
 // that, and returns the last one discarded, or zero.
 func (l *stableLog) compact(findFollowerIndex func() uint64) Position {

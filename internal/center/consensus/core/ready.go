@@ -178,13 +178,14 @@ func (c *Core) CompleteBatch() {
 }
 
 // findFollowerIndex returns the highest index that can be compacted without
-// forcing another snapshot on a follower that is making progress.
+// forcing a snapshot on a follower that is making progress or, if snapshots are large, on one that is down.
 func (c *Core) findFollowerIndex() uint64 {
 	index := c.log.applied.GetIndex()
 	if c.isLeader() {
 		c.raft.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) {
 			switch {
-			case progress.State == tracker.StateReplicate:
+			case progress.State == tracker.StateReplicate,
+				progress.State == tracker.StateProbe && c.log.isCheaperThan(c.stateBytes):
 				index = min(index, progress.Match)
 			case progress.State == tracker.StateSnapshot || progress.RecentActive:
 				index = min(index, progress.Next-1)

@@ -59,3 +59,23 @@ func TestRestartWithFewerThanHalfOfTheVotersWaits(t *testing.T) {
 	c.restartStoppedNodes()
 	c.requireLiveness(t)
 }
+
+func TestLeaderRetainsTheLogForAStoppedNodeOnlyIfSnapshotsAreLarge(t *testing.T) {
+	for stateBytes, needsSnapshot := range map[uint64]bool{0: true, 1 << 30: false} {
+		c, order := startCluster(t, 1, 3)
+		c.requireCommit(t, order[0])
+		c.runTicks(5)
+		for _, n := range c.nodes {
+			n.core.SetStateSize(stateBytes)
+		}
+		c.killNode(order[0])
+		for range 40 { // These take about three times RetainedLogBytes.
+			c.requireCommit(t, order[1])
+		}
+		c.snapshotCount = 0
+		c.restartNode(order[0], c.disks[order[0]])
+		if c.requireLiveness(t); c.snapshotCount > 0 != needsSnapshot {
+			t.Errorf("a state of %d bytes: %d snapshots, expected any: %t", stateBytes, c.snapshotCount, needsSnapshot)
+		}
+	}
+}
