@@ -54,19 +54,21 @@ func (s *exchangeServer) Exchange(ctx context.Context, request *rpc.ExchangeRequ
 	start := time.Now()
 	s.totalRequestCount.Add(1)
 	response, err := s.serveExchange(ctx, fogNode, request)
-	busyTime := time.Duration(s.totalRequestCount.Add(-1)) * busyTimePerRequest
+	requestCount := int(s.totalRequestCount.Add(-1))
 	if err != nil {
 		err = s.convertError(err)
 		s.metrics.exchangeErrors.WithLabelValues(status.Code(err).String()).Inc()
 		return nil, err
 	}
 	response.NowUnixMs, response.History = s.now().UnixMilli(), s.getState().Metadata.History
-	response.BusyMs = uint32(busyTime.Milliseconds())
 	s.service.LeaderReports.HandleExchange(fogNode, request, response, time.Since(start))
 	response.StandbyAddresses = s.getState().Metadata.Recovery.GetStandbyAddresses()
 	for _, member := range s.raft.Status().Members {
 		response.CenterAddresses = append(response.CenterAddresses, member.Address)
 	}
+	// At a cutoff, all fog nodes of this center node may send a request before any response can warn them.
+	requestCount = max(requestCount, s.getState().CountFogNodes()/max(len(response.CenterAddresses), 1))
+	response.BusyMs = uint32((time.Duration(requestCount) * busyTimePerRequest).Milliseconds())
 	s.metrics.observeExchange(request, response, time.Since(start))
 	return response, nil
 }

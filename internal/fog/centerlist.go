@@ -51,16 +51,11 @@ type centerConn struct {
 	*grpc.ClientConn
 	address string
 	traffic *transport.Traffic
-	// busyUntil ends the time for which the node's last response has announced delays.
-	busyUntil *atomic.Pointer[time.Time]
+	// busyTime is the delay that the node's last response has announced, in nanoseconds.
+	busyTime *atomic.Int64
 }
 
-func (c centerConn) getBusyTime() time.Duration {
-	if busyUntil := c.busyUntil.Load(); busyUntil != nil {
-		return max(time.Until(*busyUntil), 0)
-	}
-	return 0
-}
+func (c centerConn) getBusyTime() time.Duration { return time.Duration(c.busyTime.Load()) }
 
 // centerList holds the connections to the center nodes. It is safe for concurrent use.
 type centerList struct {
@@ -130,7 +125,7 @@ func (l *centerList) setMembers(members []string) error {
 			if err != nil {
 				return fmt.Errorf("%q: %w", address, err)
 			}
-			l.conns[address] = centerConn{conn, address, traffic, new(atomic.Pointer[time.Time])}
+			l.conns[address] = centerConn{conn, address, traffic, new(atomic.Int64)}
 		}
 	}
 	order, preferredIndex := orderMembers(members, l.config.Node), 0

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -98,6 +99,10 @@ func (p *CenterPool) Exchange(ctx context.Context, request *rpc.ExchangeRequest)
 			request = proto.CloneOf(request)
 			request.NowUnixMs += time.Since(firstAttemptTime).Milliseconds()
 		}
+		if index > 0 && conns[index-1].GetState() != connectivity.Ready {
+			// The other fog nodes of a node that has stopped turn to this one at the same time.
+			conn.busyTime.Store(max(conn.busyTime.Load(), conns[index-1].busyTime.Load()))
+		}
 		reportFailure := func(cause error) {
 			if cause = cmp.Or(context.Cause(ctx), cause); !isAbandoned() {
 				p.recordFailure(conn.address)
@@ -147,7 +152,7 @@ func (p *CenterPool) sendRequest(
 ) (*rpc.ExchangeResponse, error) {
 	response, err := rpcgrpc.NewCenterClient(conn).Exchange(ctx, request)
 	if err == nil {
-		conn.busyUntil.Store(new(time.Now().Add(min(time.Duration(response.BusyMs)*time.Millisecond, p.hedgeDelay))))
+		conn.busyTime.Store(int64(min(time.Duration(response.BusyMs)*time.Millisecond, p.hedgeDelay)))
 	}
 	return response, err
 }
@@ -196,7 +201,7 @@ func (p *CenterPool) pollUntilFailure(ctx context.Context, conn centerConn, uplo
 	for {
 		timeout := 2*p.hedgeDelay/3 + p.getNetworkDelay()
 		pollAt := time.Now().Add(timeout)
-		if err := p.awaitPoll(conn, timeout+uploadTime); err != nil {
+		if err := p.awaitPoll(conn, timeout+uploadTime+conn.getBusyTime()/2); err != nil {
 			return err
 		}
 		select {

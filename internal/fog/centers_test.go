@@ -169,9 +169,20 @@ func TestPoolPollsABusyNodeLessOftenAndStillLeavesItWhenItFails(t *testing.T) {
 			t.Errorf("%d polls in 3 s, expected those after 0.33 and 2 s", busy.pollCount.Load())
 		}
 		busy.requestDelay, busy.pollDelay = time.Hour, time.Hour
-		if delay := pool.measureExchange(t, idle); delay > 2*time.Second {
-			t.Errorf("failover took %s, expected at most 2s", delay)
+		if delay := pool.measureExchange(t, idle); delay > 2500*time.Millisecond {
+			t.Errorf("failover took %s, expected at most 2.5s", delay)
 		}
+	})
+}
+
+func TestPoolWaitsLongerForTheSuccessorOfABusyNodeThatHasStopped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const delay = 2 * time.Second
+		busy, successor := &scriptedCenter{busyMs: 1000}, &scriptedCenter{requestDelay: delay, pollDelay: delay}
+		pool := startCenterPool(t, busy, successor, &scriptedCenter{})
+		pool.measureExchange(t, busy)
+		_ = pool.listInOrder()[0].Close()
+		pool.measureExchange(t, successor)
 	})
 }
 

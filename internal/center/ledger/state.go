@@ -90,6 +90,9 @@ func (s *State) CountOutcomes() uint64 { return s.Metadata.PublishedCount + s.Me
 // CountGroups returns the number of neighborhoods, including closed ones.
 func (s *State) CountGroups() int { return s.groups.Len() }
 
+// CountFogNodes returns the number of fog nodes.
+func (s *State) CountFogNodes() int { return s.fogNodes.Len() }
+
 // GetFogNode returns the record of a fog node, or nil.
 func (s *State) GetFogNode(node uint32) *ledgerpb.FogNode {
 	_, record, _ := s.fogNodes.Get(node)

@@ -63,8 +63,8 @@ type session struct {
 	minRoundTrip time.Duration
 	// waitingSince is the time since which a response has been outstanding, or wakeup.Never.
 	waitingSince time.Duration
-	// busyUntil ends the time for which the last response has announced delays. No wait begins before it.
-	busyUntil time.Duration
+	// busyTime is the delay that the last response has announced. It precedes waitingSince.
+	busyTime time.Duration
 	// clusterVersion is the highest in any response to this incarnation, or 0.
 	clusterVersion clusterversion.Version
 	// respondedAt is the time of the last response, and recoveredAt that of the last one that ended an outage.

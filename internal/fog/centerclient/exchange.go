@@ -103,7 +103,7 @@ func (c *Client) startExchange(kind exchangeKind, operations []queuedOperation) 
 		isIdlePoll: kind == exchangePoll && len(c.inFlight) == 0,
 	}
 	c.inFlightCounts[kind]++
-	c.pollAt, c.waitingSince = c.Timer.Now+c.Delays.IdlePeriod, min(c.waitingSince, max(c.Timer.Now, c.busyUntil))
+	c.pollAt, c.waitingSince = c.Timer.Now+c.Delays.IdlePeriod, min(c.waitingSince, c.Timer.Now+c.busyTime)
 	return Exchange{ID: c.lastID, Request: request}
 }
 
@@ -150,7 +150,7 @@ func (c *Client) HandleResponse(id uint64, response *rpc.ExchangeResponse) Respo
 		c.recordFailure()
 		return Response{operations: exchange.operations}
 	}
-	c.busyUntil = c.Timer.Now + min(time.Duration(response.BusyMs)*time.Millisecond, c.Delays.MaxBusyTime)
+	c.busyTime = min(time.Duration(response.BusyMs)*time.Millisecond, c.Delays.MaxBusyTime)
 	c.recordSuccess(exchange, time.UnixMilli(response.NowUnixMs))
 	c.clusterVersion = max(c.clusterVersion, clusterversion.Decode(response.ClusterVersion))
 	accepted := Response{
@@ -196,7 +196,7 @@ func (c *Client) recordSuccess(exchange pendingExchange, centerTime time.Time) {
 	}
 	c.failureCount, c.retryAt, c.respondedAt, c.waitingSince = 0, 0, c.Timer.Now, wakeup.Never
 	if len(c.inFlight) > 0 {
-		c.waitingSince = c.busyUntil
+		c.waitingSince = c.Timer.Now + c.busyTime
 	}
 	// The estimate falls at once and rises slowly, because work and queues only add delay.
 	sample := min(c.Timer.Now-exchange.sentAt, maxRoundTrip)

@@ -284,7 +284,8 @@ type ExchangeResponse struct {
 	StandbyAddresses []string `protobuf:"bytes,70,rep,name=standby_addresses,json=standbyAddresses,proto3" json:"standby_addresses,omitempty"`
 	// See package clusterversion. It may lag behind a finalization, and falls only in a restore.
 	ClusterVersion uint32 `protobuf:"varint,40,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	// The center node has many requests in progress. For this long, the caller neither polls it nor counts its silence.
+	// The time that load may add to a response of this center node. Until the next response, the caller waits that
+	// much longer, within a limit of its own, before it polls and before it counts the node as failed.
 	BusyMs uint32 `protobuf:"varint,110,opt,name=busy_ms,json=busyMs,proto3" json:"busy_ms,omitempty"`
 	// One for each of watched_meshes of which the caller is a replica.
 	LeaderEvidence []*LeaderEvidence `protobuf:"bytes,130,rep,name=leader_evidence,json=leaderEvidence,proto3" json:"leader_evidence,omitempty"`
