@@ -40,8 +40,9 @@ func (s *apiStore) ListCollectors() []*rpc.CollectorStatus {
 
 // indexRosters keeps the indexes of meter lookups and moves current, outside bursts of publication.
 func (n *node) indexRosters(ctx context.Context) {
+	pause := n.queryGate.newBackgroundPause(ctx)
 	for _, group := range n.getState().Groups() {
-		if n.queryGate.waitUntilOpen(ctx); ctx.Err() != nil {
+		if pause(); ctx.Err() != nil {
 			return
 		}
 		if err := n.service.IndexRosters(n.getReader(), group); err != nil {
@@ -49,7 +50,6 @@ func (n *node) indexRosters(ctx context.Context) {
 			return
 		}
 	}
-	pause := func() { n.queryGate.waitUntilOpen(ctx) }
 	if err := n.service.IndexMoves(n.raft.Reader(), pause); err != nil && ledger.AsRejection(err) == nil {
 		n.logger.Error("move indexing failed", "error", err)
 	}

@@ -19,6 +19,10 @@ const (
 	pauseStep           = 100 * time.Millisecond
 	maxPauseSteps       = 20
 	pauseStepsPerSecond = 2.5
+
+	// A burst ends after burstGap within the token bucket. It pauses one background pass for maxBackgroundPause in all.
+	burstGap           = time.Second
+	maxBackgroundPause = 30 * time.Second
 )
 
 // queryGate pauses API queries during a burst of fog node operations, which needs
@@ -26,7 +30,7 @@ const (
 type queryGate struct {
 	mutex                  sync.Mutex
 	operations, pauseSteps *rate.Limiter
-	pausedUntil            time.Time
+	pausedUntil, burstEnd  time.Time
 }
 
 func newQueryGate() *queryGate {
@@ -41,7 +45,10 @@ func (g *queryGate) recordOperations(count int) {
 	defer g.mutex.Unlock()
 	now := time.Now()
 	remaining := max(g.pausedUntil.Sub(now), 0)
-	if !g.operations.AllowN(now, count) && remaining < pauseStep/2 && g.pauseSteps.AllowN(now, 1) {
+	if g.operations.AllowN(now, count) {
+		return
+	}
+	if g.burstEnd = now.Add(burstGap); remaining < pauseStep/2 && g.pauseSteps.AllowN(now, 1) {
 		g.pausedUntil = now.Add(remaining + pauseStep)
 	}
 }
@@ -56,4 +63,21 @@ func (g *queryGate) waitUntilOpen(ctx context.Context) {
 		}
 		time.Sleep(remaining)
 	}
+}
+
+// newBackgroundPause returns a function that waits for the end of a burst. No client awaits the caller, whose
+// garbage could otherwise triple the collections in a burst.
+func (g *queryGate) newBackgroundPause(ctx context.Context) func() {
+	budget := maxBackgroundPause
+	return func() {
+		for ; budget > 0 && ctx.Err() == nil && g.isInBurst(); budget -= pauseStep {
+			time.Sleep(pauseStep)
+		}
+	}
+}
+
+func (g *queryGate) isInBurst() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return time.Now().Before(g.burstEnd)
 }

@@ -37,3 +37,25 @@ func TestQueryGatePausesOnlyDuringABurst(t *testing.T) {
 		})
 	}
 }
+
+func TestBackgroundPassWaitsForAWholeBurstButNotForSustainedLoad(t *testing.T) {
+	for loadDuration, expected := range map[time.Duration]time.Duration{
+		0: 0, 8 * time.Second: 8*time.Second + burstGap, time.Minute: maxBackgroundPause,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			gate, start := newQueryGate(), time.Now()
+			go func() {
+				for ; time.Since(start) < loadDuration; time.Sleep(10 * time.Millisecond) {
+					gate.recordOperations(2 * operationBucketSize)
+				}
+			}()
+			synctest.Wait()
+			pause := gate.newBackgroundPause(t.Context())
+			pause()
+			if pause(); (time.Since(start) - expected).Abs() > pauseStep {
+				t.Errorf("a load of %s paused the pass for %s, expected %s", loadDuration, time.Since(start), expected)
+			}
+			time.Sleep(loadDuration)
+		})
+	}
+}
