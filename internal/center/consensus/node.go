@@ -120,7 +120,9 @@ func (n *Node) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { n.database.fail(ErrStopped) })()
 	running := n.database.health
 	var group sync.WaitGroup
-	for _, run := range []func(context.Context) error{n.loop.run, n.runLogWriter, n.runApplier, n.runCommitter, n.reportStateSize} {
+	for _, run := range []func(context.Context) error{
+		n.loop.run, n.runLogWriter, n.runApplier, n.runCommitter, n.reportStateSize,
+	} {
 		group.Go(func() { n.database.fail(run(running)) })
 	}
 	group.Wait()
