@@ -58,6 +58,7 @@ func (t *TotalLink) GetQuietTime() time.Duration {
 func (t *TotalLink) estimateRunSealTime(runEndAt time.Duration) time.Duration {
 	const completeCount = 8
 	m := t.epoch.mesh
+	runEndAt -= m.Timing.KeepalivePeriod() // The last windows are nearly empty, and those bindings last until the seal.
 	if t.CountMissing() == 0 {
 		return m.now
 	} else if t.Interval <= t.epoch.incompleteInterval+completeCount {

@@ -61,13 +61,17 @@ func (a *arrivalRate) add(period int) {
 // first.
 func (n NAT) recordArrival(t Total) {
 	p, o, timing := n.p, &n.p.overload, n.p.timing
-	if p.mesh.IsBacklog(t.GetInterval()) || p.mesh.CountCollectors() == 0 {
+	// If a collapse has lasted until the close, its reports come with the next first attempts.
+	isBacklog := p.mesh.IsBacklog(t.GetInterval())
+	if isBacklog && (o.spread == 0 || t.GetInterval()+1 < p.getClosedInterval()) || p.mesh.CountCollectors() == 0 {
 		return
 	}
-	age, period := p.mesh.GetTime()-t.GetCloseTime(), arrivalPeriodTicks*timing.Tick()
-	o.arrivals.add(int(p.mesh.GetTime() / period))
-	if age < max(timing.MakeRetryRun(0, o.spread).GetWindowStart(2)+timing.RadioTimeout(), timing.Deadline) {
-		return
+	age, period := p.mesh.GetTime()-p.mesh.GetCloseTime(p.getClosedInterval()), arrivalPeriodTicks*timing.Tick()
+	if !isBacklog {
+		o.arrivals.add(int(p.mesh.GetTime() / period))
+		if age < max(timing.MakeRetryRun(0, o.spread).GetWindowStart(2)+timing.RadioTimeout(), timing.Deadline) {
+			return
+		}
 	}
 	o.delayedCount++
 	load := p.mesh.GetLoad(0)
@@ -82,7 +86,8 @@ func (n NAT) recordArrival(t Total) {
 		return
 	}
 	// While the mesh is collapsed the rate is far too low, so age bounds the result.
-	periodCount := spreadHeadroom * float64(len(o.arrivals.counts)*load.MeterCount) / float64(o.arrivals.peakCount)
+	periodCount := spreadHeadroom * float64(len(o.arrivals.counts)*load.MeterCount) /
+		float64(max(o.arrivals.peakCount, 1))
 	if measured := time.Duration(periodCount * float64(period)); o.spread > 0 || measured > timing.SpreadLimit()*3/2 {
 		o.nextSpread = p.limitSpread(max(min(measured, age), o.spread*9/8))
 	}
