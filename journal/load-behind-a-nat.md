@@ -94,7 +94,7 @@ And the longer wait for attempts made a late total count the burst of its own in
 The table is from a version that also extended the spread in a link's first interval. The rate early in a burst is too low, and meters that lost their final ack kept the long delay that it gave them, so 7 of 876 missed their next total.
 The spread now grows only after an overdue report in the second interval.
 
-**Still open.** The first two intervals of such a mesh collapse, and take about 585 s. With intervals of 300 s it never recovers, because the meters that have had no ack overload the mesh again at each close.
+**Still open then,** and since [replaced](nat-overload.md). The first two intervals of such a mesh collapse, and take about 585 s. With intervals of 300 s it never recovers, because the meters that have had no ack overload the mesh again at each close.
 A backoff of two thirds of an interval after an unanswered report did not end that. A meter could instead spread its first attempt over the whole interval, but one that was merely dark would then miss its total.
 
 ## Costs
