@@ -239,6 +239,12 @@ type FogNode struct {
 	LastContact time.Time `json:"last_contact,omitzero"`
 }
 
+// The values of Info.Features.
+const (
+	FeatureSubtotals = "subtotals"
+	FeatureReactive  = "reactive"
+)
+
 // Info describes the deployment, the center's clock and the caller's token.
 type Info struct {
 	DeploymentID string    `json:"deployment_id"`
@@ -255,6 +261,8 @@ type Info struct {
 	// until it has deleted any.
 	TotalsFrom     time.Time `json:"totals_from,omitzero"`
 	MeterListsFrom time.Time `json:"meter_lists_from,omitzero"`
+	// Features has FeatureSubtotals and FeatureReactive if a recent, current or scheduled roster asks for them.
+	Features []string `json:"features,omitempty"`
 	// Reasons maps each value of Total.Reason to an explanation.
 	Reasons map[string]string `json:"reasons"`
 	// Remedies maps each value of Total.Reason to what an operator can do.

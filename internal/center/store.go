@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"fogsum.example/fogsum/client"
 	"fogsum.example/fogsum/internal/center/api"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/center/segment/summary"
 	"fogsum.example/fogsum/internal/center/service"
 	"fogsum.example/fogsum/internal/center/site"
 	"fogsum.example/fogsum/internal/protocol/outcome"
+	"fogsum.example/fogsum/internal/protocol/partition"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
@@ -61,6 +63,23 @@ func (s *apiStore) ListNeighborhoods() []api.Neighborhood {
 	}
 	s.directory.Store(current)
 	return current.neighborhoods
+}
+
+func (s *apiStore) ListFeatures() (features []string) {
+	var hasSubtotals, hasReactive bool
+	for _, group := range s.getState().Groups() {
+		for _, summary := range group.Rosters {
+			hasSubtotals = hasSubtotals || summary.Partition.Kind != partition.None
+			hasReactive = hasReactive || summary.HasReactive
+		}
+	}
+	if hasSubtotals {
+		features = append(features, client.FeatureSubtotals)
+	}
+	if hasReactive {
+		features = append(features, client.FeatureReactive)
+	}
+	return features
 }
 
 func (s *apiStore) ScanOutcomes(neighborhoods []uint32, from, to uint32, visit func(*outcome.Outcome)) error {

@@ -24,6 +24,7 @@ func (s *server) serveInfo(c *call) error {
 		TotalsFrom:          s.getOptionalStart(head.Retention.OutcomesFrom),
 		MeterListsFrom:      s.getOptionalStart(head.Retention.MeterListsFrom),
 		Scopes:              c.token.Scopes,
+		Features:            s.Store.ListFeatures(),
 		Reasons:             map[string]string{},
 		Remedies:            map[string]string{},
 	}

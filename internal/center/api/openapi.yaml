@@ -603,6 +603,7 @@ components:
         feed_cursor: {type: string}
         totals_from: {type: string, format: date-time, description: The retention has deleted the earlier totals. Absent until it has deleted any.}
         meter_lists_from: {type: string, format: date-time, description: The same for meter lists.}
+        features: {type: array, items: {type: string, enum: [subtotals, reactive]}, description: "Those that a recent, current or scheduled roster asks for."}
         scopes: {type: array, items: {type: string, enum: [totals, meters, health]}}
         reasons: {type: object, additionalProperties: {type: string}, description: An explanation of each reason.}
         remedies: {type: object, additionalProperties: {type: string}, description: What an operator can do about each reason.}

@@ -34,6 +34,8 @@ type Store interface {
 	ListNeighborhoods() []Neighborhood
 	// GetFeeders returns the names and ratings of the feeders.
 	GetFeeders() site.Feeders
+	// ListFeatures returns client.Info.Features.
+	ListFeatures() []string
 	// ScanOutcomes calls visit, in any order, for each stored outcome of
 	// neighborhoods (ascending numbers) with from <= Interval < to. It may repeat one. visit neither
 	// blocks nor retains its argument. A scan covers about 20,000 outcomes at

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"time"
@@ -54,9 +55,36 @@ func (s *server) serveTotals(c *call) error {
 		return newParameterError("format espi counts whole seconds, but the deployment's interval is %s",
 			s.timing.Interval)
 	}
+	options := export.Options{DeploymentID: s.Signer.Deployment.ID, Location: location}
+	if format.Name == "jsonl" {
+		if options.Features, err = s.listFeatures(c, selected); err != nil {
+			return err
+		}
+	}
 	return sendFile(c, format, "totals", func(output io.Writer) export.Writer[client.Total] {
-		return format.NewTotalWriter(output, export.Options{DeploymentID: s.Signer.Deployment.ID, Location: location})
+		return format.NewTotalWriter(output, options)
 	}, emitTotals)
+}
+
+// listFeatures returns export.Options.Features for selected.
+func (s *server) listFeatures(c *call, selected selection) ([]string, error) {
+	features := s.Store.ListFeatures()
+	if !c.withProvisional {
+		return features, nil
+	}
+	for _, rowSpan := range selected.spans {
+		count, oldest := s.Store.CountProvisional(rowSpan.neighborhood.Number)
+		for interval := max(oldest, selected.from); count > 0 && interval < selected.to; interval++ {
+			s.Store.YieldToPublication(c.ctx)
+			row, err := s.Store.ReadProvisional(rowSpan.neighborhood.Number, interval)
+			if err = cmp.Or(err, c.ctx.Err()); err != nil {
+				return nil, err
+			} else if row != nil && row.NoSupplyCount > 0 {
+				return append(features, export.FeatureSupply), nil
+			}
+		}
+	}
+	return features, nil
 }
 
 // scanWithCurrentSites is scanByInterval. A long scan reads the directory again for its last intervals, whose

@@ -24,6 +24,7 @@ type State struct {
 	Now           time.Time
 	Neighborhoods []api.Neighborhood
 	Feeders       site.Feeders
+	Features      []string
 	FogNodes      []*rpc.FogNodeStatus
 	Findings      []*rpc.Finding
 	Tokens        []*rpc.Token
@@ -217,6 +218,9 @@ func (s *Store) CountProvisional(neighborhood uint32) (count, oldestInterval uin
 
 // GetFeeders implements api.Store.
 func (s *Store) GetFeeders() site.Feeders { return s.GetState().Feeders }
+
+// ListFeatures implements api.Store.
+func (s *Store) ListFeatures() []string { return slices.Clone(s.GetState().Features) }
 
 // GetStatus implements api.Store.
 func (s *Store) GetStatus(uint32) (*rpc.GetStatusResponse, error) {

@@ -94,7 +94,7 @@ func (a *archive) appendRows(name string, file *os.File, totals []*client.Total)
 	if err := checkUnchanged(file, previousSize); err != nil {
 		return err
 	}
-	return a.writeDurably(name, file, func() error { return writeTotals(file, totals, previousSize == 0) })
+	return a.writeDurably(name, file, func() error { return a.writeTotals(file, totals, previousSize == 0) })
 }
 
 // writeDurably calls write, which appends to file at its synced size, and advances that size.
@@ -120,9 +120,12 @@ func (a *archive) undoAppend(name string, file *os.File, size int64) error {
 }
 
 // writeTotals writes each row with one call, so that a crash between two calls leaves no incomplete line.
-func writeTotals(file io.Writer, totals []*client.Total, startsFile bool) error {
+func (a *archive) writeTotals(file io.Writer, totals []*client.Total, startsFile bool) error {
 	var line bytes.Buffer
-	writer := newJSONLinesWriter[client.Total](&line, startsFile)
+	writer := NewJSONLinesWriter[client.Total](&line)
+	if startsFile {
+		writer = newTotalLinesWriter(&line, a.features)
+	}
 	for _, total := range totals {
 		if err := writer.Write(total); err != nil {
 			return err

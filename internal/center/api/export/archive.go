@@ -43,6 +43,8 @@ type archive struct {
 	directory *os.File // holds the exclusive lock
 	checkpoint
 	unindexed unindexedDays
+	// features is a recent client.Info.Features.
+	features []string
 	// indexByFile caches the indexes of recently written files.
 	indexByFile map[string]*dayIndex
 }

@@ -27,6 +27,8 @@ type Options struct {
 	DeploymentID []byte
 	// Location is the time zone of the neighborhoods.
 	Location *time.Location
+	// Features has those that any row may have: the values of client.Info.Features, and FeatureSupply.
+	Features []string
 }
 
 // Format is a file format.
@@ -59,10 +61,12 @@ var formats = []Format{
 	},
 	{
 		Name: "jsonl", Extension: ".jsonl", ContentType: "application/jsonl", HoldsIncluded: true,
-		NewTotalWriter: func(w io.Writer, _ Options) Writer[client.Total] {
-			return newJSONLinesWriter[client.Total](w, true)
+		NewTotalWriter: func(w io.Writer, options Options) Writer[client.Total] {
+			return newTotalLinesWriter(w, options.Features)
 		},
-		NewRollupWriter: func(w io.Writer) Writer[client.Rollup] { return newJSONLinesWriter[client.Rollup](w, true) },
+		NewRollupWriter: func(w io.Writer) Writer[client.Rollup] {
+			return newJSONLinesWriter[client.Rollup](w, func(string) bool { return true })
+		},
 	},
 	{
 		Name: "parquet", Extension: ".parquet", ContentType: "application/vnd.apache.parquet", HoldsIncluded: true,

@@ -15,6 +15,9 @@ import (
 	"fogsum.example/fogsum/internal/platform/filelock"
 )
 
+// featuresPeriod is the age at which the center's features are read again. Rosters are applied well before they begin.
+const featuresPeriod = time.Minute
+
 // Follower copies the feed into an archive. It is not safe for concurrent use.
 type Follower struct {
 	directory    string
@@ -70,7 +73,7 @@ func (f *Follower) copyFeed(ctx context.Context, c *client.Client, a *archive) e
 		return fmt.Errorf("%s holds the totals of deployment %s, but the center belongs to %s",
 			a.directory.Name(), a.DeploymentID, info.DeploymentID)
 	}
-	a.DeploymentID, f.hasConnected = info.DeploymentID, true
+	a.DeploymentID, a.features, f.hasConnected = info.DeploymentID, info.Features, true
 	clear(a.indexByFile) // An earlier call may have reserved rows that it did not append.
 	if err := a.recoverDays(); err != nil {
 		return err
@@ -80,7 +83,13 @@ func (f *Follower) copyFeed(ctx context.Context, c *client.Client, a *archive) e
 	options := client.FeedOptions{Cursor: a.Cursor, OnRetry: func(err error) {
 		failureLog.Do(func() { f.logger.Warn("cannot read the feed", "error", err) })
 	}}
+	infoTime := time.Now()
 	for batch, err := range c.FollowFeed(ctx, options) {
+		if err == nil && time.Since(infoTime) > featuresPeriod {
+			if info, err := c.GetInfo(ctx); err == nil { // Otherwise the next batch tries again.
+				a.features, infoTime = info.Features, time.Now()
+			}
+		}
 		// The meter lists are most of a row's cost, so only new rows fetch them.
 		if err == nil {
 			batch.Totals, err = a.reserveNewTotals(batch.Totals)

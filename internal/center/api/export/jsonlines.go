@@ -1,7 +1,7 @@
 package export
 
 // DuckDB takes a file's keys from its first 20,480 rows, and refuses the file if a later row has another. So the
-// first row has every key, with null for those that the API omits.
+// first row has every key in use, with null for those that the API omits.
 
 import (
 	"io"
@@ -11,28 +11,36 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+
+	"fogsum.example/fogsum/client"
 )
 
 type jsonLinesWriter[Row any] struct {
 	encoder *jsontext.Encoder
-	// needsEveryKey is true until the first row of a file.
-	needsEveryKey bool
+	// isKeyInUse selects the keys of a file's first row. It is nil for every later row.
+	isKeyInUse func(key string) bool
 }
 
 // NewJSONLinesWriter returns a Writer that passes each row to output as one line. Its rows omit keys, as the API's do.
 func NewJSONLinesWriter[Row any](output io.Writer) Writer[Row] {
-	return newJSONLinesWriter[Row](output, false)
+	return newJSONLinesWriter[Row](output, nil)
 }
 
-func newJSONLinesWriter[Row any](output io.Writer, startsFile bool) Writer[Row] {
-	return &jsonLinesWriter[Row]{jsontext.NewEncoder(output, json.FormatNilSliceAsNull(true)), startsFile}
+// newTotalLinesWriter starts a file whose rows may have features.
+func newTotalLinesWriter(output io.Writer, features []string) Writer[client.Total] {
+	return newJSONLinesWriter[client.Total](output, func(key string) bool { return isColumnInUse(features, key) })
+}
+
+func newJSONLinesWriter[Row any](output io.Writer, isKeyInUse func(string) bool) Writer[Row] {
+	return &jsonLinesWriter[Row]{jsontext.NewEncoder(output, json.FormatNilSliceAsNull(true)), isKeyInUse}
 }
 
 func (w *jsonLinesWriter[Row]) Write(row *Row) error {
-	if !w.needsEveryKey {
+	isKeyInUse := w.isKeyInUse
+	if isKeyInUse == nil {
 		return json.MarshalEncode(w.encoder, row)
 	}
-	w.needsEveryKey = false
+	w.isKeyInUse = nil
 	object, err := json.Marshal(row, w.encoder.Options(), json.WithMarshalers(json.MarshalFunc(marshalLocalTime)))
 	if err != nil {
 		return err
@@ -43,7 +51,7 @@ func (w *jsonLinesWriter[Row]) Write(row *Row) error {
 	}
 	object = object[:len(object)-len("}")]
 	for field := range reflect.TypeFor[Row]().Fields() {
-		if key, _, _ := strings.Cut(field.Tag.Get("json"), ","); members[key] == nil {
+		if key, _, _ := strings.Cut(field.Tag.Get("json"), ","); members[key] == nil && isKeyInUse(key) {
 			object = append(object, `,"`+key+`":null`...)
 		}
 	}

@@ -1,8 +1,7 @@
 package export
 
-// A Parquet file has the columns of subtotals, and those of reactive energy, only if a row fills them, like a table or
-// JSON Lines. So a fleet without them keeps the schema that its databases and verifiers expect. That is known only
-// after the last row, and the schema is in the footer.
+// A Parquet file has the columns of a feature only if a row fills them. That is known only after the last row, and the
+// schema is in the footer.
 
 import (
 	"bytes"
@@ -25,8 +24,8 @@ const (
 type parquetTotalWriter struct {
 	rows *parquetWriter[client.Total]
 	// destination is where rows writes to. Close redirects it.
-	destination               struct{ io.Writer }
-	hasSubtotals, hasReactive bool
+	destination struct{ io.Writer }
+	features    []string
 }
 
 func newParquetTotalWriter(output io.Writer, _ Options) Writer[client.Total] {
@@ -37,15 +36,11 @@ func newParquetTotalWriter(output io.Writer, _ Options) Writer[client.Total] {
 }
 
 func (w *parquetTotalWriter) Write(total *client.Total) error {
-	w.hasSubtotals = w.hasSubtotals || len(total.Subtotals) > 0
-	w.hasReactive = w.hasReactive || total.TotalVarh != nil
+	w.features = appendFeatures(w.features, total)
 	return w.rows.Write(total)
 }
 
 func (w *parquetTotalWriter) Close() error {
-	if w.hasSubtotals && w.hasReactive {
-		return w.rows.Close()
-	}
 	if err := w.rows.writer.Flush(); err != nil {
 		return err
 	}
@@ -58,9 +53,7 @@ func (w *parquetTotalWriter) Close() error {
 	footerOffset := trailerOffset - int(binary.LittleEndian.Uint32(tail.Bytes()[trailerOffset:]))
 	tail.Truncate(footerOffset)
 	metadata := w.rows.writer.File().Metadata()
-	removeFields(metadata, func(name string) bool {
-		return isSubtotalColumn(name) && !w.hasSubtotals || isReactiveColumn(name) && !w.hasReactive
-	})
+	removeFields(metadata, func(name string) bool { return !isColumnInUse(w.features, name) })
 	if err := thrift.NewEncoder(new(thrift.CompactProtocol).NewWriter(tail)).Encode(metadata); err != nil {
 		return err
 	}

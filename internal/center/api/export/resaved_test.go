@@ -123,7 +123,9 @@ func TestDuckDBReadsAKeyThatFirstHasAValueAfterItsSample(t *testing.T) {
 	format, err := export.FindFormat("jsonl")
 	apitest.RequireNoError(t, err)
 	var content strings.Builder
-	writer := format.NewTotalWriter(&content, export.Options{})
+	writer := format.NewTotalWriter(&content, export.Options{
+		Features: []string{client.FeatureSubtotals, client.FeatureReactive},
+	})
 	for range 2 * sampleSize {
 		apitest.RequireNoError(t, writer.Write(&plain))
 	}
@@ -144,4 +146,31 @@ func TestDuckDBReadsASummerTimeThatFollowsItsSample(t *testing.T) {
 	}, "jsonl", &content))
 	checkText(t, "rows and intervals", "41760|8352", queryDuckDB(t, writeFile(t, "rollups.jsonl", content.String()),
 		"SELECT count(*), count(DISTINCT period_start::TIMESTAMPTZ) FROM export"))
+}
+
+func TestExportsHaveOnlyTheColumnsOfFeaturesInUse(t *testing.T) {
+	state := apitest.NewState(2, 2, firstInterval)
+	state.Publish(0, firstInterval, 1)
+	state.WithholdProvisionally(1, firstInterval+1, outcome.ReasonDropout)
+	cluster, query := apitest.StartCluster(t, 1, state), client.Query{Provisional: true, Included: true}
+	countColumns := func(format, content string) string {
+		return queryDuckDB(t, writeFile(t, "totals."+format, content), `SELECT count(*),
+			count_if(column_name LIKE 'subtotal%'), count_if(column_name LIKE '%supply%') FROM (DESCRIBE export)`)
+	}
+	countFirstRowKeys := func(content string) string {
+		firstRow, _, _ := strings.Cut(content, "\n")
+		return countColumns("jsonl", firstRow)
+	}
+	const releaseColumns = "22|0|0"
+	checkText(t, "jsonl", releaseColumns, countFirstRowKeys(exportTotals(t, cluster.Client, "jsonl", query)))
+	checkText(t, "parquet", releaseColumns, countColumns("parquet", exportTotals(t, cluster.Client, "parquet", query)))
+
+	cluster.Stores[0].Update(func(s *apitest.State) {
+		s.Features, s.Provisional[0].NoSupplyCount = []string{client.FeatureSubtotals}, 3
+	})
+	checkText(t, "jsonl", "28|4|2", countFirstRowKeys(exportTotals(t, cluster.Client, "jsonl", query)))
+	checkText(t, "parquet", "24|0|2", countColumns("parquet", exportTotals(t, cluster.Client, "parquet", query)))
+	directory := t.TempDir()
+	followFeed(t, cluster, directory)
+	checkText(t, "day file", "26|4|0", countFirstRowKeys(string(readFile(t, directory+"/2027-01-04.jsonl"))))
 }

@@ -160,7 +160,10 @@ until fogsum totals --from "$(<first-start)" --to "$end" --included --format jso
 fogsum upgrade status --neighborhood oak | tee status.txt
 grep -E '^- +3 +oak-1 oak-2 oak-3$' status.txt
 grep -E '^base subtotals overload supply_statements +7 ' status.txt
-fogsum verify final.jsonl --deployment deployment/deployment.yaml
+for format in csv parquet; do fogsum totals --from "$(<first-start)" --to "$end" --output "final.$format"; done
+for release in "$current" "$previous"; do
+  run_release "$release" fogsum verify final.{jsonl,csv,parquet} --deployment deployment/deployment.yaml
+done
 touch load-stop
 wait "$previous_load"
 wait "$current_load"

@@ -47,7 +47,7 @@ var pendingColumns = columns{
 	newColumn("interval_end", "timestamptz", func(t *client.Total) time.Time { return t.End }),
 }
 
-// totalColumns are those of a CSV export, so that `fogsum verify` accepts a copy of the table.
+// totalColumns are those of the final rows of a CSV export, so that `fogsum verify` accepts a copy of the table.
 var totalColumns = slices.Concat(pendingColumns, columns{
 	newColumn("interval", "bigint", func(t *client.Total) int64 { return int64(t.Interval) }),
 	newColumn("status", "text", func(t *client.Total) string { return t.Status }),

@@ -120,6 +120,7 @@ func TestSubtotalsAddUpOnlyIfEveryTotalHasThem(t *testing.T) {
 	var header strings.Builder
 	apitest.RequireNoError(t, f.cluster.Client.ExportTotals(t.Context(), client.Query{}, "csv", &header))
 	names, _, _ := strings.Cut(header.String(), "\n")
+	names = strings.Replace(names, ",no_supply_count,supply_outage", "", 1) // Only provisional rows have these.
 	f.checkQuery(`SELECT column_name FROM information_schema.columns WHERE table_name = 'totals' ORDER BY 1`,
 		strings.Join(slices.Sorted(strings.SplitSeq(names, ",")), "\n"))
 }
