@@ -160,8 +160,13 @@ func (m *Mesh) GetTimeout() (timeout time.Duration) {
 
 // Advance handles the timeouts. currentCount is the number of unsettled totals that are not backlog.
 func (m *Mesh) Advance(currentCount int) {
+	// Heads show a multi-hop mesh, and none carries more than maxMeshRate requests per second. A window that has grown
+	// on a faster link would collapse it for longer than an interval.
+	const minMeshWindow, maxMeshRate = 4, 50
 	for _, c := range m.collectors {
-		c.Advance(c.MeterCount)
+		if c.Advance(c.MeterCount); m.HasHeads() {
+			c.LimitWindow(minMeshWindow, maxMeshRate)
+		}
 	}
 	m.startFinalPolls()
 	m.recoveryTime = m.estimateRecoveryTime(currentCount)

@@ -107,6 +107,11 @@ func (l *Link) ShrinkToProvenSize() {
 	}
 }
 
+// LimitWindow cuts the window to minSize, plus what a link of maxRate requests per second holds without a queue.
+func (l *Link) LimitWindow(minSize, maxRate float64) {
+	l.window.Size = min(l.window.Size, minSize+maxRate*l.window.Base.Seconds())
+}
+
 // AddOneWay charges the window for a datagram of size bytes without an answer, which was just sent to the meter of
 // entry. An echo follows some of these, so that the window learns their delay.
 func (l *Link) AddOneWay(entry *Entry, size int) {

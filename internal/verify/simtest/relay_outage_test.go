@@ -49,3 +49,8 @@ func TestRelaysWithAnIntervalBelowTheDeadlineRecoverFromAnOutage(t *testing.T) {
 		return nil
 	})
 }
+
+// A window of 300 once sent a request to every missing meter at once, and no total was published for minutes.
+func TestWindowOfAFasterLinkDoesNotCollapseARelayedMesh(t *testing.T) {
+	checkScenario(t, "testdata/mixed-mesh.yaml", warmStart)
+}
