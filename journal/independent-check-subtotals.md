@@ -50,6 +50,8 @@ The trial of docs/trial.md ran with 330 and 60 standalone meters, and `init --ce
 
 ## Not fixed: a mixed mesh without full neighbor tables
 
+Its cause was [found later](parent-queries.md#the-mixed-mesh-that-collapsed).
+
 Every relay below a meter that does not relay is a head, and sends notices. With the other meters' direct reports that is up to 20 unrequested datagrams per second, of which the mesh delivers a tenth, from about 15 to 80 s.
 So such a mesh carries little more than one without relays, whose limit is 500 meters. No total was wrong. The table has storm totals that pass in `TestRadio`, with `-case relays-mixed -cutoff 70s`.
 

@@ -18,6 +18,8 @@ The seal that uses this tree is in [seal-on-evidence.md](seal-on-evidence.md). [
 
 ## What a stack offers
 
+This section and [that on meshes without tables](#meshes-without-neighbor-tables) describe the first version. [Multicast queries](parent-queries.md) have replaced the table.
+
 The prototype took each neighbor's rank from the model. No stack that we read gives that.
 
 | Source | What an application gets |
