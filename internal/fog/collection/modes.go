@@ -111,3 +111,12 @@ func (m *Mesh) GetBacklogStartTime() time.Duration {
 func (meter *Meter) HandleManifestRequest(isWithheld bool) {
 	meter.Epoch.mesh.policy.RecordManifest(meter.Epoch.modeState, int(meter.Slot), isWithheld)
 }
+
+// getCarriedWindow returns half of what a full cell behind a NAT has held in this interval, or 0 on any other link. No
+// request has proven that cell's window, and its shares would otherwise start with a tenth of the rate.
+func (c *Collector) getCarriedWindow() float64 {
+	if m := c.mesh; !m.policy.NeedsBinding() || m.Timing.IsMultihop() || !c.defersHolders() {
+		return 0
+	}
+	return c.GetPeakRate() * c.GetRoundTrip().Seconds() / 2
+}

@@ -80,7 +80,7 @@ func (t *TotalLink) PrepareShares() {
 		t.epoch.incompleteInterval = max(t.epoch.incompleteInterval, t.Interval)
 	}
 	for _, c := range t.epoch.collectors {
-		c.ShrinkToProvenSize()
+		c.ShrinkToProvenSize(c.getCarriedWindow())
 	}
 }
 

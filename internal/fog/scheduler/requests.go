@@ -100,10 +100,10 @@ func (l *Link) RecordLoss() { l.window.HandleLoss() }
 func (l *Link) RecordLossUnderLoad() { l.window.HandleLossUnderLoad() }
 
 // ShrinkToProvenSize undoes the growth that no answer has confirmed, on a link that has queued. Requests to absent
-// meters let the window grow far beyond the number of shares that the link carries.
-func (l *Link) ShrinkToProvenSize() {
+// meters let the window grow far beyond the number of shares that the link carries. It keeps up to minSize.
+func (l *Link) ShrinkToProvenSize(minSize float64) {
 	if l.HasQueued() {
-		l.window.Size = l.window.GetProvenSize()
+		l.window.Size = max(l.window.GetProvenSize(), min(l.window.Size, minSize))
 	}
 }
 
