@@ -196,13 +196,16 @@ func (r *Relay) sendNotice(host Host) {
 	host.ScheduleWakeup(h.noticeAt)
 }
 
-// getNoticeDoublingCount limits the backoff of a head that the fog takes for drained, while a seal may still follow.
-// Notices often collide with the answers of other heads, and without alternate parents no poll replaces them.
+// getNoticeDoublingCount limits the backoff of a head that no poll will reach, while a seal may still follow: one
+// without alternate parents that the fog takes for drained, or a new one. Notices often collide with other answers.
 func (r *Relay) getNoticeDoublingCount(host Host) int {
-	if !r.HasAlternateParents() && r.head.wasAsked && r.getAge(host) < host.GetTiming().RetryLimit() {
-		return min(r.head.noticeCount, 1)
+	h, age, timing := &r.head, r.getAge(host), host.GetTiming()
+	isTakenForDrained := !r.HasAlternateParents() && h.wasAsked && age < timing.RetryLimit()
+	isNew := r.isClustering && !h.wasAsked && !h.isPolled() && age < timing.Cutoff
+	if isTakenForDrained || isNew {
+		return min(h.noticeCount, 1)
 	}
-	return r.head.noticeCount
+	return h.noticeCount
 }
 
 // isUnknownToFog reports whether the meter is a first-hop head that no poll has reached, from late in the burst on.

@@ -371,6 +371,20 @@ func TestHeadSendsANoticeOnlyOnceThePollsHaveStopped(t *testing.T) {
 	}
 }
 
+func TestNewHeadRepeatsItsNoticeUntilTheCutoff(t *testing.T) {
+	for seed := range uint64(10) {
+		m := newMesh(t, borderRouter)
+		m.random = rand.New(rand.NewPCG(seed, 1))
+		m.addReports(wire.RelayedReportSize)
+		m.nodes[0].own = nil // Its unasked report would hide a missing notice.
+		m.runFor(timing.Cutoff - 17*timing.Tick())
+		m.nodes[0].routed = nil
+		if m.runFor(17 * timing.Tick()); len(m.nodes[0].routed) == 0 {
+			t.Errorf("seed %d: the head sent no notice in the 17 ticks before the cutoff, expected one", seed)
+		}
+	}
+}
+
 func TestHeadExpectsNoPollsBeforeHeadsAreElected(t *testing.T) {
 	m := newMesh(t, borderRouter)
 	head := m.nodes[0]
