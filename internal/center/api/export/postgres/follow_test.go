@@ -358,6 +358,8 @@ func BenchmarkBacklog(b *testing.B) {
 			f.waitForCursor("totals_cursor")
 			b.ReportMetric(neighborhoodCount*intervalCount/time.Since(start).Seconds(), pass+"-rows/s")
 			stop()
+			b.Logf("%s pass: %v, and the server has been active for %s ms so far", pass, time.Since(start),
+				f.Query("SELECT round(sum(active_time)) FROM pg_stat_database"))
 		}
 		f.checkQuery("SELECT count(*), min(total_wh), max(total_wh) FROM fogsum.fleet_load WHERE complete",
 			"96|11517600|11517600")
