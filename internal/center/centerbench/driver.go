@@ -44,15 +44,21 @@ const (
 	stepStartUploads fogStep = "start uploads"
 	stepAwaitUploads fogStep = "await uploads"
 	stepCheckUploads fogStep = "check uploads"
+
+	stepCollectBacklog fogStep = "collect backlog"
+	stepDrainBacklog   fogStep = "drain backlog"
 )
 
 // driverRequest has every fog node of a driver run Step at once. A node registers with its first step.
 type driverRequest struct {
-	Step         fogStep
-	Now          time.Time
-	Interval     uint32
-	KeySetup     keySetup
-	Incarnations map[uint32]uint64
+	Step     fogStep
+	Now      time.Time
+	Interval uint32
+	KeySetup keySetup
+	// FirstInterval is that of a backlog, and Delay the time from its start to the totals of Interval.
+	FirstInterval uint32
+	Delay         time.Duration
+	Incarnations  map[uint32]uint64
 	profileRequest
 }
 
@@ -161,6 +167,10 @@ func (f *fogNode) runRequest(request driverRequest) {
 		f.uploader.awaitUploads()
 	case stepCheckUploads:
 		f.uploader.checkUploads()
+	case stepCollectBacklog:
+		f.collectBacklog(request.FirstInterval, request.Interval)
+	case stepDrainBacklog:
+		f.drainBacklog(request.Interval, request.Delay)
 	case stepSetClock:
 	}
 }

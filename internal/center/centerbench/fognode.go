@@ -47,6 +47,8 @@ type fogNode struct {
 	assignment *rpc.Assignment
 	led        []*neighborhood
 	uploader   *keyUploader
+	// backlog has a copy of each of led for each interval.
+	backlog []*neighborhood
 
 	copyPage *rpc.CopyPage
 	// copies holds those of copyInterval, by neighborhood.
@@ -155,15 +157,17 @@ func (f *fogNode) addCopyPage(page *rpc.CopyPage) {
 
 // submit queues an operation, and passes its successful result to handle, which may be nil.
 func (f *fogNode) submit(neighborhood uint32, kind proto.Message, handle func(*rpc.Result)) {
-	f.lastTaskID++
-	key := centerclient.Key{Subject: f.lastTaskID}
-	if _, isConfig := kind.(*rpc.GetConfig); isConfig {
-		key.Kind = centerclient.GetConfig
-	}
 	if handle == nil {
 		handle = func(*rpc.Result) {}
 	}
-	f.tasks[key] = task{centertest.NewOperation(neighborhood, kind), handle}
+	f.submitWithKey(centerclient.Key{}, centertest.NewOperation(neighborhood, kind), handle)
+}
+
+// submitWithKey gives key a new Subject.
+func (f *fogNode) submitWithKey(key centerclient.Key, operation *rpc.Operation, handle func(*rpc.Result)) {
+	f.lastTaskID++
+	key.Subject = f.lastTaskID
+	f.tasks[key] = task{operation, handle}
 }
 
 func (f *fogNode) waitUntil(condition func() bool) {

@@ -38,6 +38,7 @@ var (
 	publishesInKeySetup = flag.Bool("key-setup-burst", false, "publish an interval halfway through -key-setup")
 	locatesMeters       = flag.Bool("key-setup-lookups", false, "also look up each meter, as after a rotation")
 	statusPollerCount   = flag.Int("status-pollers", 1, "clients that poll each node's status during -key-setup")
+	backlogLength       = flag.Int("backlog", 0, "intervals of overdue totals that drain before the bursts")
 	roundTrip           = flag.Duration("round-trip", 0, "delay between center nodes, and to the fog nodes")
 	exportDuration      = flag.Duration("exports", 0, "time for which one node serves concurrent exports")
 	nodeCount           = flag.Int("nodes", 3, "number of center nodes, at least 3")
@@ -99,6 +100,9 @@ func runBenchmark(ctx context.Context, directory string) figures {
 	fmt.Printf("  peak RSS so far: %s MB\n", c.formatPeakMemory())
 	if *keySetupDuration > 0 {
 		f.measureKeySetup(ctx)
+	}
+	if *backlogLength > 0 {
+		f.measureBacklog(ctx)
 	}
 	f.measureBursts(ctx)
 	f.figures.ElectionCount = c.nodes[0].waitUntilReady(ctx).Term - term

@@ -68,3 +68,16 @@ func TestDeferredUploadsAreRepeatedInOrderAndAreNoFailure(t *testing.T) {
 		t.Errorf("%d uploads have a result, expected 300", len(h.results))
 	}
 }
+
+func TestUploadsDoNotCountTowardsTheLimitsOfTotals(t *testing.T) {
+	h := newHarness()
+	h.request(centerclient.Key{Kind: centerclient.Freeze})
+	if h.request(centerclient.Key{Kind: centerclient.StoreEpochKey}); h.operations.Count() != 1 {
+		t.Errorf("the count is %d, expected 1", h.operations.Count())
+	}
+	h.answer(h.takeOnlyExchange(t, 2), rpc.Code_CODE_OK)
+	h.Timer.Now += h.Delays.CenterRetry
+	if h.operations.ExpireRetries(); h.operations.Count() != 0 {
+		t.Errorf("after the retry delay the count is %d, expected 0", h.operations.Count())
+	}
+}

@@ -3,7 +3,6 @@ package centerclient
 import (
 	"time"
 
-	"fogsum.example/fogsum/internal/fog/wakeup"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
@@ -28,6 +27,8 @@ const (
 	GetCapabilities
 )
 
+func (k Kind) isPerMeter() bool { return k == StoreEpochKey || k == StoreCapabilities || k == LocateMeter }
+
 // Key identifies an operation that is in flight at most once.
 type Key struct {
 	Kind Kind
@@ -41,32 +42,40 @@ type Key struct {
 // Request again for as long as its state needs the operation.
 type Operations struct {
 	client *Client
-	// retryAt is the earliest time at which each may be repeated. It is wakeup.Never while it is in flight.
+	// inFlight includes those that are queued. It may have one for each meter, so no step visits it.
+	inFlight map[Key]bool
+	// retryAt is the earliest time at which each finished one may be repeated.
 	retryAt map[Key]time.Duration
+	// perMeterCount is the number of keys in both maps whose kind isPerMeter.
+	perMeterCount *int
 }
 
 // NewOperations returns an empty set of operations.
 func (c *Client) NewOperations() Operations {
-	return Operations{client: c, retryAt: map[Key]time.Duration{}}
+	return Operations{client: c, inFlight: map[Key]bool{}, retryAt: map[Key]time.Duration{}, perMeterCount: new(0)}
 }
 
-// Count returns the number of operations that are in flight or wait for their retry delay.
-func (o Operations) Count() int { return len(o.retryAt) }
+// Count returns the number of operations that are in flight or wait for their retry delay. It omits
+// those of single meters, so that they exhaust no limit on the operations for totals.
+func (o Operations) Count() int { return len(o.inFlight) + len(o.retryAt) - *o.perMeterCount }
 
 // Request queues the result of build, unless key is in flight or waits for its retry delay, or the backlog window is
 // full. handle gets the result if the exchange succeeds.
 func (o Operations) Request(key Key, build func() *rpc.Operation, handle func(*rpc.Result)) {
 	c, queuedAt, isBacklog := o.client, o.client.Timer.Now, key.IsBacklog
 	key.IsBacklog = false
-	if _, found := o.retryAt[key]; found || isBacklog && !c.backlog.admitOperation() {
+	if _, found := o.retryAt[key]; found || o.inFlight[key] || isBacklog && !c.backlog.admitOperation() {
 		return
 	}
-	o.retryAt[key] = wakeup.Never
+	if o.inFlight[key] = true; key.Kind.isPerMeter() {
+		*o.perMeterCount++
+	}
 	c.Enqueue(build(), func(result *rpc.Result) {
 		now := c.Timer.Now
 		if isBacklog {
 			c.backlog.finishOperation(result != nil, now-queuedAt, c.Delays.StallTimeout+3*c.minRoundTrip)
 		}
+		delete(o.inFlight, key)
 		if o.retryAt[key] = now; result == nil {
 			return
 		}
@@ -98,7 +107,9 @@ func (o Operations) ExpireRetries() {
 	for key, retryAt := range o.retryAt {
 		if !o.client.Timer.WaitUntil(retryAt) {
 			delete(o.retryAt, key)
-			o.client.revision++
+			if o.client.revision++; key.Kind.isPerMeter() {
+				*o.perMeterCount--
+			}
 		}
 	}
 }
