@@ -51,10 +51,17 @@ func checkTotal(total client.Total) uint32 {
 
 // runBurst publishes the next interval, and follows the feed of observer. fault,
 // unless nil, runs as soon as the burst has started.
-func (f *fleet) runBurst(ctx context.Context, observer *nodeProcess, fault func()) (result burstResult) {
+func (f *fleet) runBurst(ctx context.Context, observer *nodeProcess, fault func()) burstResult {
+	f.cluster.runFogStep(driverRequest{Step: stepCollect, Interval: f.nextInterval})
+	return f.publishCollected(ctx, observer, fault, f.cluster.profileNodes)
+}
+
+// publishCollected is runBurst after stepCollect.
+func (f *fleet) publishCollected(
+	ctx context.Context, observer *nodeProcess, fault func(), profile func(name string, run func()),
+) (result burstResult) {
 	c, interval, timing := f.cluster, f.nextInterval, f.Deployment.Timing
 	f.nextInterval++
-	c.runFogStep(driverRequest{Step: stepCollect, Interval: interval})
 	term := observer.waitUntilReady(ctx).Term
 	cursor := schemetest.Must(observer.api.GetInfo(ctx)).FeedCursor
 	c.setClock(timing.CloseTime(interval))
@@ -74,7 +81,7 @@ func (f *fleet) runBurst(ctx context.Context, observer *nodeProcess, fault func(
 		result.Latencies[phaseFeed], result.usage = latencies, finishUsage()
 		result.cpuPerTotal = result.usage.sumNodeCPUTime() / time.Duration(f.NeighborhoodCount)
 	}
-	c.profileNodes(fmt.Sprint("burst", interval), publish)
+	profile(fmt.Sprint("burst", interval), publish)
 	start := time.Now()
 	result.add(c.runFogStep(driverRequest{Step: stepFetchCopies}).fogCounts)
 	result.copyDuration = time.Since(start)

@@ -162,7 +162,7 @@ func (f *fogNode) runRequest(request driverRequest) {
 	case stepSignUploads:
 		f.signUploads(request.KeySetup)
 	case stepStartUploads:
-		f.uploader.startUploads(request.KeySetup)
+		go f.uploader.sendUploads(request.KeySetup)
 	case stepAwaitUploads:
 		f.uploader.awaitUploads()
 	case stepCheckUploads:

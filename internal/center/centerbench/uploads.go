@@ -26,6 +26,7 @@ import (
 const (
 	// uploadRetryDelay is the time after which a meter repeats an upload that has no reply.
 	uploadRetryDelay = 5 * time.Second
+	uploadStepPeriod = 100 * time.Millisecond
 	statusPollPeriod = 200 * time.Millisecond
 )
 
@@ -75,21 +76,28 @@ func (f *fogNode) signUploads(setup keySetup) {
 	f.uploader, u.pendingCount = u, len(u.uploads)
 }
 
-func (u *keyUploader) startUploads(setup keySetup) {
-	for _, pending := range u.uploads {
-		startTime := time.Now().Add(pending.startOffset)
-		var attempt func()
-		attempt = func() {
-			u.node.runStep(func() {
-				if !pending.isStored && !u.isExpired {
-					u.requestUpload(pending, startTime, setup.LocatesMeters)
-					time.AfterFunc(uploadRetryDelay, attempt)
+// sendUploads takes the meters' requests in steps, as a fog node reads its datagrams, until none is left.
+func (u *keyUploader) sendUploads(setup keySetup) {
+	slices.SortFunc(u.uploads, func(a, b *upload) int { return cmp.Compare(a.startOffset, b.startOffset) })
+	start, startedCount, retryAt := time.Now(), 0, uploadRetryDelay
+	for isFinished := false; !isFinished; time.Sleep(uploadStepPeriod) {
+		u.node.runStep(func() {
+			first, elapsed := startedCount, time.Since(start)
+			if elapsed >= retryAt {
+				first, retryAt = 0, elapsed+uploadRetryDelay
+			}
+			for startedCount < len(u.uploads) && u.uploads[startedCount].startOffset <= elapsed {
+				startedCount++
+			}
+			u.isExpired = elapsed >= setup.Timeout
+			isFinished = u.pendingCount == 0 || u.isExpired
+			for _, pending := range u.uploads[first:startedCount] {
+				if !pending.isStored && !isFinished {
+					u.requestUpload(pending, start.Add(pending.startOffset), setup.LocatesMeters)
 				}
-			})
-		}
-		time.AfterFunc(pending.startOffset, attempt)
+			}
+		})
 	}
-	time.AfterFunc(setup.Timeout, func() { u.node.runStep(func() { u.isExpired = true }) })
 }
 
 func (u *keyUploader) requestUpload(pending *upload, startTime time.Time, locatesMeter bool) {
@@ -144,6 +152,9 @@ func (f *fleet) measureKeySetup(ctx context.Context) {
 	f.measurePhase("sign the epoch keys", func() {
 		c.runFogStep(driverRequest{Step: stepSignUploads, KeySetup: setup})
 	})
+	if *publishesInKeySetup {
+		c.runFogStep(driverRequest{Step: stepCollect, Interval: f.nextInterval})
+	}
 	firstIndex, start, finishUsage := c.nodes[0].waitUntilReady(ctx).AppliedIndex, time.Now(), c.startUsage(ctx)
 	stopPolling := c.startStatusPolls(ctx)
 	var counts fogCounts
@@ -151,9 +162,11 @@ func (f *fleet) measureKeySetup(ctx context.Context) {
 		c.runFogStep(driverRequest{Step: stepStartUploads, KeySetup: setup})
 		if *publishesInKeySetup {
 			time.Sleep(setup.Duration / 2)
-			fmt.Println("burst during the key setup:", f.runBurst(ctx, c.nodes[0], nil))
+			result := f.publishCollected(ctx, c.nodes[0], nil, func(_ string, run func()) { run() })
+			fmt.Println("burst during the key setup:", result)
+			counts.add(result.fogCounts)
 		}
-		counts = c.runFogStep(driverRequest{Step: stepAwaitUploads}).fogCounts
+		counts.add(c.runFogStep(driverRequest{Step: stepAwaitUploads}).fogCounts)
 	})
 	duration, statusLatencies, usage := time.Since(start), stopPolling(), finishUsage()
 	status := c.nodes[0].waitUntilReady(ctx)
