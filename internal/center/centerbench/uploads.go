@@ -15,7 +15,6 @@ import (
 
 	"fogsum.example/fogsum/internal/center/centertest"
 	"fogsum.example/fogsum/internal/crypto/keys"
-	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/fog/centerclient"
 	"fogsum.example/fogsum/internal/protocol/identity"
 	"fogsum.example/fogsum/internal/protocol/rpc"
@@ -203,7 +202,7 @@ func (c *cluster) startStatusPolls(ctx context.Context) (stop func() []time.Dura
 		pollers.Go(func() {
 			for {
 				start := time.Now()
-				schemetest.Must(c.nodes[index%len(c.nodes)].admin.GetStatus(ctx, &rpc.GetStatusRequest{}))
+				c.nodes[index%len(c.nodes)].waitForStatus(ctx, func(*rpc.GetStatusResponse) bool { return true })
 				latencies[index] = append(latencies[index], time.Since(start))
 				select {
 				case <-stopped:
