@@ -27,7 +27,9 @@ const (
 	GetCapabilities
 )
 
-func (k Kind) isPerMeter() bool { return k == StoreEpochKey || k == StoreCapabilities || k == LocateMeter }
+func (k Kind) isPerMeter() bool {
+	return k == StoreEpochKey || k == StoreCapabilities || k == LocateMeter
+}
 
 // Key identifies an operation that is in flight at most once.
 type Key struct {
