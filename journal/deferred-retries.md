@@ -43,3 +43,5 @@ Those reports exist nowhere else. A killed leader passes 36 of 40: the meters th
 
 Every late total of `channel` had a leader that was cut off from the meters. One meter's retry through another replica reset the link's monitor, and so did each echo to that meter, so the failed gateway stayed for up to 40 s.
 The timeouts of that outage also made one total count as dark, which put its requests behind every retry. With only that fault (48 seeds), 96.4% passed once the count was reset, and 99.0% once such answers no longer counted.
+
+On fresh seeds from 80000, `multihop-dark-after-report` passes 91 of 100, `multihop-150` 98 of 100 with 2 meters omitted, and `channel` 238 of 240 totals.

@@ -50,6 +50,9 @@ I first took the alternating paths in the traces for a loop of two members, and 
 
 Each row has 96 seeds, and a range covers two such batches. Later first notices of polled heads gained nothing.
 
+Of 150 fresh seeds from 80000, one then lacked 3 meters: a new head's first two notices reached no leader, and its third came after 52 s. Such a head now repeats them every 8 to 16 s until the cutoff.
+With that, none of those seeds lacks a meter, and another is late (80091, not traced).
+
 ## Relays that know only their parent
 
 The release passes 98.4% of 192 seeds of `relays-50` from 1200, and not 100%. The table has 128 to 192 of those seeds, with `-neighbors none -cutoff 70s`. Three points are noise.
