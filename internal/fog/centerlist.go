@@ -18,7 +18,6 @@ import (
 
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/connectivity"
 
 	"fogsum.example/fogsum/internal/platform/atomicfile"
 	"fogsum.example/fogsum/internal/platform/config"
@@ -279,18 +278,6 @@ func (l *centerList) recordReturn(address string) {
 	defer l.mutex.Unlock()
 	if l.order[0] == address {
 		l.preferredIndex = 0
-	}
-}
-
-// reconnectMembers restores the connections that a restart of a center node has ended. Otherwise the next
-// failover would repeat the handshakes of the whole fleet, in the middle of a burst.
-func (l *centerList) reconnectMembers() {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for _, address := range l.members {
-		if conn := l.conns[address]; conn.traffic.GetReadSize() > 0 && conn.GetState() == connectivity.Idle {
-			conn.Connect()
-		}
 	}
 }
 

@@ -81,7 +81,6 @@ func (p *CenterPool) Exchange(ctx context.Context, request *rpc.ExchangeRequest)
 		request.RegistrationNonce = rand.Uint64()
 	}
 	request.History = p.getHistory()
-	p.reconnectMembers()
 	if conn, isDue := p.findReturn(); isDue {
 		go p.probeReturn(conn)
 	}

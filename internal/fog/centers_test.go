@@ -13,9 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/status"
 
 	"fogsum.example/fogsum/internal/platform/config"
@@ -74,7 +72,6 @@ func (c *scriptedCenter) Exchange(ctx context.Context, request *rpc.ExchangeRequ
 type poolFixture struct {
 	*CenterPool
 	network *transporttest.Network
-	servers []*grpc.Server
 	log     bytes.Buffer
 }
 
@@ -96,7 +93,6 @@ func startCenterPool(t *testing.T, centers ...*scriptedCenter) *poolFixture {
 		rpcgrpc.RegisterCenterServer(server, center)
 		nodeConfig.Centers = append(nodeConfig.Centers, fmt.Sprintf("center-%d:1", index))
 		fixture.network.Serve(nodeConfig.Centers[index], server)
-		fixture.servers = append(fixture.servers, server)
 	}
 	fixture.startPool(t, *nodeConfig, nodeConfig.Centers...)
 	return fixture
@@ -187,22 +183,6 @@ func TestPoolWaitsLongerForTheSuccessorOfABusyNodeThatHasStopped(t *testing.T) {
 		pool.measureExchange(t, busy)
 		_ = pool.listInOrder()[0].Close()
 		pool.measureExchange(t, successor)
-	})
-}
-
-func TestPoolReconnectsOnlyToNodesThatItHasUsed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		healthy := &scriptedCenter{}
-		pool := startCenterPool(t, newFailedCenter(), healthy, &scriptedCenter{})
-		conns := pool.listInOrder()
-		pool.measureExchange(t, healthy)
-		pool.servers[0].Stop()
-		synctest.Wait()
-		pool.measureExchange(t, healthy)
-		if synctest.Wait(); conns[0].GetState() == connectivity.Idle || conns[2].GetState() != connectivity.Idle {
-			t.Errorf("the stopped node is %s and the unused one %s, expected only the second to be idle",
-				conns[0].GetState(), conns[2].GetState())
-		}
 	})
 }
 
