@@ -51,7 +51,7 @@ A second fault of the benchmark showed at that size. An abandoned registration c
 
 ## At full size on 32 cores
 
-[The manual](../docs/performance.md#the-center-at-24-million-meters) has the ranges of two runs. We had expected 2.5 s and 6 minutes from the figures above, and were wrong on both.
+[A later profile](bursts-at-full-size.md) tested the guesses below. We had expected 2.5 s and 6 minutes from the figures above, and were wrong on both.
 
 | Run | Last total, s | With the leader killed, s | Fog nodes without the center in those three |
 | --- | --- | --- | --- |

@@ -61,3 +61,22 @@ One leader appends one entry, so both holes above need 3 campaigns. That search,
 I stopped it after 55 minutes and 11 GB, with no violation so far.
 Losing an entry after a confirmation needs 4 terms, which was not searched. Those cases, and two rollbacks among six, rest on the argument above, on scripted traces in the model, and
 on scripted and random runs of the real core. Each removed rule fails a scripted run of the real core.
+
+## A restart while a site is lost
+
+Four of six nodes run, and one restarts. The gate asked for four open peers, so the center stopped until a fifth ran. Three are enough, because they meet every quorum of four, and are a majority with the
+restarted node. The first design had that count and lost it to membership changes, which the two rules above now exclude. So under the same rules, and after the same second, a voter of an even cluster needs only half.
+An empty node still needs a majority: it may belong to a restore, and would complete a quorum of the superseded cluster.
+
+With that round in the model (`PollHalf`), 3 terms, 1 restart and 2 campaigns have no violation: 542,229 states for 4 voters, 18,642,224 for 6, and 16,603,087 and 11,605,979 for growth to 4 and shrinking from 4.
+The search with two restarts was not repeated. A scripted run of the real core fails with one peer fewer.
+
+## No added input removes K15
+
+To start with `a` nodes absent and `r` rolled back, a confirmed entry must be on `a + r + 1` disks. Three nodes confirm with two. These options were only reasoned about:
+
+| Input | Why not |
+| --- | --- |
+| Fog nodes remember the highest index and term that they have seen | They learn of an entry after it is confirmed, and never of an operator's change or of what a client has read. They lose power and disks too. |
+| A witness that stores positions | It helps only if each confirmation waits for it or for the third node. That is a fourth voter, which already works. |
+| A hardware counter that cannot be rolled back | It would tell an old disk from an intact one, but needs a TPM write for each commit, and a virtual machine's snapshot includes it. |
