@@ -43,12 +43,12 @@ func (t *TotalLink) IsOverloaded() bool {
 		isDelivering && slices.ContainsFunc(t.epoch.collectors, (*Collector).HasQueued)
 }
 
-// hasInterruptedRetries reports whether over 0.5% of the total's meters are missing on a congested link behind a NAT
+// hasInterruptedRetries reports whether 2% of the total's meters are missing on a congested link behind a NAT
 // that was still delivering their reports when the quick retries ended, at Timing.RetryLimit.
 func (t *TotalLink) hasInterruptedRetries() bool {
 	m := t.epoch.mesh
 	isCongested := m.policy.NeedsBinding() && slices.ContainsFunc(t.epoch.collectors, (*Collector).HasQueuedInInterval)
-	return isCongested && 200*t.CountMissing() > t.CountEnrolled() && len(t.arrivalTimes) == t.getOverloadCount() &&
+	return isCongested && t.CountMissing() >= t.getOverloadCount() && len(t.arrivalTimes) == t.getOverloadCount() &&
 		t.arrivalTimes[0] >= t.GetCloseTime()+m.Timing.RetryLimit()-m.Timing.RadioTimeout()
 }
 
