@@ -49,6 +49,8 @@ The steps were added in this order, with 4 to 12 seeds each. *Keeps up* means th
 | During a center outage a full cell carried 45 manifest requests per second, and for 70 s no reply. | Replies waited for the window, and their meters retried. | Behind a NAT a manifest is sent like an ack. Alone it gained nothing measurable. |
 | After that outage the next total took 410 to 530 s. | Every meter asked for its manifest with its reading, within 30 s. | It asks at its send time: 220 to 260 s. |
 | 30 holders on 50 kbit/s stayed collapsed. | The leader's echoes caused 1 answer per second, of 2.8 that the mesh carries. | Fewer echoes while other datagrams arrive: 20 failures in place of 37, in 468 runs of the worst plans. |
+| A congested cell missed its deadline by under a second. | At the seal its window fell from 136 to 38, because no request had proven it. | It keeps half of what the link has held: the slowest of 4 seeds took 115 s in place of 121. |
+| A total of an overloaded channel was sealed without 3% of its meters. | The quick retries had ended at 95 s, so at the seal nothing was arriving. | It is postponed if 2% are missing, and as many came at the end of those retries. |
 | A lone leader left out a meter in 1 to 3% of the seeds. | The meter counted three empty manifests from two replicas, after one lost request to the third. | It counts replicas: 0 of 60. |
 | Without a NAT, 500 meters passed 85%, where the release passed 96%. | The acks that end a collapse prolonged one that no retry sustained. | They wait until 60 s unless a meter has retried: 94 to 98%. |
 | `multihop-overload` then collapsed a second time, and took 840 s. | Meters retried reports that they had just been asked for. | Such a meter waits for half an interval: 440 to 510 s, as before. |
@@ -60,6 +62,7 @@ The steps were added in this order, with 4 to 12 seeds each. *Keeps up* means th
 - **One quick retry** before the windows of an overloaded link gained nothing that 4 seeds of each link could show.
 - **A seal at the end of any run** left out up to 5% of the meters, because the short windows of an overloaded run lose most attempts. The run must also end quietly.
 - **Pacing the shares of small neighborhoods** on 50 kbit/s: 35 failures in place of 37.
+- **Postponing a total from 0.5% missing meters on** made 4 more of 8 fresh seeds of the congested cell late, because 0.5% of its meters have no reading. Four tuning seeds had not shown that.
 - I first took the backoff for the whole problem. It was a third: the polls for outcomes and the waits for dark meters each kept the mesh behind on their own.
 
 ## Costs
@@ -67,6 +70,11 @@ The steps were added in this order, with 4 to 12 seeds each. *Keeps up* means th
 - A mild collapse ends later, because the first run is sized for 700 meters: 300 meters that all send within 30 s take 290 s in place of 240. A meter cannot tell the two cases apart.
 - On an overloaded link an outcome reaches its meter one interval later.
 - Once the overload has ended, the spread needs up to eight intervals to return to 60 s. A meter that was dark meanwhile keeps its late send time, and misses one total.
+
+## Today's meters with the servers of `20d2da5b`
+
+The simulator was built to start that release for its center and fog nodes. On real processes `links/nat.yaml`, `links/relays.yaml` and `scale/single-channel.yaml`, each with a storm and a killed leader, had every total on time with every live meter.
+On the relayed mesh only 487 of 1,000 meters had their final ack 194 s after the close, where all of the release's own meters had. That was not traced.
 
 ## What stands in the way
 
