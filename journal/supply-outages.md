@@ -47,6 +47,24 @@ It costs one datagram and one ack per meter and outage. The study's flag 0x40 ha
 All 2,000 meters of a relayed mesh of 150 kbit/s lose supply for 5 minutes, over one close (`TestScenarioFile`, one seed, production timing). Both totals read `supply_outage` at the end of the run,
 and the three later ones have every meter, the slowest 44 s after its close.
 
+### The statements collapsed a relayed mesh
+
+An independent model repeated that with a control: the same build, in which no meter sends a statement. Every home of a relayed mesh of 150 kbit/s loses supply for 250 s, over one close.
+The figure is the slowest of the three later intervals' totals, on one seed each.
+
+| Mesh and interval | No statements | Spread over half an idle period | Spread over 4 ticks per member |
+| --- | --- | --- | --- |
+| 2,000 relays, 5 minutes | 45 s | 57 s, and only 2 of 8 hints | 41 s, and all 8 hints |
+| 4,000 relays, 15 minutes | 88 s | 116 s, and 8 totals withheld first | 81 s, and all 16 hints |
+| 400 meters without relays, 5 minutes | 64 s | 64 s | Not affected |
+
+The mesh carried about 6 routed statements per second. Offered 12 to 25, it stored 0.3 per second, and stayed collapsed into the next collection. The idle period alone protects nothing.
+A relay does not know the size of its mesh, and its round time is that of bundles, so the spread assumes 8 neighborhoods. A mesh of many small neighborhoods is not covered, and was not measured.
+
+With 4,000 relays and 5 minutes the mesh does not recover from the blackout in three intervals, with or without statements. That is not traced.
+
+The own datagram reveals no more than the study's field: the range ends at a reading whose interval the fog knows, its time is random, and its size is fixed. Relays can read the range, as they could have read the study's `answer`.
+
 ## Not done
 
 - A restore of the center holds the provisional totals, and a held row has no hint.

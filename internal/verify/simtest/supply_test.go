@@ -136,3 +136,8 @@ func TestForgedStatementsChangeNoOutcome(t *testing.T) {
 		t.Errorf("%s has %d meters, expected 20", id, count)
 	}
 }
+
+// The statements bypass the relays. Spread over one idle period, those of 2,000 meters collapse the mesh.
+func TestStatementsAfterABlackoutDoNotCollapseARelayedMesh(t *testing.T) {
+	checkScenario(t, "testdata/relayed-blackout.yaml", warmStart)
+}

@@ -142,7 +142,7 @@ func (s *Sender) SendStatement(now step.Time, out *step.Output) error {
 		return nil
 	}
 	// A blackout ends for a whole mesh at once, so even the first attempt has a random delay.
-	spread := s.link.GetFallbackSpread()
+	spread := s.getSpread(e)
 	start, end := s.link.GetTiming().IdlePeriod()
 	if s.timer == nil {
 		delay := s.Timers.DrawJitter(max((end-start)/2, spread))
@@ -160,6 +160,18 @@ func (s *Sender) SendStatement(now step.Time, out *step.Output) error {
 	answer := wire.Answer{Interval: statement.GetEnd(), NoSupply: statement}
 	s.link.SendAnswer(e.Neighborhood, replica, e.MakeHeader(wire.TypeAnswer), &answer, out)
 	return nil
+}
+
+// getSpread returns the idle time over which the meters of a mesh spread one attempt each. A statement bypasses the
+// relays, and a mesh that gets more routed datagrams than it carries stays collapsed into its next collection. A relay
+// knows only the size of its neighborhood, so it assumes a mesh of 8, which then sends 2 statements per tick.
+func (s *Sender) getSpread(e *membership.Epoch) time.Duration {
+	const ticksPerMember = 4
+	spread := s.link.GetFallbackSpread()
+	if e.Neighborhood.Mode == membership.Relayed && spread > 0 {
+		return max(spread, ticksPerMember*time.Duration(e.Header.MemberCount)*s.link.GetTiming().Tick())
+	}
+	return spread
 }
 
 // addIdleTime returns the monotonic time at which delay has passed since from, counting only idle periods. Where those
