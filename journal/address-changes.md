@@ -47,3 +47,18 @@ because it moved the announcements into the burst of reports. Those wait one tim
 - Firmware that does not tell the meter its address misses the next total after a change if the unasked report is lost, and with a fifth of the meters that total stays withheld until they retry. The meter's only sign is silence, which is also what it hears when the report has arrived.
   Resending on silence would add a datagram for every such meter in every interval, so it was not built.
 - A mass restart at new ports during a collection still misses. Every moved meter must announce, because it cannot know that the fog has its report: 1,000 announcements and acks take 33 s of a channel that has 30 s to spare.
+
+## Meters that move during an outage of the link
+
+Their announcements have a backoff of up to three round times when the link returns, and the late total was sealed after about 22 s, because only two new addresses made it wait.
+`TestMeterWithANewAddressIsNotLeftOut/after_an_outage_of_the_meters/channel`, in which 8 of 100 meters move, ran with `-seed-factor 150`.
+
+| A late total waits after an outage | Seeds that omit meters | Cost |
+| --- | --- | --- |
+| After two new addresses | 4 | |
+| Always, for three of the leader's round times | 1 | The meter's round time, from before the outage, was twice the leader's. |
+| Always, for at least 90 s | Not run | A backlog with 1% dead meters drained in 92 s instead of 7, and three tests of recovery times failed. |
+| After one new address | 3 | Meters that move together back off together, so none may announce in time. |
+| **After one new address, or with over 2% and at least 3 missing** | 0 | A storm that outlasts an outage delays its late totals by up to about 70 s more. |
+
+One or two meters that move remain indistinguishable from dead ones (`TestLateTotalWaitsForOneMeterThatMovedDuringAnOutage`, an expected failure).

@@ -97,6 +97,8 @@ func (t *TotalLink) isAbsent(meter *Meter, since time.Duration) bool {
 		return true
 	} else if meter.isUploadingOffsets() || t.IsLate() && t.hasRecentContact(meter) {
 		return false
+	} else if t.IsLate() && m.now < m.policy.GetAnnouncementEnd(t) {
+		return false
 	} else if t.isChecked(meter) {
 		return true
 	}

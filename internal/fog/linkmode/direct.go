@@ -143,9 +143,28 @@ func (d Direct) GetRetryEnd(t Total) time.Duration {
 	}
 	since := p.getWaitStart(t.GetFloorTime())
 	if !d.MayMissRequests(t.GetCloseTime() + p.timing.Cutoff) {
-		return since + p.timing.Cutoff
+		return max(since+p.timing.Cutoff, p.GetAnnouncementEnd(t))
 	}
 	return p.getLateRetryEnd(t, since, p.getRetryPeriod())
+}
+
+// GetAnnouncementEnd implements Mode. Waiting after every outage would delay each total with a dead meter, so it takes
+// evidence: one new address, or many missing meters after an outage whose start is known. The backoff of an
+// announcement grows with the outage, up to roundCount times the round time in the meter's last ack. That may exceed
+// the present estimate, so at least Timing.Burst is assumed.
+func (d Direct) GetAnnouncementEnd(t Total) time.Duration {
+	const roundCount, maxDeadCount, maxDeadPercent = 3, 2, 2
+	startAt, endAt := d.p.mesh.GetLastOutage()
+	lacksMany := t.CountMissing() > max(maxDeadCount, t.CountSlots()*maxDeadPercent/100)
+	if !d.p.Retries.HaveMoved(1, startAt) && (!lacksMany || startAt == wakeup.MinTime) {
+		return wakeup.MinTime
+	}
+	roundTime := d.p.timing.Burst()
+	for index := range d.p.mesh.CountCollectors() {
+		roundTime = max(roundTime, d.GetRoundTime(d.p.mesh.GetLoad(index)))
+	}
+	outageLength := endAt - max(startAt, endAt-roundCount*roundTime)
+	return endAt + outageLength
 }
 
 // GetPauseEnd implements Mode. A paused meter still answers requests.

@@ -55,6 +55,9 @@ type Mode interface {
 	GetRetryEnd(t Total) time.Duration
 	GetPauseEnd(t Total) time.Duration
 	GetBurstEnd() time.Duration
+	// GetAnnouncementEnd returns the time by which a meter whose address has changed during the last outage has
+	// announced it, or a past time. Until then its timeouts do not exclude it from t, which is late.
+	GetAnnouncementEnd(t Total) time.Duration
 	// GetAbsenceTime returns the time until which a late total waits for a meter whose last datagram came at
 	// lastReceivedAt. The caller's limit is lateTimeout after that.
 	GetAbsenceTime(load Load, lastReceivedAt, lateTimeout time.Duration) time.Duration
@@ -121,6 +124,7 @@ type Total interface {
 	GetFloorTime() time.Duration
 	GetDelayedReportTime() time.Duration
 	GetLastSealTime() time.Duration
+	CountMissing() int
 	MeetsFloor() bool
 	IsOverdue() bool
 	IsLate() bool

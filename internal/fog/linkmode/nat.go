@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"time"
 
+	"fogsum.example/fogsum/internal/fog/wakeup"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 )
 
@@ -205,6 +206,9 @@ func (n NAT) GetMonitoredPeriod(a Activity) (activeAt, endAt time.Duration, isMo
 
 // MayMissRequests implements Mode.
 func (NAT) MayMissRequests(time.Duration) bool { return true }
+
+// GetAnnouncementEnd implements Mode. A meter behind a NAT announces nothing.
+func (NAT) GetAnnouncementEnd(Total) time.Duration { return wakeup.MinTime }
 
 // GetRetryEnd implements Mode.
 func (n NAT) GetRetryEnd(t Total) time.Duration {

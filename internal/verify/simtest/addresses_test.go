@@ -105,3 +105,44 @@ func TestRelayWithAnUnnoticedNewAddressIsNotLeftOut(t *testing.T) {
 		}
 	})
 }
+
+// checkMovesDuringOutage gives movedCount of 100 meters a new address while all of them are dark.
+func checkMovesDuringOutage(t *testing.T, seed uint64, movedCount int) error {
+	s := newLinkSimulation(channelLink.newPlan(seed, 4, addressRunMeterCount))
+	closeTime := s.getCloseTime(changedInterval)
+	end := closeTime + s.Timing.Interval/2
+	s.scheduleFault(MeterDark, closeTime-time.Minute, end, listIndexes(addressRunMeterCount)...)
+	for _, index := range listIndexes(movedCount) {
+		s.scheduleAt(closeTime+drawDuration(s.random, s.Timing.Interval/3), func() {
+			s.meters[index].changePort()
+			s.meters[index].announceAddress()
+		})
+	}
+	requireAllPublished(t, s)
+	if total := s.history.totals[totalID{0, changedInterval}]; len(total.meters) < addressRunMeterCount {
+		return fmt.Errorf("seed %d: %s has %d of 100 meters", seed, total.totalID, len(total.meters))
+	}
+	return nil
+}
+
+// The announcements have a backoff of up to a minute when the link returns, and the other reports need only seconds.
+func TestLateTotalWaitsForMetersThatMovedDuringAnOutage(t *testing.T) {
+	runForSeeds(t, "channel", 8, func(t *testing.T, seeded Plan) {
+		if err := checkMovesDuringOutage(t, seeded.Seed, 3); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// Until its announcement, the leader cannot tell such a meter from a dead one.
+func TestLateTotalWaitsForOneMeterThatMovedDuringAnOutage(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "single-move-during-outage", "has 99 of 100 meters", func() error {
+		for _, seed := range listSeeds(20) {
+			if err := checkMovesDuringOutage(t, seed, 1); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
