@@ -6,6 +6,7 @@ import (
 
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 // submitSwaps replaces one meter of each neighborhood from interval on.
@@ -22,6 +23,15 @@ func (s *simulation) submitSwaps(interval uint32) {
 	})
 }
 
+func newSwapSimulation(seed uint64, interval time.Duration) *simulation {
+	plan := multihopLink.newPlan(seed, 8, 150, 150)
+	plan.Timing.Interval, plan.LinkLimitTime = interval, interval/2
+	plan.Burst, plan.Mesh.Multihop.Interleaved = 2*time.Second, true
+	s := newLinkSimulation(plan)
+	s.scheduleAt(s.getCloseTime(firstInterval+1)+5*time.Second, func() { s.submitSwaps(firstInterval + 6) })
+	return s
+}
+
 // 300 meters learn of a change from the acks of one interval, and cannot all fetch it before the next close.
 func TestRosterChangeThatMetersHaveNotFetchedDelaysNoTotal(t *testing.T) {
 	for name, c := range map[string]struct{ interval, outage time.Duration }{
@@ -29,11 +39,7 @@ func TestRosterChangeThatMetersHaveNotFetchedDelaysNoTotal(t *testing.T) {
 		"outage":         {15 * time.Minute, 12 * time.Minute},
 	} {
 		runForSeeds(t, name, 2, func(t *testing.T, seeded Plan) {
-			plan := multihopLink.newPlan(seeded.Seed, 8, 150, 150)
-			plan.Timing.Interval, plan.LinkLimitTime = c.interval, c.interval/2
-			plan.Burst, plan.Mesh.Multihop.Interleaved = 2*time.Second, true
-			s := newLinkSimulation(plan)
-			s.scheduleAt(s.getCloseTime(firstInterval+1)+5*time.Second, func() { s.submitSwaps(firstInterval + 6) })
+			s := newSwapSimulation(seeded.Seed, c.interval)
 			for offset := uint32(1); offset <= 2 && c.outage > 0; offset++ {
 				s.HasScriptedOutage = true
 				s.scheduleAt(s.getCloseTime(firstInterval+offset)+150*time.Second, func() {
@@ -51,4 +57,15 @@ func TestRosterChangeThatMetersHaveNotFetchedDelaysNoTotal(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The syncs collapse the mesh in each short idle period, so the holders still lack the roster at a share request.
+// About one seed in five fails.
+func TestRosterChangeWithAShortIdlePeriodDelaysNoTotalInAnySeed(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "short-idle-period-defers-syncs", "^freshness ", func() error {
+		return findFirstViolation(listSeeds(40), func(seed uint64) *simulation {
+			return newSwapSimulation(seed, 150*time.Second)
+		})
+	})
 }
