@@ -50,7 +50,7 @@ func (u *update) applyChange(change *rpc.ApplyRequest, findEarliestChange func(*
 		return err
 	}
 	if len(change.RemovedFogNodes) > 0 {
-		repairUpdate{u}.dropRemovedHomeReplicas()
+		repairUpdate{u}.dropRemovedNodes()
 	}
 	if err := (repairUpdate{u}).suspendRepairs(change.RepairSuspension); err != nil {
 		return err

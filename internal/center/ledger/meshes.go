@@ -121,7 +121,7 @@ func (u *update) putMesh(definition *rpc.Mesh) error {
 	mesh := &ledgerpb.Mesh{Definition: definition, Fence: u.Metadata.History}
 	if previous := u.GetMesh(definition.Number); previous != nil {
 		mesh.Fence, mesh.Members = previous.Fence, selectReplicas(previous.Members, definition.Replicas)
-		mesh.Moves = previous.Moves
+		mesh.Moves, mesh.KeyGeneration, mesh.KeyHolders = previous.Moves, previous.KeyGeneration, previous.KeyHolders
 	}
 	u.storeMesh(mesh)
 	return nil
@@ -167,6 +167,9 @@ func (u *update) addPrimaryMesh(replicas []uint32) (number uint32, err error) {
 func (u *update) storeMesh(mesh *ledgerpb.Mesh) {
 	number, replicas := mesh.Definition.Number, mesh.Definition.Replicas
 	previous := u.GetMesh(number)
+	if substitutes := rpc.SubtractNodes(replicas, u.listKeyedReplicas(mesh.Definition)); len(substitutes) > 0 {
+		mesh.KeyHolders = mergeSorted(mesh.KeyHolders, substitutes)
+	}
 	changesRoutes := u.hooks.prepareMesh != nil && u.hooks.prepareMesh(previous, mesh)
 	if proto.Equal(previous, mesh) {
 		return
@@ -181,7 +184,8 @@ func (u *update) storeMesh(mesh *ledgerpb.Mesh) {
 	u.indexMesh(mesh)
 	u.setMessage(makeKey(prefixMesh, number), mesh)
 	u.raiseAssignmentVersions(mergeSorted(previousReplicas, replicas))
-	changesKey := !slices.Equal(u.listKeyedReplicas(previous.GetDefinition()), u.listKeyedReplicas(mesh.Definition))
+	changesKey := previous.GetKeyGeneration() != mesh.KeyGeneration ||
+		!slices.Equal(u.listKeyedReplicas(previous.GetDefinition()), u.listKeyedReplicas(mesh.Definition))
 	if buildLink(previous) != buildLink(mesh) || changesRoutes || changesKey ||
 		!slices.Equal(previousReplicas, replicas) {
 		u.raiseRouteVersions(u.ListMeshGroups(number))

@@ -4,6 +4,7 @@ package ledger
 // Invariants, from cluster version 5 on:
 //   - Mesh.HomeReplicas is empty, or has as many distinct fog nodes as Mesh.Replicas, and not the same ones.
 //   - A move applies only to the definition from which it was planned, so it never undoes an operator's change.
+//   - No node that has been removed from the deployment has received the current mesh key.
 
 import (
 	"fmt"
@@ -103,12 +104,19 @@ func (u repairUpdate) adjustHomeReplicas(definition *rpc.Mesh, previous []uint32
 	definition.HomeReplicas = selectDisplacedHome(home, replicas)
 }
 
-// dropRemovedHomeReplicas makes a substitute permanent for each home replica that is no longer a fog node.
-func (u repairUpdate) dropRemovedHomeReplicas() {
-	for _, mesh := range u.clone().Meshes() {
-		if home := mesh.Definition.HomeReplicas; len(u.SelectFogNodes(home)) < len(home) {
-			mesh = proto.CloneOf(mesh)
+// dropRemovedNodes makes a substitute permanent for each home replica that is no longer a fog node, and changes
+// each mesh key that such a node has received as a substitute.
+func (u repairUpdate) dropRemovedNodes() {
+	hasRemoved := func(nodes []uint32) bool { return len(u.SelectFogNodes(nodes)) < len(nodes) }
+	for _, stored := range u.clone().Meshes() {
+		mesh := proto.CloneOf(stored)
+		if hasRemoved(mesh.Definition.HomeReplicas) {
 			u.adjustHomeReplicas(mesh.Definition, mesh.Definition.Replicas)
+		}
+		if hasRemoved(mesh.KeyHolders) {
+			mesh.KeyGeneration, mesh.KeyHolders = mesh.KeyGeneration+1, nil
+		}
+		if !proto.Equal(mesh, stored) {
 			u.storeMesh(mesh)
 		}
 	}

@@ -46,21 +46,51 @@ func TestMoveKeepsTheHomeAndTheFormerReplicas(t *testing.T) {
 	}
 }
 
-func TestMeshKeyChangesOnlyWithTheHomeReplicas(t *testing.T) {
-	c := centertest.NewProvisionedCenter(centertest.NewSpec(0, 5))
+func buildRoute(c *centertest.Center) *roster.Route {
 	centerKey := schemetest.Must(keys.NewPrivate(bytes.Repeat([]byte{1}, keys.Size)))
-	buildRoute := func() *roster.Route {
-		route, _, err := c.Ledger().GetState().BuildRoute(c.GetGroup(0), centerKey)
-		return schemetest.Must(route, err)
-	}
-	original := buildRoute()
+	route, _, err := c.Ledger().GetState().BuildRoute(c.GetGroup(0), centerKey)
+	return schemetest.Must(route, err)
+}
+
+func TestMeshKeyChangesWithTheHomeReplicasAndNotWithAMove(t *testing.T) {
+	c := centertest.NewProvisionedCenter(centertest.NewSpec(0, 5))
+	original := buildRoute(c)
 	commitMove(c, c.GetMesh(0).Definition, 1, 2, 3)
-	moved := buildRoute()
+	moved := buildRoute(c)
 	schemetest.Must(c.CommitChange(&rpc.ApplyRequest{RemovedFogNodes: []uint32{0}}))
-	if drained := buildRoute(); moved.MeshKey != original.MeshKey || drained.MeshKey == moved.MeshKey ||
+	if drained := buildRoute(c); moved.MeshKey != original.MeshKey || drained.MeshKey == moved.MeshKey ||
 		drained.Version <= moved.Version {
 		t.Errorf("the routes are %+v, %+v after the move and %+v after the removal", original, moved, drained)
 	}
+}
+
+// Node 3 is a substitute until the operator drains it, its successor 4 until the return, and node 5 never.
+func TestRemovalOfASubstituteChangesTheMeshKey(t *testing.T) {
+	c := centertest.NewProvisionedCenter(centertest.NewSpec(0, 5))
+	routes := []*roster.Route{buildRoute(c)}
+	removeNode := func(node uint32, expectsNewKey bool) {
+		before := buildRoute(c)
+		schemetest.Must(c.CommitChange(&rpc.ApplyRequest{RemovedFogNodes: []uint32{node}}))
+		after := buildRoute(c)
+		isNewKey := !slices.ContainsFunc(routes, func(r *roster.Route) bool { return r.MeshKey == after.MeshKey })
+		if isNewKey != expectsNewKey || (after.Version > before.Version) != expectsNewKey {
+			t.Errorf("the removal of node %d changes the route from %+v to %+v", node, before, after)
+		}
+		routes = append(routes, after)
+		checkReload(t, c)
+	}
+	setReplicas := func(replicas ...uint32) {
+		definition := proto.CloneOf(c.GetMesh(0).Definition)
+		definition.Replicas = replicas
+		schemetest.Must(c.CommitChange(&rpc.ApplyRequest{Meshes: []*rpc.Mesh{definition}}))
+	}
+	commitMove(c, c.GetMesh(0).Definition, 1, 2, 3)
+	removeNode(5, false)
+	setReplicas(1, 2, 4)
+	removeNode(3, true)
+	commitMove(c, c.GetMesh(0).Definition, 0, 1, 2)
+	setReplicas(0, 1, 2)
+	removeNode(4, true)
 }
 
 // The home replicas are 0, 1 and 2, and node 3 has replaced node 0.

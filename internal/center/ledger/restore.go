@@ -242,7 +242,10 @@ func (u *update) raiseHistory(history uint64) {
 		u.storeFogNode(record)
 	}
 	for _, mesh := range u.clone().Meshes() {
-		u.storeMesh(&ledgerpb.Mesh{Definition: mesh.Definition, Fence: max(mesh.Fence+1, history)})
+		u.storeMesh(&ledgerpb.Mesh{
+			Definition: mesh.Definition, Fence: max(mesh.Fence+1, history),
+			KeyGeneration: mesh.KeyGeneration, KeyHolders: mesh.KeyHolders,
+		})
 	}
 	for _, group := range u.clone().Groups() {
 		group = group.clone()

@@ -9,6 +9,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/clusterversion"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
 
 const meshKeyLabel = "fogsum/v3/mesh-key"
@@ -29,7 +30,7 @@ func (s *State) BuildRoute(group *Group, centerKey *keys.Private) (*roster.Route
 	if err != nil {
 		return nil, nil, err
 	}
-	meshKey, err := deriveMeshKey(centerKey, group.Mesh, home)
+	meshKey, err := deriveMeshKey(centerKey, mesh, home)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -57,14 +58,17 @@ func (s *State) listKeyedReplicas(mesh *rpc.Mesh) []uint32 {
 	return mesh.GetReplicas()
 }
 
-// deriveMeshKey returns a key that is a function of the set of replicas, so only a member or a substitute
-// of that set has ever received it. It is not stored, and thus needs no care in a restore.
-func deriveMeshKey(centerKey *keys.Private, mesh uint32, replicas []roster.Endpoint) (*keys.Private, error) {
-	context := binary.BigEndian.AppendUint32(nil, mesh)
+// deriveMeshKey returns a key that is a function of the set of replicas and of mesh.KeyGeneration, so only
+// a member of that set or one of mesh.KeyHolders has ever received it.
+func deriveMeshKey(centerKey *keys.Private, mesh *ledgerpb.Mesh, replicas []roster.Endpoint) (*keys.Private, error) {
+	context := binary.BigEndian.AppendUint32(nil, mesh.Definition.Number)
 	for _, replica := range slices.SortedFunc(slices.Values(replicas), func(a, b roster.Endpoint) int {
 		return cmp.Compare(a.Node, b.Node)
 	}) {
 		context = append(binary.BigEndian.AppendUint32(context, replica.Node), replica.Key[:]...)
+	}
+	if mesh.KeyGeneration > 0 { // Generation 0 has the key of cluster version 4.
+		context = binary.BigEndian.AppendUint32(context, mesh.KeyGeneration)
 	}
 	return keys.NewPrivate(keys.Secret(centerKey.Bytes()).DeriveBytes(meshKeyLabel, context, keys.Size))
 }

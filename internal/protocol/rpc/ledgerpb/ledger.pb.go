@@ -1534,7 +1534,11 @@ type Mesh struct {
 	Members                   []*rpc.Member `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
 	Format2ContentionWindowMs uint32        `protobuf:"varint,4,opt,name=format2_contention_window_ms,json=format2ContentionWindowMs,proto3" json:"format2_contention_window_ms,omitempty"`
 	// The latest ones, oldest first.
-	Moves         []*ReplicaMove `protobuf:"bytes,110,rep,name=moves,proto3" json:"moves,omitempty"`
+	Moves []*ReplicaMove `protobuf:"bytes,110,rep,name=moves,proto3" json:"moves,omitempty"`
+	// An input of the mesh key. It increases when one of key_holders is removed from the deployment.
+	KeyGeneration uint32 `protobuf:"varint,111,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"`
+	// Ascending: the nodes that have been substitutes, and so have received a mesh key, in this generation.
+	KeyHolders    []uint32 `protobuf:"varint,112,rep,packed,name=key_holders,json=keyHolders,proto3" json:"key_holders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1600,6 +1604,20 @@ func (x *Mesh) GetFormat2ContentionWindowMs() uint32 {
 func (x *Mesh) GetMoves() []*ReplicaMove {
 	if x != nil {
 		return x.Moves
+	}
+	return nil
+}
+
+func (x *Mesh) GetKeyGeneration() uint32 {
+	if x != nil {
+		return x.KeyGeneration
+	}
+	return 0
+}
+
+func (x *Mesh) GetKeyHolders() []uint32 {
+	if x != nil {
+		return x.KeyHolders
 	}
 	return nil
 }
@@ -2457,7 +2475,7 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x12registration_nonce\x18\x06 \x01(\x06R\x11registrationNonce\x12.\n" +
 	"\x13format2_signing_key\x18\a \x01(\fR\x11format2SigningKey\x12\x18\n" +
 	"\aversion\x18\b \x01(\tR\aversion\x12B\n" +
-	"\x1erepair_suspended_until_unix_ms\x18n \x01(\x03R\x1arepairSuspendedUntilUnixMs\"\xf0\x01\n" +
+	"\x1erepair_suspended_until_unix_ms\x18n \x01(\x03R\x1arepairSuspendedUntilUnixMs\"\xb8\x02\n" +
 	"\x04Mesh\x12/\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x0f.fogsum.v1.MeshR\n" +
@@ -2465,7 +2483,10 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12+\n" +
 	"\amembers\x18\x03 \x03(\v2\x11.fogsum.v1.MemberR\amembers\x12?\n" +
 	"\x1cformat2_contention_window_ms\x18\x04 \x01(\rR\x19format2ContentionWindowMs\x123\n" +
-	"\x05moves\x18n \x03(\v2\x1d.fogsum.ledger.v1.ReplicaMoveR\x05moves\"\x84\n" +
+	"\x05moves\x18n \x03(\v2\x1d.fogsum.ledger.v1.ReplicaMoveR\x05moves\x12%\n" +
+	"\x0ekey_generation\x18o \x01(\rR\rkeyGeneration\x12\x1f\n" +
+	"\vkey_holders\x18p \x03(\rR\n" +
+	"keyHolders\"\x84\n" +
 	"\n" +
 	"\x05Group\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x0e\n" +
