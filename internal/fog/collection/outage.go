@@ -13,7 +13,7 @@ func (m *Mesh) IsLinkDown() bool {
 // its whole collector has been asked in vain. A collector that is down gets only echoes, which count no miss.
 func (meter *Meter) HasNeverAnswered() bool {
 	hasReceived := meter.liveness.GetLastReceiveTime() != minTime
-	return !hasReceived && (meter.isUnresponsive() || meter.collector.IsDown())
+	return !hasReceived && (meter.isUnresponsive() || meter.liveness.HasRepeatedTimeouts() || meter.collector.IsDown())
 }
 
 // IsCutOff reports whether a request to the meter should count as lost without being sent: it is not

@@ -18,8 +18,8 @@ type Replicas interface {
 	MayLackReceiptedReports(interval uint32) bool
 	// HasFencedMajority reports whether a majority of the replicas has ever answered this leader.
 	HasFencedMajority() bool
-	// GetOldestReplicaSince returns the interval in which the oldest replica joined, or 0.
-	GetOldestReplicaSince() uint32
+	// GetUnknownSince returns the interval from which meters may know no reachable replica, or 0.
+	GetUnknownSince() uint32
 }
 
 // Epoch is the state of a Mode for one epoch of a neighborhood.

@@ -107,6 +107,10 @@ func (d *Detector) GetMissCount() int { return int(d.missCount) }
 // GetTimeoutCount returns the number of consecutive requests of any kind without an answer, modulo 256.
 func (d *Detector) GetTimeoutCount() int { return int(d.timeoutCount) }
 
+// HasRepeatedTimeouts reports whether the timeouts alone would make the meter Unresponsive. A relayed report resets
+// only the misses.
+func (d *Detector) HasRepeatedTimeouts() bool { return d.timeoutCount >= lossyUnresponsiveThreshold }
+
 // HasReceivedSinceTimeout reports whether a datagram, which may be a replay, has arrived since the last timeout.
 func (d *Detector) HasReceivedSinceTimeout() bool { return d.hasReceivedSinceTimeout }
 

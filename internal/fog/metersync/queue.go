@@ -55,7 +55,9 @@ func (q *Queue) HandleRequest(u served.Uplink) gateway.Disposition {
 	}
 	setQueued(true)
 	// Behind a NAT only a manifest confirms a roster. Like an ack it is short, and ends retries that no window limits.
-	isPrompt := q.mesh.HasNAT() && rostersync.IsManifestRequest(u.Body) && !isInFirstSetup(u.Meter)
+	// Those retries also keep the window closed after a whole mesh has followed route notices.
+	isPrompt := rostersync.IsManifestRequest(u.Body) && !isInFirstSetup(u.Meter) &&
+		(q.mesh.HasNAT() || mayAllLackRoute(u.Meter))
 	serve := func() {
 		setQueued(false)
 		if rostersync.IsManifestRequest(u.Body) {

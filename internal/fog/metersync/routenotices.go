@@ -20,7 +20,7 @@ type routeNotices struct {
 	resetAnnouncedAt time.Duration
 }
 
-// urgentNoticeCount is the number of notices per interval for which totals wait, after a change of every replica.
+// urgentNoticeCount is the number of notices per interval for which totals wait, if mayAllLackRoute.
 const urgentNoticeCount = 16
 
 // noticePeriod is an interval, or one of its urgentNoticeCount parts.
@@ -29,16 +29,23 @@ type noticePeriod struct {
 	part     time.Duration
 }
 
-// mayAllLackRoute reports whether a total from before the arrival of every replica is unsettled.
+// unansweredRequestCount is the number of timeouts after which a meter gets a notice, if mayAllLackRoute.
+const unansweredRequestCount = 2
+
+// mayAllLackRoute reports whether a total is unsettled for which the meters may know no reachable replica.
 func mayAllLackRoute(m served.Meter) bool {
-	return m.Neighborhood.GetSettledBefore() < m.Neighborhood.GetOldestReplicaSince()
+	since := m.Neighborhood.GetUnknownSince()
+	return since > 0 && m.Neighborhood.GetSettledBefore() < since+deployment.RouteDelayIntervals
 }
 
-// NotifySilentMeter sends one notice per noticePeriod to a meter that may have been dark while all of its replicas were
-// replaced. It can then verify the signed route, but no request.
+// NotifySilentMeter sends one notice per noticePeriod to a meter whose replicas may all have been replaced or lost.
+// It can then verify the signed route, but no request. It follows each direct request for a report or a share.
 // See journal/bugs/roster-delivery/k3-dark-meter-stays-missing.md.
 func (q *Queue) NotifySilentMeter(m served.Meter) {
-	if !m.GetState().HasNeverAnswered() {
+	// Such a meter can still relay its reports, which keeps it from becoming unresponsive, but ends no timeout.
+	isUrgent := mayAllLackRoute(m)
+	if state := m.GetState(); !state.HasNeverAnswered() &&
+		(!isUrgent || state.GetTimeoutCount() < unansweredRequestCount) {
 		return
 	}
 	notices := q.routes.Get(m.Served)
@@ -46,7 +53,7 @@ func (q *Queue) NotifySilentMeter(m served.Meter) {
 		notices.periods = map[int]noticePeriod{}
 	}
 	period := noticePeriod{interval: q.mesh.OpenInterval}
-	if mayAllLackRoute(m) && period.interval < m.Neighborhood.GetOldestReplicaSince()+deployment.RouteDelayIntervals {
+	if isUrgent && period.interval < m.Neighborhood.GetUnknownSince()+deployment.RouteDelayIntervals {
 		period.part = q.mesh.Timer.Now / (q.mesh.Timing.Interval / urgentNoticeCount)
 	}
 	if notices.periods[m.Slot] != period {

@@ -214,12 +214,3 @@ func (n *Neighborhood) FindLeader() *peer.Peer {
 	}
 	return n.Mesh.FindLeader()
 }
-
-// GetOldestReplicaSince returns the interval in which the oldest replica joined, or 0 if it is one of the first.
-// Meters that have been out of contact since then know none.
-func (n *Neighborhood) GetOldestReplicaSince() uint32 {
-	if len(n.ReplicaSince) == 0 {
-		return 0
-	}
-	return slices.Min(n.ReplicaSince)
-}

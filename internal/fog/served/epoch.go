@@ -58,8 +58,8 @@ func (s *Epoch) GetCapabilities(slot int) wire.Capabilities { return s.Latest.Ge
 // HasFencedMajority implements collection.Source.
 func (s *Epoch) HasFencedMajority() bool { return s.Neighborhood.HasFencedMajority() }
 
-// GetOldestReplicaSince implements collection.Source.
-func (s *Epoch) GetOldestReplicaSince() uint32 { return s.Neighborhood.GetOldestReplicaSince() }
+// GetUnknownSince implements collection.Source.
+func (s *Epoch) GetUnknownSince() uint32 { return s.Neighborhood.GetUnknownSince() }
 
 // MayLackReceiptedReports implements collection.Source.
 func (s *Epoch) MayLackReceiptedReports(interval uint32) bool {

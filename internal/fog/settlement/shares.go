@@ -86,6 +86,7 @@ func (s *Shares) requestTotalShares(t *total.Total, isForRespondersOnly bool) {
 			if r.IsDecisiveRetry(holder) && now >= t.GetLastSealTime() && !s.mesh.Collection.IsOverdue(t.Interval) {
 				s.router.Send(m, wire.TypeShareRequest, body)
 			}
+			s.syncs.NotifySilentMeter(m)
 			r.AddRequest(holder, state.GetExpiry())
 			r.RequestedAt = now
 			if responders.Contains(m.Slot) {
