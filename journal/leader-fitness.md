@@ -80,5 +80,5 @@ A follower now polls first, and the center node says whether it has just been sl
 - A replica that hears the meters, lacks the center, and has no route to a leader serves nobody.
 - A side keeps its shortfall until it hears those meters, and they do not call it while the leader serves them. So a mesh may stay with the worse side until the partition ends, if both have lacked meters.
 - Behind a NAT, a leader that loses its link and all its peers after the floor is met keeps the mesh until the next interval's shortfall. A link whose meters have their receipts looks the same.
-- Before the finalization a leader may run `20d2da5b`, and send no report. Its silence then counts only after 75 s without any request. At a center node of that release, a follower without a majority never replaces a leader that it cannot reach.
+- Before the finalization a leader may run `20d2da5b`, and send no report. Its silence then counts only after 75 s without any request. At a center node of that release, a follower without a majority waits for an overdue total, as that release does.
 - The mix of meters that each side hears is checked only in the model. The simulation cuts a replica off from all meters or none.

@@ -6,6 +6,7 @@ import (
 	"fogsum.example/fogsum/internal/fog/peer"
 	"fogsum.example/fogsum/internal/fog/replica"
 	"fogsum.example/fogsum/internal/fog/wakeup"
+	"fogsum.example/fogsum/internal/protocol/clusterversion"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
@@ -28,6 +29,8 @@ type watch struct {
 	// evidence is from the last exchange, which was sent at readAt. It is nil if that center node gives none.
 	evidence *rpc.LeaderEvidence
 	readAt   time.Duration
+	// hasOverdueTotal replaces the evidence, for a follower without a majority and without a route to the leader.
+	hasOverdueTotal bool
 }
 
 func newWatch(mesh *replica.Mesh) watch {
@@ -41,6 +44,9 @@ func (w *watch) updateWatch(leader *peer.Peer) {
 	if leader.IsReachable() && leader.Heartbeat.Incarnation == m.GetRecordedLeader().Incarnation {
 		w.report, w.heartbeatSentMs = nil, leader.Heartbeat.SentMs
 	}
+	w.hasOverdueTotal = leader != nil && w.evidence == nil && w.readAt >= w.startedAt && !m.ReachesMajority() &&
+		!m.FindDownlinkPeer(leader.Node).IsReachable() && m.Center.GetClusterVersion() < clusterversion.V5 &&
+		w.pollOverdueTotals()
 	if leader == nil || hasCenter(leader) {
 		w.startedAt = wakeup.Never
 		return
@@ -86,7 +92,20 @@ func (w *watch) getTimeoutTime() time.Duration {
 
 // isLeaderSilent reports whether the leader has missed a report.
 func (w *watch) isLeaderSilent() bool {
-	return w.readAt >= w.startedAt && w.evidence.GetIsConclusive() && w.readAt >= w.getTimeoutTime()
+	return w.hasOverdueTotal ||
+		w.readAt >= w.startedAt && w.evidence.GetIsConclusive() && w.readAt >= w.getTimeoutTime()
+}
+
+// pollOverdueTotals reports whether a state that was read after a deadline lacks that outcome. It is the only sign of
+// a failed leader that a center node of cluster version 4 gives.
+func (w *watch) pollOverdueTotals() (found bool) {
+	m := w.mesh
+	for _, n := range m.Neighborhoods {
+		n.RefreshState(m.Timing.Cutoff / 4)
+		overdue := m.Timing.IntervalAt(m.Center.GetOrigin().Add(n.StateReadAt-m.Timing.Deadline)) - 1
+		found = found || n.Config != nil && !n.State.IsSettled(overdue)
+	}
+	return found
 }
 
 // AddWatch asks for the evidence about a doubted leader.

@@ -71,3 +71,26 @@ func TestCenterLearnsTheCapabilitiesOfEveryMeter(t *testing.T) {
 		})
 	}
 }
+
+// The center nodes pass on no evidence about the leader.
+func TestUpgradedLastReplicaLeadsUnderAnOutdatedCenter(t *testing.T) {
+	runForSeeds(t, "two crashes", 3, func(t *testing.T, plan Plan) {
+		plan.Timing, plan.IntervalCount, plan.MeterCounts = longTiming, 5, []int{10}
+		plan.HasUpgrade, plan.HasScriptedOutage = true, true
+		s := newTestSimulation(plan)
+		s.upgrade.isScripted = true
+		s.scheduleAt(s.getCloseTime(firstInterval), func() {
+			s.upgrade.installRelease(&s.fogs[2].process, false, time.Second)
+		})
+		id := totalID{0, firstInterval + 2}
+		s.scheduleFault(FogCrash, s.getCloseTime(id.interval)-s.Timing.Interval/4, s.getHealTime(), 0, 1)
+		s.scheduleAt(s.getHealTime(), func() {
+			for _, server := range s.listServers() {
+				s.upgrade.installRelease(server, false, time.Second)
+			}
+			s.upgrade.scheduleFinalization()
+		})
+		requireNoViolation(t, s)
+		requirePublishedBy(t, s, []totalID{id}, s.getCloseTime(id.interval)+2*s.Timing.Deadline)
+	})
+}
