@@ -59,7 +59,8 @@ func (t *TotalLink) GetRetryEnd() time.Duration { return t.epoch.mesh.policy.Get
 
 // GetPauseEnd implements total.Evidence.
 func (t *TotalLink) GetPauseEnd() time.Duration {
-	return max(t.epoch.mesh.policy.GetPauseEnd(t), t.epoch.mesh.policy.GetRouteWaitEnd(t))
+	m := t.epoch.mesh
+	return max(m.policy.GetPauseEnd(t), m.policy.GetRouteWaitEnd(t, m.firstContactAt))
 }
 
 // AreMissingSilent implements total.Evidence.

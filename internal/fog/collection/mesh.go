@@ -56,6 +56,8 @@ type Mesh struct {
 	answeredAt time.Duration
 	// lastReceivedAt is the time of the last datagram on a collector that was not silent.
 	lastReceivedAt time.Duration
+	// firstContactAt is the last time at which a meter has sent its first datagram to this leader.
+	firstContactAt time.Duration
 	// These are the times of the last echoes of ReadClocks, confirmLink and monitorBurst.
 	clockReadAt, confirmedAt, monitoredAt time.Duration
 	// isClockDisputed means that a meter outside the sample has stated another time than Clock.
@@ -77,7 +79,8 @@ func NewMesh(config Config, now time.Duration) *Mesh {
 		Timing: config.Mode.Timing, ReplicaCount: config.ReplicaCount,
 		Scheduler: scheduler.New(config.Mode.Timing, config.Seed, now), now: now, downSince: minTime, upSince: now,
 		reportedAt: minTime, answeredAt: minTime, lastReceivedAt: minTime, clockReadAt: minTime,
-		tree: newTree(), sharedAt: minTime, random: rand.New(rand.NewPCG(uint64(config.Seed), 0)),
+		firstContactAt: minTime,
+		tree:           newTree(), sharedAt: minTime, random: rand.New(rand.NewPCG(uint64(config.Seed), 0)),
 	}
 	m.policy = linkmode.NewPolicy(config.Mode, meshView{m})
 	return m

@@ -127,8 +127,12 @@ func (meter *Meter) HandleDatagram(size int, isFresh bool) {
 // RecordActivity follows a datagram from the meter in any epoch. The first since a timeout ends the meter's backoff.
 // Later ones do not, because replays could then cause any number of requests.
 func (meter *Meter) RecordActivity() {
-	if now := meter.Epoch.mesh.now; meter.liveness.RecordDatagram(now) || !meter.isQueued() {
-		meter.schedule(now)
+	m := meter.Epoch.mesh
+	if meter.liveness.GetLastReceiveTime() == minTime {
+		m.firstContactAt = m.now
+	}
+	if meter.liveness.RecordDatagram(m.now) || !meter.isQueued() {
+		meter.schedule(m.now)
 	}
 }
 

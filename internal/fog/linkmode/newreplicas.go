@@ -4,15 +4,23 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/fog/wakeup"
+	"fogsum.example/fogsum/internal/protocol/deployment"
 )
 
 // GetRouteWaitEnd returns the cutoff of the second close after a change or loss of every known replica, or a past
 // time. Until a live meter has found the route, it drops the leader's requests and reaches no replica, like a dark one.
-func (p *Policy) GetRouteWaitEnd(t Total) time.Duration {
+// firstContactAt is the last time at which the leader has heard a meter for the first time.
+func (p *Policy) GetRouteWaitEnd(t Total, firstContactAt time.Duration) time.Duration {
 	since := t.GetEpoch().replicas.GetUnknownSince()
 	// An interval in the future comes from a wrong clock.
 	if since == 0 || since > p.mesh.GetIntervalAt(p.mesh.GetTime())+1 {
 		return wakeup.MinTime
 	}
-	return p.mesh.GetCloseTime(since+1) + p.timing.Cutoff
+	end := p.mesh.GetCloseTime(since+1) + p.timing.Cutoff
+	// A total that is overdue anyway also waits while meters are still finding the route.
+	if interval := t.GetInterval(); interval < since+deployment.RouteDelayIntervals &&
+		p.mesh.GetTime() > p.mesh.GetCloseTime(interval)+p.timing.Deadline {
+		return max(end, firstContactAt+p.timing.Interval/2)
+	}
+	return end
 }
