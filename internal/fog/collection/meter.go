@@ -95,10 +95,16 @@ func (meter *Meter) getState() liveness.State { return meter.liveness.GetState(m
 
 func (meter *Meter) isUnresponsive() bool { return meter.getState() >= liveness.Unresponsive }
 
-// isLinkLossy is false on a link that has queued, where further requests to absent meters would delay the others.
+// isLinkLossy is false where further requests to absent meters would delay the others: on a link that queues, and on
+// a multi-hop mesh that ever has. Jitter can imitate a queue once, so on other links only this interval counts.
 func (meter *Meter) isLinkLossy() bool {
 	c := meter.collector
-	return c != nil && c.mesh.now < c.lossyUntil && !c.HasQueued()
+	if c == nil || c.mesh.now >= c.lossyUntil {
+		return false
+	} else if c.mesh.Timing.IsMultihop() || c.mesh.HasHeads() {
+		return !c.HasQueued()
+	}
+	return !c.HasQueued() || !c.HasQueuedInInterval()
 }
 
 // HandleDatagram records an authentic datagram of size bytes. Call it after the datagram's
