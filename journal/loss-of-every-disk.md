@@ -35,3 +35,13 @@ Three rules keep the uploads from wasting the link, and [two followed](bugs/fog-
 | A meter that had no reading after the burst is asked again only after the backlog | 197 to 285 | 85 to 92 |
 | A meter that is asked for its offsets is not asked for reports for 8 s | 165 to 232 | 89 to 96 |
 | `need_offsets` waits for the window, and is charged for the upload | 166 to 201 | 98 to 203 |
+
+## Dead meters took the window from the uploads
+
+Seed 0 of `TestDeepQueueRecoversFromTheLossOfEveryDisk` took 183 s, for a limit of 180. For 50 s the requests for offsets fell from 7 to under 3 per second, while repeated requests to 40 dead meters, which had the higher priority, each held a part of the window for a timeout.
+
+| Variant, on 40 seeds | Median | Slowest |
+| --- | --- | --- |
+| Before | 158 s | 183 s |
+| No report request until an upload is overdue | 158 s | 181 s |
+| **Requests after a timeout yield to those for offsets** | 155 s | 163 s |

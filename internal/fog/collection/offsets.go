@@ -39,6 +39,10 @@ func (c *Collector) isOffsetsRequestQueued(meter *Meter) bool {
 	return c.lackingOffsets[meter] && !c.UrgentSetup.IsEmpty()
 }
 
+func (c *Collector) hasQueuedOffsetsRequests() bool {
+	return len(c.lackingOffsets) > 0 && !c.UrgentSetup.IsEmpty()
+}
+
 // isUploadingOffsets reports whether the meter waits for its turn to upload, or has just had it. The fog has discarded
 // its report, so its misses show no absence.
 func (meter *Meter) isUploadingOffsets() bool {
