@@ -31,3 +31,8 @@ The score at first also applied to the offsets. 6,000 meters on a cell wait in t
 On the channel the fog sends 2.5 replies for each that is delivered. Its queue of 1 s adds less delay than the window's target allows, and the meters' own requests keep it full while the base round trip is measured.
 Shrinking the window for each lost echo, by an eighth to three quarters, gave 2,600 to 3,600 s: an echo is lost far less often than a full chunk, and one answered echo restores the window.
 Sending a long-queued reply twice gained nothing, because no reply waited.
+
+## The last exchange
+
+One meter of 2,000 on the link with wide jitter had uploaded its offsets after 60 s, then lost nine round trips of its last manifest, and finished after 351 s. Once a roster is installed, the limit is now half a deadline.
+The slowest of three seeds then takes 267 s. The channel takes 2,388 s where it took 2,373, and the multi-hop mesh 1,227 where it took 1,211 (the slower of 2 seeds).

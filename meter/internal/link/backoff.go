@@ -183,6 +183,9 @@ func (l *Link) StartSetupAttempt(now step.Time, timer *step.SetupTimer, n *membe
 	if l.isAnswered { // A collapsed mesh answers few meters, so this one has probably not collapsed.
 		limit = min(limit, l.GetTiming().Deadline)
 	}
+	if l.isAnswered && l.directory.CountEnrolledEpochs() > 0 { // The downloads, which fill a link, are over.
+		limit = min(limit, l.GetTiming().Deadline/2)
+	}
 	computeDelay := func() time.Duration {
 		return l.GetRetryTimeout() << ((max(l.setupLossScore, flatScore) - flatScore) / retryScore)
 	}
