@@ -140,8 +140,8 @@ func TestDeadMetersDoNotSlowTheDrainOfABacklog(t *testing.T) {
 	const meterCount, outageIntervalCount = 200, 16
 	for _, link := range allLinks {
 		runForSeeds(t, link.name, 1, func(t *testing.T, seeded Plan) {
-			measureDrain := func(deadIndexes ...int) time.Duration {
-				s := newLinkSimulation(link.newPlan(seeded.Seed, outageIntervalCount+3, meterCount, meterCount))
+			measureSeed := func(seed uint64, deadIndexes []int) time.Duration {
+				s := newLinkSimulation(link.newPlan(seed, outageIntervalCount+3, meterCount, meterCount))
 				s.HasScriptedOutage = true
 				end := s.getCloseTime(firstInterval+outageIntervalCount) + s.Timing.Interval/3
 				s.scheduleFault(MeterDark, s.getCloseTime(firstInterval)-time.Minute, never/4, deadIndexes...)
@@ -149,6 +149,17 @@ func TestDeadMetersDoNotSlowTheDrainOfABacklog(t *testing.T) {
 				requireNoViolation(t, s)
 				ids := s.listTotalIDs(firstInterval + outageIntervalCount + 1)
 				return requirePublishedBy(t, s, ids, s.getHealTime()) - end
+			}
+			// Without dead meters, a multi-hop mesh takes 218 to 285 s, which is more than the bound's margin.
+			seedCount := uint64(1)
+			if link.name == multihopLink.name {
+				seedCount = 4
+			}
+			measureDrain := func(deadIndexes ...int) (mean time.Duration) {
+				for offset := range seedCount {
+					mean += measureSeed(seeded.Seed*seedCount+offset, deadIndexes) / time.Duration(seedCount)
+				}
+				return mean
 			}
 			// A total with a missing meter cannot be sealed before that meter has timed out.
 			const timeout = 16 * time.Second
