@@ -184,7 +184,9 @@ func (t *trial) readExport(name string) (totals []client.Total) {
 // readReadings returns what a meter was fed, by the Unix time of the interval's start.
 func (t *trial) readReadings(meter string) map[int64]int64 {
 	readings := map[int64]int64{}
-	format := table.Format{Columns: []table.Column{{Name: "interval_start"}, {Name: "wh"}}}
+	format := table.Format{Columns: []table.Column{
+		{Name: "interval_start"}, {Name: "wh"}, {Name: "outage_s", Optional: true},
+	}}
 	err := format.ReadFile(filepath.Join(t.directory, "meters", meter+".csv"), func(row table.Row) error {
 		start, err := row.ParseTime("interval_start", time.UTC)
 		if err == nil {
