@@ -183,7 +183,8 @@ func (t *trial) checkAlertMetrics(directory *provision.Directory) {
 	}
 	for _, selector := range selectors {
 		// A healthy cluster has no series for a finding, but a count for each kind.
-		selector = strings.NewReplacer("_finding{", "_findings{", `=~"export.*"`, `="export"`).Replace(selector)
+		selector = strings.NewReplacer("_finding{", "_findings{", `=~"export.*"`, `="export"`,
+			`=~"postgres.*"`, `="postgres"`).Replace(selector)
 		if !strings.Contains(exported, "\n"+selector+" ") && !strings.Contains(exported, "\n"+selector+"{") {
 			t.Errorf("no node exports %s", selector)
 		}

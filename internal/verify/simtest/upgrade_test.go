@@ -64,7 +64,8 @@ func TestCenterLearnsTheCapabilitiesOfEveryMeter(t *testing.T) {
 			requireAllPublished(t, s)
 			c := s.centers[0]
 			classes := requireValue(c.service.ListCapabilities(c.raft.Reader(), ""))
-			const expected = wire.CapabilityBase | wire.CapabilitySubtotals | wire.CapabilityOverload
+			const expected = wire.CapabilityBase | wire.CapabilitySubtotals | wire.CapabilityOverload |
+				wire.CapabilitySupplyStatements
 			if len(classes) != 1 || classes[0].Capabilities != uint32(expected) {
 				t.Errorf("the center has %v, expected the same capabilities for every meter", classes)
 			}

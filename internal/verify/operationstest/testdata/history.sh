@@ -14,7 +14,11 @@ wait_until() {
   exit 1
 }
 
-export_published() { fogsum totals --from "$start_time" --included --format jsonl | grep '"published"' >"$1"; }
+# The first row of this release's files also has the keys that it would omit, with null.
+export_published() {
+  fogsum totals --from "$start_time" --included --format jsonl | sed -E '1s/(,"\w+":null)+}$/}/' |
+    grep '"published"' >"$1"
+}
 has_published() { export_published before.jsonl && (($(wc -l <before.jsonl) >= $1)); }
 has_sealed() { (($(fogsum history status | sed -n 's/^Sealed count: *//p') >= $1)); }
 

@@ -106,6 +106,8 @@ fogsum backup create center.backup
 FOGSUM_TOKEN=$(fogsum token create export --scopes totals,meters)
 export FOGSUM_TOKEN
 command fogsum export outcomes >>run/export.log 2>&1 &
+postgres_token=$(fogsum token create postgres --scopes totals)
+FOGSUM_TOKEN=$postgres_token command fogsum export outcomes-2 --included=false >>run/export-2.log 2>&1 &
 
 sleep 18
 end_time=$(date -u -d "@$((EPOCHSECONDS / 6 * 6))" +%FT%TZ)
