@@ -11,6 +11,8 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 | [unasked-reports](unasked-reports.md) | A meter sends each report once unasked, at a time that the fog assigns. |
 | [seal-on-evidence](seal-on-evidence.md) | A relayed total is sealed on the evidence of its heads, and missing meters are asked where that is incomplete. |
 | [relay-tree](relay-tree.md) | Alternate parents, elected heads, and shares and acks in bundles. |
+| [parent-queries](parent-queries.md) | A relay finds another parent by link-local multicast, and needs no neighbor table. |
+| [deferred-retries](deferred-retries.md) | Without relays, deferred meters retry, and a seal waits for the repair of a route. |
 | [load-behind-a-nat](load-behind-a-nat.md) | On a full link behind a NAT, each kind of traffic keeps to its own period. |
 | [nat-overload](nat-overload.md) | An overloaded link behind a NAT gets one timetable of retries. |
 | [relays](relays.md) | Meters bundle reports along the mesh, and a relay needs no trust. |
@@ -62,6 +64,8 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 | [log-archive](log-archive.md) | An archive pulls the center's log, operators' changes wait for it, and its counter orders restores. |
 | [answered-sets](answered-sets.md) | Before it freezes a held interval, a leader asks the holders which set they answered for. |
 | [center-at-scale](center-at-scale.md) | Indexes and admission control keep 48,000 simultaneous totals from causing an election. |
+| [bursts-at-full-size](bursts-at-full-size.md) | Polls and the apply loop took a burst's time, so the center announces its load and commits beside the applier. |
+| [center-overload](center-overload.md) | An index of slots, and a paced window for bulk requests, keep a fleet-wide key setup from causing a collapse. |
 | [rosters-on-disk](rosters-on-disk.md) | Memory holds only what decryption needs, and a new node copies the secrets from a peer. |
 | [history-segments](history-segments.md) | Settled days leave the snapshot for immutable segments. |
 | [history-rollups](history-rollups.md) | Each segment has the sums that roll-ups need, in any time zone. |
@@ -139,6 +143,7 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 | [feeder-load](feeder-load.md) | Ratings follow a rename, and peaks come from stored extremes. |
 | [dashboard-health](dashboard-health.md) | The ways in which the dashboard looked healthier than the system. |
 | [continuous-export](continuous-export.md) | The exporter resumes without a gap or a duplicate, also after a restore. |
+| [postgres-export](postgres-export.md) | One statement compares the cursor and inserts a batch, and a table of pending totals keeps sums honest. |
 | [coverage-and-liveness](coverage-and-liveness.md) | Every total shows its coverage, and liveness comes from the nodes' contacts. |
 | [commissioning](commissioning.md) | Center nodes share link measurements in memory, and judge a collector by its last four intervals. |
 
@@ -156,6 +161,7 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 | [independent-check-history](independent-check-history.md) | An independent check found five defects in history segments, one of which could lose history. |
 | [independent-check-subtotals](independent-check-subtotals.md) | Subtotals on relayed meshes were exact under faults, and a mixed mesh without neighbor tables collapses. |
 | [independent-check-reactive](independent-check-reactive.md) | Reactive energy on real processes: no wrong total, and two causes of missing meters. |
+| [independent-check-tools](independent-check-tools.md) | The audit log, history loss, feeders and the dashboard on real processes: six finds, and two eased tests. |
 | [independent-check-growth](independent-check-growth.md) | The history check after the restructuring of the fog found no wrong total. |
 | [simulator](simulator.md) | Simulated meters share event loops and sockets. |
 | [deterministic-simulation](deterministic-simulation.md) | Seeded runs use the real state machines and real cryptography. |
