@@ -95,3 +95,15 @@ Weaker, and accepted:
 - `TestPollCarriesEachNewAssignmentWithoutALogEntry` exempts the first exchange of an interval, which has a log entry by design.
 - `TestMinorityWithAWrongClockDoesNotOutrunTheMajority` needs a poll after the clock's step before it reads the earliest change. Its expected values are the same.
 - The authority's benchmark is deleted. `provisionbench` measures the commands instead.
+
+## Third reading: self-repair and leadership by fitness
+
+| Change | Verdict |
+| --- | --- |
+| The mutation `ignore_the_backhaul_round_trip` moved from the center's timeout to the peers' | Weaker. With the round trip removed from the center's timeout, the unit tests of `centerclient` and `leadership` still passed. `TestSlowBackhaulLengthensTheTimeout` now fails then. |
+| Seven expected failures became ordinary tests: `k3-dark-meter-stays-missing`, and those of five issues of leadership | Stricter. Each keeps its script, its limit and its seeds. |
+| `TestSeeds` adds partial partitions and lost fog nodes | Stricter. They come from a random stream of their own, so other plans are unchanged. A plan with a loss has 12 intervals. |
+| `runWithInventedReport` cuts fog1 off from its peers only | As strict. It only decides which follower leads, and the assertions are the same. |
+| The mutation `wait_for_the_leader_to_restart` | As strict, by reading: it still keeps a follower from replacing a leader that has not restarted. |
+
+The unit tests of the new `Observation` in `leadership/rule_test.go` were not compared with the old ones.

@@ -49,7 +49,7 @@ At first meters inferred that from the confirmation of their capabilities, and p
 | The leader queued its reply to a probe, and its route notices, behind the window | 10 meters recovered, and 500 never did: 4 had reported after three intervals. Meters drop the requests of an unknown replica, so the window never opened. An operator's forced change had the same fault. | A replica answers a probe at once, and notices bypass the queues while a total from before the change is unsettled. |
 | The seal took a meter that still lacked the route for a dark one | 1 of 10 meters left out behind a NAT; 15 of 200 on a channel without probes | Totals with missing meters wait until the cutoff of the second close, and notices repeat 16 times per interval. |
 | Every meter fetched its list right after key setup | An unfetched roster change on a full mesh with intervals of 150 s failed 56 of 80 seeds, against 17 of 80 before | Only the first list on a link with spare capacity is urgent, and the others are spread over a day: 11 of 40. |
-| A move changed the mesh key, as a drain does | One of 748 random seeds. With 1,000 relaying meters the next total then had 247 of 500 reports at its deadline: meters learn of a route only in the next collection, and the fog refused their relayed reports. | The key derives from the home replicas, and that total takes 35 s like the others. A former substitute keeps the key. |
+| A move changed the mesh key, as a drain does | One of 748 random seeds. With 1,000 relaying meters the next total then had 247 of 500 reports at its deadline: meters learn of a route only in the next collection, and the fog refused their relayed reports. | The key derives from the home replicas, and that total takes 35 s like the others. A former substitute keeps the key [until it is drained](independent-check-self-repair.md#privacy). |
 | A returned primary led at once | With the key kept, 4 of 216 seeds had a late total. Relays carry share requests with the leader's own tag, which no holder knew yet. | A primary takes its mesh back only after three intervals. |
 | Two moves of one mesh gave the same metric series | Reading; it would have failed the whole scrape | Each series is emitted once. |
 

@@ -129,3 +129,19 @@ func TestBusyCenterDelaysThePollAndTheTimeoutByALimitedTime(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowBackhaulLengthensTheTimeout(t *testing.T) {
+	h := newHarness()
+	roundTrip := h.Delays.StallTimeout / 2
+	for range 20 {
+		h.RequestPoll()
+		exchanges := h.TakeExchanges()
+		h.Timer.Now += roundTrip
+		for _, exchange := range exchanges {
+			h.answer(exchange, rpc.Code_CODE_OK)
+		}
+	}
+	if timeout, expected := h.GetTimeout(), h.Delays.StallTimeout+2*roundTrip; timeout < expected {
+		t.Errorf("the timeout is %s after round trips of %s, expected at least %s", timeout, roundTrip, expected)
+	}
+}
