@@ -22,6 +22,8 @@ type echoTargets struct {
 	// lastSender has sent a datagram since the last sendEchoToLastSender, which was at senderEchoAt, or is nil.
 	lastSender   *Meter
 	senderEchoAt time.Duration
+	// refreshedAt is the time of the last echo of refreshTimeout.
+	refreshedAt time.Duration
 }
 
 func (t *echoTargets) addCandidate(meter *Meter) {
@@ -61,7 +63,7 @@ func (m *Mesh) CheckLink() (wakeAt time.Duration) {
 			c.probeFurtherGateways()
 		}
 		c.sendEchoToLastSender()
-		wakeAt = min(wakeAt, c.GetEchoTime(timeout, maxPeriod), c.sendStatusRound())
+		wakeAt = min(wakeAt, c.GetEchoTime(timeout, maxPeriod), c.sendStatusRound(), c.refreshTimeout())
 	}
 	return wakeAt
 }
@@ -98,6 +100,27 @@ func (m *Mesh) monitorBurst() (wakeAt time.Duration) {
 		return never
 	}
 	return wakeAt
+}
+
+// refreshTimeout measures an idle link while its totals wait for the cutoff, and returns the time of the next call.
+// Requests to dark meters give no samples, so a timeout from a stall in the previous interval would otherwise slow the
+// search for a gateway. See journal/bugs/collection/stall-inflates-next-timeout.md.
+func (c *Collector) refreshTimeout() (wakeAt time.Duration) {
+	m, t := c.mesh, &c.echoTargets
+	closeAt, period := m.GetCloseTime(m.closedInterval), m.Timing.Tick()/4
+	isFast := c.GetTimeout() < m.Timing.RadioTimeout()/2 && !m.Timing.IsMultihop() && !m.HasHeads()
+	if !isFast || !c.NeedsSamples() || c.IsSilent() || m.policy.NeedsBinding() || !m.isCollecting() {
+		return never
+	}
+	dueAt := max(max(closeAt+m.Timing.Burst(), m.reportedAt)+m.Timing.RadioTimeout(), t.refreshedAt+period)
+	if max(m.now, dueAt) >= closeAt+m.Timing.Cutoff {
+		return never
+	} else if m.now < dueAt {
+		return dueAt
+	}
+	t.refreshedAt = m.now
+	c.sendEchoes(1)
+	return m.now + period
 }
 
 // confirmLink calls for an answer from now on. The totals that need one at the same time share it.

@@ -88,6 +88,11 @@ func (meter *Meter) IsAnswering() bool {
 	return meter.liveness.HasReceivedSinceTimeout() && meter.IsReachable()
 }
 
+// HasSentSince reports whether a datagram of the meter has arrived at or after since.
+func (meter *Meter) HasSentSince(since time.Duration) bool {
+	return meter.liveness.GetLastReceiveTime() >= since
+}
+
 // GetTimeoutCount returns the number of consecutive requests without an answer.
 func (meter *Meter) GetTimeoutCount() int { return meter.liveness.GetTimeoutCount() }
 

@@ -11,6 +11,9 @@ import (
 // minSlack is the scheduling noise of a busy host, which no shorter timing removes.
 const minSlack = 25 * time.Millisecond
 
+// minSampleCount samples replace what earlier intervals have shown.
+const minSampleCount = 32
+
 // RoundTrip holds the statistics of the time from a request until its answer.
 type RoundTrip struct {
 	// Base is the round trip without queues. All three are 0 before the first sample.
@@ -44,7 +47,6 @@ func (r *RoundTrip) restart(sample time.Duration) {
 
 // startInterval forgets a base that the last interval has not confirmed.
 func (r *RoundTrip) startInterval() {
-	const minSampleCount = 32
 	if r.sampleCount >= minSampleCount {
 		r.Base = r.least
 	}
@@ -86,6 +88,11 @@ func (r *RoundTrip) isQueueing(timing deployment.Timing) bool {
 // the timeout, as after a stall of the host.
 func (r *RoundTrip) IsTimeoutStale(timing deployment.Timing) bool {
 	return r.latest > 0 && r.latest < getSlack(timing)/4 && r.getTimeout(timing) > 2*getSlack(timing)
+}
+
+// NeedsSamples reports whether the timeout is longer than an idle link needs, and is still that of an earlier interval.
+func (r *RoundTrip) NeedsSamples(timing deployment.Timing) bool {
+	return r.sampleCount < minSampleCount && r.Smoothed+4*r.Deviation > r.getTarget(timing)
 }
 
 // getTimeout returns the time after which a request counts as unanswered.

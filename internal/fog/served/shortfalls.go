@@ -13,6 +13,9 @@ import (
 // published. Those are the ones below their floor, and all while the link is down, because the holders must answer too.
 // Behind a NAT, a link whose meters have their receipts also looks down.
 func (m *Mesh) ListShortfalls(closedBy time.Duration) (shortfalls []*rpc.Shortfall) {
+	if shortfalls, isTimeStale := m.listShortfallsWithoutTime(closedBy); isTimeStale {
+		return shortfalls
+	}
 	interval := m.Timing.IntervalAt(m.Origin.Add(closedBy)) - 1
 	for _, s := range m.Epochs {
 		index := slices.IndexFunc(s.Totals, func(t *collection.TotalLink) bool { return t.Interval == interval })
@@ -33,11 +36,43 @@ func (m *Mesh) ListShortfalls(closedBy time.Duration) (shortfalls []*rpc.Shortfa
 			missing = slices.Clone(s.Latest.Roster.Enrolled(interval))
 		}
 		if requiredCount := missing.Count() - t.CountAllowedMissing(); requiredCount > 0 {
-			shortfalls = append(shortfalls, &rpc.Shortfall{
-				Neighborhood: s.Neighborhood.Number, Epoch: uint32(s.Number), Interval: interval,
-				MissingSlots: missing, RequiredCount: uint32(requiredCount),
-			})
+			shortfalls = append(shortfalls, s.makeShortfall(interval, missing, requiredCount))
 		}
 	}
 	return shortfalls
+}
+
+// listShortfallsWithoutTime is ListShortfalls by the center's clock. isTimeStale means that m.Origin is behind that
+// clock because of samples from before the close. Only the meters can correct those, and no total opens until they do.
+func (m *Mesh) listShortfallsWithoutTime(closedBy time.Duration) (shortfalls []*rpc.Shortfall, isTimeStale bool) {
+	origin := m.Center.GetOrigin()
+	interval := m.Timing.IntervalAt(origin.Add(closedBy)) - 1
+	closeAt := m.Timing.CloseTime(interval).Sub(origin)
+	if sampledAt, _ := m.Collection.Clock.GetSampleTime(); !m.Origin.Before(origin) || sampledAt >= closeAt {
+		return nil, false
+	}
+	for _, s := range m.Epochs {
+		if s.Neighborhood.Config.FindEpochInForce(interval) != s.Latest {
+			continue
+		}
+		var missing slotset.Set
+		enrolled := s.Latest.Roster.Enrolled(interval)
+		for slot := range enrolled.All() {
+			if !s.GetMeter(slot).HasSentSince(closeAt) {
+				missing.Add(slot)
+			}
+		}
+		heardCount := enrolled.Count() - missing.Count()
+		if requiredCount := s.Latest.Roster.Limits.CountRequired(enrolled.Count()) - heardCount; requiredCount > 0 {
+			shortfalls = append(shortfalls, s.makeShortfall(interval, missing, requiredCount))
+		}
+	}
+	return shortfalls, true
+}
+
+func (s *Epoch) makeShortfall(interval uint32, missing slotset.Set, requiredCount int) *rpc.Shortfall {
+	return &rpc.Shortfall{
+		Neighborhood: s.Neighborhood.Number, Epoch: uint32(s.Number), Interval: interval, MissingSlots: missing,
+		RequiredCount: uint32(requiredCount),
+	}
 }
