@@ -73,3 +73,16 @@ func (o *operator) sumFences(ctx context.Context) (sum int, err error) {
 	}
 	return sum, err
 }
+
+// checkPrimariesLead returns an error unless the primary of each mesh is its leader.
+func (o *operator) checkPrimariesLead(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	response, err := o.client.FetchMeshes(ctx)
+	for _, state := range response.GetMeshes() {
+		if primary := state.Mesh.Replicas[0]; len(state.Members) == 0 || state.Members[0] != primary {
+			return fmt.Errorf("fog node %d has yet to lead a mesh whose primary it is", primary)
+		}
+	}
+	return err
+}

@@ -221,6 +221,10 @@ func (r *run) setUpMeters(ctx context.Context) error {
 			return r.operator.checkServing(ctx, true)
 		})
 	}
+	// A follower leads at first if its primary starts late, and the failback is no change that a fault has caused.
+	if err == nil && r.Scenario.Expect.MaxLeaderChanges != nil {
+		err = r.waitUntil(ctx, func() error { return r.operator.checkPrimariesLead(ctx) })
+	}
 	if err == nil {
 		err = r.waitUntil(ctx, func() (err error) {
 			r.initialFenceSum, err = r.operator.sumFences(ctx)
