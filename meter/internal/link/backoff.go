@@ -128,6 +128,13 @@ func (l *Link) StartAttempt(now step.Time, timer *step.RetryTimer, n *membership
 	return replica
 }
 
+// IsRetryCopied reports whether the last attempt of timer, if it is urgent and behind a NAT, also goes to the preferred
+// replica. Two do on a fast link, because the other replicas may be unable to pass them on.
+func (l *Link) IsRetryCopied(timer step.RetryTimer) bool {
+	return (timer.AttemptCount == step.FastAttemptCount || timer.AttemptCount == step.FastAttemptCount+1) &&
+		l.GetRetryTimeout() == l.GetTiming().RadioTimeout()
+}
+
 // GetRetryDelay returns the Answer.RetryDelay of timer, from which the fog knows how long to wait for other meters.
 func (l *Link) GetRetryDelay(now step.Time, timer step.RetryTimer) uint16 {
 	return l.countTicks(2 * (timer.Due - now.Monotonic))

@@ -73,8 +73,14 @@ func (s *Syncer) SendRequests(now step.Time, out *step.Output) {
 		current.timer.Due = min(current.timer.Due, now.Monotonic+limit)
 		s.Timers.ScheduleWakeup(current.timer.Due)
 	}
+	isCopied := canBeShort && s.Outbox.HasUnencryptedReading() && replica != s.n.GetPreferred() &&
+		s.Link.IsRetryCopied(current.timer.RetryTimer)
 	for current.download.HasRequest() {
-		s.Link.Send(s.n, replica, current.download.AppendRequest(s.client.StartRequest(s.n), s.PublicKey), out)
+		request := current.download.AppendRequest(s.client.StartRequest(s.n), s.PublicKey)
+		if isCopied {
+			s.Link.Send(s.n, s.n.GetPreferred(), slices.Clone(request), out)
+		}
+		s.Link.Send(s.n, replica, request, out)
 	}
 }
 

@@ -63,9 +63,7 @@ func (natMode) listDestinations(
 	if t.link.GetCongestedTime() > 0 {
 		return []int{(c.GetPreferred() + int(timer.AttemptCount) - 1) % len(c.Route.Replicas)}
 	}
-	isCopied := timer.AttemptCount == step.FastAttemptCount || timer.AttemptCount == step.FastAttemptCount+1
-	isFast := t.link.GetRetryTimeout() == t.link.GetTiming().RadioTimeout()
-	if isCopied && isFast && replica != c.GetPreferred() && t.link.IsUrgent(now, interval) {
+	if t.link.IsRetryCopied(timer) && replica != c.GetPreferred() && t.link.IsUrgent(now, interval) {
 		return []int{replica, c.GetPreferred()}
 	}
 	return []int{replica}
