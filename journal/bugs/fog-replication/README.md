@@ -28,6 +28,8 @@
 | [nat-informed-leader-omits-meters](nat-informed-leader-omits-meters.md) | Behind a NAT, a lone leader that no longer waited for receipts left out live meters |
 | [nat-lone-leader-omits-receipted](nat-lone-leader-omits-receipted.md) | Behind a NAT, a lone leader left out live meters that had receipts |
 | [nat-retries-avoid-leader](nat-retries-avoid-leader.md) | Behind a NAT, retries never returned to a live leader |
+| [nat-lone-leader-omits-syncing-meter](nat-lone-leader-omits-syncing-meter.md) | Behind a NAT, a new lone leader left out a meter after one lost sync request |
+| [stale-meter-time-hides-shortfall](stale-meter-time-hides-shortfall.md) | A leader with old samples of the meters' clocks kept a mesh that it could not hear |
 | [offsets-table-size](offsets-table-size.md) | One record of the wrong size blocked all share offsets of an epoch |
 | [partial-partition-adds-timeouts](partial-partition-adds-timeouts.md) | A partial partition of the leader delayed a total by over 3 s |
 | [pause-lost-at-new-epoch](pause-lost-at-new-epoch.md) | The totals of an epoch that began during a center outage omitted paused meters |
