@@ -117,11 +117,10 @@ func (n NAT) getMinorityWaitEnd(t Total) time.Duration {
 }
 
 // getRecentMeterWaitEnd returns the end of the next burst if a missing meter has sent since the previous close, or a
-// past time. Most retries of that meter go to replicas that cannot forward them to this leader. Any meter may have sent
-// before this leader's term.
+// past time. Most retries of that meter go to replicas that cannot forward them to this leader.
 func (n NAT) getRecentMeterWaitEnd(t Total) time.Duration {
 	for _, lastReceivedAt := range t.IterateAwaited {
-		if max(lastReceivedAt, t.GetEpoch().createdAt) >= n.p.mesh.GetCloseTime(t.GetInterval()-1) {
+		if lastReceivedAt >= n.p.mesh.GetCloseTime(t.GetInterval()-1) {
 			return n.p.mesh.GetCloseTime(t.GetInterval()+1) + n.p.getAttemptsEnd()
 		}
 	}

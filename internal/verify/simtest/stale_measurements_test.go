@@ -3,6 +3,8 @@ package simtest
 import (
 	"testing"
 	"time"
+
+	"fogsum.example/fogsum/internal/sim/scenario"
 )
 
 // All clocks are a day behind, and are corrected as the leader loses its meters. Only fog1, which is cut off from the
@@ -33,22 +35,15 @@ func TestLeaderWithStaleMeterTimeIsReplacedInAPartialPartition(t *testing.T) {
 	}
 }
 
-// The lone leader's term starts late in an interval, and it gets no attempt of meter 1 until the second close after
-// that.
-func TestNewLoneLeaderBehindANATWaitsForAMeterThatItHasNotHeard(t *testing.T) {
-	runForSeeds(t, "nat", 2, func(t *testing.T, seeded Plan) {
-		runEpochScript(t, natLink.newPlan(seeded.Seed, 0, 20), func(s *simulation) {
-			interval := s.getOpenInterval() + 1
-			closeTime := s.getCloseTime(interval)
-			s.scheduleAt(closeTime-s.Timing.Interval/2, func() {
-				s.fogs[0].crashFor(never / 2)
-				s.fogs[1].disconnectFrom(fogEndpoints, never/2)
-			})
-			s.scheduleFault(MeterDark, closeTime, closeTime+s.Timing.Deadline, 1)
-			s.advanceIntervals(5)
-			s.requireCompleteTotals(firstInterval)
-		})
-	})
+// No meter has had an ack for an interval, so each needs a manifest before it reports. With this seed a meter's first
+// request to the lone leader is lost, and the other replicas cannot pass its retries on.
+func TestLoneLeaderBehindANATGetsTheRetriesOfASync(t *testing.T) {
+	t.Parallel()
+	loaded := requireValue(scenario.Load(scenarioDirectory + "/faults/partial-partition-nat.yaml"))
+	loaded.Seed += 15000
+	if fraction := runScenario(t, loaded, coldStart).LiveIncludedFraction; fraction != 1 {
+		t.Errorf("the totals include a fraction %g of the live meters, expected 1", fraction)
+	}
 }
 
 // The leader stalls while the shares of the first total arrive, and loses its meters just before the next cutoff.

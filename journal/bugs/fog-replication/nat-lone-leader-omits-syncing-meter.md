@@ -2,12 +2,14 @@
 
 **Found by** `faults/partial-partition-nat` in virtual time: 5 of 30 seeds left out one or two live meters.
 
-**Causes.** After an interval without acks, a meter needs a manifest before it can report. Its request to the leader was lost, and the next seven went to replicas that could not pass them on, which took 98 s.
+**Cause.** After an interval without acks, a meter needs a manifest before it can report. Its request to the leader was lost, and the next seven went to replicas that could not pass them on, which took 98 s.
 A lone leader waits for a meter that has sent since the previous close. This one had, but before the leader's term.
 
-**Fixes.** A leader whose term began after the previous close takes every missing meter for recent. That left 1 failure in 100 seeds, in which the meter's request was lost in two consecutive intervals.
-The third and fourth attempts of a sync for which a reading waits now also go to the preferred replica, [as those of a report do](nat-retries-avoid-leader.md).
+**Fix.** The third and fourth attempts of a sync for which a reading waits also go to the preferred replica, [as those of a report do](nat-retries-avoid-leader.md).
 
-**Cost.** With a dark meter, the first whole interval of a lone leader behind a NAT is published after the next burst. A sync that has gone unanswered twice sends up to two more requests.
+**Rejected.** A leader whose term began after the previous close could take every missing meter for recent. That left 1 failure in 100 seeds, in which the request was lost in two consecutive intervals.
+With a dark meter it also made the first whole interval late, which `TestTwoPairsOfReplicasBehindANATDoNotReplaceEachOther` forbids.
 
-**Test.** `TestNewLoneLeaderBehindANATWaitsForAMeterThatItHasNotHeard` in `internal/verify/simtest` fails without the first fix. `TestScenarioFile` with that scenario and `-seed 72000` failed without the second.
+**Cost.** A sync that has gone unanswered twice sends up to two more requests.
+
+**Test.** `TestLoneLeaderBehindANATGetsTheRetriesOfASync` in `internal/verify/simtest`.
