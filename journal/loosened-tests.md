@@ -107,3 +107,35 @@ Weaker, and accepted:
 | The mutation `wait_for_the_leader_to_restart` | As strict, by reading: it still keeps a follower from replacing a leader that has not restarted. |
 
 The unit tests of the new `Observation` in `leadership/rule_test.go` were not compared with the old ones.
+
+## Relays, NAT, reactive energy and supply statements, after `4348c319`
+
+A model that wrote none of them read every changed test, checker and link model of the meter, the collection, the conformance meter and the simulation. No existing scenario file changed.
+
+| Change | What was lost | Now |
+| --- | --- | --- |
+| `multihop-dark-after-report` left the expected failures | No default test ran it. | It is a default case of `TestRadio`. Only 91% of its totals pass, so its two seeds may flip with any change of timing. |
+| `TestPoolPollsABusyNodeLessOftenAndStillLeavesItWhenItFails`, from 2 to 2.5 s | The failover from a center node that was busy really takes 2.5 s now, so the slack to the promised 3 s is halved. | **Not restored.** The longer wait is the fix of another fault, in which a burst's timeouts sent copies to every node. |
+
+| As strict as before, or stricter | How it was checked |
+| --- | --- |
+| The link model | No rate, loss, delay, queue or backoff of unicast changed. The neighbor table, which cost no airtime, is gone. |
+| `TestBurstDoesNotCollapseAMeasuredMesh` | It allows a quarter of the drops, and needs 4 of 6 totals where it needed 1. |
+| `TestOnlyALastingOverloadSpreadsReportsBeyondTheLimit` | It follows the new rule, keeps its negative case, and adds one for a single late report and one for the handover. |
+| The expected failures that became ordinary tests | They keep their limits and seeds. |
+| `corruptValue` damages the last point of a value | A value with one point is damaged as before, and labels already had this rule. |
+| The checkers, the privacy attacks and their mutations | They only gain rules. |
+| The conformance vectors' tests set the capability `overload` | Every byte is still compared. The Python meter lacks that feature, so the vectors do not cover it. |
+| The neighbor file's test, and `TestPoolReconnectsOnlyToNodesThatItHasUsed` | They went with their features. |
+
+Weaker by design, and accepted:
+
+- The relays' election test runs for 7 s in each interval, not 3 s, because members listen for advertisements for 5 s.
+- `TestAlternateReplacesADarkParentWithinSeconds` keeps 12 s for the reports, and allows a burst more for the stack's probe.
+- The script "and no more" of `tree.txt` expects its seal at 86 s, not 70 s. The total is later, and waits longer for a live meter.
+
+**Multicast is charged fairly.** A frame has its airtime and overhead, waits for a broadcast dwell interval, uses CSMA/CA on one channel, collides, keeps every neighbor's radio busy, and has neither ack nor retry.
+Two details favor it. It bypasses the sender's queue of 64 frames and its age limit, and it may start so late in a dwell interval that it ends after it. Before `LinkLimitTime` it reaches every neighbor.
+
+**One replaced test.** `TestDeadMetersDoNotSlowTheDrainOfABacklog` compared two single runs, and failed on the multi-hop mesh with 285 s against 218 s. Six seeds take 218 to 285 s without dead meters, and 252 to 318 s with them.
+In the failing pair, 38 s of the gap arise before the first total. The same bound now applies to the means of seeds 0 to 3, which are 288 and 257 s. It no longer bounds a single run. A second model read this replacement, and agreed.
