@@ -51,7 +51,10 @@ func (t *TotalLink) HandleReport(slot int, isFirstAttempt, wasBelowFloor bool) (
 	m.countReport(meter)
 	t.setDarkCount(0)
 	meter.liveness.ResetMisses()
-	if m.reportedAt = m.now; !t.IsOverdue() {
+	// On a single channel, the retries of meters that have just returned do not show that the burst continues.
+	isOutsideBurst := !isFirstAttempt && !t.IsRequesting() && !m.policy.NeedsBinding() && !m.Timing.IsMultihop() &&
+		!m.HasHeads()
+	if m.reportedAt = m.now; !t.IsOverdue() && !isOutsideBurst {
 		m.currentReportedAt = m.now
 	}
 	if t.IsOverdue() || hasReturned {
