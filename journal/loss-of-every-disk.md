@@ -45,3 +45,6 @@ Seed 0 of `TestDeepQueueRecoversFromTheLossOfEveryDisk` took 183 s, for a limit 
 | Before | 158 s | 183 s |
 | No report request until an upload is overdue | 158 s | 181 s |
 | **Requests after a timeout yield to those for offsets** | 155 s | 163 s |
+
+The rule at first applied to every link. On a relayed mesh whose replicas were all replaced, a total then lacked 12 live meters, so it does not apply to a multi-hop mesh without a NAT.
+Behind a NAT it stays: plan 7402083 of `key-setup-fills-slow-mesh` passes 100 of 100 draws with it, and fails without it.

@@ -120,3 +120,8 @@ func (c *Collector) getCarriedWindow() float64 {
 	}
 	return c.GetPeakRate() * c.GetRoundTrip().Seconds() / 2
 }
+
+// isSingleHop reports whether a request reaches a live meter without a route or a NAT binding.
+func (m *Mesh) isSingleHop() bool {
+	return !m.policy.NeedsBinding() && !m.Timing.IsMultihop() && !m.HasHeads()
+}

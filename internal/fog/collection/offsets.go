@@ -39,8 +39,11 @@ func (c *Collector) isOffsetsRequestQueued(meter *Meter) bool {
 	return c.lackingOffsets[meter] && !c.UrgentSetup.IsEmpty()
 }
 
-func (c *Collector) hasQueuedOffsetsRequests() bool {
-	return len(c.lackingOffsets) > 0 && !c.UrgentSetup.IsEmpty()
+// prefersOffsetsRequests reports whether queued requests for offsets precede those that follow a timeout, with which
+// dead meters would hold the window. On a multi-hop mesh without a NAT, live meters depend on those requests.
+func (c *Collector) prefersOffsetsRequests() bool {
+	m := c.mesh
+	return len(c.lackingOffsets) > 0 && !c.UrgentSetup.IsEmpty() && (m.isSingleHop() || m.policy.NeedsBinding())
 }
 
 // isUploadingOffsets reports whether the meter waits for its turn to upload, or has just had it. The fog has discarded

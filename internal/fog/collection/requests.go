@@ -56,7 +56,7 @@ func (meter *Meter) selectClass(t *TotalLink) scheduler.Class {
 		return scheduler.ClassBacklog
 	case isResponsive:
 		return scheduler.ClassReports
-	case hasTimedOut && meter.collector.hasQueuedOffsetsRequests(): // Dead meters would take the window from those.
+	case hasTimedOut && meter.collector.prefersOffsetsRequests():
 		return scheduler.ClassBacklog
 	}
 	return scheduler.ClassRetries

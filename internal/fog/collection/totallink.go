@@ -52,8 +52,7 @@ func (t *TotalLink) HandleReport(slot int, isFirstAttempt, wasBelowFloor bool) (
 	t.setDarkCount(0)
 	meter.liveness.ResetMisses()
 	// On a single channel, the retries of meters that have just returned do not show that the burst continues.
-	isOutsideBurst := !isFirstAttempt && !t.IsRequesting() && !m.policy.NeedsBinding() && !m.Timing.IsMultihop() &&
-		!m.HasHeads()
+	isOutsideBurst := !isFirstAttempt && !t.IsRequesting() && m.isSingleHop()
 	if m.reportedAt = m.now; !t.IsOverdue() && !isOutsideBurst {
 		m.currentReportedAt = m.now
 	}

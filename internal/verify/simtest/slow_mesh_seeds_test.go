@@ -17,22 +17,18 @@ func TestSeedsOfASlowMeshBehindANAT(t *testing.T) {
 	}
 }
 
-// Two of those plans pass only with some random draws.
+// One of those plans passes only with some random draws.
 func TestPlansOfASlowMeshBehindANATPassWithOtherSeeds(t *testing.T) {
 	seeds := make([]uint64, 100)
 	for index := range seeds {
 		seeds[index] = uint64(index)
 	}
-	for _, planSeed := range []uint64{7402083, 7404694} {
-		t.Run(fmt.Sprint(planSeed), func(t *testing.T) {
-			t.Parallel()
-			knownbug.Expect(t, "key-setup-fills-slow-mesh", "^(freshness|inclusion|no_lost_total) ", func() error {
-				return findFirstViolation(seeds, func(seed uint64) *simulation {
-					plan := DrawPlan(planSeed)
-					plan.Seed = seed
-					return newTestSimulation(plan)
-				})
-			})
+	t.Parallel()
+	knownbug.Expect(t, "key-setup-fills-slow-mesh", "^(freshness|inclusion|no_lost_total) ", func() error {
+		return findFirstViolation(seeds, func(seed uint64) *simulation {
+			plan := DrawPlan(7404694)
+			plan.Seed = seed
+			return newTestSimulation(plan)
 		})
-	}
+	})
 }
