@@ -139,3 +139,5 @@ Two details favor it. It bypasses the sender's queue of 64 frames and its age li
 
 **One replaced test.** `TestDeadMetersDoNotSlowTheDrainOfABacklog` compared two single runs, and failed on the multi-hop mesh with 285 s against 218 s. Six seeds take 218 to 285 s without dead meters, and 252 to 318 s with them.
 In the failing pair, 38 s of the gap arise before the first total. The same bound now applies to the means of seeds 0 to 3, which are 288 and 257 s. It no longer bounds a single run. A second model read this replacement, and agreed.
+
+Plan 7402083 left the expected failure `TestPlansOfASlowMeshBehindANATPassWithOtherSeeds`, because 100 of its 100 draws pass. `TestSeedsOfASlowMeshBehindANAT` still requires its own seed.

@@ -26,3 +26,8 @@ A second reader saw that a total that returns to collecting could send this coun
 **Cost.** Such a round has up to 32 values in each response, and a check at the center for each. Until the freeze, `status` names the suspects as missing.
 
 **Test.** `TestTotalThatNeedsSuspectsWaitsForTheirTests` and `TestDiagnosis/keys-100kbps` in `internal/verify/simtest` require an outcome by the deadline, and fail without the fix.
+
+## The link stayed idle after the burst
+
+`TestDiagnosis/keys-100kbps` had a total up to 6 s late in 3 of 6 seeds. Requests start once no report has arrived for a timeout. The 100 meters that had been dark in the previous interval retried one by one, which moved that start from 15 to 22 s after the close, on a link that needs 66 s for its requests.
+On a single channel such retries no longer move it. All 6 seeds pass, and their slowest second total of the faulty neighborhood takes 118 s, so little slack remains.
