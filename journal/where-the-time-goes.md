@@ -21,7 +21,7 @@ The freeze and the publication each take a round trip to the center and one betw
 1.5 s of its airtime in bundles. That makes **33 s**. A total that lacks a meter must not be sealed before the cutoff of 45 s, so a storm's limit is **46.7 s**.
 The reports of 1,000 meters need 7 s of airtime, and those of 4,000 need 29 s, so both fit into the burst. At 15 µs a report, the fog's CPU limit is under a second.
 
-## 2.4 million meters, before this stage's changes
+## 2.4 million meters, before the changes
 
 `full-fleet-uneven` at `7558e864`, on 6 machines for the center, 8 for 1,200 fog nodes and 18 for the meters. Center nodes 0 and 3 were killed, and the leader was not among them.
 All 9,600 totals were published, without a violation.
