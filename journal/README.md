@@ -162,6 +162,7 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 | [independent-check-subtotals](independent-check-subtotals.md) | Subtotals on relayed meshes were exact under faults, and a mixed mesh without neighbor tables collapses. |
 | [independent-check-reactive](independent-check-reactive.md) | Reactive energy on real processes: no wrong total, and two causes of missing meters. |
 | [independent-check-tools](independent-check-tools.md) | The audit log, history loss, feeders and the dashboard on real processes: six finds, and two eased tests. |
+| [independent-check-self-repair](independent-check-self-repair.md) | 58 real runs with combined faults, the mesh key of substitutes, and a relayed mesh that never returned. |
 | [independent-check-growth](independent-check-growth.md) | The history check after the restructuring of the fog found no wrong total. |
 | [simulator](simulator.md) | Simulated meters share event loops and sockets. |
 | [deterministic-simulation](deterministic-simulation.md) | Seeded runs use the real state machines and real cryptography. |
