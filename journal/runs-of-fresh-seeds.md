@@ -1,0 +1,26 @@
+# Runs of fresh seeds
+
+The target is 100,000 fresh seeds of `TestSeeds` that lose no total. These runs cover 24,000, on three commits, so it is not yet met. [Earlier runs](runs-after-the-redesigns.md#random-seeds) predate the changes to relays, NAT and leadership.
+
+| Commit | Seeds | Wrong total, or a broken privacy rule | Lost total | A live meter left out | Late total |
+| --- | --- | --- | --- | --- | --- |
+| `14c8a9cb` | 6,000 from 31000000 | 0 | 0 | 0 | 0 |
+| `5ba373b7`, with the three commits that end at `a5fe1769` | 14,000 from 31006000 | 0 | 0 | 0 | 5 |
+| `d30be5e5` | 4,000 from 31030000 | 0 | 0 | 0 | 0 |
+
+A run from 31020000 was stopped early without a failure, and is not counted. A seed ends at its first violation, so a late one says nothing of its later totals.
+
+| Late seeds | Pattern | State |
+| --- | --- | --- |
+| 31006538, 31013912 | The leader is cut off in the burst, and takes a few reports with it. The other reports keep arriving, so its successor asks only when the burst ends. That adds 5.4 and 4.2 s, where 3 s are promised. | Not fixed |
+| 31008057, 31010834, 31011110 | 40 meters on 50 kbit/s miss the deadline of interval 1000007. The first two plans change the scheme, and so have a key setup. The third drains a fog node. | Not traced. At `8c4fcef7` only 31010834 fails. |
+
+## Tests that passed only on their own seeds
+
+| Test | Failing seeds before | Cause | Now |
+| --- | --- | --- | --- |
+| `TestMeterWithANewAddressIsNotLeftOut`, after an outage on a channel | 4 of 150 | [The seal did not wait for announcements](address-changes.md#meters-that-move-during-an-outage-of-the-link). | 0 of 150 |
+| `TestDiagnosis/keys-100kbps` | 3 of 6 | [Retries delayed the requests](bugs/diagnosis/suspects-delay-second-total.md#the-link-stayed-idle-after-the-burst). | 0 of 6 |
+| `TestRadio/lossy` | Seed 0 | Jitter had once looked like a queue. That disabled the rule for lossy links for good, so 4 misses left out a live meter. | 0 of 3 |
+| `TestRosterChangeThatMetersHaveNotFetchedDelaysNoTotal/short_interval` | 3 of 16 | The syncs collapse the mesh in each idle period of 27 s: 393 requests got 6 replies. The holders then fetch the roster during the recovery, which takes over 45 s. | Open, as `TestRosterChangeWithAShortIdlePeriodDelaysNoTotalInAnySeed` |
+| `TestTotalThatNeedsSuspectsWaitsForTheirTests` | 5 of 20 | Three totals have one meter more than the test expects. In the traced one, a dark meter returned before the freeze, which is correct. Two have one fewer. In the traced one, the meter on probation had its next test 22 s after the freeze. | Open, as part of `untested-suspects-omitted`. The test is unchanged. |
