@@ -24,3 +24,21 @@ A run from 31020000 was stopped early without a failure, and is not counted. A s
 | `TestRadio/lossy` | Seed 0 | Jitter had once looked like a queue. That disabled the rule for lossy links for good, so 4 misses left out a live meter. | 0 of 3 |
 | `TestRosterChangeThatMetersHaveNotFetchedDelaysNoTotal/short_interval` | 3 of 16 | The syncs collapse the mesh in each idle period of 27 s: 393 requests got 6 replies. The holders then fetch the roster during the recovery, which takes over 45 s. | Open, as `TestRosterChangeWithAShortIdlePeriodDelaysNoTotalInAnySeed` |
 | `TestTotalThatNeedsSuspectsWaitsForTheirTests` | 5 of 20 | Three totals have one meter more than the test expects. In the traced one, a dark meter returned before the freeze, which is correct. Two have one fewer. In the traced one, the meter on probation had its next test 22 s after the freeze. | Open, as part of `untested-suspects-omitted`. The test is unchanged. |
+
+## A blackout from which a large mesh does not recover in time
+
+This scenario is open and untraced, with and without supply statements:
+
+```yaml
+seed: 2
+neighborhoods: [{count: 8, meters: 500}]
+fog_nodes: 3
+placement_skew: 100
+intervals: 5
+timing: {interval: 300s, cutoff: 45s, deadline: 120s}
+arrivals: {burst: 2s}
+radio:
+  multihop: {phy_kbps: 150, relays: true}
+faults:
+  - {action: meters_lose_supply, fraction: 1, interval: 0, at: -100s, for: 250s}
+```
