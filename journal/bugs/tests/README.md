@@ -10,5 +10,6 @@
 | [simulated-confirmation-ends-early](simulated-confirmation-ends-early.md) | Simulated meters had a confirmed roster for one interval too few |
 | [simulated-meters-lose-confirmation](simulated-meters-lose-confirmation.md) | Simulated meters had no confirmed roster at their first close |
 | [simulator-stall-causes-collisions](simulator-stall-causes-collisions.md) | A stall of the simulator made its meters send at once |
+| [starved-nodes-look-like-a-regression](starved-nodes-look-like-a-regression.md) | Starved nodes looked like a stuck total after a roster change |
 | [tests-race-on-busy-cores](tests-race-on-busy-cores.md) | Tests of the center and the operator's tools failed on busy cores |
 | [trial-readings-end-early](trial-readings-end-early.md) | A trial meter that started long after its `keygen` had no current readings |
