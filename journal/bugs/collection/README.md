@@ -58,6 +58,7 @@
 | [slow-links-open](slow-links-open.md) | Totals that still miss on slow links |
 | [stall-inflates-nat-timeout](stall-inflates-nat-timeout.md) | After a stall, a leader that was cut from its meters delayed a total by over 3 s |
 | [stall-inflates-next-timeout](stall-inflates-next-timeout.md) | A stall during the shares slowed the search for a gateway one interval later |
+| [fast-nat-link-counts-as-full](fast-nat-link-counts-as-full.md) | A fast link behind a NAT counted as full, and a total waited for retries |
 | [stall-lowers-rate](stall-lowers-rate.md) | One slow answer lowered a link's rate to its present demand |
 | [stalled-neighbor-delays-totals](stalled-neighbor-delays-totals.md) | Holders that report but never respond delay the other neighborhoods of their collector |
 | [stalled-retries-fill-window](stalled-retries-fill-window.md) | The retries of stalled totals kept older ones from their holders |
