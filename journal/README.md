@@ -198,12 +198,12 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [Meter input](bugs/meter-input/README.md) | 54 |
 | [The meter process and its storage](bugs/meter/README.md) | 8 |
 | [Clocks](bugs/clocks/README.md) | 21 |
-| [Collection, sealing and the radio](bugs/collection/README.md) | 62 |
-| [Fog leadership, replication and storage](bugs/fog-replication/README.md) | 46 |
+| [Collection, sealing and the radio](bugs/collection/README.md) | 64 |
+| [Fog leadership, replication and storage](bugs/fog-replication/README.md) | 48 |
 | [Diagnosis](bugs/diagnosis/README.md) | 18 |
 | [Center administration and upgrades](bugs/center/README.md) | 29 |
 | [Backup and restore](bugs/restore/README.md) | 40 |
 | [Feeder and name changes](bugs/sites/README.md) | 4 |
 | [The API and its clients](bugs/api/README.md) | 17 |
 | [Exports and `verify`](bugs/export/README.md) | 28 |
-| [Tests and the simulator](bugs/tests/README.md) | 10 |
+| [Tests and the simulator](bugs/tests/README.md) | 11 |
