@@ -4,16 +4,16 @@ The target is 100,000 fresh seeds of `TestSeeds` that lose no total. These runs 
 
 | Commit | Seeds | Wrong total, or a broken privacy rule | Lost total | A live meter left out | Late total |
 | --- | --- | --- | --- | --- | --- |
-| `14c8a9cb` | 6,000 from 31000000 | 0 | 0 | 0 | 0 |
-| `5ba373b7`, with the three commits that end at `a5fe1769` | 14,000 from 31006000 | 0 | 0 | 0 | 5 |
-| `d30be5e5` | 4,000 from 31030000 | 0 | 0 | 0 | 0 |
+| `3f32473b` | 6,000 from 31000000 | 0 | 0 | 0 | 0 |
+| `575a8cdd`, with the three commits that end at `a0baee72` | 14,000 from 31006000 | 0 | 0 | 0 | 5 |
+| `b98db59e` | 4,000 from 31030000 | 0 | 0 | 0 | 0 |
 
 A run from 31020000 was stopped early without a failure, and is not counted. A seed ends at its first violation, so a late one says nothing of its later totals.
 
 | Late seeds | Pattern | State |
 | --- | --- | --- |
 | 31006538, 31013912 | The leader is cut off in the burst, and takes a few reports with it. The other reports keep arriving, so its successor asks only when the burst ends. That adds 5.4 and 4.2 s, where 3 s are promised. | Not fixed |
-| 31008057, 31010834, 31011110 | 40 meters on 50 kbit/s miss the deadline of interval 1000007. The first two plans change the scheme, and so have a key setup. The third drains a fog node. | Not traced. At `8c4fcef7` only 31010834 fails. |
+| 31008057, 31010834, 31011110 | 40 meters on 50 kbit/s miss the deadline of interval 1000007. The first two plans change the scheme, and so have a key setup. The third drains a fog node. | Not traced. At `d8afc3a4` only 31010834 fails. |
 
 ## Tests that passed only on their own seeds
 

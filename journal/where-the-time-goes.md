@@ -76,7 +76,7 @@ it had left them or their relay, which the radio cases do not count as live. Thi
 
 ## 10 million meters, after the changes
 
-`target-fleet` at `6a6dda4e`, which has that fix, leadership by fitness, parents by multicast and the center's faster burst. The key setup took 171 s, without a collapse, but with one election and 582 dropped proposals.
+`target-fleet` at `8cec2f31`, which has that fix, leadership by fitness, parents by multicast and the center's faster burst. The key setup took 171 s, without a collapse, but with one election and 582 dropped proposals.
 In the storm the leader's site was killed at 44 s, and a new leader was elected 0.6 s later. All 40,000 totals were published and exact. One was late, which is the run's only violation.
 
 | Seconds from the close | Calm: 50% | 90% | 99% | Last | Storm: 50% | 90% | 99% | Last |
