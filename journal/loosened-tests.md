@@ -141,3 +141,8 @@ Two details favor it. It bypasses the sender's queue of 64 frames and its age li
 In the failing pair, 38 s of the gap arise before the first total. The same bound now applies to the means of seeds 0 to 3, which are 288 and 257 s. It no longer bounds a single run. A second model read this replacement, and agreed.
 
 Plan 7402083 left the expected failure `TestPlansOfASlowMeshBehindANATPassWithOtherSeeds`, because 100 of its 100 draws pass. `TestSeedsOfASlowMeshBehindANAT` still requires its own seed.
+
+## A failed database that outlived its process
+
+`TestRestartAfterFailedSyncDependsOnNoUnsyncedPage` failed once under the race detector, with a table that was too small, and in none of 400 repeats. By reading, the fault is the test's: a failed database is never closed, because its
+process exits. In the test it kept retrying its flush in the directory that its successor had opened, and the test even ended the injected errors for it. Its file operations now block from the exit on. The assertions are unchanged.

@@ -21,8 +21,12 @@ func TestRestartAfterFailedSyncDependsOnNoUnsyncedPage(t *testing.T) {
 			t.Run(fmt.Sprintf("%s,later_key_count=%d", fileName, laterKeyCount), func(t *testing.T) {
 				c := newCluster(t, 1)
 				n := c.nodes[0]
-				var isFailing atomic.Bool
+				var isFailing, hasExited atomic.Bool
 				disk := injectFaults(n, func(op errorfs.Op) error {
+					if hasExited.Load() {
+						// The failed database is never closed, and would retry its flush in its successor's files.
+						select {}
+					}
 					if isFailing.Load() && isSync(op) && strings.Contains(op.Path, fileName) {
 						return syscall.EIO
 					}
@@ -41,7 +45,7 @@ func TestRestartAfterFailedSyncDependsOnNoUnsyncedPage(t *testing.T) {
 				}
 
 				// The process has exited, so its lock is gone, but its unsynced writes are readable.
-				isFailing.Store(false)
+				hasExited.Store(true)
 				n.config.Host.FS = ignoreLocks{disk}
 				c.startNodes(n)
 				c.writeKeys(n, 10, 10+laterKeyCount)
