@@ -152,7 +152,7 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 | Entry | Decision or finding |
 | --- | --- |
 | [where-the-time-goes](where-the-time-goes.md) | Each phase of a total at full size, beside its limit, and why the last ones were last. |
-| [runs-of-fresh-seeds](runs-of-fresh-seeds.md) | 24,000 fresh seeds have no wrong, lost or short total, and five late ones. |
+| [runs-of-fresh-seeds](runs-of-fresh-seeds.md) | 44,000 fresh seeds show no wrong, lost or short total, and twelve late ones. |
 | [runs-after-the-redesigns](runs-after-the-redesigns.md) | The fog needs about 6% more CPU and the center 28%, and one of 45,000 seeds loses a total. |
 | [production-timing-tests](production-timing-tests.md) | Real processes run at production timing, all at once, and the same files run in virtual time. |
 | [one-checker](one-checker.md) | Both simulators share one checker of totals and one radio front end. |

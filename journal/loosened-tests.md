@@ -146,3 +146,6 @@ Plan 7402083 left the expected failure `TestPlansOfASlowMeshBehindANATPassWithOt
 
 `TestRestartAfterFailedSyncDependsOnNoUnsyncedPage` failed once under the race detector, with a table that was too small, and in none of 400 repeats. By reading, the fault is the test's: a failed database is never closed, because its
 process exits. In the test it kept retrying its flush in the directory that its successor had opened, and the test even ended the injected errors for it. Its file operations now block from the exit on. The assertions are unchanged.
+A second reader found it as strict. One operation that has already passed the injector can still complete.
+
+That reader also compared the old and the new unit tests of package `leadership`. Two properties have no unit test now: that a ready primary never displaces a busy leader (`isFailbackDue`), and the backoff of a replacement (`urgencySilence`).

@@ -25,6 +25,11 @@ A run from 31020000 was stopped early without a failure, and is not counted. A s
 | `TestRosterChangeThatMetersHaveNotFetchedDelaysNoTotal/short_interval` | 3 of 16 | The syncs collapse the mesh in each idle period of 27 s: 393 requests got 6 replies. The holders then fetch the roster during the recovery, which takes over 45 s. | Open, as `TestRosterChangeWithAShortIdlePeriodDelaysNoTotalInAnySeed` |
 | `TestTotalThatNeedsSuspectsWaitsForTheirTests` | 5 of 20 | Three totals have one meter more than the test expects. In the traced one, a dark meter returned before the freeze, which is correct. Two have one fewer. In the traced one, the meter on probation had its next test 22 s after the freeze. | Open, as part of `untested-suspects-omitted`. The test is unchanged. |
 
+## After the last fix
+
+Of 20,000 seeds from 52000000, at `94a1c255`, seven fail. Each has a late total on a multi-hop mesh of 50 kbit/s: 52001824, 52002858, 52004778, 52007414, 52008023, 52015125 and 52015458.
+None is traced, and no seed reported a wrong, lost or short total.
+
 ## A blackout from which a large mesh does not recover in time
 
 This scenario is open and untraced, with and without supply statements:
