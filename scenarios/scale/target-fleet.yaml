@@ -1,6 +1,7 @@
 # 10 million meters in 20,000 uneven neighborhoods, at 5-minute intervals, with a center on three sites.
 # Most border routers have 1,000 relaying meters, and a few up to 4,000. In the second interval a storm strikes
 # during the collection, 5% of the fog nodes crash, and the center loses the site of its leader at the cutoff.
+# The whole center is then down until the third interval is overdue, so a third of the totals cannot be on time.
 seed: 5000
 neighborhoods: # Each line adds one neighborhood to each mesh of one size.
   - {count: 25, meters: 3000, subtotals: 3}
@@ -26,7 +27,7 @@ neighborhoods: # Each line adds one neighborhood to each mesh of one size.
 fog_nodes: 5000
 center_nodes: 6
 center_sites: {count: 3, round_trip: 40ms}
-intervals: 2
+intervals: 3
 timing: {interval: 300s}
 clock_skew: 1s
 radio:
@@ -35,7 +36,8 @@ backhaul: {round_trip: 40ms}
 faults:
   - {action: meters_dark, fraction: 0.04, interval: 1, at: 8s}
   - {action: meters_dark, fraction: 0.04, interval: 1, at: 24s}
-  - {action: kill, center: [leader_site], interval: 1, at: 44s}
+  - {action: kill, center: [leader_site], interval: 1, at: 44s, for: 90s}
+  - {action: kill, center: [0, 1, 2, 3, 4, 5], interval: 1, at: 180s, for: 240s}
   - action: kill
     interval: 1
     at: 15s
@@ -63,4 +65,4 @@ faults:
       2602, 2652, 2695, 2737, 2742, 2748, 2809, 2847, 2852, 2968, 2979, 3135, 3198, 3217, 3234, 3250, 3318, 3327,
       3366, 3374, 3386, 3399, 3461, 3483, 3502, 3530, 3617, 3822, 3865, 3894, 4045, 4078, 4109, 4136, 4177, 4267,
       4283, 4379, 4436, 4480, 4659, 4770, 4805, 4815, 4981]
-expect: {published: 40000, on_time_fraction: 0.999, min_live_included_fraction: 0.995}
+expect: {published: 60000, on_time_fraction: 0.666, min_live_included_fraction: 0.995}

@@ -130,8 +130,8 @@ func (e *Epoch) iterateByUrgency(yield func(int, *TotalLink) bool) {
 
 func (e *Epoch) isResumed() bool { return e.mesh.now < e.resumedUntil }
 
-// resume follows a report that is overdue, or from an unresponsive meter. The other missing meters have probably
-// returned too, and their backoff would delay the total by up to a minute.
+// resume follows a report for which TotalLink.showsReturn holds. The other missing meters have probably returned too,
+// and their backoff would delay the total by up to a minute.
 func (e *Epoch) resume() {
 	wasSuspended := !e.isResumed()
 	e.mesh.policy.Retries.AddArrival(e.mesh.now)

@@ -76,18 +76,29 @@ func (meter *Meter) requestReports() {
 	if body.Interval == e.mesh.closedInterval {
 		meter.addRelayedRange(&body)
 	}
-	// A run costs as much as its reports, because long frames collide far more often than short ones.
-	cost := max(float64(body.OwnCount)-1, 1)
-	if meter.getState() != liveness.Responsive && !t.IsOverdue() {
-		// The meter is probably absent, and its request would hold the full cost for a timeout.
-		cost = meter.collector.DiscountUrgent(cost)
-	}
 	r := scheduler.Request{Kind: scheduler.KindReports, Interval: body.Interval, OwnCount: body.OwnCount}
-	body.Sequence = meter.startRequest(r, cost)
+	body.Sequence = meter.startRequest(r, meter.getRequestCost(t, body.OwnCount))
 	e.source.SendRequest(meter, body)
 	if meter.needsDuplicateRequest(t) {
 		e.source.SendRequest(meter, body)
 	}
+}
+
+// getRequestCost returns the part of the window that a request for reportCount reports, from t backward, holds until
+// its answer or its timeout.
+func (meter *Meter) getRequestCost(t *TotalLink, reportCount uint8) float64 {
+	const dormantCost = 0.25
+	// A run costs as much as its reports, because long frames collide far more often than short ones.
+	cost, e := max(float64(reportCount)-1, 1), meter.Epoch
+	switch state := meter.getState(); {
+	case state >= liveness.Dormant && !meter.liveness.HasReceivedSinceTimeout() && !e.isResumed() && e.mesh.HasHeads():
+		// The window of a relayed mesh has 1 to 4 requests, so each dead meter would close the link for a timeout.
+		return dormantCost
+	case state != liveness.Responsive && !t.IsOverdue():
+		// The meter is probably absent, and its request would hold the full cost for a timeout.
+		return meter.collector.DiscountUrgent(cost)
+	}
+	return cost
 }
 
 // needsDuplicateRequest reports whether the loss of this request would leave the meter out of t, because the cutoff is

@@ -45,7 +45,7 @@ func (t *TotalLink) iterateMissing(yield func(*Meter) bool) {
 // HandleReport implements total.Link.
 func (t *TotalLink) HandleReport(slot int, isFirstAttempt, wasBelowFloor bool) (isDelayed bool) {
 	m, meter := t.epoch.mesh, t.epoch.meters[slot]
-	hasReturned := meter.liveness.HasMissedAfterBackoff() && wasBelowFloor
+	hasReturned := t.showsReturn(meter, wasBelowFloor)
 	m.policy.RecordReport(t, slot)
 	t.addArrival()
 	m.countReport(meter)
@@ -56,7 +56,7 @@ func (t *TotalLink) HandleReport(slot int, isFirstAttempt, wasBelowFloor bool) (
 	if m.reportedAt = m.now; !t.IsOverdue() && !isOutsideBurst {
 		m.currentReportedAt = m.now
 	}
-	if t.IsOverdue() || hasReturned {
+	if hasReturned {
 		t.epoch.resume()
 	}
 	if t.IsOverdue() && t.noReadingSlots.Contains(slot) { // The meter has recorded its backlog since it was asked.
@@ -70,6 +70,15 @@ func (t *TotalLink) HandleReport(slot int, isFirstAttempt, wasBelowFloor bool) (
 		(isFirstAttempt || meter.liveness.GetLastResultTime() >= t.GetCloseTime()+m.Timing.Burst())
 	meter.schedule(m.now)
 	return t.IsOverdue() || isDelayed && !isLateReading
+}
+
+// showsReturn reports whether the report of meter suggests that the absent meters are back. The backlog of a center
+// outage on a relayed mesh does not: it comes from responsive meters, and must not cancel the misses of dead ones.
+func (t *TotalLink) showsReturn(meter *Meter, wasBelowFloor bool) bool {
+	if t.IsOverdue() && (!t.epoch.mesh.HasHeads() || meter.isUnresponsive() || t.epoch.isResumed()) {
+		return true
+	}
+	return wasBelowFloor && meter.liveness.HasMissedAfterBackoff()
 }
 
 // HandleDeadline implements total.Link. A meter may have taken its reading since it said that it had none.

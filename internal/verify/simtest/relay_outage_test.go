@@ -54,3 +54,8 @@ func TestRelaysWithAnIntervalBelowTheDeadlineRecoverFromAnOutage(t *testing.T) {
 func TestWindowOfAFasterLinkDoesNotCollapseARelayedMesh(t *testing.T) {
 	checkScenario(t, "testdata/mixed-mesh.yaml", warmStart)
 }
+
+// The first old report once cancelled the misses of every dead meter, and their timeouts then held the window.
+func TestDeadMetersDelayNoTotalAfterAnOutageOfTheCenterOnARelayedMesh(t *testing.T) {
+	checkScenario(t, "testdata/relayed-center-outage.yaml", warmStart)
+}
