@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/status"
@@ -22,6 +24,7 @@ import (
 	"fogsum.example/fogsum/internal/platform/config"
 	"fogsum.example/fogsum/internal/platform/host"
 	"fogsum.example/fogsum/internal/platform/transport"
+	"fogsum.example/fogsum/internal/protocol/clusterversion"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
 )
@@ -61,6 +64,8 @@ type CenterPool struct {
 	failureLog rate.Sometimes
 	// isFailureLogged is true from a logged failure until the next response.
 	isFailureLogged atomic.Bool
+	// mayCompress means that a response has shown that every center node reads transport.Compressor.
+	mayCompress atomic.Bool
 }
 
 // NewCenterPool returns a pool that connects to each center node when it first needs that node.
@@ -150,12 +155,20 @@ func (p *CenterPool) Exchange(ctx context.Context, request *rpc.ExchangeRequest)
 func (p *CenterPool) sendRequest(
 	ctx context.Context, conn centerConn, request *rpc.ExchangeRequest,
 ) (*rpc.ExchangeResponse, error) {
-	response, err := rpcgrpc.NewCenterClient(conn).Exchange(ctx, request)
+	var options []grpc.CallOption
+	if p.mayCompress.Load() && slices.ContainsFunc(request.Operations, hasAddresses) {
+		options = append(options, grpc.UseCompressor(transport.Compressor))
+	}
+	response, err := rpcgrpc.NewCenterClient(conn).Exchange(ctx, request, options...)
 	if err == nil {
+		p.mayCompress.CompareAndSwap(false, clusterversion.Decode(response.ClusterVersion) >= clusterversion.V5)
 		conn.busyTime.Store(int64(min(time.Duration(response.BusyMs)*time.Millisecond, p.hedgeDelay)))
 	}
 	return response, err
 }
+
+// hasAddresses selects the only large operation that repeats itself: a mesh's addresses share all but a few bytes.
+func hasAddresses(operation *rpc.Operation) bool { return operation.GetStoreAddresses() != nil }
 
 // probeReturn returns to a center node that answers a poll, so that no exchange waits for one that is still down.
 func (p *CenterPool) probeReturn(conn centerConn) {

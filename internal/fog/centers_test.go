@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"net/netip"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -22,6 +23,7 @@ import (
 	"fogsum.example/fogsum/internal/platform/pki/pkitest"
 	"fogsum.example/fogsum/internal/platform/transport"
 	"fogsum.example/fogsum/internal/platform/transport/transporttest"
+	"fogsum.example/fogsum/internal/protocol/clusterversion"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
@@ -35,12 +37,14 @@ type scriptedCenter struct {
 	members, standby        []string
 	results                 []*rpc.Result
 	history                 uint64
-	busyMs                  uint32
+	busyMs, clusterVersion  uint32
 
 	pollCount atomic.Int32
 	// skewMs is the time in the last request that is not a poll, minus that of its arrival.
 	skewMs      atomic.Int64
 	incarnation uint64
+	// readSize is the number of bytes that the connection of that request had read.
+	readSize atomic.Int64
 	// nonces receives the nonce of each request that is not a poll.
 	nonces chan uint64
 }
@@ -50,6 +54,7 @@ func (c *scriptedCenter) Exchange(ctx context.Context, request *rpc.ExchangeRequ
 	if request.Incarnation != math.MaxUint64 {
 		delay = c.requestDelay
 		c.skewMs.Store(request.NowUnixMs - time.Now().UnixMilli())
+		c.readSize.Store(transport.GetTraffic(ctx).GetReadSize())
 		c.nonces <- request.RegistrationNonce
 	} else {
 		c.pollCount.Add(1)
@@ -63,7 +68,7 @@ func (c *scriptedCenter) Exchange(ctx context.Context, request *rpc.ExchangeRequ
 	case <-time.After(delay):
 		return &rpc.ExchangeResponse{
 			Incarnation: c.incarnation, CenterAddresses: c.members, Results: c.results, History: c.history,
-			StandbyAddresses: c.standby, BusyMs: c.busyMs,
+			StandbyAddresses: c.standby, BusyMs: c.busyMs, ClusterVersion: c.clusterVersion,
 		}, c.err
 	}
 }
@@ -394,5 +399,31 @@ func TestFogNodesOfAFailedCenterNodeSpreadEvenly(t *testing.T) {
 	}
 	if order := orderMembers(members[:1], 7); !slices.Equal(order, members[:1]) {
 		t.Errorf("the order of one member is %v", order)
+	}
+}
+
+func TestPoolCompressesAddressesOnlyFromClusterVersion5(t *testing.T) {
+	const addressSize = 18
+	backup := &rpc.AddressBackup{}
+	for slot := range rpc.AddressBackupLength {
+		address := netip.AddrFrom16([16]byte{0: 0xfd, 8: 2, 13: byte(slot * 7), 14: byte(slot * 59), 15: byte(slot)})
+		encoded, _ := netip.AddrPortFrom(address, 4000).MarshalBinary()
+		backup.Addresses = append(backup.Addresses, encoded)
+	}
+	for _, version := range []clusterversion.Version{clusterversion.V4, clusterversion.V5} {
+		synctest.Test(t, func(t *testing.T) {
+			center := &scriptedCenter{clusterVersion: uint32(version)}
+			pool := startCenterPool(t, center)
+			pool.measureExchange(t, center)
+			sizeBefore := center.readSize.Load()
+			operation := &rpc.Operation{Kind: &rpc.Operation_StoreAddresses{StoreAddresses: backup}}
+			response := pool.Exchange(t.Context(), &rpc.ExchangeRequest{Operations: []*rpc.Operation{operation}})
+			size := center.readSize.Load() - sizeBefore
+			isCompressed := size < rpc.AddressBackupLength*addressSize/2
+			if response == nil || isCompressed != (version == clusterversion.V5) {
+				t.Errorf("under cluster version %d the request has %d bytes, and the response is %v",
+					version, size, response)
+			}
+		})
 	}
 }

@@ -1,6 +1,7 @@
 // Package compression shrinks the envelopes of one stream between two fog nodes. A heartbeat repeats nearly all of
 // its predecessor, so the envelopes share one DEFLATE stream. The values of records are ciphertexts, which would
-// only cost time there, and travel beside it. See journal/backhaul.md.
+// only cost time there, and the low bytes of their slots would interrupt its matches. Both travel beside it.
+// See journal/backhaul.md.
 //
 // The stream has each envelope's size as a varint, and then the envelope, in which an Append has only the headers of
 // its records. Envelope.Deflated ends at a sync flush, without the bytes of syncMarker, as in RFC 7692.
@@ -20,8 +21,8 @@ import (
 )
 
 const (
-	// level is the lowest that finds matches across flushes. Higher ones save under 1%.
-	level = 2
+	// Each level up to this one shortens a leader's envelopes. Higher ones save under 0.2%, for more time.
+	level = 6
 	// syncMarker ends every sync flush.
 	syncMarker = "\x00\x00\xff\xff"
 	// maxUnreadSize is the input that a reader may leave for the next envelope: the end of a block, and the flush.

@@ -76,7 +76,7 @@ func TestEnvelopeMayEndAtTheEndOfTheWindow(t *testing.T) {
 }
 
 func TestRepeatedStatusAndRecordHeadersTakeFewBytes(t *testing.T) {
-	for reportCount, limit := range map[int]int{0: 40, 100: 100 * (reportSize + 4)} {
+	for reportCount, limit := range map[int]int{0: 40, 100: 100 * (reportSize + 2)} {
 		random, encoder, size := rand.New(rand.NewPCG(4, 4)), compression.Encoder{}, 0
 		for sequence := range uint64(20) {
 			size = proto.Size(schemetest.Must(encoder.Encode(buildEnvelope(random, sequence, reportCount))))

@@ -41,6 +41,8 @@ func (k Kind) IsPerTotal() bool {
 
 const (
 	recordHeaderSize = 11
+	// slotLowOffset is the index of the slot's low byte in a header.
+	slotLowOffset = 8
 	// maxSlotCount and maxValueSize bound the memory that one record can claim.
 	maxSlotCount = 1 << 14
 	maxValueSize = 1 << 11
@@ -116,14 +118,17 @@ func ForEachRecord(records []byte, put func(Record) (changed bool, err error)) e
 	return nil
 }
 
-// SplitRecords returns the headers of a concatenation of records, and values with their values appended.
+// SplitRecords separates the bytes of a concatenation of records that repeat from those that are random. It appends
+// the low byte of each record's slot and its value to values, and returns the headers, in which that byte is 0.
 func SplitRecords(records, values []byte) (headers, _ []byte, err error) {
 	for len(records) > 0 {
 		record, rest, err := parseRecord(records)
 		if err != nil {
 			return nil, nil, err
 		}
-		headers, values = append(headers, records[:recordHeaderSize]...), append(values, record.Value...)
+		headers = append(headers, records[:recordHeaderSize]...)
+		headers[len(headers)-recordHeaderSize+slotLowOffset] = 0
+		values = append(append(values, records[slotLowOffset]), record.Value...)
 		records = rest
 	}
 	return headers, values, nil
@@ -136,10 +141,12 @@ func JoinRecords(headers, values []byte) (records, rest []byte, err error) {
 			return nil, nil, fmt.Errorf("record header has %d bytes, expected %d", len(header), recordHeaderSize)
 		}
 		valueSize := getValueSize(header)
-		if valueSize > len(values) {
-			return nil, nil, fmt.Errorf("record value length is %d, expected at most %d", valueSize, len(values))
+		if valueSize >= len(values) {
+			return nil, nil, fmt.Errorf("record value length is %d, expected under %d", valueSize, len(values))
 		}
-		records, values = append(append(records, header...), values[:valueSize]...), values[valueSize:]
+		records = append(records, header...)
+		records[len(records)-recordHeaderSize+slotLowOffset] = values[0]
+		records, values = append(records, values[1:1+valueSize]...), values[1+valueSize:]
 	}
 	return records, values, nil
 }

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/encoding/gzip"
 	"google.golang.org/grpc/keepalive"
 
 	"fogsum.example/fogsum/internal/platform/host"
@@ -20,6 +21,9 @@ import (
 
 // MaxMessageSize bounds an encoded message in either direction.
 const MaxMessageSize = 16 << 20
+
+// Compressor names the compression that a server reads from cluster version 5 on. MaxMessageSize bounds its output.
+const Compressor = gzip.Name
 
 // MaxRoundTrip is the longest round trip to which timeouts adapt.
 const MaxRoundTrip = 1500 * time.Millisecond
