@@ -64,3 +64,24 @@ func TestEachQuickReplacementDoublesTheHoldTime(t *testing.T) {
 		t.Errorf("the claim is at %s, expected %s", actual, 4*testConfig.HoldTime)
 	}
 }
+
+// Two replicas without a majority that each take the other for silent must not replace each other without a pause.
+func TestSilentLeaderIsReplacedLaterAfterEachQuickReplacement(t *testing.T) {
+	observation := Observation{Self: inMinority, Leader: failedLeader, IsLeaderSilent: true, Rank: 1}
+	var e Elector
+	checkClaim := func(holdTimeCount time.Duration) {
+		t.Helper()
+		const now = time.Hour
+		e.HandleNewLeader()
+		expected := now + testConfig.RankDelay + holdTimeCount*testConfig.HoldTime
+		if actual := e.Observe(now, testConfig, observation); actual != expected {
+			t.Errorf("after %d replacements the claim is at %s, expected %s", e.replacedCount, actual, expected)
+		}
+	}
+	for _, holdTimeCount := range []time.Duration{0, 1, 3, 7, 15, 31, 63, 63} {
+		checkClaim(holdTimeCount)
+		e.HandleReplacement(false)
+	}
+	e.HandleReplacement(true)
+	checkClaim(0)
+}
