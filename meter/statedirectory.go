@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
+
+	"fogsum.example/fogsum/internal/platform/filelock"
 )
 
 // stateDirectory is the file system of a FileStorage. After any error, readFile may
@@ -30,7 +32,7 @@ type durableFile interface {
 }
 
 // lockedDirectory is an open directory that holds the exclusive lock.
-type lockedDirectory struct{ *os.File }
+type lockedDirectory struct{ *filelock.Lock }
 
 func (d lockedDirectory) readFile(name string) ([]byte, error) {
 	return os.ReadFile(filepath.Join(d.Name(), name))

@@ -40,7 +40,7 @@ const archiveName = "archive"
 // Authority is an open authority directory.
 type Authority struct {
 	path string
-	lock *os.File
+	lock *filelock.Lock
 	root trust.Root
 	// now is the authority's clock at Open.
 	now time.Time

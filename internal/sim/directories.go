@@ -7,10 +7,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"syscall"
 
 	"fogsum.example/fogsum/internal/operator/provision"
 	"fogsum.example/fogsum/internal/platform/atomicfile"
+	"fogsum.example/fogsum/internal/platform/filelock"
 	"fogsum.example/fogsum/internal/sim/record"
 )
 
@@ -82,14 +82,15 @@ func (r *run) lockDirectory(directory string) error {
 			}
 		}
 	}
-	lock, err := os.OpenFile(lockPath, os.O_RDWR|os.O_CREATE, 0o644)
+	file, err := os.OpenFile(lockPath, os.O_RDWR|os.O_CREATE, 0o644)
 	if err != nil {
 		return err
 	}
-	r.addCleanup(func() { _ = lock.Close() })
-	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+	lock, err := filelock.LockFile(file)
+	if err != nil {
 		return fmt.Errorf("another simulation is using %s: %w", directory, err)
 	}
+	r.addCleanup(func() { _ = lock.Close() })
 	return atomicfile.SyncDirectory(directory)
 }
 

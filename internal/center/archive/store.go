@@ -32,7 +32,7 @@ const (
 
 // store is an archive directory that is open for writing. It is safe for concurrent use.
 type store struct {
-	lock     *os.File
+	lock     *filelock.Lock
 	logger   *slog.Logger
 	segments *segment.Store
 	// manifests caches the segments of each snapshot, by its path. Only the caller of addSnapshot uses it.

@@ -6,7 +6,6 @@ package enrollment
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -26,7 +25,7 @@ const waitingFileName = "waiting"
 type Queue []*enrollmentpb.WaitingChange
 
 // LockQueue creates directory if necessary, and locks it for ReadQueue and WriteFile. A reader alone needs no lock.
-func LockQueue(directory string) (io.Closer, error) {
+func LockQueue(directory string) (*filelock.Lock, error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}

@@ -38,11 +38,12 @@ func (f *Follower) FollowFeed(ctx context.Context, c *client.Client) (err error)
 	if err := os.MkdirAll(f.directory, 0o700); err != nil {
 		return err
 	}
-	a := &archive{indexByFile: map[string]*dayIndex{}}
-	if a.directory, err = filelock.LockDirectory(f.directory); err != nil {
+	lock, err := filelock.LockDirectory(f.directory)
+	if err != nil {
 		return err
 	}
-	defer a.directory.Close()
+	defer lock.Close()
+	a := &archive{directory: lock.File, indexByFile: map[string]*dayIndex{}}
 	for err = errors.Join(a.readCheckpoint(), a.removeInterruptedCopies()); err == nil; {
 		err = f.copyFeed(ctx, c, a)
 		if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code == "cursor_expired" {
