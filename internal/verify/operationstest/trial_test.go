@@ -35,7 +35,8 @@ type trial struct {
 	// timeout bounds each script.
 	timeout time.Duration
 	// replacer moves the addresses to a loopback subnet that no other run uses.
-	replacer *strings.Replacer
+	replacer       *strings.Replacer
+	processGroupID int
 }
 
 // buildDirectory has a subdirectory for each variant of fogsum. All trials share it.
@@ -89,7 +90,22 @@ func newTrialWithProgram(t *testing.T, programDirectory string) *trial {
 		replacer: strings.NewReplacer("127.0.74.", subnet, "192.0.2.", subnet), timeout: scriptTimeout,
 	}
 	t.Cleanup(result.logNodesOnFailure)
+	result.processGroupID = startProcessGroup(t)
 	return result
+}
+
+// startProcessGroup returns the ID of a group that is killed when t ends. Its leader is reaped only after that, because
+// the ID of an empty group can be reused, for example by a node of a scenario that runs beside this test.
+func startProcessGroup(t *testing.T) int {
+	leader := exec.Command("cat")
+	leader.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	schemetest.Must(leader.StdinPipe())
+	schemetest.Must(0, leader.Start())
+	t.Cleanup(func() {
+		schemetest.Must(0, syscall.Kill(-leader.Process.Pid, syscall.SIGKILL))
+		_ = leader.Wait() // It reports the signal.
+	})
+	return leader.Process.Pid
 }
 
 func (t *trial) logNodesOnFailure() {
@@ -112,11 +128,8 @@ func (t *trial) runScript(script string) string {
 	defer cancel()
 	command := exec.CommandContext(ctx, "bash", "-euc", t.replacer.Replace(script))
 	command.Dir, command.Env = t.directory, append(os.Environ(), "PATH="+t.searchPath)
-	command.SysProcAttr, command.WaitDelay = &syscall.SysProcAttr{Setpgid: true}, time.Second
+	command.SysProcAttr, command.WaitDelay = &syscall.SysProcAttr{Setpgid: true, Pgid: t.processGroupID}, time.Second
 	output, err := command.CombinedOutput()
-	if command.Process != nil && syscall.Kill(-command.Process.Pid, 0) == nil {
-		t.Cleanup(func() { _ = syscall.Kill(-command.Process.Pid, syscall.SIGKILL) })
-	}
 	if err != nil {
 		t.Fatalf("script failed: %v\n%s", err, output)
 	}
