@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"iter"
 	"log/slog"
@@ -165,8 +166,7 @@ func StartCluster(t testing.TB, nodeCount int, state State) *Cluster {
 		files := pkitest.IssueFiles(t, ca, pki.Identity{Role: pki.RoleCenter, Node: node})
 		credentials, err := files.Load()
 		RequireNoError(t, err)
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		RequireNoError(t, err)
+		listener := listenOnReservedPort(t)
 		store, result := &Store{state: state}, make(chan error)
 		ctx, cancel := context.WithCancel(context.Background())
 		go func() {
@@ -186,6 +186,20 @@ func StartCluster(t testing.TB, nodeCount int, state State) *Cluster {
 	}
 	cluster.Client = NewClient(t, cluster.Config)
 	return cluster
+}
+
+// listenOnReservedPort returns a listener whose port no listener on port 0 gets before t ends, because a connection on
+// it stays open. Otherwise the clients of a stopped node could reach another test's server.
+func listenOnReservedPort(t testing.TB) net.Listener {
+	t.Helper()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	RequireNoError(t, err)
+	dialed, err := net.Dial("tcp", listener.Addr().String())
+	RequireNoError(t, err)
+	accepted, err := listener.Accept()
+	RequireNoError(t, err)
+	t.Cleanup(func() { RequireNoError(t, errors.Join(dialed.Close(), accepted.Close())) })
+	return listener
 }
 
 // StopNode closes a server's listener and connections.
