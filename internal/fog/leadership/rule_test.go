@@ -69,16 +69,16 @@ func TestEachQuickReplacementDoublesTheHoldTime(t *testing.T) {
 func TestSilentLeaderIsReplacedLaterAfterEachQuickReplacement(t *testing.T) {
 	observation := Observation{Self: inMinority, Leader: failedLeader, IsLeaderSilent: true, Rank: 1}
 	var e Elector
-	checkClaim := func(holdTimeCount time.Duration) {
+	checkClaim := func(holdTimeCount int) {
 		t.Helper()
 		const now = time.Hour
 		e.HandleNewLeader()
-		expected := now + testConfig.RankDelay + holdTimeCount*testConfig.HoldTime
+		expected := now + testConfig.RankDelay + time.Duration(holdTimeCount)*testConfig.HoldTime
 		if actual := e.Observe(now, testConfig, observation); actual != expected {
 			t.Errorf("after %d replacements the claim is at %s, expected %s", e.replacedCount, actual, expected)
 		}
 	}
-	for _, holdTimeCount := range []time.Duration{0, 1, 3, 7, 15, 31, 63, 63} {
+	for _, holdTimeCount := range []int{0, 1, 3, 7, 15, 31, 63, 63} {
 		checkClaim(holdTimeCount)
 		e.HandleReplacement(false)
 	}
