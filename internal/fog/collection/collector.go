@@ -34,7 +34,9 @@ type Collector struct {
 
 // addCollector appends a collector that continues from inherited, which may be nil.
 func (m *Mesh) addCollector(prefix netip.Prefix, inherited *rpc.CollectorState) {
-	m.collectors = append(m.collectors, &Collector{
-		Link: m.Scheduler.AddLink(inherited), Prefix: prefix, mesh: m, lastReceivedAt: minTime,
-	})
+	c := &Collector{Link: m.Scheduler.AddLink(inherited), Prefix: prefix, mesh: m, lastReceivedAt: minTime}
+	if m.policy.NeedsBinding() && !m.Timing.IsMultihop() {
+		c.ExcuseStalls()
+	}
+	m.collectors = append(m.collectors, c)
 }

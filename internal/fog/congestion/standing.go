@@ -54,8 +54,11 @@ func (w *Window[Owner]) detectStandingQueue(now, sample time.Duration) {
 // HandleLossUnderLoad records that a live meter has not answered although the link carried other datagrams. A full
 // queue can drop nearly all of the answers that would show its delay. Random loss below a half does not raise lossScore
 // for long.
-func (w *Window[Owner]) HandleLossUnderLoad() {
+func (w *Window[Owner]) HandleLossUnderLoad(now time.Duration) {
 	const maxLossScore = 6
+	if w.excuseRequest(now, now-w.GetTimeout()) {
+		return
+	}
 	if w.Rate.lossScore++; w.Rate.lossScore >= maxLossScore {
 		w.Rate.setCapacity(0)
 		w.limitToHeldCost()

@@ -56,6 +56,10 @@ type Request[Owner any] struct {
 // A timeout says nothing of the link, because the meter may be dark, so it only frees its cost.
 type Window[Owner any] struct {
 	State
+	// ExcusesStalls means that a delay or a loss during a gap in the traffic is no evidence of congestion. It suits a
+	// link that keeps delivering while it is full, which a multi-hop mesh does not. The caller sets it.
+	ExcusesStalls bool
+
 	timing deployment.Timing
 
 	// requests has consecutive sequence numbers, of which the last is lastSequence. Those
@@ -80,6 +84,7 @@ type Window[Owner any] struct {
 	expiredAt, answeredAt time.Duration
 	path                  pathChange
 	standing              standingQueue
+	stalls                stalls
 	// provenSize is the part of Size that answers to requests have added.
 	provenSize float64
 }
@@ -175,6 +180,8 @@ func (w *Window[Owner]) Pace(now time.Duration, cost, rate float64) {
 // CountTraffic adds the cost of a datagram to the rate. What the link carries without requests shows how
 // many of them it can hold.
 func (w *Window[Owner]) CountTraffic(now time.Duration, cost float64) {
+	w.updateStall(now)
+	w.stalls.carriedAt = now
 	w.standing.carriedCost += cost
 	rate := w.Rate.add(now, cost, w.getSamplePeriod())
 	w.Size = min(max(w.Size, rate*w.Base.Seconds()), maxSize)
@@ -203,7 +210,10 @@ func (w *Window[Owner]) HandleAnswer(now time.Duration, request *Request[Owner])
 	isQueueing := w.isQueueing(w.timing)
 	previousSize, increase := w.Size, min(max(w.Size*growth, step), 1)
 	w.followPath(now, request, sample)
-	w.detectStandingQueue(now, sample)
+	isExcused := w.excuseAnswer(now, request.SentAt, sample)
+	if !isExcused {
+		w.detectStandingQueue(now, sample)
+	}
 	switch {
 	case request.cost >= WholeWindow:
 	case sample > w.getTarget(w.timing) && request.isExpired:
@@ -233,7 +243,7 @@ func (w *Window[Owner]) HandleAnswer(now time.Duration, request *Request[Owner])
 	if request.sample = sample; request.isExpired {
 		w.measureJitter(sample)
 	}
-	if min(sample, w.Smoothed) > w.getTarget(w.timing) {
+	if !isExcused && min(sample, w.Smoothed) > w.getTarget(w.timing) {
 		w.Rate.addSlowAnswer(now, w.getSamplePeriod())
 	}
 	if w.Cancel(request); !request.isExpired {

@@ -97,7 +97,10 @@ func (l *Link) CountDatagram(size int) { l.window.CountTraffic(l.scheduler.now, 
 func (l *Link) RecordLoss() { l.window.HandleLoss() }
 
 // RecordLossUnderLoad follows the timeout of a live meter while other datagrams arrived. Many count as congestion.
-func (l *Link) RecordLossUnderLoad() { l.window.HandleLossUnderLoad() }
+func (l *Link) RecordLossUnderLoad() { l.window.HandleLossUnderLoad(l.scheduler.now) }
+
+// ExcuseStalls sets congestion.Window.ExcusesStalls.
+func (l *Link) ExcuseStalls() { l.window.ExcusesStalls = true }
 
 // ShrinkToProvenSize undoes the growth that no answer has confirmed, on a link that has queued. Requests to absent
 // meters let the window grow far beyond the number of shares that the link carries. It keeps up to minSize.
