@@ -93,6 +93,8 @@ type device struct {
 	handleError func(error)
 	// observeReceipt, if set, sees every datagram just before the meter does.
 	observeReceipt func(wire.Header)
+	// busyDuration is the real time that the state machine has spent on its inputs.
+	busyDuration time.Duration
 }
 
 func requireValue[T any](value T, err error) T {
@@ -256,7 +258,9 @@ func (d *device) checkError(err error) {
 func (d *device) callMeter(input func(meter.Time, *meter.Output) error) error {
 	n := d.network
 	var out meter.Output
+	start := time.Now()
 	err := input(d.getTime(), &out)
+	d.busyDuration += time.Since(start)
 	if err := d.CheckInvariants(); err != nil {
 		n.t.Fatalf("meter %s: %v", d.id, err)
 	}
