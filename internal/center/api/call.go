@@ -138,15 +138,34 @@ type rowSource[Row any] func(emit func(*Row) error) (nextCursor string, err erro
 
 // sendPage streams rows as one JSON object.
 func sendPage[Row any](c *call, source rowSource[Row]) error {
-	return c.sendBody(jsonContentType, func(output io.Writer) error {
-		// The output is a bufio.Writer, so the last write reports any earlier error.
-		fmt.Fprint(output, `{"rows":[`)
+	return c.sendPageObject(func(output io.Writer) (string, error) {
 		writer, separator := export.NewJSONLinesWriter[Row](output), ""
-		nextCursor, err := source(func(row *Row) error {
+		return source(func(row *Row) error {
 			fmt.Fprint(output, separator)
 			separator = ","
 			return writer.Write(row)
 		})
+	})
+}
+
+// sendEncodedPage is sendPage for rows that are already JSON.
+func sendEncodedPage(c *call, rows [][]byte, nextCursor string) error {
+	return c.sendPageObject(func(output io.Writer) (string, error) {
+		for index, row := range rows {
+			if index > 0 {
+				_, _ = io.WriteString(output, ",")
+			}
+			_, _ = output.Write(row)
+		}
+		return nextCursor, nil
+	})
+}
+
+// sendPageObject passes a bufio.Writer to writeRows, so the last write reports any earlier error.
+func (c *call) sendPageObject(writeRows func(io.Writer) (nextCursor string, err error)) error {
+	return c.sendBody(jsonContentType, func(output io.Writer) error {
+		fmt.Fprint(output, `{"rows":[`)
+		nextCursor, err := writeRows(output)
 		if err == nil {
 			_, err = fmt.Fprintf(output, "],\"next_cursor\":%q}\n", nextCursor)
 		}

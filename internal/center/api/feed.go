@@ -49,15 +49,19 @@ func (s *server) serveFeed(c *call) error {
 	}
 	// Stored outcomes can be ahead of the head, and so of the directory, while a snapshot is loaded.
 	head, directory := s.Store.GetFeedHead(), s.Store.ListNeighborhoods()
+	pageLength := uint64(min(limit, maxFeedPageRows))
+	next := feedCursor{cursor.History, min(cursor.Sequence+pageLength, head.Sequence)}
+	if rows, err := s.readCachedFeed(c, head, directory, cursor.Sequence, next.Sequence); err != nil {
+		return err
+	} else if len(rows) > 0 {
+		return sendEncodedPage(c, rows, formatCursor(feedCursorPrefix, next))
+	}
 	var outcomes []outcome.Outcome
 	// A late total is deleted with its interval, before the entries around it. A client expects an empty page
 	// only at the head.
 	for len(outcomes) == 0 && cursor.Sequence < head.Sequence {
-		rowCount := min(uint64(min(limit, maxFeedPageRows)), head.Sequence-cursor.Sequence)
-		if outcomes, err = s.Store.ReadFeed(cursor.Sequence, int(rowCount)); err != nil {
+		if outcomes, err = s.readFeed(cursor.Sequence, min(pageLength, head.Sequence-cursor.Sequence)); err != nil {
 			return err
-		} else if len(outcomes) == 0 {
-			return fmt.Errorf("the feed has no entry %d, although its head is %d", cursor.Sequence+1, head.Sequence)
 		}
 		cursor.Sequence += uint64(len(outcomes))
 		outcomes = slices.DeleteFunc(outcomes, func(o outcome.Outcome) bool { return o.Status == outcome.Pending })
@@ -73,6 +77,15 @@ func (s *server) serveFeed(c *call) error {
 	return sendPage(c, func(emit func(*client.Total) error) (string, error) {
 		return formatCursor(feedCursorPrefix, cursor), visitFeed(directory, outcomes, s.newTotalVisitor(c, emit))
 	})
+}
+
+// readFeed returns one to limit outcomes. after is below the head.
+func (s *server) readFeed(after, limit uint64) ([]outcome.Outcome, error) {
+	outcomes, err := s.Store.ReadFeed(after, int(limit))
+	if err == nil && len(outcomes) == 0 {
+		err = fmt.Errorf("the feed has no entry %d, although its head is %d", after+1, s.Store.GetFeedHead().Sequence)
+	}
+	return outcomes, err
 }
 
 // parseFeedCursor returns a position that this node's copy of the feed contains.

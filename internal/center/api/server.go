@@ -45,6 +45,7 @@ type server struct {
 	connections connectionTable
 	// The feed has its own pool, so that exports cannot delay it.
 	queryPool, feedPool *pool
+	feedCache           feedCache
 	unknownTokenLimiter *rate.Limiter
 	requestSeconds      *prometheus.HistogramVec
 	caughtUpTimes       *prometheus.GaugeVec

@@ -30,7 +30,7 @@ type Store interface {
 	YieldToPublication(ctx context.Context)
 
 	// ListNeighborhoods returns the neighborhoods in ascending order of Number.
-	// The caller does not modify the slice, so a Store may return a cached one.
+	// The caller does not modify the slice, so a Store may return a cached one. A change needs a new slice.
 	ListNeighborhoods() []Neighborhood
 	// GetFeeders returns the names and ratings of the feeders.
 	GetFeeders() site.Feeders

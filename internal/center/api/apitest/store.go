@@ -66,6 +66,8 @@ type State struct {
 	AuditError error
 	// OnYield, if not nil, is called by YieldToPublication.
 	OnYield func()
+	// OnReadFeed, if not nil, gets the number of outcomes that ReadFeed returns.
+	OnReadFeed func(count int)
 }
 
 // Store implements api.Store.
@@ -259,6 +261,9 @@ func (s *Store) ReadFeed(after uint64, limit int) ([]outcome.Outcome, error) {
 		if remaining[index].Interval < state.Retention.OutcomesFrom {
 			remaining[index] = outcome.Outcome{}
 		}
+	}
+	if state.OnReadFeed != nil {
+		state.OnReadFeed(len(remaining))
 	}
 	return remaining, nil
 }
