@@ -187,7 +187,9 @@ func (a *accumulator) addRow(s *span, row *outcome.Outcome) {
 		})
 	} else {
 		m.group.unsettledReadingCount += int64(row.EnrolledCount)
-		a.loads.findLoad(m.group, row.Interval).readingCount += int64(row.EnrolledCount)
+		load := a.loads.findLoad(m.group, row.Interval)
+		load.readingCount += int64(row.EnrolledCount)
+		load.unpublishedCount++
 		if row.IsProvisional {
 			m.group.provisionalCount++
 		} else {

@@ -4,7 +4,6 @@ package api
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -12,6 +11,8 @@ import (
 	"fogsum.example/fogsum/client"
 	"fogsum.example/fogsum/internal/center/site"
 	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/outcome"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 // highLoading leaves room for the tenth of the meters that a published total may lack.
@@ -35,8 +36,8 @@ func (s *server) serveFeeders(c *call) error {
 		return err
 	}
 	return sendPage(c, func(emit func(*client.FeederLoad) error) (string, error) {
-		ranking := feederRanking{s.timing, s.Store.GetFeeders(), map[string]*rankedFeeder{}}
-		if _, err := scan.emitRollups(ranking.addRollup); err != nil {
+		ranking := newFeederRanking(s.timing, s.Store.GetFeeders(), sums.groups)
+		if err := scan.visitWindows(ranking.addWindow); err != nil {
 			return "", err
 		}
 		for _, row := range ranking.listRows() {
@@ -51,91 +52,123 @@ func (s *server) serveFeeders(c *call) error {
 // feederRanking finds the highest load of each feeder.
 type feederRanking struct {
 	timing  deployment.Timing
-	feeders site.Feeders
-	// byName uses the current names.
-	byName map[string]*rankedFeeder
+	feeders []*rankedFeeder
 }
 
 type rankedFeeder struct {
 	row client.FeederLoad
-	// latest is not yet counted, because another roll-up of its interval may have another name of the feeder.
-	latest  feederSample
-	highest *feederSample
+	// name is the current one, and groups has an element for each name that a selected total has.
+	name   string
+	groups []*group
+	// ratingWatts is that of the latest interval, and ratings has the later ones.
+	ratings     []*rpc.FeederRating
+	ratingWatts uint64
+	highest     *feederSample
 }
 
 // feederSample is one interval of a feeder.
 type feederSample struct {
 	interval        uint32
-	totalWh         int64
 	ratingWatts     uint64
-	isIncomplete    bool
 	coveragePercent float64
 	// loading is zero without a rating.
 	loading, loadKW float64
 }
 
-// addRollup takes the roll-ups of single intervals, in order of time.
-func (r *feederRanking) addRollup(rollup *client.Rollup) error {
-	if rollup.Feeder == "" {
-		return nil
-	}
-	name, interval := r.feeders.GetCurrentName(rollup.Feeder), r.timing.IntervalAt(rollup.Start)
-	f := r.byName[name]
-	if f == nil {
-		f = &rankedFeeder{}
-		r.byName[name] = f
-	} else if f.latest.interval != interval {
-		f.countLatest(r.timing.Interval)
-	}
-	if f.latest.interval != interval || rollup.Feeder == name {
-		f.row.Feeder = rollup.Feeder
-	}
-	if f.latest.interval != interval {
-		f.latest = feederSample{
-			interval: interval, ratingWatts: r.feeders.FindRating(name, interval), coveragePercent: 100,
+func newFeederRanking(timing deployment.Timing, feeders site.Feeders, groups []*group) *feederRanking {
+	r, byName := &feederRanking{timing: timing}, map[string]*rankedFeeder{}
+	for _, g := range groups {
+		name := feeders.GetCurrentName(g.key)
+		if name == "" {
+			continue
+		} else if byName[name] == nil {
+			byName[name] = &rankedFeeder{name: name, ratings: feeders[name].GetRatings()}
+			r.feeders = append(r.feeders, byName[name])
 		}
+		byName[name].groups = append(byName[name].groups, g)
 	}
-	if rollup.PublishedWh != nil {
-		f.latest.totalWh += *rollup.PublishedWh
-	}
-	f.latest.isIncomplete = f.latest.isIncomplete || rollup.PublishedCount < rollup.ExpectedCount
-	f.latest.coveragePercent = min(f.latest.coveragePercent, rollup.CoveragePercent)
-	return nil
+	return r
 }
 
-func (f *rankedFeeder) countLatest(length time.Duration) {
-	sample := &f.latest
-	if sample.loadKW = site.ComputeKilowatts(sample.totalWh, length); sample.ratingWatts > 0 {
+// addWindow takes the intervals from <= t < to of the groups' windows, in order of time.
+func (r *feederRanking) addWindow(from, to uint32) {
+	for _, f := range r.feeders {
+		for interval := from; interval < to; interval++ {
+			f.addInterval(interval, int(interval-from), r.timing.Interval)
+		}
+	}
+}
+
+// findTotals returns the load at offset in the window of g, or nil if g has no total then.
+func findTotals(g *group, offset int) *intervalLoad {
+	if offset >= len(g.window) || g.window[offset].publishedCount+g.window[offset].unpublishedCount == 0 {
+		return nil
+	}
+	return &g.window[offset]
+}
+
+func (f *rankedFeeder) addInterval(interval uint32, offset int, length time.Duration) {
+	var totalWh, unpublishedCount int64
+	hasTotals := false
+	for _, g := range f.groups {
+		if load := findTotals(g, offset); load != nil {
+			if !hasTotals || g.key == f.name {
+				f.row.Feeder = g.key
+			}
+			totalWh, unpublishedCount, hasTotals = totalWh+load.totalWh, unpublishedCount+load.unpublishedCount, true
+		}
+	}
+	if !hasTotals {
+		return
+	}
+	for ; len(f.ratings) > 0 && f.ratings[0].FirstInterval <= interval; f.ratings = f.ratings[1:] {
+		f.ratingWatts = f.ratings[0].Watts
+	}
+	sample := feederSample{interval: interval, ratingWatts: f.ratingWatts, coveragePercent: 100}
+	if sample.loadKW = site.ComputeKilowatts(totalWh, length); sample.ratingWatts > 0 {
 		sample.loading = site.ComputeLoading(sample.loadKW, sample.ratingWatts)
 	}
 	if f.row.IntervalCount++; sample.loading > 1 {
 		f.row.OverloadedCount++
 	}
-	if sample.isIncomplete {
+	if unpublishedCount > 0 {
 		f.row.IncompleteCount++
 	}
-	if (!sample.isIncomplete || sample.loading >= highLoading) && compareSamples(sample, f.highest) > 0 {
-		f.highest = new(*sample)
+	if (unpublishedCount == 0 || sample.loading >= highLoading) && compareSamples(&sample, f.highest) > 0 {
+		f.setHighest(sample, offset)
 	}
+}
+
+// setHighest gives sample the lowest coverage of the feeder's groups at offset.
+func (f *rankedFeeder) setHighest(sample feederSample, offset int) {
+	for _, g := range f.groups {
+		if load := findTotals(g, offset); load != nil {
+			sample.coveragePercent = min(sample.coveragePercent,
+				outcome.ComputeCoveragePercent(load.includedCount, load.readingCount))
+		}
+	}
+	f.highest = &sample
 }
 
 // compareSamples orders by loading, and then by the magnitude of the load. nil is the lowest.
 func compareSamples(a, b *feederSample) int {
-	getKeys := func(sample *feederSample) []float64 {
+	getKeys := func(sample *feederSample) (loading, magnitudeKW float64) {
 		if sample == nil {
-			return []float64{-1}
+			return -1, 0
 		}
-		return []float64{sample.loading, math.Abs(sample.loadKW)}
+		return sample.loading, math.Abs(sample.loadKW)
 	}
-	return slices.Compare(getKeys(a), getKeys(b))
+	loadingA, magnitudeA := getKeys(a)
+	loadingB, magnitudeB := getKeys(b)
+	if loadingA != loadingB {
+		return cmp.Compare(loadingA, loadingB)
+	}
+	return cmp.Compare(magnitudeA, magnitudeB)
 }
 
 // listRows returns the feeders with a high load, then the incomplete ones, and then the others, each by loading.
 func (r *feederRanking) listRows() (rows []client.FeederLoad) {
-	ranked := slices.Collect(maps.Values(r.byName))
-	for _, f := range ranked {
-		f.countLatest(r.timing.Interval)
-	}
+	ranked := slices.DeleteFunc(r.feeders, func(f *rankedFeeder) bool { return f.row.IntervalCount == 0 })
 	slices.SortFunc(ranked, func(a, b *rankedFeeder) int {
 		return cmp.Or(cmp.Compare(b.getUrgency(), a.getUrgency()), compareSamples(b.highest, a.highest),
 			cmp.Compare(a.row.Feeder, b.row.Feeder))
@@ -156,7 +189,10 @@ func (f *rankedFeeder) getUrgency() int {
 }
 
 func (f *rankedFeeder) buildRow(timing deployment.Timing) client.FeederLoad {
-	row, ratingWatts := f.row, cmp.Or(f.highest, &f.latest).ratingWatts
+	row, ratingWatts := f.row, f.ratingWatts
+	if f.highest != nil {
+		ratingWatts = f.highest.ratingWatts
+	}
 	if ratingWatts > 0 {
 		row.RatingKW = new(float64(ratingWatts) / 1000)
 	}

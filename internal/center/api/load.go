@@ -16,6 +16,8 @@ import (
 // intervalLoad is what a group or one of its labels has in one interval.
 type intervalLoad struct {
 	totalWh, publishedCount int64
+	// unpublishedCount is that of the withheld and pending totals.
+	unpublishedCount int64
 	// readingCount includes the readings of totals that are not published.
 	includedCount, readingCount int64
 }
@@ -23,6 +25,7 @@ type intervalLoad struct {
 func (l *intervalLoad) add(sums *summary.Sums) {
 	l.totalWh += sums[summary.TotalWh]
 	l.publishedCount += sums[summary.PublishedCount]
+	l.unpublishedCount += sums[summary.WithheldCount]
 	l.includedCount += sums[summary.IncludedCount]
 	l.readingCount += sums[summary.EnrolledCount] + sums[summary.WithheldEnrolledCount]
 }
@@ -81,6 +84,8 @@ type loadWindow struct {
 	from, to uint32
 	// groups are those whose window is not empty.
 	groups []*group
+	// visit, unless nil, gets the intervals of each window before they are emptied, in place of the extremes.
+	visit func(from, to uint32)
 }
 
 func (w *loadWindow) findLoad(g *group, interval uint32) *intervalLoad {
@@ -105,16 +110,26 @@ func (w *loadWindow) moveTo(from, to uint32) {
 	if from == w.from && to == w.to {
 		return
 	}
+	if w.visit != nil {
+		w.visit(w.from, w.to)
+	}
 	for _, g := range w.groups {
-		for offset, load := range g.window {
-			if g.loadByLabel != nil {
-				load = g.addLabelLoads(w.from, offset, load)
-			}
-			g.load.addInterval(w.from+uint32(offset), load)
+		if w.visit == nil {
+			g.addWindow(w.from)
 		}
 		g.window = g.window[:0]
 	}
 	w.from, w.to, w.groups = from, to, w.groups[:0]
+}
+
+// addWindow adds the window, which begins with interval from, to the extremes.
+func (g *group) addWindow(from uint32) {
+	for offset, load := range g.window {
+		if g.loadByLabel != nil {
+			load = g.addLabelLoads(from, offset, load)
+		}
+		g.load.addInterval(from+uint32(offset), load)
+	}
 }
 
 // addLabelLoads empties one interval of each label's window, and returns the part of whole that is not split.

@@ -69,6 +69,8 @@ func (s *server) serveRollups(c *call) error {
 // newRollupScan extends the selected range to whole periods.
 func (s *server) newRollupScan(c *call, selected selection, sums *accumulator, limit int) (*rollupScan, error) {
 	scan := &rollupScan{server: s, call: c, selected: selected, sums: sums, limit: limit}
+	scan.groupsByKey = slices.SortedFunc(slices.Values(sums.groups),
+		func(a, b *group) int { return cmp.Compare(a.key, b.key) })
 	if _, periodEnd := sums.periods.findPeriod(selected.to - 1); selected.to > 0 && selected.from < periodEnd {
 		scan.from, _ = sums.periods.findPeriod(selected.from)
 		scan.to = min(periodEnd, max(selected.to, s.getOpenInterval()))
@@ -99,8 +101,6 @@ func (r *rollupScan) emitRollups(emit func(*client.Rollup) error) (nextCursor st
 		return "", nil
 	}
 	r.emit = emit
-	r.groupsByKey = slices.SortedFunc(slices.Values(r.sums.groups),
-		func(a, b *group) int { return cmp.Compare(a.key, b.key) })
 	r.sums.beginPeriod(r.from)
 	if err := r.addRange(r.from, r.to); errors.Is(err, errPageFull) {
 		return formatCursor(pageCursorPrefix, pageCursor{Interval: r.sums.to, To: r.selected.to}), nil
@@ -111,6 +111,14 @@ func (r *rollupScan) emitRollups(emit func(*client.Rollup) error) (nextCursor st
 		return "", err
 	}
 	return "", r.sums.emitPeriod(emit)
+}
+
+// visitWindows passes all intervals to visit, in order and a few at a time, while the groups' windows have their loads.
+func (r *rollupScan) visitWindows(visit func(from, to uint32)) error {
+	r.sums.from, r.sums.to, r.sums.loads.visit = r.from, r.to, visit // One period has them all, and is not emitted.
+	err := r.addRange(r.from, r.to)
+	r.sums.loads.moveTo(0, 0)
+	return err
 }
 
 // enterPeriod emits the current period, unless it has interval, and begins the one that does.

@@ -165,7 +165,7 @@ func (r *rollupScan) addSummarized(s *summarizedRange, from, to uint32) error {
 				return err
 			}
 		}
-		if end-from == s.to-s.from && r.sums.splitBy == partition.None {
+		if end-from == s.to-s.from && r.sums.splitBy == partition.None && r.sums.loads.visit == nil {
 			r.addWholeSeries(s)
 		}
 		for first := from; first < end; first += windowLength {

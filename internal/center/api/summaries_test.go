@@ -92,6 +92,10 @@ func TestRollupsFromSummariesEqualAScan(t *testing.T) {
 			checkEqual(t, fmt.Sprintf("seed %d: %+v", seed, query),
 				apitest.CollectRows(t, scanning.Client.ListRollups(t.Context(), query)),
 				apitest.CollectRows(t, summarizing.Client.ListRollups(t.Context(), query)))
+			scanned, err := scanning.Client.ListFeederLoads(t.Context(), query.From, query.To)
+			summarized, summaryErr := summarizing.Client.ListFeederLoads(t.Context(), query.From, query.To)
+			apitest.RequireNoError(t, errors.Join(err, summaryErr))
+			checkEqual(t, fmt.Sprintf("seed %d: feeder loads of %+v", seed, query), scanned, summarized)
 		}
 	}
 }

@@ -182,12 +182,11 @@ func appendGaps(dst []byte, gaps []client.Gap, limit int) []byte {
 		if index == limit {
 			return append(dst, "and more"...)
 		}
-		for _, text := range [...]string{
-			gap.Neighborhood, " ", start.format(gap.Start), "/", end.format(gap.End), " ",
-			gap.Status, " (", gap.Reason, ")",
-		} {
-			dst = append(dst, text...)
-		}
+		dst = append(append(dst, gap.Neighborhood...), ' ')
+		dst = append(append(dst, start.format(gap.Start)...), '/')
+		dst = append(append(dst, end.format(gap.End)...), ' ')
+		dst = append(append(dst, gap.Status...), " ("...)
+		dst = append(append(dst, gap.Reason...), ')')
 		if gap.Status == client.StatusWithheld && !gap.Final {
 			dst = append(dst, " provisionally"...)
 		}

@@ -62,6 +62,8 @@ func appendCSVText(dst, text []byte) []byte {
 	if !bytes.ContainsAny(text, quotedCharacters) {
 		return append(dst, text...)
 	}
-	dst = append(append(dst, '"'), bytes.ReplaceAll(text, []byte(`"`), []byte(`""`))...)
-	return append(dst, '"')
+	if bytes.IndexByte(text, '"') >= 0 { // ReplaceAll copies any text, and a list of gaps has megabytes.
+		text = bytes.ReplaceAll(text, []byte(`"`), []byte(`""`))
+	}
+	return append(append(append(dst, '"'), text...), '"')
 }

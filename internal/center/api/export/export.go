@@ -64,9 +64,7 @@ var formats = []Format{
 		NewTotalWriter: func(w io.Writer, options Options) Writer[client.Total] {
 			return newTotalLinesWriter(w, options.Features)
 		},
-		NewRollupWriter: func(w io.Writer) Writer[client.Rollup] {
-			return newJSONLinesWriter[client.Rollup](w, func(string) bool { return true })
-		},
+		NewRollupWriter: newRollupLinesWriter,
 	},
 	{
 		Name: "parquet", Extension: ".parquet", ContentType: "application/vnd.apache.parquet", HoldsIncluded: true,
