@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
@@ -29,7 +30,9 @@ type laneServer struct {
 	rpcgrpc.UnimplementedRaftServer
 	hasLanes bool
 	// maxSize makes it fail after that many bytes.
-	maxSize  int64
+	maxSize int64
+	// linkRate, unless it is zero, limits the bytes per second of all lanes together.
+	linkRate rate.Limit
 	registry laneRegistry
 	received bytes.Buffer
 }
@@ -58,7 +61,9 @@ func sendTestSnapshot(
 	server := schemetest.Must(transport.NewServer(files))
 	rpcgrpc.RegisterRaftServer(server, receiver)
 	network.Serve("peer:1", server)
-	network.SetRoundTrip(roundTrip)
+	if network.SetRoundTrip(roundTrip); receiver.linkRate > 0 {
+		network.SetRate(receiver.linkRate)
+	}
 	sockets := make(chan net.Conn, 2*maxLaneCount)
 	h := host.Host{Dial: func(ctx context.Context, address string) (net.Conn, error) {
 		socket, err := network.Dial(ctx, address)
@@ -104,6 +109,22 @@ func TestLanesShortenASnapshotOnALongLink(t *testing.T) {
 	}
 	if t.Log(durations); durations[true] > durations[false]/3 {
 		t.Errorf("the transfer took %v with lanes and %v without, expected a third", durations[true], durations[false])
+	}
+}
+
+func TestSnapshotFillsALongLink(t *testing.T) {
+	// setupRoundTripCount covers the measurement of the round trip, the lanes' handshakes and the receipt.
+	const gigabit, setupRoundTripCount = 125e6, 7
+	data := newSnapshotData(96 << 20)
+	for _, roundTrip := range []time.Duration{40 * time.Millisecond, 80 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			duration, err := sendTestSnapshot(t,
+				&laneServer{hasLanes: true, maxSize: 1 << 30, linkRate: gigabit}, roundTrip, data, nil)
+			share := float64(len(data)) / (duration - setupRoundTripCount*roundTrip).Seconds() / gigabit
+			if t.Logf("round trip %s: %s, or %.3f of the rate", roundTrip, duration, share); err != nil || share < 0.9 {
+				t.Errorf("the error is %v, expected none and at least 0.9 of the rate", err)
+			}
+		})
 	}
 }
 
