@@ -114,7 +114,7 @@ func TestLanesShortenASnapshotOnALongLink(t *testing.T) {
 
 func TestSnapshotFillsALongLink(t *testing.T) {
 	// setupRoundTripCount covers the measurement of the round trip, the lanes' handshakes and the receipt.
-	const gigabit, setupRoundTripCount = 125e6, 7
+	const gigabit, setupRoundTripCount = 125e6, 6
 	data := newSnapshotData(96 << 20)
 	for _, roundTrip := range []time.Duration{40 * time.Millisecond, 80 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
