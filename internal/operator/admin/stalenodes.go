@@ -56,6 +56,27 @@ func DescribeMissingQuorum(status *rpc.GetStatusResponse) string {
 	if description := describeStaleMembers(status); description != "" {
 		return "the center has no quorum: " + description
 	}
+	if absent := listAbsentMinority(status); len(absent) > 0 && status.Leader == nil {
+		return fmt.Sprintf("the center has no quorum; after a restart, its nodes wait for %s, which may have the only "+
+			"copy of a confirmed total; start each, or if its machine is lost, start its configuration elsewhere "+
+			"with an empty data directory, which counts as a lost disk", strings.Join(absent, ", "))
+	}
 	return "the center has no quorum; start its nodes, all of them if a majority was stopped, or " +
 		"restore it if most have lost their data"
+}
+
+// listAbsentMinority returns the voters that are not connected, or nil unless a majority is.
+func listAbsentMinority(status *rpc.GetStatusResponse) (names []string) {
+	connectedCount := 0
+	for _, member := range status.CenterNodes {
+		if member.Voter && member.Connected {
+			connectedCount++
+		} else if member.Voter {
+			names = append(names, newCenterIdentity(member.Node).String())
+		}
+	}
+	if connectedCount <= len(names) {
+		return nil
+	}
+	return names
 }

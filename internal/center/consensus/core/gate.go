@@ -120,7 +120,8 @@ func (c *Core) tickGate() {
 	g.ticks++
 	if g.ticks%gateWarningTicks == 0 {
 		c.logger.Warn("the restart gate is waiting for replies from a majority of voters that have caught up "+
-			"(half of an even number), or from all voters (all but one of an even number)",
+			"(half of an even number), or from all voters (all but one of an even number); start a voter whose "+
+			"machine is lost elsewhere, with an empty data directory",
 			"replied", slices.Sorted(maps.Keys(g.replies)),
 			"cluster_bootstrapped", c.GetMembership() != nil, "is_member", FindMember(c.GetMembership(), c.node) != nil)
 	}

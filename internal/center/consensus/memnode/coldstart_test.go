@@ -74,6 +74,31 @@ func TestEvenClusterStartsWithOneVoterAbsent(t *testing.T) {
 	}
 }
 
+// The survivors cannot tell the two cases apart, so no rule may start them: see journal/cold-start.md.
+func TestColdStartOfAnOddClusterWaitsForEveryVoter(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		t.Run(fmt.Sprintf("nodes=%d/only copy", size), func(t *testing.T) {
+			c, order := startCluster(t, 1, size)
+			holders, oldDisks := order[:size/2+1], map[int]*Disk{}
+			for _, i := range holders[1:] {
+				oldDisks[i] = c.disks[i].Clone()
+			}
+			c.isolateNodes(holders...)
+			c.requireCommit(t, order[0])
+			for i, disk := range oldDisks {
+				c.disks[i] = disk
+			}
+			checkColdStartWaits(t, c, order[1:], order[0])
+		})
+		t.Run(fmt.Sprintf("nodes=%d/lost machine", size), func(t *testing.T) {
+			c, order := startCluster(t, 1, size)
+			c.requireCommit(t, order[0])
+			c.disks[order[0]] = NewDisk()
+			checkColdStartWaits(t, c, order[1:], order[0])
+		})
+	}
+}
+
 func TestColdStartWithTooManyEmptyDisksWaitsForAllVoters(t *testing.T) {
 	c, order := startCluster(t, 1, 4)
 	c.isolateNodes(order[:3]...)
