@@ -134,7 +134,7 @@ func (h *head) handleDownlinkTimeout(r scheduler.Request) {
 		}
 	default:
 		d.sentAckCount = 0
-		h.meter.collector.QueueAck(&h.entry)
+		h.meter.collector.QueueForwardedAcks(&h.entry)
 	}
 }
 
@@ -185,7 +185,7 @@ func (meter *Meter) requestAddress() {
 		h.expedite()
 	default:
 		d.acks = append(d.acks, ForwardedAck{Datagram: datagram, Restore: func() {}})
-		h.meter.collector.QueueAck(&h.entry)
+		h.meter.collector.QueueForwardedAcks(&h.entry)
 	}
 }
 
@@ -247,7 +247,7 @@ func (meter *Meter) forwardAck() bool {
 	h := meter.findForwardingHead()
 	if h != nil && !meter.route.isAckQueued {
 		meter.route.isAckQueued, h.downlink.ackMeters = true, append(h.downlink.ackMeters, meter)
-		h.meter.collector.QueueAck(&h.entry)
+		h.meter.collector.QueueForwardedAcks(&h.entry)
 	}
 	return h != nil
 }
@@ -285,6 +285,6 @@ func (h *head) finishAckDelivery() {
 	h.reserveLink(false)
 	d := &h.downlink
 	if d.acks, d.sentAckCount = d.acks[d.sentAckCount:], 0; len(d.acks)+len(d.ackMeters) > 0 {
-		h.meter.collector.QueueAck(&h.entry)
+		h.meter.collector.QueueForwardedAcks(&h.entry)
 	}
 }

@@ -23,7 +23,8 @@ type Link struct {
 	reservedUntil time.Duration
 
 	requests [requestClassCount]requestQueue
-	acks     []*Entry
+	// acks and forwardedAcks are the queues of ClassAcks and ClassForwardedAcks.
+	acks, forwardedAcks []*Entry
 	// probedAt is the time of the last request of ClassProbes that preceded an ack.
 	probedAt  time.Duration
 	replies   replies
@@ -65,7 +66,8 @@ func (l *Link) Advance(meterCount int) {
 func (l *Link) CountQueued(class Class) int { return len(l.requests[class]) }
 
 func (l *Link) hasQueuedReplies() bool {
-	return len(l.acks) > 0 || !l.replies.excess.IsEmpty() || !l.UrgentSetup.IsEmpty() || !l.Setup.IsEmpty()
+	return len(l.acks)+len(l.forwardedAcks) > 0 || !l.replies.excess.IsEmpty() || !l.UrgentSetup.IsEmpty() ||
+		!l.Setup.IsEmpty()
 }
 
 func (l *Link) sendClasses(classes []Class) {
@@ -83,8 +85,10 @@ func (l *Link) sendNext(class Class) bool {
 		return l.UrgentSetup.SendNext()
 	case ClassSetup:
 		return l.Setup.SendNext() || l.sendReminder()
+	case ClassForwardedAcks:
+		return l.sendAck(&l.forwardedAcks)
 	case ClassAcks:
-		return l.sendProbeBeforeAcks() || l.sendAck() || l.replies.excess.SendNext()
+		return l.sendProbeBeforeAcks() || l.sendAck(&l.acks) || l.replies.excess.SendNext()
 	default:
 		queue := l.requests[class]
 		if len(queue) == 0 || queue[0].dueAt > l.scheduler.now {
@@ -109,18 +113,23 @@ func (l *Link) sendProbeBeforeAcks() (isSent bool) {
 }
 
 // QueueAck makes the link call Meter.SendAck for entry, unless that is queued on it already.
-func (l *Link) QueueAck(entry *Entry) {
+func (l *Link) QueueAck(entry *Entry) { l.appendAck(&l.acks, entry) }
+
+// QueueForwardedAcks is QueueAck for the entry of a head.
+func (l *Link) QueueForwardedAcks(entry *Entry) { l.appendAck(&l.forwardedAcks, entry) }
+
+func (l *Link) appendAck(queue *[]*Entry, entry *Entry) {
 	if entry.ackLink != l {
-		entry.ackLink, l.acks = l, append(l.acks, entry)
+		entry.ackLink, *queue = l, append(*queue, entry)
 	}
 }
 
-func (l *Link) sendAck() (isSent bool) {
-	if len(l.acks) == 0 {
+func (l *Link) sendAck(queue *[]*Entry) (isSent bool) {
+	if len(*queue) == 0 {
 		return false
 	}
-	entry := l.acks[0]
-	l.acks, entry.ackLink = l.acks[1:], nil
+	entry := (*queue)[0]
+	*queue, entry.ackLink = (*queue)[1:], nil
 	if entry.meter.SendAck() {
 		l.LimitRate(GetDatagramCost(wire.Overhead + wire.AckSize))
 	}

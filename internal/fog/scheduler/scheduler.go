@@ -31,6 +31,8 @@ const (
 	// ClassUrgentSetup continues a sync that has begun or that a total waits for, and ClassSetup any other sync.
 	ClassUrgentSetup
 	ClassSetup
+	// ClassForwardedAcks sends a head a bundle of acks, and ClassAcks one meter its own.
+	ClassForwardedAcks
 	ClassAcks
 
 	// The Producer sends these. A backlog total is stalled once too few of its holders have responded.
@@ -72,7 +74,8 @@ var priorities = []struct {
 	{everyStep, []Class{ClassUrgentDiagnosis}},
 	{everyStep, []Class{ClassRetries, ClassUrgentSetup}},
 	{everyStep, []Class{ClassBacklogShares}},
-	{everyStep, []Class{ClassBacklog, ClassAcks}},
+	// A backlog can fill the link for intervals. Meters without an ack for that long stop encrypting their readings.
+	{everyStep, []Class{ClassForwardedAcks, ClassBacklog, ClassAcks}},
 	// Requests to absent meters fill the window for as long as those are absent. Before the acks, they would make the
 	// live meters retry unasked.
 	{everyStep, []Class{ClassStalledShares}},

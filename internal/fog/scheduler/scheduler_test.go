@@ -71,7 +71,7 @@ func (m *fakeMeter) SendRequest() {
 }
 
 func (m *fakeMeter) SendAck() bool {
-	m.h.sent = append(m.h.sent, "ack")
+	m.h.sent = append(m.h.sent, m.name)
 	return true
 }
 
@@ -92,14 +92,15 @@ func TestClassesAreServedInTheOrderOfPriority(t *testing.T) {
 		h.isRecovering, h.sent = test.isRecovering, nil
 		h.link.Setup.Add("", func() { h.sent = append(h.sent, "setup") })
 		h.link.UrgentSetup.Add("", func() { h.sent = append(h.sent, "urgent setup") })
-		h.link.QueueAck(&h.newMeter("", 0).entry)
+		h.link.QueueAck(&h.newMeter("ack", 0).entry)
+		h.link.QueueForwardedAcks(&h.newMeter("forwarded acks", 0).entry)
 		for class := range scheduler.ClassProbes + 1 {
 			h.link.QueueRequest(&h.newMeter(classNames[class], 0).entry, class, 0)
 		}
 		h.step(t, 0)
 		expected := slices.Insert([]string{
 			"forwarded shares", "shares", "heads", "reports", "urgent diagnosis", "retries", "backlog shares",
-			"backlog", "ack", "stalled shares", "probes", "diagnosis", "setup",
+			"forwarded acks", "backlog", "ack", "stalled shares", "probes", "diagnosis", "setup",
 		}, test.urgentSetupIndex, "urgent setup")
 		if !slices.Equal(h.sent, expected) {
 			t.Errorf("%+v: the order is %q, expected %q", test, h.sent, expected)
