@@ -60,7 +60,7 @@ func (r *Relay) describePath(host Host) wire.PathAck {
 // countDelivered returns the number of entries that the parent or the fog has confirmed.
 func (r *Relay) countDelivered() int {
 	if r.isHead() {
-		return max(r.head.fetchedCount, r.head.skippedCount)
+		return r.head.fetchedCount
 	}
 	return r.parent.ackedCount
 }

@@ -90,10 +90,11 @@ func (r *Relay) handleAdvertisement(host Host, source netip.AddrPort) {
 }
 
 // leaveFullHead follows a refusal. A few large subtrees can choose one head, and exceed wire.MaxEntryCount there.
+// The meter then offers the fog its whole log, because that head may fail before its backlog has been fetched.
 func (r *Relay) leaveFullHead() {
 	p := &r.parent
 	if r.isMember && p.refusalCount >= leavingRefusalCount && r.log.count()-p.ackedCount >= backlogCount {
-		r.head.skippedCount, r.isMember, r.hasLeftHead = p.ackedCount, false, true
+		r.isMember, r.hasLeftHead = false, true
 		r.setParent(netip.AddrPort{})
 	}
 }

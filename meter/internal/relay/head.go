@@ -23,8 +23,6 @@ type headState struct {
 	// The fog has confirmed fetchedCount entries with its cursor, and has been sent sentCount. It knows that the meter
 	// holds announcedCount.
 	fetchedCount, sentCount, announcedCount int
-	// skippedCount is the number of entries that a live head had taken before the meter became one.
-	skippedCount int
 	// cursorOffset is the cursor of the first request, which counts the entries that the fog has fetched before a
 	// restart. It is added to every index and length of the log that the fog is told.
 	cursorOffset int
@@ -78,7 +76,7 @@ func (r *Relay) AddToAnswer(host Host, request wire.ReportRequest, answer *wire.
 		return nil
 	}
 	h, count := &r.head, r.log.count()
-	cursor := max(int(request.Cursor)-h.cursorOffset, r.parent.ackedCount, h.skippedCount)
+	cursor := max(int(request.Cursor)-h.cursorOffset, r.parent.ackedCount)
 	if h.announcedCount = count; count == len(answer.Reports) {
 		cursor = count // It holds only its own report.
 	}
@@ -111,7 +109,7 @@ func (r *Relay) AddToFetchAnswer(host Host, fetch wire.Fetch, answer *wire.Answe
 		h.pollDelay = time.Duration(fetch.PollDelay) * host.GetTiming().Tick()
 		h.pollDueAt, h.noticeAt = host.GetTime()+2*h.pollDelay, 0
 	}
-	cursor := min(max(int(fetch.Cursor)-h.cursorOffset, h.skippedCount), r.log.count())
+	cursor := min(max(int(fetch.Cursor)-h.cursorOffset, 0), r.log.count())
 	h.fetchedCount, h.announcedCount = cursor, r.log.count()
 	entries := slices.Clone(r.log.listFrom(cursor))
 	// Most heads without an election hold little more than their own report, and a second copy slows their round by 8%.

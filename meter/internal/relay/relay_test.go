@@ -337,6 +337,29 @@ func TestFullHeadHoldsItsChildrenBackUntilTheFogFetches(t *testing.T) {
 	}
 }
 
+// Each subtree has three quarters of the bytes that a relay may hold.
+func TestMemberThatLeavesAFullHeadAlsoDeliversWhatThatHasTaken(t *testing.T) {
+	const childCount, reportSize = 100, 120
+	m := newMesh(t, slices.Concat([]int{borderRouter, borderRouter}, make([]int, childCount),
+		slices.Repeat([]int{1}, childCount))...)
+	head, member := m.nodes[0], m.nodes[1]
+	for isMember := false; !isMember; { // Until only head is elected
+		m.startNextInterval()
+		m.runFor(8 * time.Second)
+		_, last := member.fetch()
+		isMember = last == nil
+	}
+	m.startNextInterval()
+	m.addReports(reportSize)
+	m.runFor(20 * time.Second)
+	if slots, _ := head.fetch(); !slices.Contains(slots, member.number) {
+		t.Fatalf("the head holds the slots %v, expected some of the member's", slots)
+	}
+	if slots, _ := member.fetch(); len(slots) != childCount+1 || !slices.Contains(slots, member.number) {
+		t.Errorf("the former member delivers the slots %v, expected its own and its children's", slots)
+	}
+}
+
 func TestForwardFollowsTheReportsWithinItsHopLimitEvenAfterTheDeadline(t *testing.T) {
 	m := newMesh(t, borderRouter, 0, 1, 2, 0)
 	m.addReports(wire.RelayedReportSize)
