@@ -62,7 +62,9 @@ func (meter *Meter) finishRequestOf(
 		} else if c.AddAnswer(isInTime) {
 			c.recoverFromOutage(wasDown)
 		}
-		c.answeredAt, c.sample.confirmedCount = m.now, c.sample.timeoutCount
+		if c.answeredAt, c.sample.confirmedCount = m.now, c.sample.timeoutCount; isInTime {
+			c.confirmHeadTimeouts()
+		}
 		return r, sentAt, true
 	}
 	return scheduler.Request{}, 0, false

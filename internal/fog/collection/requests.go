@@ -68,6 +68,9 @@ func (meter *Meter) requestReports() {
 	t, index := meter.findMissingTotal()
 	if t == nil || !meter.IsReachable() {
 		return
+	} else if e.mesh.now < t.getRequestStart(meter) {
+		meter.schedule(e.mesh.now)
+		return
 	} else if meter.isPolled(t.Interval) || t.leavesToTree(meter) {
 		meter.schedule(e.mesh.now + e.mesh.Timing.Tick())
 		return
@@ -78,6 +81,7 @@ func (meter *Meter) requestReports() {
 	}
 	r := scheduler.Request{Kind: scheduler.KindReports, Interval: body.Interval, OwnCount: body.OwnCount}
 	body.Sequence = meter.startRequest(r, meter.getRequestCost(t, body.OwnCount))
+	t.paceSample(meter)
 	e.source.SendRequest(meter, body)
 	if meter.needsDuplicateRequest(t) {
 		e.source.SendRequest(meter, body)

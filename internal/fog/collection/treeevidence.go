@@ -27,6 +27,9 @@ const (
 	stallTicks = 12
 	// sampleSize is the number of requests to a collector's missing meters that must time out.
 	sampleSize = 16
+	// sampleRate bounds those requests in a tick. A border router repeats each frame to a dark child for over half a
+	// second, and meanwhile receives few answers.
+	sampleRate = 4
 	// A tree that has missed maxBypassedCount reports is no evidence at all.
 	maxBypassedCount = 4
 )
@@ -37,6 +40,8 @@ type treeSample struct {
 	timeoutCount, confirmedCount int
 	// answered lists the meters whose report a request has brought first.
 	answered []*Meter
+	// nextRequestAt is the time before which no further request is sent.
+	nextRequestAt time.Duration
 }
 
 // countBypassed returns the number of reports that only a request has brought, up to maxBypassedCount.
@@ -101,7 +106,16 @@ func (t *TotalLink) getRequestStart(meter *Meter) time.Duration {
 		lastReadingAt = min(max(lastReadingAt, m.tree.grownAt), closeAt+m.Timing.Cutoff)
 	}
 	stalledAt := max(closeAt, m.tree.grownAt) + m.convertTicks(stallTicks)
-	return min(lastReadingAt+m.convertTicks(transitTicks), stalledAt) + offset
+	startAt := min(lastReadingAt+m.convertTicks(transitTicks), stalledAt)
+	return max(startAt, meter.collector.sample.nextRequestAt) + offset
+}
+
+// paceSample follows a request to meter. Where the tree is no evidence, only the window limits the requests.
+func (t *TotalLink) paceSample(meter *Meter) {
+	s := &meter.collector.sample
+	if t.usesTree(meter) && !t.mayLackRoster(meter) && s.countBypassed() < maxBypassedCount {
+		s.nextRequestAt = t.epoch.mesh.now + t.Timing.Tick()/sampleRate
+	}
 }
 
 // isChecked reports whether the requests so far are enough to leave meter to the tree. Each report that the tree has
@@ -131,7 +145,7 @@ func (t *TotalLink) isChecked(meter *Meter) bool {
 // for rerouteTicks are no reason not to ask.
 func (t *TotalLink) leavesToTree(meter *Meter) bool {
 	m := t.epoch.mesh
-	return m.now < t.getRequestStart(meter) || t.MeetsFloor() && t.isChecked(meter) &&
+	return t.MeetsFloor() && t.isChecked(meter) &&
 		(m.now < m.getRerouteEnd()+m.convertTicks(rerouteTicks) || meter.collector.isDrained())
 }
 

@@ -15,6 +15,9 @@ func (l *Link) GetTimeout() time.Duration { return l.window.GetTimeout() }
 // GetRoundTrip returns the smoothed round trip, or 0.
 func (l *Link) GetRoundTrip() time.Duration { return l.window.Smoothed }
 
+// GetBaseRoundTrip returns the round trip without queues, or 0.
+func (l *Link) GetBaseRoundTrip() time.Duration { return l.window.Base }
+
 // NeedsSamples is congestion.RoundTrip.NeedsSamples.
 func (l *Link) NeedsSamples() bool { return l.window.NeedsSamples(l.scheduler.timing) }
 

@@ -100,6 +100,11 @@ func (c radioCase) ignoreDarkMeters() radioCase {
 // useQuadrants gives each neighborhood a part of the area, and has readings available within 2 s.
 func useQuadrants(p *Plan) { p.Mesh.Multihop.Interleaved, p.Burst = false, 2*time.Second }
 
+// useFleetMesh is the most common mesh of scenarios/scale/target-fleet.yaml.
+func useFleetMesh(p *Plan) {
+	p.MeterCounts, p.LabelCounts, p.Mesh.Multihop.Collectors = []int{900, 500, 350, 250}, []int{3, 3, 0, 0}, 2
+}
+
 // useMeters divides meterCount evenly among neighborhoods of at most 500.
 func useMeters(meterCount int) func(*Plan) {
 	return func(p *Plan) {
@@ -155,6 +160,8 @@ var (
 	stormAtHalfRate      = []radioFault{disconnectStormMeters, failLeader, halveRate}
 	areaStorm            = []radioFault{disconnectAreaMeters, failLeader}
 	stormInBurst         = []radioFault{disconnectMetersInBurst, failLeader}
+	twoWaves             = []radioFault{disconnectMetersInTwoWaves}
+	darkHeads            = []radioFault{disconnectMetersInTwoWaves, disconnectPolledHeads}
 	darkAfterReport      = []radioFault{disconnectMetersAfterReport, failLeader}
 	changedAddresses     = []radioFault{changeAddresses, failLeader}
 	reboot               = []radioFault{rebootAllMeters}
@@ -206,6 +213,8 @@ var radioCases = []radioCase{
 	newTreeCase("relays-calm", newMultihopPlan(150, 1000), nil, 42),
 	newTreeCase("relays-area", newMultihopPlan(150, 1000), areaStorm, 85),
 	newTreeCase("relays-waves", newMultihopPlan(150, 1000), stormInBurst, 85).ignoreDarkMeters(),
+	newTreeCase("relays-fleet", newMultihopPlan(150, 2000, useFleetMesh), twoWaves, 70).ignoreDarkMeters(),
+	newTreeCase("relays-dark-heads", newMultihopPlan(150, 1000), darkHeads, 85).ignoreDarkMeters(),
 	newTreeCase("relays-first-1000", newMultihopPlan(150, 1000, useFirstInterval), storm, 70),
 	newTreeCase("relays-mixed-1000", newMultihopPlan(150, 1000, useMixedRelays), storm, 0),
 	newTreeCase("relays-dark-after-report", newMultihopPlan(150, 1000), darkAfterReport, 70),

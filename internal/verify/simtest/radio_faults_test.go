@@ -10,6 +10,8 @@ import (
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/wire"
+	"fogsum.example/fogsum/meter"
 )
 
 // radioFault schedules a fault. closeTime is that of the plan's last interval.
@@ -77,7 +79,10 @@ func (s *simulation) drawMeters(percent int) (meters []*meterNode) {
 	return meters
 }
 
-const stormPercent = 8
+const (
+	stormPercent                    = 8
+	firstWaveDelay, secondWaveDelay = 8 * time.Second, 24 * time.Second
+)
 
 func disconnectStormMeters(s *simulation, closeTime time.Duration) {
 	s.scheduleAt(closeTime-3*time.Second, func() {
@@ -111,6 +116,37 @@ func disconnectMetersInBurst(s *simulation, closeTime time.Duration) {
 			s.applyFault(MeterDark, &m.process, permanent)
 		})
 	}
+}
+
+// disconnectMetersInTwoWaves is the storm of scenarios/scale/target-fleet.yaml.
+func disconnectMetersInTwoWaves(s *simulation, closeTime time.Duration) {
+	for _, delay := range []time.Duration{firstWaveDelay, secondWaveDelay} {
+		s.scheduleAt(closeTime+delay, func() {
+			for _, m := range s.drawMeters(stormPercent / 2) {
+				s.applyFault(MeterDark, &m.process, permanent)
+			}
+		})
+	}
+}
+
+// disconnectPolledHeads darkens every third head that has answered a poll, with the second wave.
+func disconnectPolledHeads(s *simulation, closeTime time.Duration) {
+	var heads []*meterNode
+	s.network.interceptDatagram = func(m *meterNode, datagram *meter.Datagram) {
+		if s.now < closeTime || datagram.IsLinkLocal || slices.Contains(heads, m) {
+			return
+		}
+		if header, body, _ := wire.Split(datagram.Data); header.Type == wire.TypeAnswer &&
+			s.parseAnswer(header, body).Fetched != nil {
+			heads = append(heads, m)
+		}
+	}
+	s.scheduleAt(closeTime+secondWaveDelay, func() {
+		for chunk := range slices.Chunk(heads, 3) {
+			s.applyFault(MeterDark, &chunk[0].process, permanent)
+		}
+		s.network.interceptDatagram = nil
+	})
 }
 
 // disconnectMetersAfterReport darkens each storm meter when its report has reached a fog node.
