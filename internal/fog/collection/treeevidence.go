@@ -30,6 +30,8 @@ const (
 	// sampleRate bounds those requests in a tick. A border router repeats each frame to a dark child for over half a
 	// second, and meanwhile receives few answers.
 	sampleRate = 4
+	// headRequestCount is the number of those requests for which a poll counts, if its head has timed out.
+	headRequestCount = 3
 	// A tree that has missed maxBypassedCount reports is no evidence at all.
 	maxBypassedCount = 4
 )
@@ -40,7 +42,7 @@ type treeSample struct {
 	timeoutCount, confirmedCount int
 	// answered lists the meters whose report a request has brought first.
 	answered []*Meter
-	// nextRequestAt is the time before which no further request is sent.
+	// nextRequestAt is the time before which no further request is sent, and no poll of a silent head.
 	nextRequestAt time.Duration
 }
 
@@ -115,6 +117,13 @@ func (t *TotalLink) paceSample(meter *Meter) {
 	s := &meter.collector.sample
 	if t.usesTree(meter) && !t.mayLackRoster(meter) && s.countBypassed() < maxBypassedCount {
 		s.nextRequestAt = t.epoch.mesh.now + t.Timing.Tick()/sampleRate
+	}
+}
+
+// paceSample precedes a poll. A head that has timed out is probably a dark child of the border router.
+func (h *head) paceSample() {
+	if m, s := h.getMesh(), &h.meter.collector.sample; h.expectsPolls && h.silentCount > 0 {
+		s.nextRequestAt = max(s.nextRequestAt, m.now) + headRequestCount*m.Timing.Tick()/sampleRate
 	}
 }
 
