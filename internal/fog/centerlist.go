@@ -19,6 +19,7 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
+	"fogsum.example/fogsum/internal/fog/tuning"
 	"fogsum.example/fogsum/internal/platform/atomicfile"
 	"fogsum.example/fogsum/internal/platform/config"
 	"fogsum.example/fogsum/internal/platform/host"
@@ -66,6 +67,7 @@ type centerList struct {
 	// listedMembers holds members once the center itself has listed them. A heartbeat reads it
 	// without the mutex, which is held during a write to the disk.
 	listedMembers atomic.Value
+	pacer         redialPacer
 
 	mutex sync.Mutex
 	// conns has the members and the addresses of listFallbacks.
@@ -78,6 +80,11 @@ type centerList struct {
 	preferredIndex int
 	// returnAt is the time at which a node that has left order[0] next tries to return to it.
 	returnAt time.Time
+	// hasFirstStopped means that order[0] has been without a connection since this node left it.
+	hasFirstStopped bool
+	// upkeep is nil unless runUpkeep is scheduled or running.
+	upkeep   *time.Timer
+	isClosed bool
 	// peerMembers maps a fog node to its listedMembers.
 	peerMembers map[uint32][]string
 }
@@ -86,6 +93,7 @@ func newCenterList(c *config.Fog, h host.Host, logger *slog.Logger) (*centerList
 	l := &centerList{
 		config: c, host: h, logger: logger, failureLog: rate.Sometimes{Interval: time.Minute},
 		conns: map[string]centerConn{}, storedMembers: c.Centers, peerMembers: map[uint32][]string{},
+		pacer: redialPacer{meanDelay: upkeepDelayFactor * tuning.GetFailureTimeout(c.Deployment.Timing)},
 	}
 	if err := l.setMembers(c.Centers); err != nil {
 		l.Close()
@@ -121,7 +129,7 @@ func (l *centerList) setMembers(members []string) error {
 	for _, address := range addresses {
 		if l.conns[address].ClientConn == nil {
 			conn, traffic, err := transport.DialObservedBackhaul(l.host, l.config.TLS, address,
-				pki.Identity{Role: pki.RoleCenter, Node: pki.AnyNode})
+				pki.Identity{Role: pki.RoleCenter, Node: pki.AnyNode}, l.pacer.awaitRedial)
 			if err != nil {
 				return fmt.Errorf("%q: %w", address, err)
 			}
@@ -256,6 +264,7 @@ func (l *centerList) recordFailure(address string) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.order[l.preferredIndex] == address {
+		l.hasFirstStopped = l.hasFirstStopped && l.preferredIndex != 0
 		l.preferredIndex, l.returnAt = (l.preferredIndex+1)%len(l.order), time.Now().Add(returnDelay)
 	}
 }
@@ -292,6 +301,9 @@ func (l *centerList) ConnectAll() {
 func (l *centerList) Close() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if l.isClosed = true; l.upkeep != nil {
+		l.upkeep.Stop()
+	}
 	for _, conn := range l.conns {
 		_ = conn.Close()
 	}

@@ -68,7 +68,7 @@ type CenterPool struct {
 	mayCompress atomic.Bool
 }
 
-// NewCenterPool returns a pool that connects to each center node when it first needs that node.
+// NewCenterPool returns a pool that connects to a center node when it needs that node, or would need it next.
 func NewCenterPool(c *config.Fog, h host.Host, logger *slog.Logger) (*CenterPool, error) {
 	list, err := newCenterList(c, h, logger)
 	if err != nil {
@@ -135,6 +135,8 @@ func (p *CenterPool) Exchange(ctx context.Context, request *rpc.ExchangeRequest)
 		}).Stop()
 		select {
 		case response := <-responses:
+			p.pacer.recordExchange(true)
+			p.scheduleUpkeep()
 			if p.isFailureLogged.Swap(false) {
 				p.logger.Info("the center is reachable again")
 			}
@@ -144,6 +146,7 @@ func (p *CenterPool) Exchange(ctx context.Context, request *rpc.ExchangeRequest)
 		}
 	}
 	if !isAbandoned() {
+		p.pacer.recordExchange(false)
 		p.failureLog.Do(func() {
 			p.isFailureLogged.Store(true)
 			p.logger.Warn("cannot reach the center", "error", errors.Join(causes...))

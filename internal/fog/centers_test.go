@@ -77,6 +77,7 @@ func (c *scriptedCenter) Exchange(ctx context.Context, request *rpc.ExchangeRequ
 type poolFixture struct {
 	*CenterPool
 	network *transporttest.Network
+	links   centerLinks
 	log     bytes.Buffer
 }
 
@@ -107,7 +108,7 @@ func startCenterPool(t *testing.T, centers ...*scriptedCenter) *poolFixture {
 func (f *poolFixture) startPool(t *testing.T, nodeConfig config.Fog, centers ...string) {
 	t.Helper()
 	nodeConfig.Centers = centers
-	pool, err := NewCenterPool(&nodeConfig, host.Host{Dial: f.network.Dial}, slog.New(slog.NewTextHandler(&f.log, nil)))
+	pool, err := NewCenterPool(&nodeConfig, host.Host{Dial: f.dialCenter}, slog.New(slog.NewTextHandler(&f.log, nil)))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -118,7 +118,7 @@ func (f *follower) dialNode(address string) (conn connection, err error) {
 	defer f.mutex.Unlock()
 	if conn = f.connections[address]; conn.ClientConn == nil {
 		conn.ClientConn, conn.traffic, err = transport.DialObservedBackhaul(f.Host, f.tls, address,
-			pki.Identity{Role: pki.RoleCenter, Node: pki.AnyNode})
+			pki.Identity{Role: pki.RoleCenter, Node: pki.AnyNode}, nil)
 		if err == nil {
 			f.connections[address] = conn
 		}

@@ -115,6 +115,7 @@ func (f *fleet) measureLeaderFailure(ctx context.Context) {
 	result := f.runBurst(ctx, follower, leader.kill)
 	fmt.Println("burst with the leader killed:", result)
 	f.figures.LeaderKilledLastTotalSeconds = max(f.figures.LeaderKilledLastTotalSeconds, roundSeconds(result.maximum))
+	f.figures.LeaderKilledUnreachableCount = max(f.figures.LeaderKilledUnreachableCount, result.UnreachableCount)
 	f.measurePhase("  restart until all keys are derived", func() {
 		f.measurePhase("  restart until ready", func() {
 			f.cluster.startNode(ctx, leader)

@@ -97,6 +97,9 @@ func (n *nodeProcess) waitForStatus(
 	ctx context.Context, condition func(*rpc.GetStatusResponse) bool,
 ) *rpc.GetStatusResponse {
 	return callUntilAvailable(func() (*rpc.GetStatusResponse, error) {
+		if n.child != nil && n.readStatusBytes("VmRSS") == 0 {
+			return nil, fmt.Errorf("node %d has exited, see %s", n.config.Node, n.logPath)
+		}
 		response, err := n.admin.GetStatus(ctx, &rpc.GetStatusRequest{})
 		if err == nil && !condition(response) {
 			err = status.Errorf(codes.Unavailable, "node %d has not reached the expected status", n.config.Node)

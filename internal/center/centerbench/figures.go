@@ -21,6 +21,8 @@ type figures struct {
 	// ElectionCount is the number of new terms from the start of the fog nodes to the end of those bursts.
 	ElectionCount                uint64  `json:"election_count"`
 	LeaderKilledLastTotalSeconds float64 `json:"leader_killed_last_total_s,omitempty"`
+	// LeaderKilledUnreachableCount is UnreachableCount for the bursts with the leader killed.
+	LeaderKilledUnreachableCount int `json:"leader_killed_unreachable_fog_node_count"`
 	// MaxResidentBytes is the peak of any center node in the whole run.
 	MaxResidentBytes int64              `json:"max_rss_bytes"`
 	PhaseSeconds     map[string]float64 `json:"phase_s"`

@@ -16,17 +16,29 @@ type dialer struct {
 	dialTCP func(ctx context.Context, address string) (net.Conn, error)
 	address string
 	backoff *rejectionBackoff
+	// awaitRedial may be nil.
+	awaitRedial func(context.Context)
+	hasFailed   atomic.Bool
 	// resolved is the IP address of the latest connection.
 	resolved atomic.Pointer[net.TCPAddr]
 }
 
-// dial starts an attempt every attemptInterval and cancels none until one has a
-// result, so neither the round trip nor name resolution has to fit a timeout.
-// Repeated attempts use the resolved address, which needs no DNS server.
 func (d *dialer) dial(ctx context.Context, _ string) (net.Conn, error) {
+	if d.awaitRedial != nil && d.hasFailed.Load() {
+		d.awaitRedial(ctx)
+	}
 	if err := d.backoff.checkAttempt(time.Now()); err != nil {
 		return nil, err
 	}
+	connection, err := d.raceAttempts(ctx)
+	d.hasFailed.Store(err != nil)
+	return connection, err
+}
+
+// raceAttempts starts an attempt every attemptInterval and cancels none until one has a
+// result, so neither the round trip nor name resolution has to fit a timeout.
+// Repeated attempts use the resolved address, which needs no DNS server.
+func (d *dialer) raceAttempts(ctx context.Context) (net.Conn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	connections := make(chan net.Conn)

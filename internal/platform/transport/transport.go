@@ -93,21 +93,22 @@ func NewAdmittingServer(files pki.Files, acquire AcquireFunc, options ...grpc.Se
 // Dial returns a connection to address that is established on first use, and
 // only with the identity expected, whose Node may be pki.AnyNode.
 func Dial(h host.Host, files pki.Files, address string, expected pki.Identity) (*grpc.ClientConn, error) {
-	return newClient(h, files, address, expected, keepaliveInterval, &Traffic{})
+	return newClient(h, files, address, expected, keepaliveInterval, &Traffic{}, nil)
 }
 
 // DialBackhaul is Dial with rare pings, for a caller that sends heartbeats or polls while it
 // waits. The stall timeout then detects a broken connection.
 func DialBackhaul(h host.Host, files pki.Files, address string, expected pki.Identity) (*grpc.ClientConn, error) {
-	return newClient(h, files, address, expected, backhaulKeepaliveInterval, &Traffic{})
+	return newClient(h, files, address, expected, backhaulKeepaliveInterval, &Traffic{}, nil)
 }
 
-// DialObservedBackhaul is DialBackhaul, and also returns the traffic from address.
+// DialObservedBackhaul is DialBackhaul, and also returns the traffic from address. awaitRedial, unless nil, delays
+// each connection attempt that follows a failed one. Calls fail at once meanwhile.
 func DialObservedBackhaul(
-	h host.Host, files pki.Files, address string, expected pki.Identity,
+	h host.Host, files pki.Files, address string, expected pki.Identity, awaitRedial func(context.Context),
 ) (*grpc.ClientConn, *Traffic, error) {
 	traffic := &Traffic{start: time.Now()}
-	conn, err := newClient(h, files, address, expected, backhaulKeepaliveInterval, traffic)
+	conn, err := newClient(h, files, address, expected, backhaulKeepaliveInterval, traffic, awaitRedial)
 	return conn, traffic, err
 }
 
@@ -118,14 +119,16 @@ func Listen(ctx context.Context, address string) (net.Listener, error) {
 
 func newClient(
 	h host.Host, files pki.Files, address string, expected pki.Identity, pingInterval time.Duration, traffic *Traffic,
+	awaitRedial func(context.Context),
 ) (*grpc.ClientConn, error) {
 	source, err := files.Load()
 	if err != nil {
 		return nil, fmt.Errorf("load TLS files: %w", err)
 	}
 	rejections := &rejectionBackoff{source: source}
+	d := &dialer{dialTCP: h.Dial, address: address, backoff: rejections, awaitRedial: awaitRedial}
 	return grpc.NewClient("passthrough:///"+address,
-		grpc.WithContextDialer((&dialer{dialTCP: h.Dial, address: address, backoff: rejections}).dial),
+		grpc.WithContextDialer(d.dial),
 		grpc.WithTransportCredentials(
 			clientCredentials{credentials.NewTLS(nil), source, expected, rejections, traffic}),
 		grpc.WithDefaultCallOptions(
