@@ -74,6 +74,8 @@ type periodSums struct {
 type membership struct {
 	*span
 	group *group
+	// neighborhoodID saves each gap two cache misses.
+	neighborhoodID string
 	// latestGap is shared by the spans of one neighborhood in one group.
 	latestGap *gapPosition
 }
@@ -94,7 +96,7 @@ func newAccumulator(spans []span, groupBy string, periods calendar) *accumulator
 			groupByKey[key] = &group{key: key}
 			a.groups = append(a.groups, groupByKey[key])
 		}
-		m := membership{span: s, group: groupByKey[key], latestGap: &gapPosition{}}
+		m := membership{span: s, group: groupByKey[key], neighborhoodID: s.neighborhood.ID, latestGap: &gapPosition{}}
 		if index > 0 && spans[index-1].neighborhood == s.neighborhood && a.memberships[index-1].group == m.group {
 			m.latestGap = a.memberships[index-1].latestGap
 		}
@@ -247,7 +249,7 @@ func (a *accumulator) addGap(m *membership, from, to uint32, row *outcome.Outcom
 		if a.maxGapCount > 0 && len(g.missing) >= a.maxGapCount {
 			return
 		}
-		gap.Neighborhood, gap.Start = m.neighborhood.ID, a.periods.getStartTime(from)
+		gap.Neighborhood, gap.Start = m.neighborhoodID, a.periods.getStartTime(from)
 		latest.index = len(g.missing)
 		g.missing = append(g.missing, gap)
 	}

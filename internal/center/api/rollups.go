@@ -86,8 +86,9 @@ type rollupScan struct {
 	sums     *accumulator
 	// groupsByKey has the groups of sums, sorted.
 	groupsByKey []*group
-	// firstSpanIndexes maps each neighborhood to the index of its first span. findSpan builds it.
-	firstSpanIndexes map[uint32]int
+	// lastCells has the neighborhood and the last interval of each span, in little enough memory for the processor's
+	// cache. findSpan builds it.
+	lastCells []uint64
 	// The intervals from <= t < to are read. Both are zero if no period overlaps the selection.
 	from, to uint32
 	limit    int

@@ -246,18 +246,12 @@ func (r *rollupScan) listWithheld(s *summarizedRange, end summary.Gap) error {
 
 // findSpan returns the index of the selected span that has gap.
 func (r *rollupScan) findSpan(gap summary.Gap) (index int, found bool) {
-	spans := r.selected.spans
-	if r.firstSpanIndexes == nil {
-		r.firstSpanIndexes = make(map[uint32]int, len(spans))
-		for index := range slices.Backward(spans) {
-			r.firstSpanIndexes[spans[index].neighborhood.Number] = index
+	if r.lastCells == nil {
+		for _, selected := range r.selected.spans {
+			r.lastCells = append(r.lastCells, uint64(selected.neighborhood.Number)<<32|uint64(selected.to-1))
 		}
 	}
-	first, found := r.firstSpanIndexes[gap.Neighborhood]
-	for index = first; found && index < len(spans) && spans[index].neighborhood == spans[first].neighborhood; index++ {
-		if spans[index].from <= gap.Interval && gap.Interval < spans[index].to {
-			return index, true
-		}
-	}
-	return 0, false
+	index, _ = slices.BinarySearch(r.lastCells, uint64(gap.Neighborhood)<<32|uint64(gap.Interval))
+	return index, index < len(r.lastCells) && uint32(r.lastCells[index]>>32) == gap.Neighborhood &&
+		r.selected.spans[index].from <= gap.Interval
 }

@@ -1,7 +1,7 @@
 package export
 
 // A year of the fleet has millions of gaps, on which the JSON library's reflection would spend most of a request.
-// See journal/history-rollups.md.
+// See journal/feeder-load.md.
 
 import (
 	"bytes"
