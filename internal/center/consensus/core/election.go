@@ -72,7 +72,7 @@ func (c *Core) tickElection() {
 	}
 	e.elapsed++
 	if c.hasLeader() && e.elapsed >= leaderTimeoutTicks {
-		c.forgetLeader()
+		c.forgetLeader("no message within the timeout")
 	}
 	if e.elapsed >= e.timeout {
 		c.startCampaign()
@@ -88,8 +88,9 @@ func (c *Core) startCampaign() {
 	}
 }
 
-func (c *Core) forgetLeader() {
+func (c *Core) forgetLeader(cause string) {
 	leader := c.election.leader
+	c.logger.Info("this node has lost the center's leader", "leader", toNode(leader), "cause", cause)
 	c.stepLibrary(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
 	c.observeLeader()
 	c.expediteElection(leader)
@@ -148,7 +149,7 @@ func (c *Core) abortRequests() {
 // harmless: nodes that still hear the leader ignore the pre-vote.
 func (c *Core) ReportDisconnect(peer uint32) {
 	if peer != c.node && c.election.leader == toRaftID(peer) {
-		c.forgetLeader()
+		c.forgetLeader("its connection has closed")
 	}
 }
 
