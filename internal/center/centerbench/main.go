@@ -38,7 +38,7 @@ var (
 	publishesInKeySetup = flag.Bool("key-setup-burst", false, "publish an interval halfway through -key-setup")
 	locatesMeters       = flag.Bool("key-setup-lookups", false, "also look up each meter, as after a rotation")
 	statusPollerCount   = flag.Int("status-pollers", 1, "clients that poll each node's status during -key-setup")
-	feedFollowerCount   = flag.Int("feed-followers", 0, "further clients that follow the first node's feed in the bursts")
+	feedFollowerCount   = flag.Int("feed-followers", 0, "further readers of the first node's feed in the bursts")
 	backlogLength       = flag.Int("backlog", 0, "intervals of overdue totals that drain before the bursts")
 	roundTrip           = flag.Duration("round-trip", 0, "delay between center nodes, and to the fog nodes")
 	exportDuration      = flag.Duration("exports", 0, "time for which one node serves concurrent exports")
