@@ -122,31 +122,47 @@ func (c *center) uploadEpochKeys(f *fleet, ids []string) {
 }
 
 // applySigned applies the file, while a fog node commits one small write after another. A total needs two writes.
+// The fsyncs of an unrelated file on the same disk tell a stall of the machine from one of the center.
 func (c *center) applySigned(name string) {
+	control := schemetest.Must(os.Create("fsync-control"))
+	defer control.Close()
+	syncControl := func() {
+		schemetest.Must(control.WriteString("x"))
+		requireNoError(control.Sync())
+	}
 	c.useFogNode(0, func(commit func(...*rpc.Operation)) {
 		key := schemetest.Must(c.client.FetchSchedule(c.ctx, "n0")).GetLatest().ListRemainingMembers()[0].Key
-		probeDuring := func(run func()) (latencies []time.Duration) {
-			done := make(chan struct{})
-			go func() { run(); close(done) }()
-			for {
-				start := time.Now()
-				commit(&rpc.Operation{Kind: &rpc.Operation_StoreCapabilities{
-					StoreCapabilities: &rpc.StoreCapabilities{MeterKey: key[:], Capabilities: 1},
-				}})
-				latencies = append(latencies, time.Since(start).Round(time.Millisecond))
-				select {
-				case <-done:
-					return slices.Sorted(slices.Values(latencies))
-				case <-time.After(probePeriod):
-				}
-			}
+		write := func() {
+			commit(&rpc.Operation{Kind: &rpc.Operation_StoreCapabilities{
+				StoreCapabilities: &rpc.StoreCapabilities{MeterKey: key[:], Capabilities: 1},
+			}})
 		}
-		idle := probeDuring(func() { time.Sleep(3 * time.Second) })
-		busy := probeDuring(func() { runCommand("apply "+name, nil, "roster apply signed") })
-		fmt.Printf("  %d writes meanwhile: median %s, 99th percentile %s, slowest %s (before it: %s)\n", len(busy),
-			busy[len(busy)/2], busy[len(busy)*99/100], busy[len(busy)-1], idle[len(idle)-1])
+		idle := probeDuring(write, func() { time.Sleep(3 * time.Second) })
+		var busy []time.Duration
+		fsyncs := probeDuring(syncControl, func() {
+			busy = probeDuring(write, func() { runCommand("apply "+name, nil, "roster apply signed") })
+		})
+		fmt.Printf("  %d writes meanwhile: median %s, 99th percentile %s, slowest %s",
+			len(busy), busy[len(busy)/2], busy[len(busy)*99/100], slices.Max(busy))
+		fmt.Printf(" (before it: %s; fsync alone: %s)\n", slices.Max(idle), slices.Max(fsyncs))
 	})
 	c.waitUntilPrepared()
+}
+
+// probeDuring calls probe repeatedly until run returns, and returns its latencies in ascending order.
+func probeDuring(probe, run func()) (latencies []time.Duration) {
+	done := make(chan struct{})
+	go func() { run(); close(done) }()
+	for {
+		start := time.Now()
+		probe()
+		latencies = append(latencies, time.Since(start).Round(time.Millisecond))
+		select {
+		case <-done:
+			return slices.Sorted(slices.Values(latencies))
+		case <-time.After(probePeriod):
+		}
+	}
 }
 
 // checkMembers compares each latest roster with the fleet.
