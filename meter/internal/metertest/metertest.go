@@ -49,6 +49,8 @@ type Fixture struct {
 	Out        step.Output
 	Storage    *state.MemoryStorage
 	Deployment *deployment.Deployment
+	// IsUploadLost, if set, is called for each key upload that RunFor would answer.
+	IsUploadLost func() bool
 	// rosters are those that the fog serves, in ascending order of their epochs.
 	rosters []*roster.Roster
 	server  *rostersync.Server
@@ -214,7 +216,9 @@ func (f *Fixture) reply(datagram []byte) {
 		if header.Type = wire.TypeSyncReply; rostersync.IsTimeRequest(body) {
 			f.Deliver(header, rostersync.MakeTimeReply(body, rostersync.Times{Center: f.Now.Wall}))
 		} else if rostersync.GetUploadedKey(body) != nil {
-			f.Deliver(header, f.server.RespondToUpload(f.Device.PublicKey, body, true))
+			if f.IsUploadLost == nil || !f.IsUploadLost() {
+				f.Deliver(header, f.server.RespondToUpload(f.Device.PublicKey, body, true))
+			}
 		} else if _, isNotice := rostersync.ParseClockNotice(body); !isNotice {
 			f.Deliver(header, Must(f.server.Respond(f.Device.PublicKey, body)))
 		}

@@ -27,13 +27,15 @@ type mode struct {
 	hasShortUrgentBackoff bool
 	// confirmsAtSendTime is needed because no request confirms a reading, so after an outage every meter asks.
 	confirmsAtSendTime bool
+	// defersUploadRetries leaves a full link to the reports, for which no window would make room.
+	defersUploadRetries bool
 }
 
 var modes = [...]mode{
 	membership.Direct: {}, membership.Relayed: {},
 	membership.NAT: {
 		checksForReset: true, asksAllAfterPause: true, suppressesOverdueConfirmation: true, hasShortUrgentBackoff: true,
-		confirmsAtSendTime: true,
+		confirmsAtSendTime: true, defersUploadRetries: true,
 	},
 }
 
@@ -138,7 +140,9 @@ func (s *Syncer) checkTimer(now step.Time) (isDue, isUrgent bool) {
 		isUrgent = s.session.request != nil || s.Outbox.HasUnencryptedReading() ||
 			s.Directory.CountEnrolledEpochs() == 0
 	}
-	isDue = s.session.isShortExchangeInProgress() && timer.Due <= now.Monotonic
+	isUploadRetry := s.session.phase == phaseKeyUpload && s.session.activity != progressing
+	isDeferred := isUploadRetry && modes[s.n.Mode].defersUploadRetries && s.Link.GetCongestedTime() > 0
+	isDue = s.session.isShortExchangeInProgress() && !isDeferred && timer.Due <= now.Monotonic
 	return isDue || s.Link.ExpireOrArmSetup(now, timer, isUrgent), isUrgent
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/protocol/wire"
+	"fogsum.example/fogsum/meter/internal/link"
 	"fogsum.example/fogsum/meter/internal/metertest"
 )
 
@@ -66,4 +67,27 @@ func TestDeferredShareRequestIsAnsweredAfterItsRoster(t *testing.T) {
 	metertest.CheckEqual(t, "epoch count", 2, len(f.GetNeighborhood().Epochs))
 	metertest.CheckEqual(t, "IsRunning", false, syncer.IsRunning())
 	metertest.CheckError(t, f.Out.Events[0].Err, "not a share holder of that epoch in that interval")
+}
+
+func TestKeyUploadIsRetriedDuringACollectionUnlessTheLinkBehindANATIsFull(t *testing.T) {
+	for _, roundTime := range []time.Duration{time.Second, 40 * time.Second} {
+		f := metertest.NewUnenrolled(metertest.Options{HasNAT: true})
+		timing, retryCount := f.Deployment.Timing, 0
+		f.AdvanceToClose(first, -5*time.Second)
+		f.IsUploadLost = func() bool {
+			if age := f.Now.Wall.Sub(timing.CloseTime(first)); age >= 0 && age < timing.Deadline {
+				retryCount++
+			}
+			return true
+		}
+		f.RunFor(time.Second)
+		metertest.Must(0, f.Link.SetSchedule(link.Schedule{RoundTime: roundTime, SendDelay: time.Second}))
+		f.RunFor(timing.Deadline + 4*time.Second)
+		syncer := f.Rosters.GetSyncer(f.GetNeighborhood())
+		metertest.CheckEqual(t, "presence of retries", roundTime < timing.Burst(), retryCount > 0)
+		metertest.CheckEqual(t, "IsRunning at the deadline", true, syncer.IsRunning())
+		f.IsUploadLost = nil
+		f.RunFor(timing.Interval - timing.Deadline)
+		metertest.CheckEqual(t, "IsRunning at the next close", false, syncer.IsRunning())
+	}
 }
