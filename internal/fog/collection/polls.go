@@ -157,7 +157,12 @@ func (meter *Meter) GetDrainDelay() time.Duration {
 		startAt = max(startAt, backlogAt+m.Timing.Deadline-m.Timing.RetryLimit())
 	}
 	period := min(3*meter.collector.GetRoundTime(), m.Timing.Interval/2)
-	return startAt - m.now + time.Duration(m.random.Int64N(int64(period)))
+	pollAt := startAt + time.Duration(m.random.Int64N(int64(period)))
+	hasIdlePeriod := m.Timing.Interval >= 2*m.Timing.Deadline
+	if hasIdlePeriod && pollAt >= m.GetCloseTime(m.closedInterval+1)-m.Timing.RadioTimeout() {
+		return 0 // The poll would meet the next reports, and get no request. The next receipt sets another.
+	}
+	return pollAt - m.now
 }
 
 func (meter *Meter) isNeededForDrain() bool {

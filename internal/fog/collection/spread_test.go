@@ -1,6 +1,7 @@
 package collection_test
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 	"testing"
@@ -147,5 +148,37 @@ func TestOnlyALastingOverloadSpreadsReportsBeyondTheLimit(t *testing.T) {
 		if s.runCommands("handover", "report 81"); (s.getLastSendDelay() - extended).Abs() > time.Millisecond {
 			t.Errorf("the next leader's last send delay is %s, expected %s", s.getLastSendDelay(), extended)
 		}
+	}
+}
+
+// Slot 99 has no reading, and the last retries of eight other meters arrive just before the last seal time.
+func TestTotalWhoseLastRetriesArriveOnAFullCellMeetsItsDeadline(t *testing.T) {
+	s := &script{harness: newHarness(t), interval: firstInterval}
+	s.startBehindSlowNAT(40 * time.Second)
+	s.runCommands("skip 1s", "report 0-90 400ms", "skip 75s")
+	lastSealAt := s.epoch.FindTotal(firstInterval).GetLastSealTime() - closeAt
+	s.runCommands(fmt.Sprint("skip ", lastSealAt-6*time.Second), "report 91-98 500ms",
+		fmt.Sprint("reach seal 99 ", lastSealAt+time.Second, " ", lastSealAt+(timing.Deadline-lastSealAt)/3))
+	if s.epoch.FindTotal(firstInterval).IsLate() {
+		t.Error("the total is postponed, expected a seal before its deadline")
+	}
+}
+
+func TestBacklogPollsOnAFullLinkAvoidTheNextCollection(t *testing.T) {
+	s := &script{harness: newHarness(t), interval: firstInterval}
+	s.runCommands("backlog 1", "dark 0-99")
+	s.startBehindSlowNAT(40 * time.Second)
+	s.runCommands("skip 740s", "report 0-94 500ms", "skip 790s")
+	nextCloseAt, pollCount := closeAt+timing.Interval, 0
+	for range 100 {
+		delay := s.epoch.GetMeter(99).GetDrainDelay()
+		if s.now+delay >= nextCloseAt {
+			t.Fatalf("the poll is due %s after the next close, expected a time before it", s.now+delay-nextCloseAt)
+		} else if delay > 0 {
+			pollCount++
+		}
+	}
+	if pollCount == 0 {
+		t.Error("no delay is positive, expected some")
 	}
 }
