@@ -163,9 +163,13 @@ func (e *Epoch) resetAfterOutage(c *Collector) {
 		isPostponed := meter.GetTimeoutCount() > 0 && meter.isQueued() && meter.entry.GetDueTime() > e.mesh.now
 		meter.liveness.ResetTimeouts()
 		if meter.getState() != liveness.Responsive || meter.isQueuedAs(scheduler.ClassProbes) || isPostponed {
-			meter.liveness.ResetAfterOutage(liveness.Outage{
+			outage := liveness.Outage{
 				StartAt: c.answeredAt, IsLinkLossy: meter.isLinkLossy(), HasLinkQueued: c.HasQueued(),
-			})
+			}
+			if meter.head.isCurrent() { // Each of its polls has asked for its own report too.
+				outage.ConfirmedCount = meter.head.confirmedCount
+			}
+			meter.liveness.ResetAfterOutage(outage)
 			meter.schedule(e.mesh.now)
 		}
 	}

@@ -120,6 +120,17 @@ func (t *TotalLink) paceSample(meter *Meter) {
 	}
 }
 
+// getPollStart returns the time before which the head gets no poll. One that is lost yields to the sample.
+func (h *head) getPollStart() time.Duration {
+	startAt := h.meter.collector.sample.nextRequestAt
+	if !h.expectsPolls || !h.isSilent() {
+		return minTime
+	} else if h.state == headLost {
+		return startAt + h.getMesh().Timing.Tick()/sampleRate
+	}
+	return startAt
+}
+
 // paceSample precedes a poll. A head that has timed out is probably a dark child of the border router.
 func (h *head) paceSample() {
 	if m, s := h.getMesh(), &h.meter.collector.sample; h.expectsPolls && h.silentCount > 0 {
@@ -168,14 +179,19 @@ func (h *head) blocksSeal() bool {
 
 // getRerouteEnd returns the time by which every live meter that uses the tree has handed its report to a live head.
 func (m *Mesh) getRerouteEnd() time.Duration {
-	closeAt := m.GetCloseTime(m.closedInterval)
-	failedAt := closeAt + m.Timing.Burst()
+	end := m.getFirstRerouteEnd()
 	for _, h := range m.tree.heads {
 		if h.isSilent() && h.hasAnswered {
-			failedAt = max(failedAt, h.silentSince+m.convertTicks(idleProbeTicks))
+			end = max(end, h.silentSince+m.convertTicks(idleProbeTicks+rerouteTicks))
 		}
 	}
-	return max(failedAt+m.convertTicks(rerouteTicks), closeAt+m.Timing.Cutoff-m.Timing.RadioTimeout())
+	return end
+}
+
+// getFirstRerouteEnd is getRerouteEnd without a failed head.
+func (m *Mesh) getFirstRerouteEnd() time.Duration {
+	return m.GetCloseTime(m.closedInterval) +
+		max(m.Timing.Burst()+m.convertTicks(rerouteTicks), m.Timing.Cutoff-m.Timing.RadioTimeout())
 }
 
 // isDrained reports whether the leader has fetched all that the heads of c have received by getRerouteEnd.

@@ -182,6 +182,8 @@ type Outage struct {
 	StartAt time.Duration
 	// IsLinkLossy is the argument of GetState. HasLinkQueued means that the link has been at its capacity.
 	IsLinkLossy, HasLinkQueued bool
+	// ConfirmedCount is the number of the meter's misses that are known to precede it.
+	ConfirmedCount int
 }
 
 // ResetAfterOutage discards the misses that outage explains. A meter that was absent before it gets only one more
@@ -193,7 +195,7 @@ func (d *Detector) ResetAfterOutage(outage Outage) {
 	case state == Unresponsive && d.unresponsiveAt < outage.StartAt && !outage.HasLinkQueued:
 		d.missCount = unresponsiveThreshold - 1
 	default:
-		d.missCount = 0
+		d.missCount = uint8(min(int(d.missCount), outage.ConfirmedCount, unresponsiveThreshold-1))
 	}
 }
 

@@ -64,6 +64,11 @@ func TestOutageExplainsOnlyTheMissesWithinIt(t *testing.T) {
 			6, liveness.Outage{StartAt: time.Minute, HasLinkQueued: true},
 			[2]liveness.State{liveness.Responsive, liveness.Suspected},
 		},
+		{
+			6, liveness.Outage{HasLinkQueued: true, ConfirmedCount: 4},
+			[2]liveness.State{liveness.Suspected, liveness.Unresponsive},
+		},
+		{3, liveness.Outage{ConfirmedCount: 2}, [2]liveness.State{liveness.Suspected, liveness.Suspected}},
 		{28, liveness.Outage{}, [2]liveness.State{liveness.Dormant, liveness.Offline}},
 	} {
 		d := newDetector(test.missCount)

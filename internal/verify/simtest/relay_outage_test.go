@@ -41,7 +41,7 @@ func TestRelaysWithShortIntervalsRecoverFromAnOutage(t *testing.T) {
 func TestRelaysWithAnIntervalBelowTheDeadlineRecoverFromAnOutage(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "relays-keep-backlog", "^([^;]* is published after [^;]*;?)+$", func() error {
-		for seed := range uint64(32) { // One seed in six has a late total, but every total must be published.
+		for seed := range uint64(32) { // One seed in six has a late total. The search ends at the first failure.
 			if m, _ := newRelayOutageCase(100 * time.Second).measureSeed(seed); len(m.failures) > 0 {
 				return errors.New(strings.Join(m.failures, "; "))
 			}
