@@ -266,15 +266,19 @@ func (r *scenarioRun) damageDatagram(m *meterNode, datagram *meter.Datagram, act
 func (r *scenarioRun) interceptMeters() {
 	isCopy := false
 	r.network.interceptDatagram = func(m *meterNode, datagram *meter.Datagram) {
+		// The copies are made before any damage, because the checks would take a damaged one for a second answer.
 		for _, fault := range r.senderFaults[m] {
-			if fault.Action != scenario.MetersRepeat {
-				r.damageDatagram(m, datagram, fault.Action)
-			} else if !isCopy {
+			if fault.Action == scenario.MetersRepeat && !isCopy {
 				isCopy = true
 				for range fault.Copies - 1 {
 					m.sendUplink(*datagram)
 				}
 				isCopy = false
+			}
+		}
+		for _, fault := range r.senderFaults[m] {
+			if fault.Action != scenario.MetersRepeat {
+				r.damageDatagram(m, datagram, fault.Action)
 			}
 		}
 	}
