@@ -21,6 +21,7 @@ func listRetryRuns(l *Link) []deployment.RetryRun {
 	switch {
 	case l.schedule.IsOverloaded:
 		return timing.ListRetryRuns(l.schedule.RoundTime * 3 / 2)
+	case !l.HasUpgradedServers(): // A fog node of 20d2da5b would seal a late total during a pause.
 	case e == nil || e.Header.MemberCount < deployment.MinDeferringMembers:
 	case l.GetCongestedTime() > 0 || e.Header.MemberCount > burstCapacity:
 		return timing.ListRetryRuns(0)

@@ -60,8 +60,13 @@ func (s *capabilityStatement) advance(now step.Time, dev *device.Device) (isSync
 	if s.isStored || now.Monotonic < s.dueAt {
 		return false
 	}
-	isSyncDue = s.periodIntervals > 0
 	timing := dev.Deployment.Timing
+	// After a gap without calls, the syncs of a whole mesh would be due at once, so they are spread again.
+	if now.Monotonic > s.dueAt+2*timing.Interval {
+		s.periodIntervals /= 4
+	} else {
+		isSyncDue = s.periodIntervals > 0
+	}
 	minCount := timing.CountIntervals(minStatementPeriod)
 	s.periodIntervals = min(max(4*s.periodIntervals, minCount), timing.CountIntervals(maxStatementPeriod))
 	intervalCount := 1 + binary.BigEndian.Uint32(dev.PublicKey[:])%s.periodIntervals
