@@ -121,7 +121,7 @@ func (h *harness) MayBePaused(int, uint32) bool { return false }
 
 func (h *harness) HasFencedMajority() bool { return true }
 
-func (h *harness) GetUnknownSince() uint32 { return 0 }
+func (h *harness) GetUnknownSince() (uint32, bool) { return 0, false }
 
 func (h *harness) MayLackReceiptedReports(uint32) bool { return false }
 

@@ -19,7 +19,8 @@ type Replicas interface {
 	// HasFencedMajority reports whether a majority of the replicas has ever answered this leader.
 	HasFencedMajority() bool
 	// GetUnknownSince returns the interval from which meters may know no reachable replica, or 0.
-	GetUnknownSince() uint32
+	// hasLostOlder means that they may have reached an older one until then.
+	GetUnknownSince() (since uint32, hasLostOlder bool)
 }
 
 // Epoch is the state of a Mode for one epoch of a neighborhood.

@@ -7,20 +7,36 @@ import (
 	"fogsum.example/fogsum/internal/protocol/deployment"
 )
 
-// GetRouteWaitEnd returns the cutoff of the second close after a change or loss of every known replica, or a past
-// time. Until a live meter has found the route, it drops the leader's requests and reaches no replica, like a dark one.
+// GetRouteWaitEnd returns the time until which t waits after a change or loss of every known replica, or a past time.
+// Until a live meter has found the route, it drops the leader's requests and reaches no replica, like a dark one.
 // firstContactAt is the last time at which the leader has heard a meter for the first time.
 func (p *Policy) GetRouteWaitEnd(t Total, firstContactAt time.Duration) time.Duration {
-	since := t.GetEpoch().replicas.GetUnknownSince()
+	since, hasLostOlder := t.GetEpoch().replicas.GetUnknownSince()
 	// An interval in the future comes from a wrong clock.
 	if since == 0 || since > p.mesh.GetIntervalAt(p.mesh.GetTime())+1 {
 		return wakeup.MinTime
 	}
 	end := p.mesh.GetCloseTime(since+1) + p.timing.Cutoff
+	// A meter asks its rendezvous nodes only after two intervals without a reply, and needs a third for its probes.
+	searchEnd := p.mesh.GetCloseTime(since+deployment.RouteDelayIntervals) + p.timing.Cutoff
+	if hasLostOlder && p.mesh.GetTime() < searchEnd && awaitsSearchingMeter(t, p.mesh.GetCloseTime(since)) {
+		end = searchEnd
+	}
 	// A total that is overdue anyway also waits while meters are still finding the route.
 	if interval := t.GetInterval(); interval < since+deployment.RouteDelayIntervals &&
 		p.mesh.GetTime() > p.mesh.GetCloseTime(interval)+p.timing.Deadline {
 		return max(end, firstContactAt+p.timing.Interval/2)
 	}
 	return end
+}
+
+// awaitsSearchingMeter reports whether t lacks a meter that may not have had the route at the close of t. One whose
+// last datagram has arrived between lostAt and that close had it, and is dark.
+func awaitsSearchingMeter(t Total, lostAt time.Duration) bool {
+	for _, lastReceivedAt := range t.IterateAwaited {
+		if lastReceivedAt < lostAt || lastReceivedAt >= t.GetCloseTime() {
+			return true
+		}
+	}
+	return false
 }

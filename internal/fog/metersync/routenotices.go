@@ -34,7 +34,7 @@ const unansweredRequestCount = 2
 
 // mayAllLackRoute reports whether a total is unsettled for which the meters may know no reachable replica.
 func mayAllLackRoute(m served.Meter) bool {
-	since := m.Neighborhood.GetUnknownSince()
+	since, _ := m.Neighborhood.GetUnknownSince()
 	return since > 0 && m.Neighborhood.GetSettledBefore() < since+deployment.RouteDelayIntervals
 }
 
@@ -53,7 +53,8 @@ func (q *Queue) NotifySilentMeter(m served.Meter) {
 		notices.periods = map[int]noticePeriod{}
 	}
 	period := noticePeriod{interval: q.mesh.OpenInterval}
-	if isUrgent && period.interval < m.Neighborhood.GetUnknownSince()+deployment.RouteDelayIntervals {
+	since, _ := m.Neighborhood.GetUnknownSince()
+	if isUrgent && period.interval < since+deployment.RouteDelayIntervals {
 		period.part = q.mesh.Timer.Now / (q.mesh.Timing.Interval / urgentNoticeCount)
 	}
 	if notices.periods[m.Slot] != period {

@@ -5,16 +5,18 @@ import (
 	"slices"
 
 	"fogsum.example/fogsum/internal/fog/peer"
+	"fogsum.example/fogsum/internal/protocol/deployment"
 )
 
 // GetUnknownSince returns the interval from which a live meter may know neither this node nor a reachable replica.
-// That is the interval in which the oldest of those joined, or the next one if an older replica was lost in it, after
-// only one collection had announced the route. It returns 0 if one of those is among the first replicas.
-func (n *Neighborhood) GetUnknownSince() uint32 {
+// That is the interval in which the oldest of those joined, or the one in which an older replica was lost before every
+// meter had learned the route from it. since is 0 if one of those is among the first replicas. hasLostOlder means that
+// the route still has such an older replica, so that the meters may have begun their search only in since.
+func (n *Neighborhood) GetUnknownSince() (since uint32, hasLostOlder bool) {
 	m := n.Mesh
 	replicas := m.State.Mesh.GetReplicas()
 	if len(n.ReplicaSince) != len(replicas) {
-		return 0
+		return 0, false
 	}
 	getSince := func(node uint32) uint32 {
 		if index := slices.Index(replicas, node); index >= 0 {
@@ -29,15 +31,15 @@ func (n *Neighborhood) GetUnknownSince() uint32 {
 		}
 	}
 	if joined == 0 || joined == math.MaxUint32 {
-		return 0
+		return 0, false
 	}
-	since := joined
+	since = joined
 	for _, p := range m.Replicas {
-		if lost := m.getLastContact(p); getSince(p.Node) < joined && lost <= joined+1 {
-			since = max(since, lost)
+		if lost := m.getLastContact(p); getSince(p.Node) < joined && lost < joined+deployment.RouteDelayIntervals {
+			since, hasLostOlder = max(since, lost), true
 		}
 	}
-	return since
+	return since, hasLostOlder
 }
 
 // getLastContact returns the interval of the last envelope from p, or 0.

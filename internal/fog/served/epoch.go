@@ -59,7 +59,7 @@ func (s *Epoch) GetCapabilities(slot int) wire.Capabilities { return s.Latest.Ge
 func (s *Epoch) HasFencedMajority() bool { return s.Neighborhood.HasFencedMajority() }
 
 // GetUnknownSince implements collection.Source.
-func (s *Epoch) GetUnknownSince() uint32 { return s.Neighborhood.GetUnknownSince() }
+func (s *Epoch) GetUnknownSince() (uint32, bool) { return s.Neighborhood.GetUnknownSince() }
 
 // MayLackReceiptedReports implements collection.Source.
 func (s *Epoch) MayLackReceiptedReports(interval uint32) bool {

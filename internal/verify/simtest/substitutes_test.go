@@ -5,7 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"fogsum.example/fogsum/internal/verify/knownbug"
+	"fogsum.example/fogsum/internal/protocol/wire"
+	"fogsum.example/fogsum/meter"
 )
 
 // newRelayedLossPlan has a mesh whose link is too slow for the retries of all its meters.
@@ -15,10 +16,8 @@ func newRelayedLossPlan(seed uint64) Plan {
 	return plan
 }
 
-// runLossOfEveryReplica stops lostCount replicas, and the others delay after the center has replaced those.
-// It requires every total by the last deadline.
-func runLossOfEveryReplica(t *testing.T, plan Plan, lostCount int, delay time.Duration) *simulation {
-	t.Helper()
+// newLossOfEveryReplica stops lostCount replicas, and the others delay after the center has replaced those.
+func newLossOfEveryReplica(plan Plan, lostCount int, delay time.Duration) *simulation {
 	plan.FogCount, plan.HasScriptedOutage = 6, true
 	s := newLinkSimulation(plan)
 	lossTime := s.getCloseTime(firstInterval) + s.Timing.Interval/2
@@ -34,6 +33,13 @@ func runLossOfEveryReplica(t *testing.T, plan Plan, lostCount int, delay time.Du
 		}
 	}
 	s.scheduleAt(lossTime, crashAfterMove)
+	return s
+}
+
+// runLossOfEveryReplica requires every total of newLossOfEveryReplica by the last deadline.
+func runLossOfEveryReplica(t *testing.T, plan Plan, lostCount int, delay time.Duration) *simulation {
+	t.Helper()
+	s := newLossOfEveryReplica(plan, lostCount, delay)
 	requireAllPublished(t, s)
 	var slowest time.Duration
 	for _, id := range s.listTotalIDs(firstInterval + uint32(s.IntervalCount)) {
@@ -65,34 +71,35 @@ func TestRelayedMeshOutlastsTheLossOfAllItsReplicas(t *testing.T) {
 // The third replica is lost before the next collection, or while the meters fetch the route after that.
 // Relayed reports then still arrive from meters that drop every request.
 func TestMeshOutlastsTheLossOfItsLastKnownReplica(t *testing.T) {
-	for delay, firstLateInterval := range map[time.Duration]uint32{
-		time.Second: firstInterval + 5, 12 * time.Minute: firstInterval + 6,
-	} {
+	for _, delay := range []time.Duration{time.Second, 12 * time.Minute} {
 		runForSeeds(t, fmt.Sprint("relays/", delay), 1, func(t *testing.T, seeded Plan) {
 			plan := newRelayedLossPlan(seeded.Seed)
 			plan.IntervalCount = 13
-			runLossOfEveryReplica(t, plan, 2, delay)
+			requireLiveMeters(t, runLossOfEveryReplica(t, plan, 2, delay))
 		})
 		for _, link := range allLinks {
 			runForSeeds(t, fmt.Sprint(link.name, "/", delay), 1, func(t *testing.T, seeded Plan) {
-				s := runLossOfEveryReplica(t, link.newPlan(seeded.Seed, 10, 200), 2, delay)
-				// The first total after the loss has waited for every meter. The next test covers later ones.
-				requirePublishedBy(t, s, []totalID{{0, firstLateInterval}}, getLastDeadline(s))
+				requireLiveMeters(t, runLossOfEveryReplica(t, link.newPlan(seeded.Seed, 10, 200), 2, delay))
 			})
 		}
 	}
 }
 
-// A total that meets its floor by its deadline does not wait for the meters that have yet to find the route.
+// Ten meters lose every sync request until the last known replica is lost, two collections after the move. The totals
+// meet their floor in time, and must wait for the probes of those meters.
 func TestTimelyTotalOmitsNoMeterAfterTheLossOfTheLastKnownReplica(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "route-search-outlasts-seal", "lacks [0-9]+ live meters", func() error {
-		s := runLossOfEveryReplica(t, natLink.newPlan(0, 10, 200), 2, 12*time.Minute)
-		for _, id := range s.listTotalIDs(firstInterval + uint32(s.IntervalCount)) {
-			if omittedCount := len(s.meters) - len(s.history.totals[id].meters); omittedCount > 0 {
-				return fmt.Errorf("%s lacks %d live meters", id, omittedCount)
+	const strandedCount, delay = 10, 27 * time.Minute
+	for _, link := range []namedLink{fastLink, natLink} {
+		runForSeeds(t, link.name, 1, func(t *testing.T, seeded Plan) {
+			s := newLossOfEveryReplica(link.newPlan(seeded.Seed, 12, 200), 2, delay)
+			s.network.interceptDatagram = func(m *meterNode, datagram *meter.Datagram) {
+				isSync := wire.GetType(datagram.Data) == wire.TypeSyncRequest
+				if isSync && m.index < strandedCount && len(s.repairs.moves) > 0 && datagram.Node == 2 {
+					datagram.Data = nil
+				}
 			}
-		}
-		return nil
-	})
+			requireAllPublished(t, s)
+			requireLiveMeters(t, s)
+		})
+	}
 }

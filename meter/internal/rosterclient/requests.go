@@ -68,6 +68,10 @@ func (s *Syncer) SendRequests(now step.Time, out *step.Output) {
 		current.confirmAt = now.Monotonic + s.Timers.DrawUpTo(s.Link.GetOverdueBackoff(now, s.GetOpenInterval(now)-1))
 	}
 	replica := s.Link.StartSetupAttempt(now, &current.timer, s.n)
+	// After a repair, only the replica that has announced the new route may be alive, so it gets an equal turn.
+	if current.goal == goalUpdate && !isUrgent && s.Link.IsSetUp() {
+		replica = (s.n.GetPreferred() + int(current.timer.AttemptCount) - 1) % len(s.n.Route.Replicas)
+	}
 	// During a key setup, the short retries of all meters would fill a mesh.
 	canBeShort := modes[s.n.Mode].hasShortUrgentBackoff && s.Link.IsSetUp()
 	if canBeShort && isUrgent && current.timer.AttemptCount <= maxUrgentAttemptCount {
