@@ -111,7 +111,7 @@ func (f *Follower) findRecordedLeader() *peer.Peer {
 // leader does. Otherwise it might lose a gateway, which would take the mesh from it, and lose it to leader again.
 func (f *Follower) isFailbackDue(leader *peer.Peer) bool {
 	m := f.mesh
-	if m.State.Mesh.Replicas[0] != m.Node || !m.IsJoined() || !m.LeaderStatus.GetIdle() || m.IsPrimaryNew() {
+	if m.State.Mesh.Replicas[0] != m.Node || !m.IsJoined() || !m.LeaderStatus.GetIdle() || m.IsReplicaNew(0) {
 		return false
 	}
 	return hasCenter(leader) &&
@@ -150,7 +150,7 @@ func (f *Follower) compareMeters() (ownCount, leaderCount int) {
 // preferred ones that may still be starting. A recorded leader that has restarted yields to a follower that has not,
 // because only that one has its last rpc.LeaderStatus. Without it, each dark meter needs all of its timeouts again.
 func (f *Follower) getRank() (rank int) {
-	replicas, recorded := f.mesh.State.Mesh.Replicas, f.mesh.GetRecordedLeader()
+	replicas, recorded := f.mesh.ListLeaderCandidates(), f.mesh.GetRecordedLeader()
 	hasStatus := f.isRecordedMember(f.mesh.Node, f.mesh.Center.GetIncarnation())
 	// A peer that lacks the leader's heartbeats does not see the reason that this follower sees in them.
 	isLeaderReachable := recorded != nil && f.mesh.Peers.Find(recorded.Node).IsReachable()

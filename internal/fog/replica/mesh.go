@@ -108,15 +108,28 @@ func (m *Mesh) HasNAT() bool { return m.State.Mesh.GetRadio().GetNat() }
 // HasReplica reports whether node, which may be this one, is a replica of the mesh.
 func (m *Mesh) HasReplica(node uint32) bool { return slices.Contains(m.State.Mesh.GetReplicas(), node) }
 
-// IsPrimaryNew reports whether meters may not know the primary yet. As a leader, it could send them nothing through
-// relays, because those datagrams have its own tag.
-func (m *Mesh) IsPrimaryNew() bool {
+// IsReplicaNew reports whether meters may not know the replica at index yet. As a leader, it could send them nothing
+// through relays, because those datagrams have its own tag, and it lacks the former mesh key of their reports.
+func (m *Mesh) IsReplicaNew(index int) bool {
 	interval := m.Timing.IntervalAt(m.Center.GetTime())
 	return slices.ContainsFunc(m.Neighborhoods, func(n *Neighborhood) bool {
 		// An interval in the future comes from a wrong clock.
-		return len(n.ReplicaSince) > 0 && n.ReplicaSince[0] <= interval+1 &&
-			interval < n.ReplicaSince[0]+deployment.RouteDelayIntervals
+		return len(n.ReplicaSince) > index && n.ReplicaSince[index] <= interval+1 &&
+			interval < n.ReplicaSince[index]+deployment.RouteDelayIntervals
 	})
+}
+
+// ListLeaderCandidates returns the replicas in their order of preference, but the new ones last.
+func (m *Mesh) ListLeaderCandidates() []uint32 {
+	var known, added []uint32
+	for index, node := range m.State.Mesh.GetReplicas() {
+		if m.IsReplicaNew(index) {
+			added = append(added, node)
+		} else {
+			known = append(known, node)
+		}
+	}
+	return append(known, added...)
 }
 
 // GetReportSize returns the bytes of the stored reports.

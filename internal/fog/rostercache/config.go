@@ -34,6 +34,9 @@ type Config struct {
 
 	// meshKey is nil unless Route has one.
 	meshKey *keys.Private
+	// formerMeshKey is nil, or the key that a change of the replicas has replaced at meshKeyChangedAt.
+	formerMeshKey    *keys.Private
+	meshKeyChangedAt time.Duration
 }
 
 // Parse decodes encoded, which has at least one epoch.
@@ -87,6 +90,13 @@ func (c *Config) Inherit(previous *Config, now time.Duration) {
 	c.CheckedAt, c.ResetAt = previous.CheckedAt, previous.ResetAt
 	if c.SyncServer.Generation()-previous.SyncServer.Generation() >= wire.ResetGenerationStep {
 		c.ResetAt = now
+	}
+	switch {
+	case c.Route.KeySerial != previous.Route.KeySerial: // The center's former key may have been stolen.
+	case c.Route.MeshKey != previous.Route.MeshKey:
+		c.formerMeshKey, c.meshKeyChangedAt = previous.meshKey, now
+	default:
+		c.formerMeshKey, c.meshKeyChangedAt = previous.formerMeshKey, previous.meshKeyChangedAt
 	}
 	for _, e := range c.Epochs {
 		if earlier := previous.FindEpoch(e.Roster.Epoch); e.IsVersionOf(earlier) {

@@ -1,6 +1,8 @@
 package rostercache
 
 import (
+	"time"
+
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
@@ -38,22 +40,29 @@ func (k Keyring) GetLinkKey(e *Epoch, slot int) *keys.Symmetric {
 	return &e.linkKeys[slot]
 }
 
-// GetRelayKey returns the key that the mesh of config shares with the meter in slot of e, or nil.
-func (k Keyring) GetRelayKey(config *Config, e *Epoch, slot int) *keys.Symmetric {
-	meshKey := config.meshKey
-	if meshKey == nil {
-		return nil
-	}
+// VerifyRelayed reports whether datagram has the relay tag of the meter in slot of e. It also accepts the former mesh
+// key if that was replaced after formerSince, because the meters learn of a new route only during a collection.
+func (k Keyring) VerifyRelayed(config *Config, e *Epoch, slot int, datagram []byte, formerSince time.Duration) bool {
+	verify := func(key *keys.Symmetric) bool { return *key != keys.Symmetric{} && wire.Verify(datagram, key) }
+	meterKey := e.Roster.Members[slot].Key
 	e.relayKeys = append(e.relayKeys, make([]keys.Symmetric, max(len(e.linkKeys)-len(e.relayKeys), 0))...)
 	if e.relayKeys[slot] == (keys.Symmetric{}) {
-		meterKey := e.Roster.Members[slot].Key
-		secret, err := meshKey.Agree(meterKey)
-		if err != nil {
-			return nil
-		}
-		e.relayKeys[slot] = wire.DeriveRelayKey(secret, k.DeploymentID, meterKey, meshKey.Public())
+		e.relayKeys[slot] = k.deriveRelayKey(config.meshKey, meterKey)
 	}
-	return &e.relayKeys[slot]
+	return verify(&e.relayKeys[slot]) ||
+		config.meshKeyChangedAt > formerSince && verify(new(k.deriveRelayKey(config.formerMeshKey, meterKey)))
+}
+
+// deriveRelayKey returns the zero value if meshKey is nil, or meterKey is invalid.
+func (k Keyring) deriveRelayKey(meshKey *keys.Private, meterKey keys.Public) keys.Symmetric {
+	if meshKey == nil {
+		return keys.Symmetric{}
+	}
+	secret, err := meshKey.Agree(meterKey)
+	if err != nil {
+		return keys.Symmetric{}
+	}
+	return wire.DeriveRelayKey(secret, k.DeploymentID, meterKey, meshKey.Public())
 }
 
 // DeriveBatch derives up to linkKeyBatchSize link keys of e ahead of their first use, and reports whether it found any.

@@ -3,6 +3,7 @@ package settlement
 import (
 	"fogsum.example/fogsum/internal/fog/gateway"
 	"fogsum.example/fogsum/internal/fog/served"
+	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/wire"
 )
 
@@ -48,7 +49,8 @@ func (s *Settler) AcceptEntry(head served.Uplink, e wire.Entry, shares *Shares) 
 		return gateway.UnknownMeter
 	}
 	m := s.mesh.GetMeter(sender)
-	if key := s.mesh.Keys.GetRelayKey(n.Config, m.Epoch, m.Slot); key == nil || !wire.Verify(e.Datagram, key) {
+	formerSince := s.mesh.Timer.Now - deployment.RouteDelayIntervals*s.mesh.Timing.Interval
+	if !s.mesh.Keys.VerifyRelayed(n.Config, m.Epoch, m.Slot, e.Datagram, formerSince) {
 		return gateway.Forged
 	}
 	disposition := apply(m)

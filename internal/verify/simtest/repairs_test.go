@@ -256,3 +256,30 @@ func TestMovesOnARelayedMeshDelayNoTotal(t *testing.T) {
 		}
 	})
 }
+
+// A drain changes that key, so the replicas that stay accept the former one until the meters have the route.
+func TestDrainOnARelayedMeshDelaysNoTotal(t *testing.T) {
+	runForSeeds(t, "relays", 1, func(t *testing.T, seeded Plan) {
+		plan := multihopLink.newPlan(seeded.Seed, 6, 500, 500)
+		useRelays(&plan)
+		plan.FogCount, plan.HasScriptedFailure = 4, true
+		s := newLinkSimulation(plan)
+		s.scheduleAt(s.getCloseTime(firstInterval+1)+s.Timing.Interval/4, func() {
+			definition := proto.CloneOf(s.findMesh(0).Definition)
+			definition.Replicas = []uint32{3, 1, 2}
+			request := &rpc.ApplyRequest{Meshes: []*rpc.Mesh{definition}}
+			s.submitChange(request, func(rejection error) {
+				requireNoError(rejection)
+				s.recordChange(request)
+			})
+		})
+		requireNoViolation(t, s)
+		if replicas := s.findMesh(0).Definition.Replicas; slices.Contains(replicas, 0) {
+			t.Errorf("the replicas are %v, expected no fog0", replicas)
+		}
+		for _, id := range s.listTotalIDs(firstInterval + 6) {
+			requirePublishedBy(t, s, []totalID{id}, s.getCloseTime(id.interval)+s.Timing.Deadline)
+			t.Logf("%s takes %s", id, s.history.totals[id].settledAt-s.getCloseTime(id.interval))
+		}
+	})
+}
