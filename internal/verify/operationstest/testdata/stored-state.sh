@@ -117,5 +117,5 @@ fogsum roster show oak | grep '^oak-6 '
 cat outcomes/*.jsonl >export.jsonl
 fogsum verify previous.{csv,jsonl,parquet} {upgraded,restored,export}.jsonl --deployment deployment/deployment.yaml
 [[ -z $(list_signatures export.jsonl | uniq -d) ]]
-[[ -z $(grep -Fxvf export.jsonl previous-export.txt) ]]
+if grep -Fxvf export.jsonl previous-export.txt; then exit 1; fi
 fogsum-trial stop
