@@ -221,6 +221,7 @@ var radioCases = []radioCase{
 	{name: "multihop-waves", plan: newMultihopPlan(150, 400), faults: stormInBurst, ignoresDarkMeters: true},
 	{name: "multihop-dark-after-report", plan: newMultihopPlan(150, 400), faults: darkAfterReport},
 	newTreeCase("relays-mixed", newMultihopPlan(150, 400, useMixedRelays), storm, 0),
+	newTreeCase("relays-mixed-waves", newMultihopPlan(150, 400, useMixedRelays), stormInBurst, 0).ignoreDarkMeters(),
 	newTreeCase("relays-first", newMultihopPlan(150, 400, useFirstInterval), storm, 70),
 	{
 		name: "relays-new-limit", plan: newMultihopPlan(150, 1000, useRelays, useQuadrants), faults: storm,
