@@ -95,7 +95,7 @@ One storm without a leader failure at 4,000 meters, and medians at 1,000.
 | Shares | 48 | 85 to 88 | One poll of each head down, and one or two up |
 
 At 1,000 meters, 12 of the 13 s above the limit are the cutoff, which we do not shorten. At 4,000, six bundles of 60 ms per second occupy the border router for under 40% of the time.
-The limit is that one head answers at a time, and cannot receive while it does. So airtime is not the limit, and we did not sum ciphertexts.
+The limit is that one head answers at a time, and cannot receive while it does. So I took airtime for no limit, but [shorter bundles would gain 40 s](summed-ciphertexts.md).
 The next steps are to send the next poll before the last bundle has arrived, and to start the sample before the floor.
 
 ## A fifth of the meters cannot relay

@@ -28,7 +28,7 @@ A run from 31020000 was stopped early without a failure, and is not counted. A s
 ## After the last fix
 
 Of 20,000 seeds from 52000000, at `94a1c255`, seven fail. Each has a late total on a multi-hop mesh of 50 kbit/s: 52001824, 52002858, 52004778, 52007414, 52008023, 52015125 and 52015458.
-None is traced, and no seed reported a wrong, lost or short total.
+[Each is a collapse](slow-mesh-syncs.md), and no seed reported a wrong, lost or short total.
 
 ## A blackout from which a large mesh does not recover in time
 

@@ -35,25 +35,32 @@ The first column has 15 seeds of those plans and of the five of `key-setup-fills
 | Four times the backoff for offsets and syncs | | 8 |
 | That, with four of the changes above | 54 | |
 | The timeout of a sync is 6 times the delay of its own session's replies | | 30 to 34 |
-| **That of syncs and offsets is 6 times the delay of all replies in the last deadline** | | See below |
+| That of syncs and offsets is 6 times the delay of all replies in the last deadline | | See below |
 
 I expected the fog's priorities to be the cause, because a trace showed 40 requests for every 3 sync replies. But a reply that is sent sooner only lets the meter send its next request into the same collapse.
-The cause is that a reply waits in the fog's queue for longer than the meter's timeout. A longer fixed backoff cures that, and [slows every setup on a lossy link](setup-backoff.md). The delay of the replies tells the two apart.
+The cause is that a reply waits in the fog's queue for longer than the meter's timeout. A longer fixed backoff cures that, and [slows every setup on a lossy link](setup-backoff.md). I expected the delay of the replies to tell the two apart.
 
-## Result
+## The best variant, and why it is not in the product
 
-On 100 seeds from 1000 of each plan without a NAT, which no constant was tuned on:
+[The patch](../experiments/replydelay) has the last row. These are the failures on 100 seeds from 1000 of each plan without a NAT, which no constant was tuned on:
 
 | | 52001824 | 52004778 | 52008023 | All |
 | --- | --- | --- | --- | --- |
-| Before | 64 | 33 | 7 | 104 |
-| **Now** | 28 | 17 | 13 | 58 |
+| Today | 64 | 33 | 7 | 104 |
+| With the patch | 28 | 17 | 13 | 58 |
 | If the estimate never expires | 25 | 7 | 11 | 43 |
 | If only delays above a radio timeout count | 38 | 15 | 5 | 58 |
 
-The estimate expires, because a reading that waits for a sync on an idle link should not pay for yesterday's queue.
+Of the seven seeds, 52001824, 52007414 and 52008023 pass with it. But jitter looks like a queue, and the last meter of a setup then waits up to a minute after each of several losses:
 
-**Cost.** The first key setup of `lossy-setup` takes 135 s instead of 94. Those of `wide-jitter-setup` and `multihop-setup` take 183 and 1,193 s instead of 190 and 1,165 (medians of 4 seeds).
+| First key setup (s) | Today, median of 4 seeds from 300 | With the patch | If only delays above a radio timeout count | With the patch, slower of seeds 0 and 1 |
+| --- | --- | --- | --- | --- |
+| `lossy-setup` | 94 | 135 | 134 | 199 |
+| `wide-jitter-setup`, whose limit is 300 | 190 | 183 | 222 | 334 |
+| `multihop-setup` | 1,165 | 1,193 | 1,169 | 1,226 |
+
+So it breaks a limit on one link, to halve the failures of a rare plan on another, and was not kept. The missing input is that the fog has the request, and has only queued the reply.
+A short reply that says so, and when to ask again, would use the direction of the link that has room. That is a new datagram, and was not tried.
 
 ## The bound
 

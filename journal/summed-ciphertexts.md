@@ -22,7 +22,7 @@ A bundle is still limited to 720 B as charged, and each report still costs its n
 | --- | --- | --- | --- |
 | A ciphertext and a tag for each report, as today | 36.3, 48.7 | 77, 96 / 103 | 113, 140; a third pass |
 | One ciphertext for each neighborhood, and each report's tag | 35.8, 48.5 | 50, 57 / 72 | |
-| One ciphertext and one tag for each neighborhood | 35.6, 48.5 | 42, 55 / 71 | 80, 63; all pass |
+| One ciphertext and one tag for each neighborhood | 35.6, 48.5 | 42, 55 / 71 | 80, 63; all pass, and one live meter is omitted |
 | Only the names, which no encoding can beat | 35.9, 48.6 | 42, 55 / 63 | |
 
 At 1,000 meters sums gain nothing, because the readings and the cutoff set the time. At 4,000 they would gain 40 s, so the earlier conclusion was wrong: the border router is idle for most of the time,
