@@ -19,7 +19,8 @@ type standingQueue struct {
 	// variation is the mean difference of consecutive samples. Unlike Deviation it does not rise with a growing queue.
 	variation, previous time.Duration
 	count               int
-	startedAt           time.Duration
+	// startedAt and answeredAt are the times of the run's first answer, and of the latest answer.
+	startedAt, answeredAt time.Duration
 	// carriedCost is the traffic since startedAt.
 	carriedCost float64
 	// hasOverflowed means that the window has been far larger than what the link held during such a run.
@@ -34,6 +35,11 @@ func (w *Window[Owner]) detectStandingQueue(now, sample time.Duration) {
 		q.variation, q.previous = w.Deviation, sample
 	}
 	q.variation, q.previous = q.variation+((sample-q.previous).Abs()-q.variation)/variationWeight, sample
+	// A queue does not outlast an idle link, and the idle time would make its capacity seem tiny.
+	if sentAt := now - sample; sentAt > q.answeredAt+w.GetTimeout() {
+		q.count = 0
+	}
+	q.answeredAt = now
 	// Above the target, each answer shrinks the window anyway.
 	if sample <= w.Base+max(tick/2, minSlack, 3*q.variation) || w.Smoothed > w.getTarget(w.timing) {
 		q.count = 0
