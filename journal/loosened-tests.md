@@ -148,4 +148,22 @@ Plan 7402083 left the expected failure `TestPlansOfASlowMeshBehindANATPassWithOt
 process exits. In the test it kept retrying its flush in the directory that its successor had opened, and the test even ended the injected errors for it. Its file operations now block from the exit on. The assertions are unchanged.
 A second reader found it as strict. One operation that has already passed the injector can still complete.
 
-That reader also compared the old and the new unit tests of package `leadership`. Two properties have no unit test now: that a ready primary never displaces a busy leader (`isFailbackDue`), and the backoff of a replacement (`urgencySilence`).
+That reader also compared the old and the new unit tests of package `leadership`. Two properties had lost their unit test: that a ready primary never displaces a busy leader (`isFailbackDue`), and the backoff of a replacement (`urgencySilence`).
+`TestOnlyAReadyPrimaryDisplacesAWorkingLeaderAndOnlyAnIdleOne` and `TestSilentLeaderIsReplacedLaterAfterEachQuickReplacement` now cover them, and fail under each of nine mutations.
+
+## The checkers, the scenarios and CI, from `7558e864` to `0d7458c5`
+
+A model that wrote none of them read every change in `verify/audit`, `sim/checker`, `scenarios/audit`, `faults`, `links` and `.ci`. No check of an earlier case became weaker.
+No existing file of those scenarios changed, `.ci` only installs two more packages, and both checkers only gain rules, for reactive energy and supply statements.
+
+| New, and lenient | Effect |
+| --- | --- |
+| The checker treats meters that lose supply like dark ones | If they are back by the cutoff, each excuses one omitted live reading in `live_readings_missing`, although it has no reading itself. `supply-outage.yaml` does not bound the included fraction either. |
+| Only `sim/checker` judges the supply statements | The independent audit does not. |
+
+Later changes that a second model read:
+
+| Change | Verdict |
+| --- | --- |
+| `TestColdStartOfAnOddClusterWaitsForEveryVoter` for the expected failure `K15` | As strict. It requires no leader in the same case, and liveness once the voter is back. |
+| The expected failure `relays-keep-backlog` matches late totals, in up to 32 seeds | Stricter, because an unpublished total no longer matches. As before, it ends at the first failing seed. |

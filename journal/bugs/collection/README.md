@@ -16,6 +16,7 @@
 | [echo-timeout-postpones-request](echo-timeout-postpones-request.md) | After a change of gateway, the meters that had missed an echo were asked last |
 | [excluded-relay-report-unacked](excluded-relay-report-unacked.md) | A relay's reading that missed its seal had no final answer for minutes |
 | [head-cursor-skips-reports](head-cursor-skips-reports.md) | A late answer made the fog skip a head's reports |
+| [idle-time-counts-as-queue](idle-time-counts-as-queue.md) | The idle time between two intervals counted as a standing queue |
 | [jitter-collapses-window](jitter-collapses-window.md) | Wide jitter with loss kept the window at one request |
 | [last-holder-misses-deadline](last-holder-misses-deadline.md) | Four losses of the last needed holder made a total miss its deadline |
 | [late-total-omits-returning-meters](late-total-omits-returning-meters.md) | A late total was sealed while its meters were still returning |
