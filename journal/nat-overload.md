@@ -71,6 +71,36 @@ The steps were added in this order, with 4 to 12 seeds each. *Keeps up* means th
 - On an overloaded link an outcome reaches its meter one interval later.
 - Once the overload has ended, the spread needs up to eight intervals to return to 60 s. A meter that was dark meanwhile keeps its late send time, and misses one total.
 
+## Further attempts at the goodput
+
+`channel-overload-nat` suddenly has twice the load that its channel carries. Its goodput counts until the last total, for a target of 70% of the best. Each row has 12 seeds from 700004, and none left out a meter.
+
+| Variant | Goodput: lowest, median, highest |
+| --- | --- |
+| **Unchanged** | 35%, 40%, 42% |
+| An overdue backoff of an eighth of the age, in place of a quarter | 30%, 33%, 41% |
+| Holders of a total below its floor stay away for up to 255 s, in place of one round | 29%, 40%, 44% |
+
+Four other seeds had 28 to 42%, and `multihop-overload` had 53 to 58%.
+
+**The bound.** In one seed the channel was saturated until 330 s, and had then brought 93% of the reports. A goodput of 70% needs the last total by that time. Up to 105 s, about two thirds of the receipts met a full queue, so their meters sent again.
+The other 7% took until 570 s, and the last meter longer, because each waited out its backoff on a link with room. A shorter backoff lengthens the first part by more than it shortens the second.
+No meter can know which part it is in, and the leader reaches none that has not just sent. Sealing without the last ones would raise the figure, and leave out live meters.
+
+## A meter that is dark at the end of an overload
+
+It keeps its late send time. In `TestMeterThatWasDarkAtTheEndOfAnOverloadIsNotLeftOut`, 8 or 9 of 10 such meters miss one total if they return at its close, in each of three seeds. In one seed in which they returned a minute earlier, after fewer intervals, none did.
+
+The leader cannot reach such a meter, and waiting for it would make every total with a dead meter late. So we let a meter with four unanswered readings move its send time into the burst, and give up the timetable.
+That includes all ten. But a meter cannot tell its own outage from that of the link, after which all of them do so. With 700 meters on one border router, and an hour without the link that ends at a close (two seeds):
+
+| Variant | Totals of that close (s) | Of the next (s) | Live meters left out |
+| --- | --- | --- | --- |
+| **The send time stays** | 748 to 796 | 359 to 389 | 0 |
+| It expires | 2,293 to 3,380 | 841 to 2,322 | 27 |
+
+The expiry leaves out more meters than it saves, so the bug stays open.
+
 ## Today's meters with the servers of `20d2da5b`
 
 The simulator was built to start that release for its center and fog nodes. On real processes `links/nat.yaml`, `links/relays.yaml` and `scale/single-channel.yaml`, each with a storm and a killed leader, had every total on time with every live meter.

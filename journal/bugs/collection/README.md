@@ -30,6 +30,7 @@
 | [nat-replay-redirect](nat-replay-redirect.md) | Behind a NAT, a replay redirected a meter's requests |
 | [nat-retry-after-failover](nat-retry-after-failover.md) | Behind a NAT, a failover added over 3 s |
 | [nat-retry-delay](nat-retry-delay.md) | One meter's `retry_delay` delayed a mesh's late totals |
+| [key-uploads-collapse-nat-mesh](key-uploads-collapse-nat-mesh.md) | Retries of key uploads collapsed a mesh behind a NAT |
 | [nat-setting-omits-meter](nat-setting-omits-meter.md) | Setting `--nat` on a running mesh left a meter out |
 | [outage-end-noticed-late](outage-end-noticed-late.md) | The drain of a backlog began up to 7.5 s after the link's return |
 | [outage-end-omits-paused-meters](outage-end-omits-paused-meters.md) | Behind a NAT, the totals of a center outage lacked live meters |
