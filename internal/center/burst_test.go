@@ -114,9 +114,10 @@ func (r *burst) provisionFleet() {
 		}
 		centertest.RequireOK(r.sendRequest(node, []*rpc.Operation{centertest.NewOperation(0, lead)}).Results[0])
 	})
+	// These fog nodes do not poll, so CompleteGroupCount is 0 if key derivation outlasts the contact timeout.
 	for node := range clusterSize {
 		r.waitForStatus(node, func(s *rpc.GetStatusResponse) bool {
-			return s.CompleteGroupCount == r.neighborhoodCount && s.UnpreparedEpochCount == 0
+			return s.NeighborhoodCount == r.neighborhoodCount && s.UnpreparedEpochCount == 0
 		})
 	}
 }

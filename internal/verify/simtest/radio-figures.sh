@@ -22,6 +22,7 @@ relays|100|relays-50 -meters 100|100 meters on 50 kbit/s, with readings within 2
 relays|100|relays-50 -meters 400|400 such meters
 relays|100|relays-50|500 such meters
 relays|100|relays-mixed-1000|A fifth of the meters cannot relay.
+relays|50|relays-mixed-waves|The same with a storm that spreads over the first 40 s
 relays|20|relays-150 -neighbors none -cutoff 70s|Relays know only their parents.
 relays|16|relays-150 -neighbors none -cutoff 70s -meters 2000|The same with 2,000 meters
 relays|100|relays-reboot|No storm. Every meter restarts near the close, half at new ports. Cutoff 70 s.
@@ -32,6 +33,7 @@ multihop|100|multihop-150 -meters 500|500 meters on 150 kbit/s
 multihop|50|multihop-300 -meters 1000|1,000 meters on 300 kbit/s
 multihop|200|multihop-waves|400 meters, and the storm spreads over the first 40 s.
 multihop|100|multihop-dark-after-report|400 meters, which go dark once they have reported
+multihop|100|multihop-dark-after-report -intervals 3|The same after two calm intervals, of which the second counts
 multihop|100|multihop-reboot|400 meters and no storm. Every meter restarts near the close, half at new ports.
 other|50|channel|2,000 meters on one channel of 100 kbit/s with 5% loss, and readings within 2 s
 other|20|lossy|2,000 meters with 12% loss and a round trip of 1 to 3 s
@@ -39,6 +41,7 @@ other|20|cellular|2,000 meters behind a NAT, with a backhaul of 1.2 s
 other|30|nat-mesh|1,500 meters on five border routers behind one NAT; 5% go dark
 other|10|congested-cell-first|6,000 meters behind a NAT on 250 kbit/s, congested in the first interval; no storm
 other|8|nat-cell-backlog|1,500 meters behind a NAT on 125 kbit/s, after half an hour without the center; no storm
+other|8|nat-cell-backlog -kbps 63|The same on 63 kbit/s
 content|50|relays-150 -subtotals|Three phases
 content|50|relays-150 -reactive|Reactive energy
 content|15|relays-150 -reactive -meters 3000|The same with 3,000 meters
