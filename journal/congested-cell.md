@@ -7,7 +7,7 @@
 The link carries every report, but only just. A third of all attempts go to the dead leader, so the missing reports halve every 5 s: in one seed 164 at 90 s, 35 at 100 s, and 4 at 105 s.
 The last seal is at 103 s, and a total that has got 10 reports in the last 8 s counts as overloaded. So a total with hardly a meter missing was postponed, and published at 128 to 134 s.
 
-The 17 s after the last seal are sized for the shares of all twelve totals, which take 10 to 13 s. A few totals can follow 4 s later. One that would be postponed, and lacks under 2% of its meters, now waits for that, and is then judged by the same rule.
+The 17 s after the last seal are sized for the shares of all twelve totals, which take 10 to 13 s. A few totals can follow 4 s later. We let one that would be postponed, and lacks under 2% of its meters, wait for that, and then judged it by the same rule (`80c56e41`).
 
 | Seeds | Rule | Totals that pass | Slowest (s) | Live meters left out |
 | --- | --- | --- | --- | --- |
@@ -18,8 +18,11 @@ The 17 s after the last seal are sized for the shares of all twelve totals, whic
 
 One run on real processes published all 12 totals within 112 s, with 99.97% of the live meters.
 
-**Cost.** The postponed totals used to wait 15 s longer, which brought four more meters in those four seeds, or 0.004% of all 16.
+**Cost.** A postponed total waits 15 s longer, which brought four more meters in those four seeds, or 0.004% of all 16.
 Ending the wait as soon as the total stops receiving left out the same 28. A later seal for all totals was not tried, because the slowest already takes 116 s.
+
+**Reverted.** The rule meets the target, but only by sealing a total without live meters that a later seal would have had, and a short total is final.
+So the scenario stays at 94%, and its late totals take up to 134 s.
 
 ## A backlog on a nearly full cell
 

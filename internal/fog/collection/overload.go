@@ -6,7 +6,6 @@ package collection
 
 import (
 	"slices"
-	"time"
 
 	"fogsum.example/fogsum/internal/fog/linkmode"
 	"fogsum.example/fogsum/internal/fog/scheduler"
@@ -28,12 +27,7 @@ func (t *TotalLink) getOverloadCount() int {
 // isReceiving reports whether the total's reports are still arriving at the rate of an overload.
 func (t *TotalLink) isReceiving() bool {
 	m := t.epoch.mesh
-	return t.hasReceivedSince(m.now - overloadTicks*m.Timing.Tick())
-}
-
-// hasReceivedSince reports whether getOverloadCount reports have arrived from since on.
-func (t *TotalLink) hasReceivedSince(since time.Duration) bool {
-	return len(t.arrivalTimes) == t.getOverloadCount() && t.arrivalTimes[0] >= since
+	return len(t.arrivalTimes) == t.getOverloadCount() && m.now-t.arrivalTimes[0] <= overloadTicks*m.Timing.Tick()
 }
 
 // IsOverloaded reports whether a congested link has had no room to ask the total's meters, or is still delivering
@@ -49,25 +43,13 @@ func (t *TotalLink) IsOverloaded() bool {
 		isDelivering && slices.ContainsFunc(t.epoch.collectors, (*Collector).HasQueued)
 }
 
-// GetGraceEnd implements total.Evidence. On a cell behind a NAT, the last retries before Timing.RetryLimit arrive just
-// after the last seal time. That allows for the shares of all totals at once, so a few can follow the others and still
-// meet the deadline, where IsOverloaded would postpone them. See journal/congested-cell.md.
-func (t *TotalLink) GetGraceEnd() time.Duration {
-	m, lastSealAt := t.epoch.mesh, t.GetLastSealTime()
-	if !m.policy.NeedsBinding() || m.Timing.IsMultihop() || t.CountMissing() >= t.getOverloadCount() ||
-		!t.hasReceivedSince(lastSealAt-overloadTicks*m.Timing.Tick()) {
-		return minTime
-	}
-	return lastSealAt + m.GetSealReserve()/4
-}
-
 // hasInterruptedRetries reports whether 2% of the total's meters are missing on a congested link behind a NAT
 // that was still delivering their reports when the quick retries ended, at Timing.RetryLimit.
 func (t *TotalLink) hasInterruptedRetries() bool {
 	m := t.epoch.mesh
 	isCongested := m.policy.NeedsBinding() && slices.ContainsFunc(t.epoch.collectors, (*Collector).HasQueuedInInterval)
-	return isCongested && t.CountMissing() >= t.getOverloadCount() &&
-		t.hasReceivedSince(t.GetCloseTime()+m.Timing.RetryLimit()-m.Timing.RadioTimeout())
+	return isCongested && t.CountMissing() >= t.getOverloadCount() && len(t.arrivalTimes) == t.getOverloadCount() &&
+		t.arrivalTimes[0] >= t.GetCloseTime()+m.Timing.RetryLimit()-m.Timing.RadioTimeout()
 }
 
 // awaitsAnnouncements reports whether over 0.5% of the total's meters are missing while the meters of the mesh are

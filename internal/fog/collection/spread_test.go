@@ -1,7 +1,6 @@
 package collection_test
 
 import (
-	"fmt"
 	"net/netip"
 	"slices"
 	"testing"
@@ -148,19 +147,6 @@ func TestOnlyALastingOverloadSpreadsReportsBeyondTheLimit(t *testing.T) {
 		if s.runCommands("handover", "report 81"); (s.getLastSendDelay() - extended).Abs() > time.Millisecond {
 			t.Errorf("the next leader's last send delay is %s, expected %s", s.getLastSendDelay(), extended)
 		}
-	}
-}
-
-// Slot 99 has no reading, and the last retries of eight other meters arrive just before the last seal time.
-func TestTotalWhoseLastRetriesArriveOnAFullCellMeetsItsDeadline(t *testing.T) {
-	s := &script{harness: newHarness(t), interval: firstInterval}
-	s.startBehindSlowNAT(40 * time.Second)
-	s.runCommands("skip 1s", "report 0-90 400ms", "skip 75s")
-	lastSealAt := s.epoch.FindTotal(firstInterval).GetLastSealTime() - closeAt
-	s.runCommands(fmt.Sprint("skip ", lastSealAt-6*time.Second), "report 91-98 500ms",
-		fmt.Sprint("reach seal 99 ", lastSealAt+time.Second, " ", lastSealAt+(timing.Deadline-lastSealAt)/3))
-	if s.epoch.FindTotal(firstInterval).IsLate() {
-		t.Error("the total is postponed, expected a seal before its deadline")
 	}
 }
 

@@ -32,8 +32,6 @@ type Evidence interface {
 	GetPauseEnd() time.Duration
 	// IsOverloaded reports whether a congested link is still delivering reports, or has had no room to request them.
 	IsOverloaded() bool
-	// GetGraceEnd returns a time after the last seal time at which a seal still meets the deadline, or a past time.
-	GetGraceEnd() time.Duration
 	// HasJustResumed reports whether the meters have become reachable so recently that the requests to the missing ones
 	// cannot have timed out.
 	HasJustResumed() bool
@@ -86,12 +84,8 @@ func DecideSeal(o Observation) Decision {
 	// Either seal would omit live meters. See seal-on-overloaded-link.md and seal-at-the-end-of-an-outage.md in
 	// journal/bugs/collection.
 	isLastSealDue := o.Now >= o.LastSealAt
-	if isLastSealDue && !o.IsLate {
-		if graceEnd := o.Evidence.GetGraceEnd(); o.Now < graceEnd {
-			return wait(ReasonRetries, graceEnd)
-		} else if o.Evidence.IsOverloaded() || o.Evidence.HasJustResumed() {
-			return decide(Postpone, ReasonLink)
-		}
+	if isLastSealDue && !o.IsLate && (o.Evidence.IsOverloaded() || o.Evidence.HasJustResumed()) {
+		return decide(Postpone, ReasonLink)
 	}
 
 	sealAt := min(o.IdleAt, o.LastSealAt)

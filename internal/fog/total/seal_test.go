@@ -11,13 +11,12 @@ import (
 // evidence has the answers of a total.Evidence. The zero value is a working link with a meter that may be alive.
 type evidence struct {
 	lacksHolders, isOverloaded, hasJustResumed, awaitsLink, areSilent bool
-	pauseEnd, retryEnd, burstEnd, graceEnd                            time.Duration
+	pauseEnd, retryEnd, burstEnd                                      time.Duration
 }
 
 func (e evidence) HasEnoughHolders() bool        { return !e.lacksHolders }
 func (e evidence) GetPauseEnd() time.Duration    { return e.pauseEnd }
 func (e evidence) IsOverloaded() bool            { return e.isOverloaded }
-func (e evidence) GetGraceEnd() time.Duration    { return e.graceEnd }
 func (e evidence) HasJustResumed() bool          { return e.hasJustResumed }
 func (e evidence) AwaitsLink(time.Duration) bool { return e.awaitsLink }
 func (e evidence) AreMissingSilent() bool        { return e.areSilent }
@@ -67,10 +66,6 @@ func TestDecideSeal(t *testing.T) {
 		{"last seal time", lastSealAt, nil, evidence{}, decide(total.Seal, total.ReasonLastSealTime)},
 		{"link is down", lastSealAt, nil, evidence{awaitsLink: true}, wait(total.ReasonLink, lastSealAt+timeout)},
 		{"overload", lastSealAt, nil, evidence{isOverloaded: true}, decide(total.Postpone, total.ReasonLink)},
-		{"overload within the grace period", lastSealAt, nil, evidence{isOverloaded: true, graceEnd: 104 * second},
-			wait(total.ReasonRetries, 104*second)},
-		{"overload after it", 104 * second, nil, evidence{isOverloaded: true, graceEnd: 104 * second},
-			decide(total.Postpone, total.ReasonLink)},
 		{"end of an outage", lastSealAt, nil, evidence{hasJustResumed: true}, decide(total.Postpone, total.ReasonLink)},
 		{"a late total is not postponed", lastSealAt, late, evidence{isOverloaded: true},
 			decide(total.Seal, total.ReasonLastSealTime)},
