@@ -32,7 +32,7 @@ Of 20,000 seeds from 52000000, at `94a1c255`, seven fail. Each has a late total 
 
 ## A blackout from which a large mesh does not recover in time
 
-This scenario is open and untraced, with and without supply statements:
+This scenario failed with and without supply statements, until [bundles of acks preceded the backlog](storm-tail.md#a-blackout):
 
 ```yaml
 seed: 2
