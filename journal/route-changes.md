@@ -23,6 +23,14 @@ A sweep of the time between the move and that loss found the bug wider than list
 So the wait gives the inclusion, also for earlier firmware, and the meter's rule makes it rare. On 80 runs with fresh seeds (four links, losses after 1 s to 42 minutes), two totals lacked one meter each.
 It had just reached the leader, which I had taken as proof that it was dark. With the last condition of the table, those five seeds are complete.
 
+A fresh seed of the relayed mesh then still lacked 42 of 500. Its 1,000 syncs take about 80 minutes, and only the first three totals waited while meters kept finding the route.
+
+| Totals that wait for first contacts | Relayed runs with under 99.5% in some total |
+| --- | --- |
+| Overdue ones, for 12 intervals | 2 of 10, each with a total that met its floor in time |
+| Also later ones, while an overdue one has its floor | 1 of 10, whose older totals were below theirs |
+| **Also later ones, while any overdue one is unsettled** | 0 of 10, of which three seeds were new |
+
 **The promise.** Freshness cannot hold here. Behind a NAT no datagram passes between a meter and a replica that it does not know, and the totals take 1,900 to 2,700 s. Probing sooner would load every outage.
 The assumption now names the three intervals that the code needs. A meter that is really dark in such a loss delays the totals by up to 30 minutes more than before. The loss of all three replicas at once is unchanged.
 

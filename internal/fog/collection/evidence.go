@@ -63,6 +63,15 @@ func (t *TotalLink) GetPauseEnd() time.Duration {
 	return max(m.policy.GetPauseEnd(t), m.policy.GetRouteWaitEnd(t, m.firstContactAt))
 }
 
+// GetOldestOpenInterval implements linkmode.Total.
+func (t *TotalLink) GetOldestOpenInterval() uint32 {
+	oldest := t.Interval
+	for _, other := range t.epoch.Totals {
+		oldest = min(oldest, other.Interval)
+	}
+	return oldest
+}
+
 // AreMissingSilent implements total.Evidence.
 func (t *TotalLink) AreMissingSilent() bool {
 	if startedAt, isInherited := t.GetFinalRound(); t.epoch.mesh.answeredAt < startedAt && !isInherited {

@@ -131,6 +131,8 @@ type Total interface {
 	// GetInterval and GetEpoch identify the total.
 	GetInterval() uint32
 	GetEpoch() *Epoch
+	// GetOldestOpenInterval returns that of the epoch's oldest unsettled total.
+	GetOldestOpenInterval() uint32
 	// CountSlots returns the number of members in the roster.
 	CountSlots() int
 	// GetQuietTime returns the time since which the total has got at most 0.5% of its reports.

@@ -7,6 +7,10 @@ import (
 	"fogsum.example/fogsum/internal/protocol/deployment"
 )
 
+// maxSearchIntervals bounds the totals that wait for first contacts, which also follow each later change of the leader.
+// The syncs of a relayed mesh of 1,000 meters take up to seven intervals.
+const maxSearchIntervals = 4 * deployment.RouteDelayIntervals
+
 // GetRouteWaitEnd returns the time until which t waits after a change or loss of every known replica, or a past time.
 // Until a live meter has found the route, it drops the leader's requests and reaches no replica, like a dark one.
 // firstContactAt is the last time at which the leader has heard a meter for the first time.
@@ -22,9 +26,9 @@ func (p *Policy) GetRouteWaitEnd(t Total, firstContactAt time.Duration) time.Dur
 	if hasLostOlder && p.mesh.GetTime() < searchEnd && awaitsSearchingMeter(t, p.mesh.GetCloseTime(since)) {
 		end = searchEnd
 	}
-	// A total that is overdue anyway also waits while meters are still finding the route.
-	if interval := t.GetInterval(); interval < since+deployment.RouteDelayIntervals &&
-		p.mesh.GetTime() > p.mesh.GetCloseTime(interval)+p.timing.Deadline {
+	// While a total is overdue anyway, it and the later ones also wait as long as meters are still finding the route.
+	if t.GetInterval() < since+maxSearchIntervals &&
+		p.mesh.GetTime() > p.mesh.GetCloseTime(t.GetOldestOpenInterval())+p.timing.Deadline {
 		return max(end, firstContactAt+p.timing.Interval/2)
 	}
 	return end
