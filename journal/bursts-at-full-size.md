@@ -47,9 +47,39 @@ The second and fourth run waited over 220 s for the host's processors, and the o
 - **Reconnection in advance failed.** A failover to a restarted node costs thousands of handshakes, so fog nodes redialed each node that they had used. The handshakes left the burst, but the redials saturated the drivers.
   The second restart was then not ready after 6 minutes, when the run timed out. Its log was lost, so the cause is unknown. We suspect that the connections used up the node's file descriptors. If so, a fleet that prefers one node can do the same.
 
+## Repeated kills
+
+At full size, three kills in a row at `0d7458c5` took 4.4, 5.5 and 7.5 s, and 0, 2,739 and 3,920 fog nodes lost the center. The median of the third was the lowest, 2.7 s: its tail was fog nodes that waited for a connection.
+7,200 neighborhoods with 1,800 fog nodes did not show that on five cores. It depends on the number of connections, so the runs below use `-neighborhoods 9000 -fog-nodes 6000 -interval 5m -processors 2 -bursts 3 -faults=false -kill-leader -reads=false -phases`.
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| The successor had just restarted, so thousands of fog nodes began a handshake inside the burst. Their polls timed out, and they sent their requests to the third node too. | 5 to 10 s of a node's workers for TLS, and 8,693 freeze requests instead of 6,000 | A fog node connects to its next center node beforehand, 2.5 to 7.5 s after an exchange, so that this handshake misses the burst too. |
+| Fog nodes stayed away from a restarted node for a minute. | By reading: the next kill then leaves five sixths of them on one node. | They poll a first node that has stopped about every 5 s. |
+| gRPC redialed the killed node about ten times in a burst, at about 0.35 ms each. | About 40% of a driver's profile | While another node answers, a redial waits about 5 s. A failed exchange ends the wait. |
+
+The third cause is also why reconnection in advance had failed: it made every fog node redial at gRPC's rate. Real fog nodes share no processor, so for them the gain is only a slower arrival of handshakes at a node that starts.
+The benchmark's `-connect-all` had hidden that a real fleet had no connection even for its first failover. The changes were not timed apart.
+
+| Run, in order | Last total without a fault, s | With each of three kills, s | Fog nodes without the center | Workers for TLS, s | CPU of the fog nodes, s |
+| --- | --- | --- | --- | --- | --- |
+| Before | 2.2 to 2.8 | 4.3, 10.3, 6.4 | 0, 4,432, 1,453 | 0, 6.4, 0.7 | 9, 30, 14 |
+| After | 2.6 to 3.5 | 10.6, 5.2, 3.8 | 1,093, 0, 0 | 0, 0.1, 0 | 18, 9, 6 |
+| After | 4.7 to 5.8 | 7.2, 5.2, 3.8 | 97, 551, 0 | 0, 0.5, 0 | 12, 9, 7 |
+| Before | 2.2 to 2.5 | 5.0, 9.9, 17.3 | 595, 3,950, 5,619 | 0, 5.4, 9.5 | 11, 26, 47 |
+| After | 4.8 to 10.9 | 9.2, 9.4, 7.3 | 1,901, 1,503, 1,428 | 0, 0.7, 0.4 | 14, 16, 12 |
+
+Other programs used the same cores, with a load average of up to 800 in the last run, so the times are weak evidence and the last two columns are better. The bursts without a fault were slower in each run after the change, which looked like a regression.
+Both versions at the same time on the same cores, with 2,400 neighborhoods, took 0.7 to 1.0 s before and 0.6 to 0.9 s after, at the same CPU per total. [Performance](../docs/performance.md#the-center-at-24-million-meters) has the full size.
+
+The 10.6 s had no handshake. It shows what remains: a node that is starved for over a second counts as silent, so its fog nodes repeat their requests on the other one, which made 11,009 freeze requests.
+A longer timeout would delay the failover from a paused node, and was not tried.
+
+**The node that never became ready was not reproduced.** One run with the reverted reconnection put back took 6.6, 7.2 and 11.6 s without a handshake in any burst, and its three restarts were ready after 18 to 19 s.
+So connections alone do not help, without the other two changes. The benchmark could not tell a node that had exited, as after using up its file descriptors, from a slow one, and waited ten minutes for either. It now stops and names the log.
+
 ## What stands in the way
 
 - The apply loop takes 45 µs per total, or 2.1 s, and is flat: cloning a group, encoding it and decoding the entry are each a fifth or less. The feed follows 0.6 s later, because each page of 5,000 waits for a read barrier.
-- The benchmark kills each leader seconds after the last one is ready. Fog nodes return to their own node only after a minute, so up to two thirds are on the killed one, and many have no connection to the restarted one.
-  In the burst of 9.8 s, the handshakes took 9 s of workers, the drivers used 56 core-seconds, and a node allocated 7 GB, probably to index its rosters. The pause of that indexing has had no third kill to confirm it.
+- With the leader killed, the longest silence of a fog node was 2.48 s at full size, and its timeout is 2.5 s plus three round trips. A slower machine will have fog nodes that briefly take the center for unreachable.
 - `crypto/hmac` allocates about a fifth of a burst's garbage. Only an HMAC of our own would remove that, which [we decided against](library-cryptography.md).

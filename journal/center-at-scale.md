@@ -87,7 +87,19 @@ A handshake holds a worker only between a read and the next write or read, becau
 ## Snapshots on a long link
 
 A stream's window is 2 MiB. A larger one would apply to every fog node's 256 streams too, and Linux's default socket buffers end at about 4 MB anyway. So the chunks take turns on one connection for each 10 ms of round trip.
-In virtual time, at 80 ms and without a rate limit, 64 MiB take 0.88 s instead of 3.52 s, of which 0.5 s opens the connections (`go test ./internal/center/consensus -run Lanes -v`). No real long link was measured.
+In virtual time, at 80 ms and without a rate limit, 64 MiB take 0.88 s instead of 3.52 s, of which 0.5 s opens the connections (`go test ./internal/center/consensus -run Lanes -v`).
+
+Against a link's rate, in virtual time, 96 MiB on 1 Gbit/s take their 0.81 s and six round trips, at 40 and at 80 ms (`TestSnapshotFillsALongLink`). A throwaway benchmark then sent 468 MB between two real databases,
+over TLS and loopback sockets, through a relay that delayed and paced the bytes. Three runs on five shared cores, in MB/s, with the setup of the lanes:
+
+| Round trip | 1 Gbit/s, or 125 MB/s | 10 Gbit/s |
+| --- | --- | --- |
+| None | 118 to 119 | 145 to 212 |
+| 40 ms | 110 to 112 | 135 to 147 |
+| 80 ms | 105 | 130 to 135 |
+
+So the lanes fill 1 Gbit/s, and nothing was changed. A faster link is not filled even without delay, so that bound is the CPU: one goroutine reads the state, and one writes its tables.
+The machine's kernel has no `netem`, so TCP's slow start and packet loss on a long link remain unmeasured. A node's secrets and each segment still travel on one connection, at 2 MiB a round trip at most.
 
 On a slow shared link, 16 connections take more of it from Raft's one than a single connection did. A snapshot gets one for each 8 MiB at most. That limit came from a test that failed under load: the measured round trip was long, a small
 snapshot fitted into the windows, and its final message left with a term that had ended before the receiver read it.

@@ -65,6 +65,17 @@ The command is in [performance](../docs/performance.md#overload). Each figure is
 
 The last uploads wait for the checks, and for their fog node's one request of 256 operations at a time.
 
+## The backlog at the target size
+
+`-neighborhoods 20000 -fog-nodes 5000 -interval 5m -processors 2 -round-trip 40ms -connect-all=false -backlog 12`, with three center nodes and all fog nodes on five busy cores, in one run:
+an hour's 240,000 totals drained in 93 s, which is 39 times real time, for a target of 8. The 20,000 current totals took 13.9 s at the median and 20.0 s at most, against 5.0 s without a backlog and 75 s between cutoff and deadline.
+No exchange failed, and there was no election, but 53 fog nodes took the center for unreachable for a moment. The five cores were the limit, so nothing was changed. The stand-ins have their shares at once, so this says nothing about the radio.
+
+## The election in the key setup of 10 million meters
+
+Its logs were not kept. Six nodes on five cores, with 40 ms between them, 72 readers of the status, and a million keys offered at five times the rate at which they were stored, had no election.
+Those machines lost 12% of their time to the hypervisor on average, and a leader that is silent for 0.8 s is replaced, but that is a guess. A follower now logs whether a timeout or a closed connection made it lose its leader.
+
 ## Other cases
 
 | Case | Finding |

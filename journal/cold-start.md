@@ -73,10 +73,17 @@ The search with two restarts was not repeated. A scripted run of the real core f
 
 ## No added input removes K15
 
+**The proof.** Take `2r + 1` nodes, of which `r` may be down and `r` may return with an old disk. In one history, A and a set B of `r` others confirm a total while the remaining `r`, C, are cut off. Power fails, A stays absent,
+and B returns with its disks of just before that total. In a second history, power fails just before that total, A stays absent, and no disk is old. B and C have the same disks and get the same messages in both, so they do the same.
+If they start, the first history has lost a confirmed total, and may publish another. The first step cannot be refused, because `r` nodes may be down. `TestColdStartOfAnOddClusterWaitsForEveryVoter` runs the first history.
+
+Only an operator can add what they lack, by starting A's configuration with an empty directory. That declares A's disk one of the `r`. So K15 is a stated limit, and `fogsum status` and the gate's warning name that remedy.
+
 To start with `a` nodes absent and `r` rolled back, a confirmed entry must be on `a + r + 1` disks. Three nodes confirm with two. These options were only reasoned about:
 
 | Input | Why not |
 | --- | --- |
 | Fog nodes remember the highest index and term that they have seen | They learn of an entry after it is confirmed, and never of an operator's change or of what a client has read. They lose power and disks too. |
 | A witness that stores positions | It helps only if each confirmation waits for it or for the third node. That is a fourth voter, which already works. |
+| Confirm with all three while all run, and with two only after recording that | The record is on A and B, and B's old disk lacks it too. Every commit would also wait for the slowest site. |
 | A hardware counter that cannot be rolled back | It would tell an old disk from an intact one, but needs a TPM write for each commit, and a virtual machine's snapshot includes it. |

@@ -35,8 +35,10 @@ The finding looks back over incomplete intervals. Otherwise it would end at ever
 
 I expected decoding to cost about 15 ns an interval. It cost 60. Peaks by label still decode, because the unsplit remainder has no stored series.
 
-`/v1/feeders` judges each interval against a dated rating, and takes 16 s for that year: 72% is in building and consuming a roll-up for each feeder and interval, and 17% in decoding.
-Feeding the ranking from the load window would remove most of the first. I did not build it: the dashboard asks for a week at most (0.4 s).
+`/v1/feeders` judges each interval against a dated rating, and took 16 s for that year: 72% was in building and consuming a roll-up for each feeder and interval, and 17% in decoding.
+The ranking now reads the load window. In three alternating runs a year took 3.7 to 4.2 s instead of 11.4 to 13.3 s, and a week 0.10 s instead of 0.25 to 0.32 s. Both versions gave the same bytes for 480 random requests with renames and dated ratings.
+
+**The bound** is decoding the 42 million intervals, which alone takes 1.3 s. Only skipping days by their stored extremes would reach 1 s, but a third of the benchmark's days of a feeder have a withheld total, and must be decoded anyway.
 
 ## The fleet's year with its gaps
 
@@ -59,3 +61,14 @@ The changes are an index of the spans, a reused list, cached time texts, and a t
 
 Only a shorter list would bring the last two to 1 s. I rejected a default limit, because the previous release documents `missing` as every run, and a program that
 fills the gaps from it would silently fill too few. At 4,800 neighborhoods every format takes under 0.3 s. The table now ends with "and more" instead of a number.
+
+A second pass ran on a host so busy that the unchanged CSV took twice as long as above. Each change is on top of the previous one:
+
+| Change | CSV | JSON Lines | Runs |
+| --- | --- | --- | --- |
+| None | 5.5 to 7.2 s | 10.0 to 10.7 s | 3 |
+| Gaps are encoded as JSON without reflection, and a CSV cell is not copied | 5.7 to 7.2 s | 7.2 to 8.8 s | 3, alternating with those |
+| The spans are searched in an array of 8 bytes each, and a gap's ID is beside its group | 5.3 s, against 7.5 s between them | 6.6 s, against 9.4 s | 2, around one of the previous row |
+
+I had expected the formatting to dominate. It was cache misses: two thirds of the handler's time went into finding each gap's span and its previous gap, and over half still does.
+**The bound** is the size: on a link of 1 Gbit/s, 411 MB take 3.3 s and 772 MB take 6.2 s, whatever the center does. The target of 1 s holds only without the list.

@@ -135,6 +135,6 @@ If a meter that went dark after its reading counts as live, as in the record's `
 | Shares | 4.3 s, for 1.5 s of airtime | The same in both runs, calm or not | Not found yet ([parent-queries](parent-queries.md)) |
 | Evidence that a meter is dark | 20 s at the 99th percentile | From the last report to the seal, while the border router is idle four fifths of the time | A head that says sooner that a subtree is gone. A timeout cannot tell a dark meter from one without a route, and a short total is final. |
 | 3,000 and 4,000 meters | 21 and 35 s above the limit when calm | They wait for reports, because heads are polled one after another | Overlapping polls without collisions at the border router |
-| Reads | 1.2 s and 1.0 s at the median | From the leader's knowledge to a client's read. It was 0.0 s with 18 clients, and here 76 follow every node's whole feed. | Not traced |
+| Reads | 1.2 s and 1.0 s at the median | From the leader's knowledge to a client's read. It was 0.0 s with 18 clients, and here 76 follow every node's whole feed. | Closed since: each row was [encoded once for each follower](feed-followers.md) |
 
 One cluster of 256 cores and three of 880 took 605 core-hours. The two failed starts took 265 of them. A rehearsal of 76 simulator hosts on one machine would have found the first.

@@ -12,7 +12,7 @@
 | [drain-repeated-skips-handover](drain-repeated-skips-handover.md) | A repeated `node drain` did not wait for the new replica |
 | [drain-accepts-isolated-leader](drain-accepts-isolated-leader.md) | A drain finished although no peer could reach the replacement |
 | [learners-block-readiness](learners-block-readiness.md) | Center nodes that were added and not started kept every restarted voter unready |
-| [odd-cluster-cold-start](odd-cluster-cold-start.md) | After a cold start, 3 or 5 center nodes need every voter (K15, open) |
+| [odd-cluster-cold-start](odd-cluster-cold-start.md) | After a cold start, 3 or 5 center nodes need every voter (K15, a stated limit) |
 | [paused-center-delays-commands](paused-center-delays-commands.md) | A paused center node delayed each operator command by 30 s |
 | [paused-center-delays-status](paused-center-delays-status.md) | A paused center node delayed `status` by 16 s, and its drain by 30 s |
 | [paused-center-replays-change](paused-center-replays-change.md) | A paused center node applied an abandoned change, and revived a revoked token |
