@@ -29,7 +29,7 @@ A fresh seed of the relayed mesh then still lacked 42 of 500. Its 1,000 syncs ta
 | --- | --- |
 | Overdue ones, for 12 intervals | 2 of 10, each with a total that met its floor in time |
 | Also later ones, while an overdue one has its floor | 1 of 10, whose older totals were below theirs |
-| **Also later ones, while any overdue one is unsettled** | 0 of 10, of which three seeds were new |
+| **Also later ones, while any overdue one is unsettled** | 0 of those 10, and 0 of 10 fresh seeds |
 
 **The promise.** Freshness cannot hold here. Behind a NAT no datagram passes between a meter and a replica that it does not know, and the totals take 1,900 to 2,700 s. Probing sooner would load every outage.
 The assumption now names the three intervals that the code needs. A meter that is really dark in such a loss delays the totals by up to 30 minutes more than before. The loss of all three replicas at once is unchanged.
