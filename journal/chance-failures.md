@@ -36,16 +36,23 @@ An overlay of package `time` shifted the clock, as in the upgrade tests.
 | Unit tests | 2 | All 128 packages pass, in 6.6 minutes. |
 | `operationstest` | 2 | All 31 tests pass, in 26 minutes. |
 | `operationstest`, nine at once beside race binaries | 3 | Stopped after 14 tests. Two missed the start of their first roster, because their set-up took over 16 and 30 s. One build lost files of a shared cache. |
+| `operationstest`, five at once, beside other clusters | 5 | 30 of 31 pass. The other is the first item below. |
 | 52 scenario files in virtual time, 16 seeds each | | 1 of 832 runs failed: `center-site-loss`, below. |
+| The same and `links/nat` after the fixes, 12 fresh seeds each | | 0 of 636 |
 | Seven scenario files with real processes, twelve at once | 2 | 24 of 24 runs pass. |
 
 The seeds in virtual time were the cheapest way to find a scenario's tail: all fault files cost two core-minutes per seed, and real processes draw new keys and timings in every run.
 
 ## What can still fail
 
+- **Untraced:** `TestFailedFogNodesAreReplacedWithoutAnOperator` failed once. Behind a NAT all three replicas were replaced, and 45 of the 46 totals were published. One was still withheld provisionally two minutes later,
+  although all six meters were in the later ones. The new replicas kept losing the center for a minute, so the cores were probably starved. The log names neither the interval nor the meter, and it may be a bug of the product.
+  It did not recur in 53 real runs up to that step, about 20 of them beside 120 busy loops, nor in 390 runs in virtual time, 150 of them with pauses of the nodes. One more real run missed its first roster's start.
+- In 16 of 240 of those virtual runs, with 100 ms of jitter, every total after the loss was withheld. Probably a meter had no list of rendezvous nodes yet, which is a known issue. That is not traced, and no real run showed it.
 - `faults/center-site-loss` adds 7.2 s, for a limit of 5 s, in 7 of 60 further seeds. The cause is in the simulation's model of the pool: once all six nodes are asked during an election and two are silent,
   it waits for seven hedge delays. The real pool ends the exchange when the last node misses a poll, and real nodes hold requests during an election. Twelve real runs added 2.8 to 4.1 s.
   The model is unchanged, because that would redraw every seed. The default seed passes, but any change of timing can flip it.
+- `links/channel-calm` allows no change of leader, so [a pause of its host](bugs/collection/fast-nat-link-counts-as-full.md) can fail it.
 - The slowest total of `links/channel-storm` took 94 to 116 s in 30 seeds, of 120 s.
 - `operationstest` [needs spare CPU](bugs/tests/starved-nodes-look-like-a-regression.md), above all in the first seconds of a test.
 - Many tests of package `center` make calls that they do not repeat, so an election at that moment would fail them. None of the disturbances above did.
