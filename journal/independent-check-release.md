@@ -48,10 +48,11 @@ The runs used `0d7458c5`, `da7a6ae5` and `4aa12808`, on four cores of a busy hos
 
 | | Combined runs | Auditor |
 | --- | --- | --- |
-| Runs, and those with a late or short total | 49 and 3 | 42 and 4 |
-| Published totals | 9,384 | 1,739 |
-| Acks | 223,299 | 229,484 |
-| Totals that were due by their deadline, and totals published after it | 5,314 and 1,690 | |
+| Runs, and those with a late or short total | 49 and 3 | 63 and 5 |
+| Published totals | 9,384 | 2,608 |
+| Acks | 223,299 | 344,311 |
+| Totals whose faults left the promise of freshness in force | 5,314 | |
+| Totals that were published after their deadline, as after an outage | 1,690 | |
 | Totals with reactive energy, with subtotals, and with withheld subtotals | 7,407, 340 and 59 | |
 | Faults, restores, and recorded moves of replicas | 1,769, 45 and 61 | |
 | Confirmed roster changes, and other changes | 327 and 5,445 | |
@@ -62,7 +63,7 @@ The runs used `0d7458c5`, `da7a6ae5` and `4aa12808`, on four cores of a busy hos
 | `subtotals` and `segments`, seed 48301 | Five totals were late or pending at the deadline, and one lacked a live meter. | My own bisection shared the cores. The meters' median response rose from 18 to about 100 ms, which is over 2 s at the default timing, and the fog's window closed. Both schedules passed at `4aa12808` with less load. |
 | `segments`, seed 48300 | One total was pending until 1.5 deadlines. | Half of the meters returned just after its close with a backlog of 24 intervals, and the leader reached them only through a gateway. It waited for all of them. |
 | `mesh-failover`, once | One total was 0.6 s late. | The first find below |
-| `faulty-meters`, twice | One total took 20.6 s, for a deadline of 12 s. | The diagnosis of 400 meters takes about 12 s on these cores, and each of two new leaders began it again. `20d2da5b` was late too, and 12 seeds pass in virtual time. |
+| `faulty-meters`, all three runs | One total took 16 to 21 s, for a deadline of 12 s. | The diagnosis of 400 meters takes about 12 s on these cores, and each of two new leaders began it again. `20d2da5b` was late too, and 12 seeds pass in virtual time. |
 | `all-disks-lost`, once | Five totals recovered up to 3.8 s too late. | Each waited 2.5 to 4.3 s for the center, which usually takes under 0.1 s. The host was overloaded. |
 
 One more run asked for reactive energy before the center knew the meters' capabilities, and the harness missed the planner's warning.
