@@ -12,9 +12,15 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 | [seal-on-evidence](seal-on-evidence.md) | A relayed total is sealed on the evidence of its heads, and missing meters are asked where that is incomplete. |
 | [relay-tree](relay-tree.md) | Alternate parents, elected heads, and shares and acks in bundles. |
 | [parent-queries](parent-queries.md) | A relay finds another parent by link-local multicast, and needs no neighbor table. |
+| [storm-tail](storm-tail.md) | The border router's retransmissions to dark heads imitated outages, a full head lost a subtree, and acks now precede a backlog. |
+| [backlog-on-a-relayed-mesh](backlog-on-a-relayed-mesh.md) | After a long outage of the center each meter needs its own request, and dead meters no longer hold the window. |
+| [mixed-meshes](mixed-meshes.md) | For meters that cannot relay, early probes and divided first attempts lost, and two targets have their bounds. |
+| [slow-mesh-syncs](slow-mesh-syncs.md) | The late seeds on 50 kbit/s, and why timeouts from the delay of sync replies were not kept. |
+| [summed-ciphertexts](summed-ciphertexts.md) | Sums at relays gain nothing at 1,000 meters and 40 s at 4,000, and would leave a total unchecked. |
 | [deferred-retries](deferred-retries.md) | Without relays, deferred meters retry, and a seal waits for the repair of a route. |
 | [load-behind-a-nat](load-behind-a-nat.md) | On a full link behind a NAT, each kind of traffic keeps to its own period. |
 | [nat-overload](nat-overload.md) | An overloaded link behind a NAT gets one timetable of retries. |
+| [congested-cell](congested-cell.md) | A backlog's polls avoid the collection. A shorter wait on a full cell met the deadline, and was reverted because it left out live meters. |
 | [relays](relays.md) | Meters bundle reports along the mesh, and a relay needs no trust. |
 | [meters-behind-a-nat](meters-behind-a-nat.md) | Behind a NAT, retries shrink toward the seal, and holders stay away until then. |
 | [nat-failover](nat-failover.md) | Holders behind a NAT also keep a binding to the leader's successor. |
@@ -45,6 +51,7 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 | [leadership-model](leadership-model.md) | A new leader merges from every replica that it reaches, and a model checks what a receipt means. |
 | [leader-fitness](leader-fitness.md) | A follower takes over if it is fitter than the leader, whose report the center relays. |
 | [self-repair](self-repair.md) | The center replaces failed fog nodes, and meters ask rendezvous nodes for a lost route. |
+| [route-changes](route-changes.md) | Totals wait for meters that search for the route, and a former mesh key lasts three intervals. |
 | [late-totals](late-totals.md) | A total below the floor stays open, and is sealed when its meters return. |
 | [replication](replication.md) | Views with a leader. Superseded by acks after the freeze. |
 | [view-model](view-model.md) | A model of those views. Superseded by the leadership model. |
@@ -61,10 +68,12 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 | Entry | Decision |
 | --- | --- |
 | [rolling-upgrades](rolling-upgrades.md) | A replicated cluster version gates each new command and format, until the operator finalizes. |
+| [meters-before-fog-nodes](meters-before-fog-nodes.md) | A meter retries in runs only under upgraded servers, and overdue capability syncs are spread again. |
 | [log-archive](log-archive.md) | An archive pulls the center's log, operators' changes wait for it, and its counter orders restores. |
 | [answered-sets](answered-sets.md) | Before it freezes a held interval, a leader asks the holders which set they answered for. |
 | [center-at-scale](center-at-scale.md) | Indexes and admission control keep 48,000 simultaneous totals from causing an election. |
 | [bursts-at-full-size](bursts-at-full-size.md) | Polls and the apply loop took a burst's time, so the center announces its load and commits beside the applier. |
+| [feed-followers](feed-followers.md) | Each follower cost a node its own encoding of every row, so the latest rows are cached. |
 | [center-overload](center-overload.md) | An index of slots, and a paced window for bulk requests, keep a fleet-wide key setup from causing a collapse. |
 | [rosters-on-disk](rosters-on-disk.md) | Memory holds only what decryption needs, and a new node copies the secrets from a peer. |
 | [history-segments](history-segments.md) | Settled days leave the snapshot for immutable segments. |
@@ -74,7 +83,7 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 | [site-withdrawals](site-withdrawals.md) | An update always sets an entry, and only `withdraw` deletes one. |
 | [center-consensus](center-consensus.md) | The ledger is Raft over Pebble. |
 | [restart-gate](restart-gate.md) | A restarted node learns from its peers what its disk may have lost, before it votes. |
-| [cold-start](cold-start.md) | Four and six nodes resume with one absent. |
+| [cold-start](cold-start.md) | Four and six nodes resume with one absent, and no rule lets three or five. |
 | [center-time](center-time.md) | The time is a median of clocks, and only meters can show that an interval has closed. |
 | [provisional-outcomes](provisional-outcomes.md) | A count below the floor is stored unsigned, and only the meters' word lets it expire. |
 | [ledger-layout](ledger-layout.md) | Outcomes are stored in blocks of four intervals. |
@@ -152,6 +161,8 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 | Entry | Decision or finding |
 | --- | --- |
 | [where-the-time-goes](where-the-time-goes.md) | Each phase of a total at full size, beside its limit, and why the last ones were last. |
+| [the-release-at-its-target-size](the-release-at-its-target-size.md) | 10 million meters through a storm, the loss of a site and an outage of the center, and what stands in the way. |
+| [chance-failures](chance-failures.md) | Tests that failed by chance: their causes, every attempt, and what can still fail. |
 | [runs-of-fresh-seeds](runs-of-fresh-seeds.md) | 44,000 fresh seeds show no wrong, lost or short total, and twelve late ones. |
 | [runs-after-the-redesigns](runs-after-the-redesigns.md) | The fog needs about 6% more CPU and the center 28%, and one of 45,000 seeds loses a total. |
 | [production-timing-tests](production-timing-tests.md) | Real processes run at production timing, all at once, and the same files run in virtual time. |
@@ -165,6 +176,7 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 | [independent-check-tools](independent-check-tools.md) | The audit log, history loss, feeders and the dashboard on real processes: six finds, and two eased tests. |
 | [independent-check-self-repair](independent-check-self-repair.md) | 58 real runs with combined faults, the mesh key of substitutes, and a relayed mesh that never returned. |
 | [independent-check-growth](independent-check-growth.md) | The history check after the restructuring of the fog found no wrong total. |
+| [independent-check-release](independent-check-release.md) | The promises that became weaker, and runs that combine the new features. |
 | [simulator](simulator.md) | Simulated meters share event loops and sockets. |
 | [deterministic-simulation](deterministic-simulation.md) | Seeded runs use the real state machines and real cryptography. |
 | [radio-simulation](radio-simulation.md) | Full-size radio runs start from a copy of one key setup. |
@@ -198,7 +210,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [Meter input](bugs/meter-input/README.md) | 54 |
 | [The meter process and its storage](bugs/meter/README.md) | 8 |
 | [Clocks](bugs/clocks/README.md) | 21 |
-| [Collection, sealing and the radio](bugs/collection/README.md) | 64 |
+| [Collection, sealing and the radio](bugs/collection/README.md) | 66 |
 | [Fog leadership, replication and storage](bugs/fog-replication/README.md) | 48 |
 | [Diagnosis](bugs/diagnosis/README.md) | 18 |
 | [Center administration and upgrades](bugs/center/README.md) | 29 |
