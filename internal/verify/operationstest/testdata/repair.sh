@@ -8,6 +8,9 @@ wait_until() {
   done
   fogsum status
   fogsum mesh list
+  FOGSUM_TOKEN=$(fogsum token create failure --scopes totals) fogsum totals --from "$(date -u -d '-1 hour' +%FT%TZ)" |
+    awk 'NR > 1 && $4 != "published" { print $3 }' | head -n 3 | xargs -n 1 fogsum explain elm
+  grep -vh '"acked"' run/m-*.log | tail -n 60
   exit 1
 }
 has_status() { fogsum status | grep -q "$1"; }
@@ -39,13 +42,17 @@ if fogsum repair suspend fog-9 || fogsum repair suspend center-0 || fogsum repai
 fogsum repair suspend fog-2 --for 1h
 has_status 'fog-2: An operator has suspended the moves until'
 fogsum-trial stop fog-{0..2}
-wait_until has_status 'mesh s0: At .*, fog-[3-5], fog-[3-5] replaced the failed fog-0, fog-1'
+# The center replaces both in one move only if their last requests were at about the same time.
+wait_until has_status 'mesh s0: At .*fog-[3-5] replaced the failed.* fog-0'
+wait_until has_status 'mesh s0: At .*fog-[3-5] replaced the failed.* fog-1'
+has_status 'replaced the failed.* fog-2' && exit 1
+move_count=$(($(fogsum status | grep -c 'replaced the failed') + 1))
 fogsum repair resume
 wait_until has_replicas 'fog-[3-5] fog-[3-5] fog-[3-5]'
 wait_until is_complete
 fogsum status
 python3 -c 'import urllib.request as r; print(r.urlopen("http://127.0.74.10:7411/metrics").read().decode())' |
-  grep '^fogsum_center_findings{kind="replica_moved"} 2'
+  grep -x "fogsum_center_findings{kind=\"replica_moved\"} $move_count"
 
 echo '# fog-0 is repaired, fog-1 gets a successor, and fog-2 none.'
 fogsum node replace fog-1 127.0.74.26
