@@ -48,7 +48,9 @@ The seeds in virtual time were the cheapest way to find a scenario's tail: all f
 - **Untraced:** `TestFailedFogNodesAreReplacedWithoutAnOperator` failed once. Behind a NAT all three replicas were replaced, and 45 of the 46 totals were published. One was still withheld provisionally two minutes later,
   although all six meters were in the later ones. The new replicas kept losing the center for a minute, so the cores were probably starved. The log names neither the interval nor the meter, and it may be a bug of the product.
   It did not recur in 53 real runs up to that step, about 20 of them beside 120 busy loops, nor in 390 runs in virtual time, 150 of them with pauses of the nodes. One more real run missed its first roster's start.
-- In 16 of 240 of those virtual runs, with 100 ms of jitter, every total after the loss was withheld. Probably a meter had no list of rendezvous nodes yet, which is a known issue. That is not traced, and no real run showed it.
+- In a last series of 24 real runs on three cores, beside 70 busy loops, that failure did not recur either, but five runs failed. One missed its first roster's start. In three, the center replaced the two nodes
+  in two moves a second apart, where the test expected one move. In one, no meter had found the new replicas a minute after the move, as in the next item.
+- In 16 of 240 of those virtual runs, with 100 ms of jitter, every total after the loss was withheld. Probably a meter had no list of rendezvous nodes yet, which is a known issue. That is not traced.
 - `faults/center-site-loss` adds 7.2 s, for a limit of 5 s, in 7 of 60 further seeds. The cause is in the simulation's model of the pool: once all six nodes are asked during an election and two are silent,
   it waits for seven hedge delays. The real pool ends the exchange when the last node misses a poll, and real nodes hold requests during an election. Twelve real runs added 2.8 to 4.1 s.
   The model is unchanged, because that would redraw every seed. The default seed passes, but any change of timing can flip it.
