@@ -167,3 +167,4 @@ Later changes that a second model read:
 | --- | --- |
 | `TestColdStartOfAnOddClusterWaitsForEveryVoter` for the expected failure `K15` | As strict. It requires no leader in the same case, and liveness once the voter is back. |
 | The expected failure `relays-keep-backlog` matches late totals, in up to 32 seeds | Stricter, because an unpublished total no longer matches. As before, it ends at the first failing seed. |
+| The repair test accepts two moves for two failed nodes | As strict. No page promises one move. The test still requires both replacements, and now also that the suspended node has none. |
