@@ -168,3 +168,15 @@ Later changes that a second model read:
 | `TestColdStartOfAnOddClusterWaitsForEveryVoter` for the expected failure `K15` | As strict. It requires no leader in the same case, and liveness once the voter is back. |
 | The expected failure `relays-keep-backlog` matches late totals, in up to 32 seeds | Stricter, because an unpublished total no longer matches. As before, it ends at the first failing seed. |
 | The repair test accepts two moves for two failed nodes | As strict. No page promises one move. The test still requires both replacements, and now also that the suspended node has none. |
+
+## Three tests of simtest that the last changes failed
+
+| Test | Why it failed | Replacement |
+| --- | --- | --- |
+| `TestNewPrimaryReachesMetersThatDoNotKnowIt` | A new replica is now [the last to ask](route-changes.md#a-drain-on-a-relayed-mesh) for a mesh, so the test's premise was gone. | It runs twice: as before with a known replica as the expected leader, and with the others cut off from the center, so that the new one leads. Both need a complete total at the cutoff. |
+| `TestDarkMetersRejoinWithoutDelayingATotal` | Its one seed took 70.4 s, for a limit of 67.5. Of 24 seeds, 4 exceeded that limit before the commit that flipped it, and 4 after it. | 12 seeds, of which at most 4 may exceed that limit. Every seed must meet the other limits. |
+| `TestRosterChangeThatMetersHaveNotFetchedDelaysNoTotal/short_interval` | One of its two seeds hit `short-idle-period-defers-syncs`. Of 50 seeds, 6 did before that commit, and 5 after it. | 24 seeds, of which at most 5 may be late. Any other violation fails. |
+
+The last two asserted, for pinned seeds, a limit that the product misses for one seed in six or nine. So any change of timing could fail them, and a real regression could pass.
+**They now allow late seeds, which they did not.** In return they notice a regression at least as often. If the share of late seeds doubles, the first fails in 37% of the cases, where one seed did in 33%, and the second in 44%, where two did in 39% (computed).
+If half of the seeds are late, the figures are 81% against 50%, and over 99% against 75%.

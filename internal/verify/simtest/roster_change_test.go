@@ -34,28 +34,41 @@ func newSwapSimulation(seed uint64, interval time.Duration) *simulation {
 
 // 300 meters learn of a change from the acks of one interval, and cannot all fetch it before the next close.
 func TestRosterChangeThatMetersHaveNotFetchedDelaysNoTotal(t *testing.T) {
-	for name, c := range map[string]struct{ interval, outage time.Duration }{
-		"short interval": {150 * time.Second, 0},
-		"outage":         {15 * time.Minute, 12 * time.Minute},
-	} {
-		runForSeeds(t, name, 2, func(t *testing.T, seeded Plan) {
-			s := newSwapSimulation(seeded.Seed, c.interval)
-			for offset := uint32(1); offset <= 2 && c.outage > 0; offset++ {
-				s.HasScriptedOutage = true
-				s.scheduleAt(s.getCloseTime(firstInterval+offset)+150*time.Second, func() {
-					for _, f := range s.fogs {
-						f.disconnectFrom(meterEndpoints, s.now+c.outage)
-					}
-				})
+	// The late seeds are those of short-idle-period-defers-syncs.
+	t.Run("short interval", func(t *testing.T) {
+		limitLateSeeds(t, 24, 5, func(t *testing.T, seeded Plan) error {
+			s := newSwapSimulation(seeded.Seed, 150*time.Second)
+			if violation := s.runToEnd().Violation; violation != nil && violation.Property == Freshness {
+				return violation
+			} else if violation != nil {
+				t.Fatal(violation)
 			}
-			requireNoViolation(t, s)
-			for _, id := range s.listTotalIDs(firstInterval + 8) {
-				requirePublishedBy(t, s, []totalID{id}, s.getCloseTime(id.interval)+s.Timing.Deadline)
-				if count := len(s.history.totals[id].meters); count < 150 {
-					t.Errorf("%s has %d meters, expected 150", id, count)
-				}
-			}
+			requireCompleteSwapTotals(t, s)
+			return nil
 		})
+	})
+	runForSeeds(t, "outage", 2, func(t *testing.T, seeded Plan) {
+		s := newSwapSimulation(seeded.Seed, 15*time.Minute)
+		s.HasScriptedOutage = true
+		for offset := uint32(1); offset <= 2; offset++ {
+			s.scheduleAt(s.getCloseTime(firstInterval+offset)+150*time.Second, func() {
+				for _, f := range s.fogs {
+					f.disconnectFrom(meterEndpoints, s.now+12*time.Minute)
+				}
+			})
+		}
+		requireNoViolation(t, s)
+		requireCompleteSwapTotals(t, s)
+	})
+}
+
+func requireCompleteSwapTotals(t *testing.T, s *simulation) {
+	t.Helper()
+	for _, id := range s.listTotalIDs(firstInterval + 8) {
+		requirePublishedBy(t, s, []totalID{id}, s.getCloseTime(id.interval)+s.Timing.Deadline)
+		if count := len(s.history.totals[id].meters); count < 150 {
+			t.Errorf("%s has %d meters, expected 150", id, count)
+		}
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -49,6 +50,24 @@ func runForSeeds(t *testing.T, name string, seedCount uint64, test func(*testing
 			test(t, NewFaultFreePlan(seed))
 		})
 	}
+}
+
+// limitLateSeeds runs test for seedCount seeds, and fails if it returns an error for over maxLateCount of them. It is
+// for a time limit that a known share of the seeds misses, so that one pinned seed would pass or fail by chance.
+func limitLateSeeds(t *testing.T, seedCount, maxLateCount uint64, test func(*testing.T, Plan) error) {
+	var lateCount atomic.Uint64
+	t.Cleanup(func() { // It runs after the parallel subtests.
+		if lateCount.Load() > maxLateCount**seedFactor {
+			t.Errorf("%d of %d seeds are late, expected at most %d",
+				lateCount.Load(), seedCount**seedFactor, maxLateCount**seedFactor)
+		}
+	})
+	runForSeeds(t, "late", seedCount, func(t *testing.T, plan Plan) {
+		if err := test(t, plan); err != nil {
+			lateCount.Add(1)
+			t.Log(err)
+		}
+	})
 }
 
 func newTestSimulation(plan Plan) *simulation { return newSimulation(plan, getTraceOutput()) }

@@ -87,19 +87,28 @@ func TestMetersWhoseReportsASlowClockRefusedLoseNoTotal(t *testing.T) {
 	}
 }
 
+// A new replica is the last to ask for the mesh, so it leads only if the others lack the center at the drain.
 func TestNewPrimaryReachesMetersThatDoNotKnowIt(t *testing.T) {
-	runForSeeds(t, "drain", 4, func(t *testing.T, plan Plan) {
-		s, closeTime := newOutageRun(plan, narrowLink)
-		s.scheduleAt(s.Timing.Interval/2, s.replacePrimary)
-		// These meters miss the interval in which the others learn the route.
-		s.scheduleFault(MeterDark, s.Timing.Interval/2, closeTime, 0, 1, 2)
-		s.scheduleAt(closeTime+s.Timing.Cutoff, func() {
-			decided := s.history.totals[totalID{0, firstInterval + 1}]
-			if leader := s.findFogLeader(); leader.name != "fog3" || decided == nil ||
-				!slices.Equal(decided.meters, s.meters) {
-				t.Errorf("%s leads at the cutoff, expected fog3 and a complete total", leader.name)
-			}
+	for _, expectedLeader := range []string{"fog1", "fog3"} {
+		runForSeeds(t, expectedLeader, 4, func(t *testing.T, plan Plan) {
+			s, closeTime := newOutageRun(plan, narrowLink)
+			s.scheduleAt(s.Timing.Interval/2, func() {
+				if expectedLeader == "fog3" {
+					s.fogs[1].disconnectFrom(centerEndpoints, s.now+s.Timing.Interval/4)
+					s.fogs[2].disconnectFrom(centerEndpoints, s.now+s.Timing.Interval/4)
+				}
+				s.replacePrimary()
+			})
+			// These meters miss the interval in which the others learn the route.
+			s.scheduleFault(MeterDark, s.Timing.Interval/2, closeTime, 0, 1, 2)
+			s.scheduleAt(closeTime+s.Timing.Cutoff, func() {
+				decided := s.history.totals[totalID{0, firstInterval + 1}]
+				if leader := s.findFogLeader(); leader.name != expectedLeader || decided == nil ||
+					!slices.Equal(decided.meters, s.meters) {
+					t.Errorf("%s leads at the cutoff, expected %s and a complete total", leader.name, expectedLeader)
+				}
+			})
+			requireNoViolation(t, s)
 		})
-		requireNoViolation(t, s)
-	})
+	}
 }
