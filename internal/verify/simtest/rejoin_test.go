@@ -52,14 +52,14 @@ func runRejoin(t *testing.T, seeded Plan) (lateErr error) {
 	if r := s.operator.neighborhoods[0].roster; r.FirstInterval >= returnInterval || r.CanReport(0) {
 		t.Fatalf("epoch %d is not in force with a slot without a key before the meters return", r.Epoch)
 	}
-	maxDelay := s.Timing.Cutoff * 3 / 2
+	maxDelay, maxExcess := s.Timing.Cutoff*3/2, 10*time.Second
 	// A dark meter retries so rarely that a few are not ready at the first close.
 	for offset, minCount := range []int{meterCount - darkCount, meterCount - darkCount/4, meterCount} {
 		total := s.history.totals[totalID{0, returnInterval - 1 + uint32(offset)}]
 		delay := total.settledAt - s.getCloseTime(total.interval)
 		t.Logf("%s: %d meters after %s", total, len(total.meters), delay)
-		if len(total.meters) < minCount || delay > s.Timing.Deadline {
-			t.Errorf("expected %s by its deadline, with at least %d meters", total, minCount)
+		if len(total.meters) < minCount || delay > maxDelay+maxExcess {
+			t.Errorf("expected %s within %s, with at least %d meters", total, maxDelay+maxExcess, minCount)
 		} else if delay > maxDelay {
 			lateErr = fmt.Errorf("%s took %s, expected at most %s", total, delay, maxDelay)
 		}

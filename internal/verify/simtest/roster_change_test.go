@@ -39,6 +39,7 @@ func TestRosterChangeThatMetersHaveNotFetchedDelaysNoTotal(t *testing.T) {
 		limitLateSeeds(t, 24, 5, func(t *testing.T, seeded Plan) error {
 			s := newSwapSimulation(seeded.Seed, 150*time.Second)
 			if violation := s.runToEnd().Violation; violation != nil && violation.Property == Freshness {
+				requireOneLateSwapTotal(t, newSwapSimulation(seeded.Seed, 150*time.Second))
 				return violation
 			} else if violation != nil {
 				t.Fatal(violation)
@@ -62,6 +63,26 @@ func TestRosterChangeThatMetersHaveNotFetchedDelaysNoTotal(t *testing.T) {
 	})
 }
 
+// requireOneLateSwapTotal runs s to its end, which a violation of Freshness would prevent.
+func requireOneLateSwapTotal(t *testing.T, s *simulation) {
+	t.Helper()
+	s.HasScriptedOutage = true
+	requireNoViolation(t, s)
+	lateCount := 0
+	for _, id := range s.listTotalIDs(firstInterval + 8) {
+		deadline := s.getCloseTime(id.interval) + s.Timing.Deadline
+		if requirePublishedBy(t, s, []totalID{id}, deadline+s.Timing.Deadline) > deadline {
+			lateCount++
+		}
+		if count := len(s.history.totals[id].meters); count < 150 {
+			t.Errorf("%s has %d meters, expected 150", id, count)
+		}
+	}
+	if lateCount > 1 {
+		t.Errorf("%d totals are late, expected at most 1", lateCount)
+	}
+}
+
 func requireCompleteSwapTotals(t *testing.T, s *simulation) {
 	t.Helper()
 	for _, id := range s.listTotalIDs(firstInterval + 8) {
@@ -73,7 +94,7 @@ func requireCompleteSwapTotals(t *testing.T, s *simulation) {
 }
 
 // The syncs collapse the mesh in each short idle period, so the holders still lack the roster at a share request.
-// About one seed in five fails.
+// About one seed in nine fails.
 func TestRosterChangeWithAShortIdlePeriodDelaysNoTotalInAnySeed(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "short-idle-period-defers-syncs", "^freshness ", func() error {
