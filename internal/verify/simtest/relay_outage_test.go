@@ -59,3 +59,8 @@ func TestWindowOfAFasterLinkDoesNotCollapseARelayedMesh(t *testing.T) {
 func TestDeadMetersDelayNoTotalAfterAnOutageOfTheCenterOnARelayedMesh(t *testing.T) {
 	checkScenario(t, "testdata/relayed-center-outage.yaml", warmStart)
 }
+
+// Each orphan once kept its alternate parent, and probed its repaired route in every burst, which made totals late.
+func TestOrphansOfAStormDelayNoTotalOfTheNextInterval(t *testing.T) {
+	checkScenario(t, "testdata/relays-after-storm.yaml", warmStart)
+}

@@ -52,7 +52,10 @@ func (r *Relay) reviewParent(host Host, isLarge bool) {
 	}
 	isKept := r.parent.isPacked
 	if r.stackParent.IsValid() { // The stack's parent may work again, and its choice is better informed.
-		isKept = isKept && (uint32(computeID(r.address.Addr()))+r.interval)%termIntervals != 0
+		// An alternate beside a repaired route would cause probeStackParent in every interval, and the probes of a
+		// storm's orphans collapse a large mesh.
+		isKept = isKept && r.stackParent == r.bypassedParent &&
+			(uint32(computeID(r.address.Addr()))+r.interval)%termIntervals != 0
 	} else {
 		// Servers of an earlier release do not poll, and fetch at most wire.MaxHeldCount reports from a head.
 		r.isClustering, r.hasLeftHead = host.HasUpgradedServers(), isLarge

@@ -36,6 +36,8 @@ type Relay struct {
 	head     headState
 	// stackProbeAt is 0 before probeStackParent has scheduled its datagram, and never after it has sent that.
 	stackProbeAt time.Duration
+	// bypassedParent was stackParent when the meter last adopted an alternate.
+	bypassedParent netip.AddrPort
 	// isClustering means that the meter is a child of the border router that takes part in the election of heads, and
 	// isMember that it should not be one.
 	isClustering, isMember bool
@@ -105,6 +107,7 @@ func (r *Relay) startInterval(host Host, interval uint32) {
 	*r = Relay{
 		topology: r.topology, multicast: r.multicast, stackParent: r.stackParent, interval: interval,
 		parent: r.parent.getSuccessor(), head: r.head.getSuccessor(host, interval, r.isHead()),
+		bypassedParent: r.bypassedParent,
 	}
 	r.followStackParent()
 	r.readAddress()

@@ -170,6 +170,6 @@ func (r *Relay) adoptCandidate(source netip.AddrPort, ack wire.PathAck) bool {
 		return false
 	}
 	r.setParent(source)
-	*s = search{}
+	*s, r.bypassedParent = search{}, r.stackParent
 	return true
 }
