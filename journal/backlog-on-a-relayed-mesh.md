@@ -45,6 +45,8 @@ With a window of 1 or 2, each of those requests closed the link for a timeout of
 
 The first current total of the middle case took 106 to 133 s in these nine runs, without a pattern. Its center returns 20 s before a close.
 
+On real processes, `scenarios/scale/center-outage.yaml` at `898ed561` drained an hour in 645 s, which is 5.6 times real time. It has two border routers and 8% dead meters. Every current total was on time, and there was no violation.
+
 ## What stands in the way
 
 After an hour, the link needs these times, from the timelines of those runs:

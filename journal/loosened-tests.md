@@ -174,9 +174,13 @@ Later changes that a second model read:
 | Test | Why it failed | Replacement |
 | --- | --- | --- |
 | `TestNewPrimaryReachesMetersThatDoNotKnowIt` | A new replica is now [the last to ask](route-changes.md#a-drain-on-a-relayed-mesh) for a mesh, so the test's premise was gone. | It runs twice: as before with a known replica as the expected leader, and with the others cut off from the center, so that the new one leads. Both need a complete total at the cutoff. |
-| `TestDarkMetersRejoinWithoutDelayingATotal` | Its one seed took 70.4 s, for a limit of 67.5. Of 24 seeds, 4 exceeded that limit before the commit that flipped it, and 4 after it. | 12 seeds, of which at most 4 may exceed that limit. Every seed must meet the other limits. |
-| `TestRosterChangeThatMetersHaveNotFetchedDelaysNoTotal/short_interval` | One of its two seeds hit `short-idle-period-defers-syncs`. Of 50 seeds, 6 did before that commit, and 5 after it. | 24 seeds, of which at most 5 may be late. Any other violation fails. |
+| `TestDarkMetersRejoinWithoutDelayingATotal` | Its one seed took 70.4 s, for a limit of 67.5. Of 24 seeds, 4 exceeded that limit before the commit that flipped it, and 4 after it. | 12 seeds, of which at most 4 may exceed that limit, by up to 10 s. Every seed must meet the other limits. |
+| `TestRosterChangeThatMetersHaveNotFetchedDelaysNoTotal/short_interval` | One of its two seeds hit `short-idle-period-defers-syncs`. Of 50 seeds, 6 did before that commit, and 5 after it. | 24 seeds, of which at most 5 may have one total that is late by up to a deadline. Those run to their end, with every other check. |
 
 The last two asserted, for pinned seeds, a limit that the product misses for one seed in six or nine. So any change of timing could fail them, and a real regression could pass.
-**They now allow late seeds, which they did not.** In return they notice a regression at least as often. If the share of late seeds doubles, the first fails in 37% of the cases, where one seed did in 33%, and the second in 44%, where two did in 39% (computed).
+**They now allow late seeds, which they did not.** They notice a large regression more often, and a small one less often. If the share of late seeds doubles, the first fails in 37% of the cases, where one seed did in 33%, and the second in 44%, where two did in 39% (computed).
 If half of the seeds are late, the figures are 81% against 50%, and over 99% against 75%.
+At 1.5 times the share they are 16% against 25%, and 20% against 31%. A change of timing alone fails each in about 4% of the cases, where it did in 17 and 21%.
+
+A second model read these changes, and **judged both seed tests eased**, and the first test stricter. A late seed had ended at its deadline and skipped every later check, and nothing bounded its delay. We took both of its remedies, which the table includes.
+It also read `894094d1`, which fixes the simulation's repeated datagrams, and found it correct.
