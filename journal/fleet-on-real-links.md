@@ -45,7 +45,7 @@ That run's 229 leader changes are not comparable with the first's 127: 120 came 
 ## Real faults
 
 Two deployments of 12,000 meters and 6 fog nodes, one on meshes and one behind a NAT, shared one-core machines, with one node of each on a
-machine. The second round, with six center nodes, is in docs/performance.md. This is the first, at `1fccd2d` with four:
+machine. The second round, with six center nodes, is in [earlier-figures.md](earlier-figures.md#faults-of-real-machines). This is the first, at `1fccd2d` with four:
 
 | Fault | Slowest total from the close: mesh, NAT (s) |
 | --- | --- |

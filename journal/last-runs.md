@@ -9,7 +9,7 @@ These are of `fba14bf6`, on one 32-core AMD EPYC machine. The only later change 
 | 100,000 seeds of `TestSeeds` | [40 fail](bugs/tests/remaining-seeds.md). |
 | The audit with seed offsets 7100, 7200 and 7300, each with 8 clusters at once on 8 cores | 34, 35 and 34 of 35 pass. `failover-burst` with `paillier` had 4 and 3 slow failovers, of up to 4.5 s, while the simulator was up to 1.2 s behind. |
 | Those two runs again, each alone on 12 cores | Both pass, with 1.9 and 1.7 s. |
-| `scenarios/scale/stand-in.yaml` | No violation, and [every total on time](../docs/performance.md#real-processes). The largest added latency was 11.6 s, and 51 readings of live meters had no answer at the end. |
+| `scenarios/scale/stand-in.yaml` | No violation, and [every total on time](earlier-figures.md#real-processes). The largest added latency was 11.6 s, and 51 readings of live meters had no answer at the end. |
 | The history harness, seeds 97001 to 97010 | 8 have no flag. In 97003 the checker rejects the roll-up of an hour in progress, which is not `complete` although nothing is missing. 97008 is a [lead](leads.md). |
 | `scenarios/scale/saturation.yaml` | [The cost of the fixes](cost-of-the-fixes.md) |
 

@@ -57,8 +57,21 @@ I had expected the rotations to dominate a plan. After the first row it is the C
 
 ## At full size
 
-[The figures](../docs/performance.md#provisioning) are from one fleet and two days. Memory meets its target of 4 GB. The times miss theirs of a minute, at 63 to 71 s, but the run had the lowest priority on a machine with
-a load of over 120 on 32 cores. On eight free cores the profiles suggest about 40 s for each, which we did not measure. The slowest write during an apply took 149 ms on one day and 511 ms on the other, against a target of 250 ms for a total. We did not trace that one.
+A first run, at the lowest priority on a machine with a load of over 120, took 63 to 71 s to plan or sign a day. Its slowest writes during an apply took 149 and 511 ms.
+[The figures](../docs/performance.md#provisioning) are from a second fleet, on a machine that ran nothing else.
+
+| Target | Result |
+| --- | --- |
+| Under 4 GB | Met, with 3.3 GB. |
+| A minute each to plan and to sign | Met on the day with 1,616 renewals, which is a thirtieth: 37 and 41 s. The other two days had 2,867 and 2,596, because the benchmark adds whole days until it has enough. They took 55 to 76 s. |
+| No total delayed by over 0.25 s | Missed once. One of 2,694 writes took 1,359 ms, in the first apply after a restart of the center. The other two applies had at most 54 ms. |
+
+Signing is bound by CPU time: 239 to 470 core-seconds on 8 cores. The profile of `roster sync` at 2.4 million is flat, with 19% in reading the CSV file and 15% in the table of IDs. Neither was changed.
+
+The slow write is not traced. The virtual CPUs waited 593 s for their host during those three days, against under 12 s in the other provisioning runs, so the machine may be the cause. `provisionbench` now also times the fsync of an unrelated file, to tell that.
+My guess was a write stall of Pebble. But renewing all of 2.4 million meters, which applies three times the rosters that a day renews at full size, had a slowest write of 42 ms. A second full-size run, with stack dumps, exceeded its time limit during the setup.
+
+`roster renew` with 72,000 dark meters of 128-byte IDs, which had exceeded a message's size, exits 0.
 
 The benchmark's first day renewed 70% of the fleet. I had taken the first routine epochs to be 30 days away, but they begin after 10.
 

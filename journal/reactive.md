@@ -47,7 +47,7 @@ The second sampler has its own stored state, and its value is used only if it sp
 
 ## Cost
 
-The table is in [performance.md](../docs/performance.md#reactive-energy). Where the time goes, in the calm first interval of `relays-150`, without and with reactive energy:
+The table is in [earlier-figures.md](earlier-figures.md#reactive-energy). Where the time goes, in the calm first interval of `relays-150`, without and with reactive energy:
 
 | Meters | Last report, median (s) | Shares, median (s) | Answers at the border router, count | Their airtime (s) | Handoffs' airtime in the whole mesh (s) |
 | --- | --- | --- | --- | --- | --- |

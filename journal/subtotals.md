@@ -42,7 +42,7 @@ My first rule for counts was "many 1s and 3s, and no 2", and a test file with `L
 
 ## Cost
 
-The figures are in [performance.md](../docs/performance.md#subtotals). The first measurement showed no cost at all, to the last digit: the radio cases copy a cluster from a template, which dropped the labels. Two diagnosis cases had passed for the same reason.
+The figures are in [earlier-figures.md](earlier-figures.md#subtotals). The first measurement showed no cost at all, to the last digit: the radio cases copy a cluster from a template, which dropped the labels. Two diagnosis cases had passed for the same reason.
 
 A labelled recovery needs 48 responses of up to 96 bytes, in place of 44 of 32. I tried reserving a quarter more time for it before the last seal time. Totals passing, in a storm with a leader failure:
 
