@@ -20,6 +20,20 @@ The release is `9f88363b`, the previous one `20d2da5b`, and the baseline `84dee2
 The three cases without relays trade time for inclusion: they omit 0, 75 and 1 live meters, where the previous release omitted 8, 183 and 125.
 500 meters without relays on 150 kbit/s pass 78%. The manual had 97% for that at `e3b3275`, on other seeds, and now recommends 400.
 
+### Where the CPU time of `stand-in` went
+
+A quarter of the scenario ran with `--profile` on ten commits at once, with 3 cores each. A time limit ended all ten runs before their summaries, so the bisection failed, and the slower totals have no explanation.
+The fog nodes' profiles of three commits remain, of one run each. They show no single cause, and most of the rise precedes `0d7458c5`.
+
+| CPU time of the fog nodes (s) | `fba14bf6` | `0d7458c5` | `73990558` |
+| --- | --- | --- | --- |
+| All samples | 6.5 | 11.7 | 12.1 |
+| `leader.advance`, which has the scheduler | 0.7 | 1.7 | 1.9 |
+| Compression between replicas, both ways | Not among the largest | 1.0 | 1.6 |
+| Receiving datagrams | 1.2 | 2.1 | 1.9 |
+| Sending them | 0.5 | 1.0 | 1.0 |
+| Adding ciphertexts | 0.5 | 0.6 | 0.5 |
+
 ## Real processes
 
 There were three rounds. In each, all versions ran at the same time on disjoint cores, and the versions rotated through the sets of cores from round to round. No run had a violation.
