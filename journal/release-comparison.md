@@ -105,8 +105,14 @@ Against the targets: the storm's 52 / 60 s, the calm 40 s, the three other storm
 | A mesh without relays restarts | 99% | 94% |
 | Current totals during a backlog behind a NAT | 99% | 97.2% of only 8 seeds, and 83% on 63 kbit/s |
 
+## The center at full size
+
+One run each of the manual's `centerbench` command, on different machines of the same kind. With the leader killed, `0d7458c5` took 4.4, 5.5 and 7.5 s, and up to 3,920 fog nodes lost the center.
+`73990558` took 4.6, 3.9 and 3.4 s, and none did. Its calm bursts took 3.1 to 3.6 s against 2.5, and nearly every other phase was also 15 to 40% slower, which suggests a slower host.
+
 ## Method
 
 - The same code varied by up to a factor of 2 in a meter's CPU time between runs on this machine, so the versions ran side by side. They then share caches and memory, but equally.
 - `BenchmarkHistory` never left its setup on a slow machine: its fog nodes do not poll, and counted as down after 75 s. Its wait is corrected, and it was not run again, so the manual no longer has its figures.
-- A relay was documented at 22 KB of RAM, without a measurement. A nearly full one takes 29 KB. One of the 24 heap figures of `BenchmarkRoles` read 0.4 KB in place of 6, so repeat that benchmark.
+- A relay was documented at 22 KB of RAM, without a measurement. A nearly full one takes 29 KB. One of the 24 heap figures of `BenchmarkRoles` read 0.4 KB in place of 6, so repeat that benchmark. The flash figures of a holder in a storm at 5 minutes are of `0d7458c5`; the other rows repeated at `73990558`.
+- `saturation` was not run, so the manual no longer has its figure, which was 33 to 39 µs a report at `a470534b` and 31 to 36 at `20d2da5b`.
