@@ -129,10 +129,10 @@ func (l *Link) StartAttempt(now step.Time, timer *step.RetryTimer, n *membership
 }
 
 // IsRetryCopied reports whether the last attempt of timer, if it is urgent and behind a NAT, also goes to the preferred
-// replica. Two do on a fast link, because the other replicas may be unable to pass them on.
+// replica. Two do unless the link is known to be slow, because the other replicas may be unable to pass them on.
 func (l *Link) IsRetryCopied(timer step.RetryTimer) bool {
 	return (timer.AttemptCount == step.FastAttemptCount || timer.AttemptCount == step.FastAttemptCount+1) &&
-		l.GetRetryTimeout() == l.GetTiming().RadioTimeout()
+		(l.schedule.RoundTime == 0 || l.GetRetryTimeout() == l.GetTiming().RadioTimeout())
 }
 
 // GetRetryDelay returns the Answer.RetryDelay of timer, from which the fog knows how long to wait for other meters.
