@@ -8,6 +8,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/wire"
 	"fogsum.example/fogsum/meter/internal/link"
 	"fogsum.example/fogsum/meter/internal/metertest"
+	"fogsum.example/fogsum/meter/internal/step"
 )
 
 func TestOnlyAnAuthenticDatagramCountsAsAReply(t *testing.T) {
@@ -70,4 +71,13 @@ func TestIdleTimerExpiresOnlyAfterTheDeadline(t *testing.T) {
 	}
 	f.Advance(due - f.Now.Monotonic)
 	metertest.CheckEqual(t, "expiry", true, f.Link.ExpireOrArmIdle(f.Now, &due, 0))
+}
+
+func TestThirdAttemptIsCopiedUnlessTheLinkIsKnownToBeSlow(t *testing.T) {
+	for roundTime, expected := range map[time.Duration]bool{0: true, time.Second: true, 2 * time.Minute: false} {
+		f := metertest.New(metertest.Options{HasNAT: true})
+		metertest.Must(0, f.Link.SetSchedule(link.Schedule{RoundTime: roundTime}))
+		isCopied := f.Link.IsRetryCopied(step.RetryTimer{AttemptCount: step.FastAttemptCount})
+		metertest.CheckEqual(t, "copy with the round time "+roundTime.String(), expected, isCopied)
+	}
 }
