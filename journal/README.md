@@ -213,7 +213,7 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [The meter process and its storage](bugs/meter/README.md) | 8 |
 | [Clocks](bugs/clocks/README.md) | 21 |
 | [Collection, sealing and the radio](bugs/collection/README.md) | 66 |
-| [Fog leadership, replication and storage](bugs/fog-replication/README.md) | 48 |
+| [Fog leadership, replication and storage](bugs/fog-replication/README.md) | 49 |
 | [Diagnosis](bugs/diagnosis/README.md) | 18 |
 | [Center administration and upgrades](bugs/center/README.md) | 29 |
 | [Backup and restore](bugs/restore/README.md) | 40 |

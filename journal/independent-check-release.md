@@ -68,6 +68,9 @@ The runs used `0d7458c5`, `da7a6ae5` and `4aa12808`, on four cores of a busy hos
 
 One more run asked for reactive energy before the center knew the meters' capabilities, and the harness missed the planner's warning.
 
+**After the relays' last fix,** at `73990558`, the whole check ran again with new seeds: 10 combined runs and 21 of the auditor, with 2,748 totals and 161,085 acks. All passed.
+The checker reported all 43 alterations that applied to that record. One later fix, of [two retries behind a NAT](bugs/fog-replication/unmeasured-link-copies-no-retry.md), has not had this check.
+
 ## Finds
 
 **A failover on a full channel whose rate drops is about 4 s slower, of a deadline of 24 s.** That is interval 3 of `scenarios/audit/mesh-failover.yaml`, whose own seed hides it.

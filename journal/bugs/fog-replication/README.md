@@ -48,5 +48,6 @@
 | [stall-prolongs-wait-for-lost-replica](stall-prolongs-wait-for-lost-replica.md) | A stall of the center made a leader wait 25 s for a lost replica |
 | [stall-shortens-round-trip](stall-shortens-round-trip.md) | A short stall of the leader made a whole mesh late |
 | [unfenced-leader-keeps-meters](unfenced-leader-keeps-meters.md) | Behind a NAT, a replaced leader that regained one follower delayed a total by an interval |
+| [unmeasured-link-copies-no-retry](unmeasured-link-copies-no-retry.md) | Behind a NAT, a lone leader left out a meter that had never had an ack |
 | [unregistered-replica-not-merged](unregistered-replica-not-merged.md) | A replica that restarted without the center was not merged |
 | [volatile-total-ignores-merge](volatile-total-ignores-merge.md) | A total beyond the memory cap ignored the reports of other replicas |
