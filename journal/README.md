@@ -165,7 +165,7 @@ code of its time. The [manual](../README.md#documentation) describes today's.
 | [chance-failures](chance-failures.md) | Tests that failed by chance: their causes, every attempt, and what can still fail. |
 | [release-comparison](release-comparison.md) | The release against `20d2da5b` and the baseline, with each figure that got worse. |
 | [earlier-figures](earlier-figures.md) | Tables of earlier commits that the manual no longer has. |
-| [runs-of-fresh-seeds](runs-of-fresh-seeds.md) | 44,000 fresh seeds show no wrong, lost or short total, and twelve late ones. |
+| [runs-of-fresh-seeds](runs-of-fresh-seeds.md) | The release's 77,000 fresh seeds show no wrong or lost total, and 30 other failures. |
 | [runs-after-the-redesigns](runs-after-the-redesigns.md) | The fog needs about 6% more CPU and the center 28%, and one of 45,000 seeds loses a total. |
 | [production-timing-tests](production-timing-tests.md) | Real processes run at production timing, all at once, and the same files run in virtual time. |
 | [one-checker](one-checker.md) | Both simulators share one checker of totals and one radio front end. |

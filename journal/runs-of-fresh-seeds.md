@@ -47,3 +47,18 @@ radio:
 faults:
   - {action: meters_lose_supply, fraction: 1, interval: 0, at: -100s, for: 250s}
 ```
+
+## The release
+
+77,000 seeds ran from 80000000: the first 47,000 at `9f88363b`, and the others at `73990558`. The target was 100,000, for which the time did not suffice. 30 failed, and **none with a wrong or lost total.**
+A seed ends at its first violation, so these 30 did not reach the check for lost totals. None of them is traced.
+
+| Kind | Link | Count | Seeds |
+| --- | --- | --- | --- |
+| A total is late | Others | 8 | 80003258, 80015682, 80023291, 80042118, 80055623, 80062235, 80064326, 80065366 |
+| A total is late | A multi-hop mesh of 50 kbit/s | 15 | 80009422, 80010624, 80012776, 80014610, 80027490, 80027712, 80030129, 80030861, 80035571, 80037961, 80039301, 80046642, 80046713, 80064948, 80069594 |
+| A total lacks a live meter | A multi-hop mesh of 50 kbit/s | 4 | 80000977, 80024971, 80045655, 80047466 |
+| A reading has no final ack | Others | 3 | 80011293, 80054839, 80075100 |
+
+An earlier 10,000 from 72000000, at `bb1e75da`, had one late total and two omissions. In 72008028 a key setup filled 50 kbit/s. In 72002327 the leader reached its meters only through a replica,
+with a round trip of 1.5 ticks. The polls of seven heads then took the whole window, because their period is capped at 12 ticks, and a queued request waited until the seal.
