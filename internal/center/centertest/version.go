@@ -17,8 +17,13 @@ func NewUnfinalizedCenter(specs ...roster.Spec) *Center {
 
 // NewUnfinalizedFleetCenter is NewUnfinalizedCenter for another deployment.
 func NewUnfinalizedFleetCenter(fleet *Fleet, specs ...roster.Spec) *Center {
+	return NewCenterAtVersion(clusterversion.Oldest, fleet, specs...)
+}
+
+// NewCenterAtVersion returns a provisioned center of fleet whose cluster version is version.
+func NewCenterAtVersion(version clusterversion.Version, fleet *Fleet, specs ...roster.Spec) *Center {
 	c := NewFleetCenter(keyvaluetest.NewMemoryStore(), fleet)
-	c.CommitEntry([]byte{byte(clusterversion.Oldest)}) // The first entry sets the version, even without a command.
+	c.CommitEntry([]byte{byte(version)}) // The first entry sets the version, even without a command.
 	return c.provision(specs)
 }
 

@@ -203,8 +203,8 @@ func TestRestoreReplaysLaterRosters(t *testing.T) {
 
 func TestForeignDataStopsTheNode(t *testing.T) {
 	c := centertest.NewProvisionedCenter()
-	if _, err := c.Ledger().Apply(c.Store, 9, []byte{6}); err == nil ||
-		!strings.Contains(err.Error(), "format version 6") {
+	if _, err := c.Ledger().Apply(c.Store, 9, []byte{7}); err == nil ||
+		!strings.Contains(err.Error(), "format version 7") {
 		t.Errorf("a command of a later release returned %v", err)
 	}
 	c.Deployment.ID[0]++

@@ -19,18 +19,19 @@ func TestFinalizationNamesEveryNodeWithoutSupport(t *testing.T) {
 	schemetest.Must(c.CommitChange(&rpc.ApplyRequest{FogNodes: centertest.NewFogNodes(7)})) // Node 6 never starts.
 	schemetest.Must(c.Exchange(3, outdatedRegistration))
 	members := []service.CenterSupport{
-		{Node: 0, Latest: clusterversion.V5}, {Node: 1, Latest: clusterversion.V4}, {Node: 2},
+		{Node: 0, Latest: clusterversion.V6}, {Node: 1, Latest: clusterversion.V4}, {Node: 2},
+		{Node: 3, Latest: clusterversion.V5},
 	}
 	logLength := len(c.Log)
 	err := c.RaiseVersion(t.Context(), c.ProposeCommand, members)
 	const expected = "first:\n  center-1 supports only version 4\n  center-2 does not answer\n" +
-		"  fog-3 supports only version 4"
+		"  center-3 supports only version 5\n  fog-3 supports only version 4"
 	if err == nil || !strings.HasSuffix(err.Error(), expected) || len(c.Log) != logLength {
 		t.Fatalf("the finalization returned %v and proposed %d entries", err, len(c.Log)-logLength)
 	}
 	c.RegisterNodes(3)
 	schemetest.Must(0, c.RaiseVersion(t.Context(), c.ProposeCommand, members[:1]))
-	if version := c.Ledger().GetState().GetVersion(); version != clusterversion.V5 {
+	if version := c.Ledger().GetState().GetVersion(); version != clusterversion.V6 {
 		t.Errorf("the cluster version is %d after the finalization", version)
 	}
 }
@@ -47,8 +48,8 @@ func TestFogNodeThatIsRolledBackAroundTheFinalizationIsRefused(t *testing.T) {
 		}
 	}
 	c.RegisterNodes(0)
-	if version := schemetest.Must(c.Exchange(0, c.NewRequest(0, 0, &rpc.GetState{}))).ClusterVersion; version != 5 {
-		t.Errorf("the upgraded node learns version %d, expected 5", version)
+	if version := schemetest.Must(c.Exchange(0, c.NewRequest(0, 0, &rpc.GetState{}))).ClusterVersion; version != 6 {
+		t.Errorf("the upgraded node learns version %d, expected 6", version)
 	}
 }
 

@@ -16,11 +16,13 @@ const (
 	V4 Version = 4
 	// V5 is the first version with an explicit finalization.
 	V5 Version = 5
+	// V6 corrects the effects of commands of V5, and adds the fields that those corrections need.
+	V6 Version = 6
 
 	// Oldest is the lowest version under which this program runs.
 	Oldest = V4
 	// Latest is the highest, and that of a new deployment.
-	Latest = V5
+	Latest = V6
 )
 
 // Decode returns the version in a message field. A program of V4 leaves the field zero.
