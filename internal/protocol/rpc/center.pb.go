@@ -118,7 +118,9 @@ type ExchangeRequest struct {
 	// The meshes whose leader this follower doubts.
 	WatchedMeshes []uint32 `protobuf:"varint,131,rep,packed,name=watched_meshes,json=watchedMeshes,proto3" json:"watched_meshes,omitempty"`
 	// All operations are bulk (Operation.IsBulk), and the caller understands is_deferred.
-	MayDefer      bool `protobuf:"varint,150,opt,name=may_defer,json=mayDefer,proto3" json:"may_defer,omitempty"`
+	MayDefer bool `protobuf:"varint,150,opt,name=may_defer,json=mayDefer,proto3" json:"may_defer,omitempty"`
+	// That of the center which the node has used, if any. A center of another bootstrap refuses the request.
+	BootstrapId   *uint64 `protobuf:"fixed64,170,opt,name=bootstrap_id,json=bootstrapId,proto3,oneof" json:"bootstrap_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -258,6 +260,13 @@ func (x *ExchangeRequest) GetMayDefer() bool {
 	return false
 }
 
+func (x *ExchangeRequest) GetBootstrapId() uint64 {
+	if x != nil && x.BootstrapId != nil {
+		return *x.BootstrapId
+	}
+	return 0
+}
+
 type ExchangeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The new incarnation, if the request registered the node.
@@ -293,7 +302,9 @@ type ExchangeResponse struct {
 	BulkDelayMs uint32 `protobuf:"varint,150,opt,name=bulk_delay_ms,json=bulkDelayMs,proto3" json:"bulk_delay_ms,omitempty"`
 	// The center is overloaded, and results is empty. The caller repeats the operations after bulk_delay_ms.
 	// They may or may not have been applied.
-	IsDeferred    bool `protobuf:"varint,151,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`
+	IsDeferred bool `protobuf:"varint,151,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`
+	// Random for each bootstrap, and kept by a restore. Zero if the bootstrap preceded cluster version 6.
+	BootstrapId   uint64 `protobuf:"fixed64,170,opt,name=bootstrap_id,json=bootstrapId,proto3" json:"bootstrap_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -438,6 +449,13 @@ func (x *ExchangeResponse) GetIsDeferred() bool {
 		return x.IsDeferred
 	}
 	return false
+}
+
+func (x *ExchangeResponse) GetBootstrapId() uint64 {
+	if x != nil {
+		return x.BootstrapId
+	}
+	return 0
 }
 
 // Assignment lists the meshes of which a node is a replica, and their neighborhoods.
@@ -2584,7 +2602,7 @@ var File_center_proto protoreflect.FileDescriptor
 const file_center_proto_rawDesc = "" +
 	"\n" +
 	"\fcenter.proto\x12\tfogsum.v1\x1a\x11clocknotice.proto\x1a\x0fdiagnosis.proto\x1a\x10leadership.proto\x1a\n" +
-	"link.proto\x1a\x13outcomecopies.proto\x1a\x0eversions.proto\"\xe1\x05\n" +
+	"link.proto\x1a\x13outcomecopies.proto\x1a\x0eversions.proto\"\x9b\x06\n" +
 	"\x0fExchangeRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12-\n" +
 	"\x12assignment_version\x18\x02 \x01(\x04R\x11assignmentVersion\x124\n" +
@@ -2603,7 +2621,9 @@ const file_center_proto_rawDesc = "" +
 	"\ahistory\x18\x17 \x01(\x04R\ahistory\x12?\n" +
 	"\x0eleader_reports\x18\x82\x01 \x03(\v2\x17.fogsum.v1.LeaderReportR\rleaderReports\x12&\n" +
 	"\x0ewatched_meshes\x18\x83\x01 \x03(\rR\rwatchedMeshes\x12\x1c\n" +
-	"\tmay_defer\x18\x96\x01 \x01(\bR\bmayDeferJ\x04\b\x05\x10\x06\"\xcd\x05\n" +
+	"\tmay_defer\x18\x96\x01 \x01(\bR\bmayDefer\x12'\n" +
+	"\fbootstrap_id\x18\xaa\x01 \x01(\x06H\x00R\vbootstrapId\x88\x01\x01B\x0f\n" +
+	"\r_bootstrap_idJ\x04\b\x05\x10\x06\"\xf1\x05\n" +
 	"\x10ExchangeResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12+\n" +
 	"\x11stale_incarnation\x18\x02 \x01(\bR\x10staleIncarnation\x125\n" +
@@ -2624,7 +2644,8 @@ const file_center_proto_rawDesc = "" +
 	"\x0fleader_evidence\x18\x82\x01 \x03(\v2\x19.fogsum.v1.LeaderEvidenceR\x0eleaderEvidence\x12#\n" +
 	"\rbulk_delay_ms\x18\x96\x01 \x01(\rR\vbulkDelayMs\x12 \n" +
 	"\vis_deferred\x18\x97\x01 \x01(\bR\n" +
-	"isDeferred\"\xc2\x02\n" +
+	"isDeferred\x12\"\n" +
+	"\fbootstrap_id\x18\xaa\x01 \x01(\x06R\vbootstrapId\"\xc2\x02\n" +
 	"\n" +
 	"Assignment\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12E\n" +
@@ -2922,6 +2943,7 @@ func file_center_proto_init() {
 	file_link_proto_init()
 	file_outcomecopies_proto_init()
 	file_versions_proto_init()
+	file_center_proto_msgTypes[0].OneofWrappers = []any{}
 	file_center_proto_msgTypes[10].OneofWrappers = []any{
 		(*Operation_GetState)(nil),
 		(*Operation_GetConfig)(nil),

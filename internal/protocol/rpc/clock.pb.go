@@ -103,7 +103,9 @@ type ReadClocksResponse struct {
 	LatestClusterVersion uint32         `protobuf:"varint,10,opt,name=latest_cluster_version,json=latestClusterVersion,proto3" json:"latest_cluster_version,omitempty"`
 	Storage              *StorageStatus `protobuf:"bytes,100,opt,name=storage,proto3" json:"storage,omitempty"`
 	// True once the answering node has prepared the keys of the epochs in force.
-	HasKeys       bool `protobuf:"varint,110,opt,name=has_keys,json=hasKeys,proto3" json:"has_keys,omitempty"`
+	HasKeys bool `protobuf:"varint,110,opt,name=has_keys,json=hasKeys,proto3" json:"has_keys,omitempty"`
+	// A restore asks for this. Absent from a node that supports only cluster version 5.
+	ServiceState  *ServiceState `protobuf:"bytes,170,opt,name=service_state,json=serviceState,proto3" json:"service_state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -215,6 +217,67 @@ func (x *ReadClocksResponse) GetHasKeys() bool {
 	return false
 }
 
+func (x *ReadClocksResponse) GetServiceState() *ServiceState {
+	if x != nil {
+		return x.ServiceState
+	}
+	return nil
+}
+
+// ServiceState says whether a center node is part of a center in service.
+type ServiceState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its ledger has fog nodes, and is neither that of a drill nor superseded.
+	MayServe      bool `protobuf:"varint,1,opt,name=may_serve,json=mayServe,proto3" json:"may_serve,omitempty"`
+	HasLeader     bool `protobuf:"varint,2,opt,name=has_leader,json=hasLeader,proto3" json:"has_leader,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ServiceState) Reset() {
+	*x = ServiceState{}
+	mi := &file_clock_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServiceState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServiceState) ProtoMessage() {}
+
+func (x *ServiceState) ProtoReflect() protoreflect.Message {
+	mi := &file_clock_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServiceState.ProtoReflect.Descriptor instead.
+func (*ServiceState) Descriptor() ([]byte, []int) {
+	return file_clock_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ServiceState) GetMayServe() bool {
+	if x != nil {
+		return x.MayServe
+	}
+	return false
+}
+
+func (x *ServiceState) GetHasLeader() bool {
+	if x != nil {
+		return x.HasLeader
+	}
+	return false
+}
+
 // ReadSecretsRequest asks for files of another center node's secret cache.
 type ReadSecretsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -226,7 +289,7 @@ type ReadSecretsRequest struct {
 
 func (x *ReadSecretsRequest) Reset() {
 	*x = ReadSecretsRequest{}
-	mi := &file_clock_proto_msgTypes[2]
+	mi := &file_clock_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -238,7 +301,7 @@ func (x *ReadSecretsRequest) String() string {
 func (*ReadSecretsRequest) ProtoMessage() {}
 
 func (x *ReadSecretsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clock_proto_msgTypes[2]
+	mi := &file_clock_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -251,7 +314,7 @@ func (x *ReadSecretsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSecretsRequest.ProtoReflect.Descriptor instead.
 func (*ReadSecretsRequest) Descriptor() ([]byte, []int) {
-	return file_clock_proto_rawDescGZIP(), []int{2}
+	return file_clock_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReadSecretsRequest) GetFiles() []*SecretFile {
@@ -273,7 +336,7 @@ type SecretFile struct {
 
 func (x *SecretFile) Reset() {
 	*x = SecretFile{}
-	mi := &file_clock_proto_msgTypes[3]
+	mi := &file_clock_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -285,7 +348,7 @@ func (x *SecretFile) String() string {
 func (*SecretFile) ProtoMessage() {}
 
 func (x *SecretFile) ProtoReflect() protoreflect.Message {
-	mi := &file_clock_proto_msgTypes[3]
+	mi := &file_clock_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -298,7 +361,7 @@ func (x *SecretFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretFile.ProtoReflect.Descriptor instead.
 func (*SecretFile) Descriptor() ([]byte, []int) {
-	return file_clock_proto_rawDescGZIP(), []int{3}
+	return file_clock_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SecretFile) GetNeighborhood() uint32 {
@@ -336,7 +399,7 @@ type FogClockReading struct {
 
 func (x *FogClockReading) Reset() {
 	*x = FogClockReading{}
-	mi := &file_clock_proto_msgTypes[4]
+	mi := &file_clock_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -348,7 +411,7 @@ func (x *FogClockReading) String() string {
 func (*FogClockReading) ProtoMessage() {}
 
 func (x *FogClockReading) ProtoReflect() protoreflect.Message {
-	mi := &file_clock_proto_msgTypes[4]
+	mi := &file_clock_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -361,7 +424,7 @@ func (x *FogClockReading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FogClockReading.ProtoReflect.Descriptor instead.
 func (*FogClockReading) Descriptor() ([]byte, []int) {
-	return file_clock_proto_rawDescGZIP(), []int{4}
+	return file_clock_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FogClockReading) GetNode() uint32 {
@@ -401,7 +464,7 @@ const file_clock_proto_rawDesc = "" +
 	"\x11ReadClocksRequest\x121\n" +
 	"\x14measurement_revision\x18\x01 \x01(\x04R\x13measurementRevision\x122\n" +
 	"\x15clock_notice_revision\x18< \x01(\x04R\x13clockNoticeRevision\x125\n" +
-	"\x16leader_report_revision\x18\x82\x01 \x01(\x04R\x14leaderReportRevision\"\xc7\x04\n" +
+	"\x16leader_report_revision\x18\x82\x01 \x01(\x04R\x14leaderReportRevision\"\x86\x05\n" +
 	"\x12ReadClocksResponse\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x127\n" +
 	"\tfog_nodes\x18\x02 \x03(\v2\x1a.fogsum.v1.FogClockReadingR\bfogNodes\x12>\n" +
@@ -414,7 +477,12 @@ const file_clock_proto_rawDesc = "" +
 	"\x16latest_cluster_version\x18\n" +
 	" \x01(\rR\x14latestClusterVersion\x122\n" +
 	"\astorage\x18d \x01(\v2\x18.fogsum.v1.StorageStatusR\astorage\x12\x19\n" +
-	"\bhas_keys\x18n \x01(\bR\ahasKeys\"A\n" +
+	"\bhas_keys\x18n \x01(\bR\ahasKeys\x12=\n" +
+	"\rservice_state\x18\xaa\x01 \x01(\v2\x17.fogsum.v1.ServiceStateR\fserviceState\"J\n" +
+	"\fServiceState\x12\x1b\n" +
+	"\tmay_serve\x18\x01 \x01(\bR\bmayServe\x12\x1d\n" +
+	"\n" +
+	"has_leader\x18\x02 \x01(\bR\thasLeader\"A\n" +
 	"\x12ReadSecretsRequest\x12+\n" +
 	"\x05files\x18\x01 \x03(\v2\x15.fogsum.v1.SecretFileR\x05files\"Z\n" +
 	"\n" +
@@ -440,30 +508,32 @@ func file_clock_proto_rawDescGZIP() []byte {
 	return file_clock_proto_rawDescData
 }
 
-var file_clock_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_clock_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_clock_proto_goTypes = []any{
 	(*ReadClocksRequest)(nil),  // 0: fogsum.v1.ReadClocksRequest
 	(*ReadClocksResponse)(nil), // 1: fogsum.v1.ReadClocksResponse
-	(*ReadSecretsRequest)(nil), // 2: fogsum.v1.ReadSecretsRequest
-	(*SecretFile)(nil),         // 3: fogsum.v1.SecretFile
-	(*FogClockReading)(nil),    // 4: fogsum.v1.FogClockReading
-	(*LinkMeasurement)(nil),    // 5: fogsum.v1.LinkMeasurement
-	(*ClockNotice)(nil),        // 6: fogsum.v1.ClockNotice
-	(*LeaderReport)(nil),       // 7: fogsum.v1.LeaderReport
-	(*StorageStatus)(nil),      // 8: fogsum.v1.StorageStatus
+	(*ServiceState)(nil),       // 2: fogsum.v1.ServiceState
+	(*ReadSecretsRequest)(nil), // 3: fogsum.v1.ReadSecretsRequest
+	(*SecretFile)(nil),         // 4: fogsum.v1.SecretFile
+	(*FogClockReading)(nil),    // 5: fogsum.v1.FogClockReading
+	(*LinkMeasurement)(nil),    // 6: fogsum.v1.LinkMeasurement
+	(*ClockNotice)(nil),        // 7: fogsum.v1.ClockNotice
+	(*LeaderReport)(nil),       // 8: fogsum.v1.LeaderReport
+	(*StorageStatus)(nil),      // 9: fogsum.v1.StorageStatus
 }
 var file_clock_proto_depIdxs = []int32{
-	4, // 0: fogsum.v1.ReadClocksResponse.fog_nodes:type_name -> fogsum.v1.FogClockReading
-	5, // 1: fogsum.v1.ReadClocksResponse.measurements:type_name -> fogsum.v1.LinkMeasurement
-	6, // 2: fogsum.v1.ReadClocksResponse.clock_notices:type_name -> fogsum.v1.ClockNotice
-	7, // 3: fogsum.v1.ReadClocksResponse.leader_reports:type_name -> fogsum.v1.LeaderReport
-	8, // 4: fogsum.v1.ReadClocksResponse.storage:type_name -> fogsum.v1.StorageStatus
-	3, // 5: fogsum.v1.ReadSecretsRequest.files:type_name -> fogsum.v1.SecretFile
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5, // 0: fogsum.v1.ReadClocksResponse.fog_nodes:type_name -> fogsum.v1.FogClockReading
+	6, // 1: fogsum.v1.ReadClocksResponse.measurements:type_name -> fogsum.v1.LinkMeasurement
+	7, // 2: fogsum.v1.ReadClocksResponse.clock_notices:type_name -> fogsum.v1.ClockNotice
+	8, // 3: fogsum.v1.ReadClocksResponse.leader_reports:type_name -> fogsum.v1.LeaderReport
+	9, // 4: fogsum.v1.ReadClocksResponse.storage:type_name -> fogsum.v1.StorageStatus
+	2, // 5: fogsum.v1.ReadClocksResponse.service_state:type_name -> fogsum.v1.ServiceState
+	4, // 6: fogsum.v1.ReadSecretsRequest.files:type_name -> fogsum.v1.SecretFile
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_clock_proto_init() }
@@ -481,7 +551,7 @@ func file_clock_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clock_proto_rawDesc), len(file_clock_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -84,8 +84,10 @@ type ReadLogRequest struct {
 	AfterIndex uint64 `protobuf:"varint,2,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
 	// The CRC-32C of the command at after_index, if the caller has that.
 	CommandChecksum *uint32 `protobuf:"fixed32,3,opt,name=command_checksum,json=commandChecksum,proto3,oneof" json:"command_checksum,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// That of the center whose log the caller has.
+	BootstrapId   uint64 `protobuf:"fixed64,4,opt,name=bootstrap_id,json=bootstrapId,proto3" json:"bootstrap_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadLogRequest) Reset() {
@@ -139,6 +141,13 @@ func (x *ReadLogRequest) GetCommandChecksum() uint32 {
 	return 0
 }
 
+func (x *ReadLogRequest) GetBootstrapId() uint64 {
+	if x != nil {
+		return x.BootstrapId
+	}
+	return 0
+}
+
 type ReadLogResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Cluster uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -150,8 +159,10 @@ type ReadLogResponse struct {
 	Batch *LogBatch `protobuf:"bytes,5,opt,name=batch,proto3" json:"batch,omitempty"`
 	// Changes whenever the result of ListSegments does.
 	SegmentRevision uint64 `protobuf:"varint,6,opt,name=segment_revision,json=segmentRevision,proto3" json:"segment_revision,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As in ExchangeResponse.
+	BootstrapId   uint64 `protobuf:"fixed64,7,opt,name=bootstrap_id,json=bootstrapId,proto3" json:"bootstrap_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadLogResponse) Reset() {
@@ -222,6 +233,13 @@ func (x *ReadLogResponse) GetBatch() *LogBatch {
 func (x *ReadLogResponse) GetSegmentRevision() uint64 {
 	if x != nil {
 		return x.SegmentRevision
+	}
+	return 0
+}
+
+func (x *ReadLogResponse) GetBootstrapId() uint64 {
+	if x != nil {
+		return x.BootstrapId
 	}
 	return 0
 }
@@ -449,20 +467,22 @@ const file_logarchive_proto_rawDesc = "" +
 	"\bLogBatch\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
 	"firstIndex\x12\x1a\n" +
-	"\bcommands\x18\x02 \x03(\fR\bcommands\"\x90\x01\n" +
+	"\bcommands\x18\x02 \x03(\fR\bcommands\"\xb3\x01\n" +
 	"\x0eReadLogRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1f\n" +
 	"\vafter_index\x18\x02 \x01(\x04R\n" +
 	"afterIndex\x12.\n" +
-	"\x10command_checksum\x18\x03 \x01(\aH\x00R\x0fcommandChecksum\x88\x01\x01B\x13\n" +
-	"\x11_command_checksum\"\xf3\x01\n" +
+	"\x10command_checksum\x18\x03 \x01(\aH\x00R\x0fcommandChecksum\x88\x01\x01\x12!\n" +
+	"\fbootstrap_id\x18\x04 \x01(\x06R\vbootstrapIdB\x13\n" +
+	"\x11_command_checksum\"\x96\x02\n" +
 	"\x0fReadLogResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\x04R\ahistory\x12)\n" +
 	"\x10center_addresses\x18\x03 \x03(\tR\x0fcenterAddresses\x12+\n" +
 	"\x11standby_addresses\x18\x04 \x03(\tR\x10standbyAddresses\x12)\n" +
 	"\x05batch\x18\x05 \x01(\v2\x13.fogsum.v1.LogBatchR\x05batch\x12)\n" +
-	"\x10segment_revision\x18\x06 \x01(\x04R\x0fsegmentRevision\"\x15\n" +
+	"\x10segment_revision\x18\x06 \x01(\x04R\x0fsegmentRevision\x12!\n" +
+	"\fbootstrap_id\x18\a \x01(\x06R\vbootstrapId\"\x15\n" +
 	"\x13ListSegmentsRequest\"P\n" +
 	"\x14ListSegmentsResponse\x12\x1c\n" +
 	"\tcommitted\x18\x01 \x03(\fR\tcommitted\x12\x1a\n" +

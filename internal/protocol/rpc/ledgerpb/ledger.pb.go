@@ -46,7 +46,9 @@ type Command struct {
 	DeploymentId []byte  `protobuf:"bytes,8,opt,name=deployment_id,json=deploymentId,proto3" json:"deployment_id,omitempty"`
 	Timing       *Timing `protobuf:"bytes,9,opt,name=timing,proto3" json:"timing,omitempty"`
 	// From cluster version 5 on, they enter the audit log unless the command is rejected.
-	AuditRecords  []*rpc.AuditRecord `protobuf:"bytes,102,rep,name=audit_records,json=auditRecords,proto3" json:"audit_records,omitempty"`
+	AuditRecords []*rpc.AuditRecord `protobuf:"bytes,102,rep,name=audit_records,json=auditRecords,proto3" json:"audit_records,omitempty"`
+	// Random, and set only while the proposer's ledger has accepted no command. It needs cluster version 6.
+	BootstrapId   uint64 `protobuf:"fixed64,170,opt,name=bootstrap_id,json=bootstrapId,proto3" json:"bootstrap_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -195,6 +197,13 @@ func (x *Command) GetAuditRecords() []*rpc.AuditRecord {
 		return x.AuditRecords
 	}
 	return nil
+}
+
+func (x *Command) GetBootstrapId() uint64 {
+	if x != nil {
+		return x.BootstrapId
+	}
+	return 0
 }
 
 type isCommand_Kind interface {
@@ -1234,8 +1243,13 @@ type Metadata struct {
 	Timing *Timing `protobuf:"bytes,20,opt,name=timing,proto3" json:"timing,omitempty"`
 	// By serial, from the first roster with that serial since format 4. Empty for another serial.
 	CenterSigningKeys [][]byte `protobuf:"bytes,21,rep,name=center_signing_keys,json=centerSigningKeys,proto3" json:"center_signing_keys,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// That of the first accepted command. A restore keeps it. Zero if the bootstrap preceded cluster version 6.
+	BootstrapId uint64 `protobuf:"fixed64,170,opt,name=bootstrap_id,json=bootstrapId,proto3" json:"bootstrap_id,omitempty"`
+	// The latest restore has undone changes, so an imported site applies only to its own interval. False before
+	// cluster version 6.
+	HasUndoneChanges bool `protobuf:"varint,171,opt,name=has_undone_changes,json=hasUndoneChanges,proto3" json:"has_undone_changes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Metadata) Reset() {
@@ -1413,6 +1427,20 @@ func (x *Metadata) GetCenterSigningKeys() [][]byte {
 		return x.CenterSigningKeys
 	}
 	return nil
+}
+
+func (x *Metadata) GetBootstrapId() uint64 {
+	if x != nil {
+		return x.BootstrapId
+	}
+	return 0
+}
+
+func (x *Metadata) GetHasUndoneChanges() bool {
+	if x != nil {
+		return x.HasUndoneChanges
+	}
+	return false
 }
 
 type FogNode struct {
@@ -2354,7 +2382,7 @@ var File_ledgerpb_ledger_proto protoreflect.FileDescriptor
 
 const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x15ledgerpb/ledger.proto\x12\x10fogsum.ledger.v1\x1a\vaudit.proto\x1a\vadmin.proto\x1a\fcenter.proto\x1a\x0fdiagnosis.proto\x1a\x17ledgerpb/segments.proto\x1a\x16ledgerpb/upgrade.proto\x1a\x0eversions.proto\"\xc9\x05\n" +
+	"\x15ledgerpb/ledger.proto\x12\x10fogsum.ledger.v1\x1a\vaudit.proto\x1a\vadmin.proto\x1a\fcenter.proto\x1a\x0fdiagnosis.proto\x1a\x17ledgerpb/segments.proto\x1a\x16ledgerpb/upgrade.proto\x1a\x0eversions.proto\"\xed\x05\n" +
 	"\aCommand\x12\x1e\n" +
 	"\vnow_unix_ms\x18\x01 \x01(\x03R\tnowUnixMs\x128\n" +
 	"\bexchange\x18\x02 \x01(\v2\x1a.fogsum.ledger.v1.ExchangeH\x00R\bexchange\x120\n" +
@@ -2369,7 +2397,8 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x06repair\x18n \x01(\v2\x18.fogsum.ledger.v1.RepairH\x00R\x06repair\x12#\n" +
 	"\rdeployment_id\x18\b \x01(\fR\fdeploymentId\x120\n" +
 	"\x06timing\x18\t \x01(\v2\x18.fogsum.ledger.v1.TimingR\x06timing\x12;\n" +
-	"\raudit_records\x18f \x03(\v2\x16.fogsum.v1.AuditRecordR\fauditRecordsB\x06\n" +
+	"\raudit_records\x18f \x03(\v2\x16.fogsum.v1.AuditRecordR\fauditRecords\x12\"\n" +
+	"\fbootstrap_id\x18\xaa\x01 \x01(\x06R\vbootstrapIdB\x06\n" +
 	"\x04kindJ\x04\b\x05\x10\x06\"\a\n" +
 	"\x05Audit\"l\n" +
 	"\n" +
@@ -2440,7 +2469,7 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x06feeder\x18\x05 \x01(\tR\x06feeder\x12\x1e\n" +
 	"\n" +
 	"substation\x18\x06 \x01(\tR\n" +
-	"substation\"\xc8\a\n" +
+	"substation\"\x9b\b\n" +
 	"\bMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\x04R\ahistory\x12'\n" +
@@ -2463,7 +2492,9 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x05audit\x18e \x01(\v2\x1c.fogsum.ledger.v1.AuditStateR\x05audit\x12B\n" +
 	"\x1erepair_suspended_until_unix_ms\x18n \x01(\x03R\x1arepairSuspendedUntilUnixMs\x120\n" +
 	"\x06timing\x18\x14 \x01(\v2\x18.fogsum.ledger.v1.TimingR\x06timing\x12.\n" +
-	"\x13center_signing_keys\x18\x15 \x03(\fR\x11centerSigningKeys\"\xa9\x03\n" +
+	"\x13center_signing_keys\x18\x15 \x03(\fR\x11centerSigningKeys\x12\"\n" +
+	"\fbootstrap_id\x18\xaa\x01 \x01(\x06R\vbootstrapId\x12-\n" +
+	"\x12has_undone_changes\x18\xab\x01 \x01(\bR\x10hasUndoneChanges\"\xa9\x03\n" +
 	"\aFogNode\x122\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x12.fogsum.v1.FogNodeR\n" +

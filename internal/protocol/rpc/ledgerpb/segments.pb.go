@@ -47,7 +47,9 @@ type Segment struct {
 	RostersFrom uint32 `protobuf:"varint,10,opt,name=rosters_from,json=rostersFrom,proto3" json:"rosters_from,omitempty"`
 	RostersTo   uint32 `protobuf:"varint,11,opt,name=rosters_to,json=rostersTo,proto3" json:"rosters_to,omitempty"`
 	// Set in a segment of audit records.
-	Audit         *AuditRange `protobuf:"bytes,12,opt,name=audit,proto3" json:"audit,omitempty"`
+	Audit *AuditRange `protobuf:"bytes,12,opt,name=audit,proto3" json:"audit,omitempty"`
+	// It also has the name, feeder and substation of each outcome. False before cluster version 6.
+	HasSites      bool `protobuf:"varint,13,opt,name=has_sites,json=hasSites,proto3" json:"has_sites,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -164,6 +166,13 @@ func (x *Segment) GetAudit() *AuditRange {
 		return x.Audit
 	}
 	return nil
+}
+
+func (x *Segment) GetHasSites() bool {
+	if x != nil {
+		return x.HasSites
+	}
+	return false
 }
 
 // AuditRange bounds the records of a segment. Two ranges overlap only after a restore has imported records.
@@ -776,7 +785,7 @@ var File_ledgerpb_segments_proto protoreflect.FileDescriptor
 
 const file_ledgerpb_segments_proto_rawDesc = "" +
 	"\n" +
-	"\x17ledgerpb/segments.proto\x12\x10fogsum.ledger.v1\x1a\vaudit.proto\x1a\x0esegments.proto\"\x91\x03\n" +
+	"\x17ledgerpb/segments.proto\x12\x10fogsum.ledger.v1\x1a\vaudit.proto\x1a\x0esegments.proto\"\xae\x03\n" +
 	"\aSegment\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\rR\x02to\x12\x1a\n" +
@@ -793,7 +802,8 @@ const file_ledgerpb_segments_proto_rawDesc = "" +
 	" \x01(\rR\vrostersFrom\x12\x1d\n" +
 	"\n" +
 	"rosters_to\x18\v \x01(\rR\trostersTo\x122\n" +
-	"\x05audit\x18\f \x01(\v2\x1c.fogsum.ledger.v1.AuditRangeR\x05audit\"\xc9\x01\n" +
+	"\x05audit\x18\f \x01(\v2\x1c.fogsum.ledger.v1.AuditRangeR\x05audit\x12\x1b\n" +
+	"\thas_sites\x18\r \x01(\bR\bhasSites\"\xc9\x01\n" +
 	"\n" +
 	"AuditRange\x12.\n" +
 	"\x05first\x18\x01 \x01(\v2\x18.fogsum.v1.AuditPositionR\x05first\x12,\n" +
