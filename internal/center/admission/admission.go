@@ -54,25 +54,33 @@ func computeCost(class Class, elapsed time.Duration) time.Duration {
 }
 
 type queue struct {
-	waiters []chan struct{}
+	// waiters receive whether their worker is the spare one.
+	waiters []chan bool
 	// usedTime orders the classes. An idle class does not accumulate a claim: see Pool.clock.
 	usedTime time.Duration
 	// waitTime and runTime are those of Usage, in nanoseconds.
 	waitTime, runTime atomic.Int64
 }
 
-func (q *queue) awaitAdmission(admitted <-chan struct{}) {
+func (q *queue) awaitAdmission(admitted <-chan bool) (isSpare bool) {
 	start := time.Now()
-	<-admitted
+	isSpare = <-admitted
 	q.waitTime.Add(int64(time.Since(start)))
+	return isSpare
+}
+
+func (q *queue) admitFirst(isSpare bool) {
+	q.waiters[0] <- isSpare
+	q.waiters = q.waiters[1:]
 }
 
 // Pool is a semaphore for CPU-bound goroutines. It is safe for concurrent use.
 type Pool struct {
 	mutex sync.Mutex
-	// freeCount is -1 while the spare worker is in use.
-	freeCount int
-	queues    [classCount]queue
+	// freeCount excludes the spare worker. Otherwise a class that keeps the spare one busy would get every worker.
+	freeCount   int
+	isSpareBusy bool
+	queues      [classCount]queue
 	// clock is the highest usedTime with which a class has been admitted from its queue.
 	clock time.Duration
 }
@@ -94,65 +102,80 @@ func (p *Pool) ListUsage() (usage [classCount]Usage) {
 	return usage
 }
 
-func (p *Pool) hasWorker(class Class) bool {
-	return p.freeCount > 0 || p.freeCount == 0 && (class == Poll || class == Handshake)
-}
+// spareClasses may use the spare worker, in the order of their priority. Its time is outside the classes' shares.
+var spareClasses = []Class{Poll, Handshake}
 
 // Acquire waits for a worker. The caller must call release once, and not wait for I/O before that.
 func (p *Pool) Acquire(class Class) (release func()) {
-	p.waitForWorker(class)
+	isSpare := p.waitForWorker(class)
 	start := time.Now()
-	return func() { p.releaseWorker(class, time.Since(start)) }
+	return func() { p.releaseWorker(class, isSpare, time.Since(start)) }
 }
 
-func (p *Pool) waitForWorker(class Class) {
+func (p *Pool) waitForWorker(class Class) (isSpare bool) {
 	p.mutex.Lock()
 	q := &p.queues[class]
 	if len(q.waiters) == 0 {
-		if q.usedTime = max(q.usedTime, p.clock); p.hasWorker(class) {
+		q.usedTime = max(q.usedTime, p.clock)
+		switch {
+		case p.freeCount > 0:
 			p.freeCount--
 			p.mutex.Unlock()
-			return
+			return false
+		case !p.isSpareBusy && slices.Contains(spareClasses, class):
+			p.isSpareBusy = true
+			p.mutex.Unlock()
+			return true
 		}
 	}
-	admitted := make(chan struct{})
+	admitted := make(chan bool, 1)
 	q.waiters = append(q.waiters, admitted)
 	p.mutex.Unlock()
-	q.awaitAdmission(admitted)
+	return q.awaitAdmission(admitted)
 }
 
 // yieldWorker offers the caller's worker to the other classes. The caller stays ahead of its own class,
-// so that requests finish in the order of their arrival.
-func (p *Pool) yieldWorker(class Class, elapsed time.Duration) {
-	admitted := make(chan struct{})
+// so that requests finish in the order of their arrival. It returns whether the next worker is the spare one.
+func (p *Pool) yieldWorker(class Class, isSpare bool, elapsed time.Duration) bool {
+	admitted := make(chan bool, 1)
 	p.mutex.Lock()
 	p.queues[class].waiters = slices.Insert(p.queues[class].waiters, 0, admitted)
 	p.mutex.Unlock()
-	p.releaseWorker(class, elapsed)
-	p.queues[class].awaitAdmission(admitted)
+	p.releaseWorker(class, isSpare, elapsed)
+	return p.queues[class].awaitAdmission(admitted)
 }
 
-func (p *Pool) releaseWorker(class Class, elapsed time.Duration) {
+func (p *Pool) releaseWorker(class Class, isSpare bool, elapsed time.Duration) {
 	p.queues[class].runTime.Add(int64(elapsed))
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.freeCount++
+	if isSpare {
+		p.reassignSpare()
+		return
+	}
+	p.queues[class].usedTime += computeCost(class, elapsed)
 	var next *queue
 	for candidate := range classCount {
-		q := &p.queues[candidate]
-		if candidate == class {
-			q.usedTime += computeCost(class, elapsed)
-		}
-		if len(q.waiters) > 0 && p.hasWorker(candidate) && (next == nil || q.usedTime < next.usedTime) {
+		if q := &p.queues[candidate]; len(q.waiters) > 0 && (next == nil || q.usedTime < next.usedTime) {
 			next = q
 		}
 	}
-	if next != nil {
-		p.freeCount--
-		p.clock = max(p.clock, next.usedTime)
-		close(next.waiters[0])
-		next.waiters = next.waiters[1:]
+	if next == nil {
+		p.freeCount++
+		return
 	}
+	p.clock = max(p.clock, next.usedTime)
+	next.admitFirst(false)
+}
+
+func (p *Pool) reassignSpare() {
+	for _, class := range spareClasses {
+		if q := &p.queues[class]; len(q.waiters) > 0 {
+			q.admitFirst(true)
+			return
+		}
+	}
+	p.isSpareBusy = false
 }
 
 func (p *Pool) tryAcquire() bool {
@@ -183,19 +206,19 @@ func (p *Pool) RunEach(class Class, count int, run func(index int)) {
 	}
 	var helpers sync.WaitGroup
 	defer helpers.Wait()
-	for p.waitForWorker(class); ; {
+	for isSpare := p.waitForWorker(class); ; {
 		for spareCount := count - int(claimedCount.Load()) - 1; spareCount > 0 && p.tryAcquire(); spareCount-- {
 			helpers.Go(func() {
 				for hasWorker := true; hasWorker; hasWorker = int(claimedCount.Load()) < count && p.tryAcquire() {
-					p.releaseWorker(class, runSlice())
+					p.releaseWorker(class, false, runSlice())
 				}
 			})
 		}
 		elapsed := runSlice()
 		if int(claimedCount.Load()) >= count {
-			p.releaseWorker(class, elapsed)
+			p.releaseWorker(class, isSpare, elapsed)
 			return
 		}
-		p.yieldWorker(class, elapsed)
+		isSpare = p.yieldWorker(class, isSpare, elapsed)
 	}
 }

@@ -104,3 +104,23 @@ func TestFreeWorkersContinueALoopWhileItsCallerIsInALongCall(t *testing.T) {
 		}
 	})
 }
+
+func TestEachClassGetsItsShareWhileTheSpareWorkerIsBusy(t *testing.T) {
+	for _, flooding := range spareClasses {
+		for class, expected := range map[Class]time.Duration{
+			Total: 200 * time.Millisecond, Config: 200 * time.Millisecond, Operator: 200 * time.Millisecond,
+			Background: 900 * time.Millisecond, Bulk: 900 * time.Millisecond,
+		} {
+			synctest.Test(t, func(t *testing.T) {
+				pool, callers := NewPool(1), &sync.WaitGroup{}
+				for range 400 {
+					startLoop(callers, pool, flooding, 1, 10*time.Millisecond)
+				}
+				duration := startLoop(callers, pool, class, 100, time.Millisecond)
+				if callers.Wait(); *duration > expected+20*time.Millisecond {
+					t.Errorf("100ms of class %s took %v beside class %s, expected %v", class, *duration, flooding, expected)
+				}
+			})
+		}
+	}
+}
