@@ -44,6 +44,7 @@ func (l *eventLoop) run(ctx context.Context) error {
 			l.tickCore()
 		case <-expiries:
 			l.expireRequests()
+			l.core.RequestRead() // An idle node must also notice that it cannot reach the leader.
 		case event := <-l.node.events:
 			event()
 		case first := <-proposals:

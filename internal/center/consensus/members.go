@@ -1,10 +1,12 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"time"
 
 	"fogsum.example/fogsum/internal/center/consensus/core"
@@ -54,46 +56,72 @@ func (n *Node) GetLeaderlessTime() time.Duration { return time.Duration(n.leader
 // GetMembershipIndex returns the log index of the latest membership that the node has applied.
 func (n *Node) GetMembershipIndex() uint64 { return n.published.Load().membership.GetIndex() }
 
-// AddMember adds node as a learner, or updates a member's address. The node may
-// be started before or after, with an empty data directory. It becomes a voter
-// by itself once it has caught up. Unless expectedIndex is 0, it changes only the membership with that index.
+// AddMember adds node as a learner, unless it is a member at address. It refuses a member at another address, which
+// its peers would no longer reach. The node may be started before or after, with an empty data directory. It becomes
+// a voter by itself once it has caught up. Unless expectedIndex is 0, it changes only the membership with that index.
 func (n *Node) AddMember(ctx context.Context, node uint32, address string, expectedIndex uint64) error {
 	if _, _, err := net.SplitHostPort(address); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidChange, err)
 	}
 	return n.changeMembership(ctx, expectedIndex, func(current *rpc.RaftMembership) (*rpc.RaftMemberChange, error) {
-		member := core.FindMember(current, node)
-		if member.GetAddress() == address {
+		switch member := core.FindMember(current, node); {
+		case member == nil:
+			return &rpc.RaftMemberChange{Member: &rpc.RaftMember{Node: node, Address: address}}, nil
+		case member.Address == address:
 			return nil, nil
+		default:
+			return nil, fmt.Errorf("%w: node %d is a member at %s, expected an unused number for %s; use the latest "+
+				"copy of the deployment directory", ErrInvalidChange, node, member.Address, address)
 		}
-		return &rpc.RaftMemberChange{
-			Member: &rpc.RaftMember{Node: node, Address: address, Voter: member.GetVoter()},
-		}, nil
 	})
 }
 
 // RemoveMember removes node, if it is a member. It refuses if the remaining
-// voters that are connected would not be a majority. expectedIndex is as for AddMember.
+// voters that answer a probe would not be a majority. expectedIndex is as for AddMember.
 func (n *Node) RemoveMember(ctx context.Context, node uint32, expectedIndex uint64) error {
 	return n.changeMembership(ctx, expectedIndex, func(current *rpc.RaftMembership) (*rpc.RaftMemberChange, error) {
 		if core.FindMember(current, node) == nil {
 			return nil, nil
 		}
-		voterCount, connectedCount := 0, 0
+		var voters []uint32
 		for _, member := range current.Members {
 			if member.Voter && member.Node != node {
-				voterCount++
-				if n.peers.isConnected(member.Node) {
-					connectedCount++
-				}
+				voters = append(voters, member.Node)
 			}
 		}
-		if connectedCount <= voterCount/2 {
+		connectedCount, err := n.probeVoters(ctx, voters)
+		if err != nil {
+			return nil, err
+		}
+		if connectedCount <= len(voters)/2 {
 			return nil, fmt.Errorf("%w: without node %d, %d of %d voters are connected, which is not a majority",
-				ErrInvalidChange, node, connectedCount, voterCount)
+				ErrInvalidChange, node, connectedCount, len(voters))
 		}
 		return &rpc.RaftMemberChange{Member: &rpc.RaftMember{Node: node}, Remove: true}, nil
 	})
+}
+
+// probeVoters returns the number of voters that answer, once they are a majority or the attempts are used up.
+func (n *Node) probeVoters(ctx context.Context, voters []uint32) (answerCount int, _ error) {
+	const attemptCount = 30
+	var firstID uint64 // It belongs to the event loop.
+	for range attemptCount {
+		r := newRequest(nil)
+		n.enqueueEvent(func() {
+			firstID = cmp.Or(firstID, n.loop.core.SendProbe())
+			hasAnswered := func(node uint32) bool { return n.loop.core.HasAnsweredProbe(node, firstID) }
+			r.resolve(len(voters)-len(slices.DeleteFunc(slices.Clone(voters), hasAnswered)), nil)
+		})
+		result, err := n.awaitRequest(ctx, r)
+		if err != nil {
+			return 0, err
+		}
+		if answerCount = result.(int); answerCount > len(voters)/2 {
+			break
+		}
+		time.Sleep(core.TickInterval)
+	}
+	return answerCount, nil
 }
 
 // changePlanner returns the change to make, or nil if none is needed.

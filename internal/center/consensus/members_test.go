@@ -57,10 +57,30 @@ func TestUnsafeMembershipChangesAreRefused(t *testing.T) {
 		}
 	}
 	requireRefusal("an address without a port", leader.AddMember(t.Context(), 7, "127.0.0.1", 0))
+	requireRefusal("a member's number at another address", leader.AddMember(t.Context(), alive, "127.0.0.1:1", 0))
 	requireRefusal("removal of a node that the quorum needs", leader.RemoveMember(t.Context(), alive, 0))
 	for _, node := range []uint32{dead, dead, alive} {
 		requireNoError(t, leader.RemoveMember(t.Context(), node, 0))
 	}
 	requireRefusal("removal of the last voter", leader.RemoveMember(t.Context(), leader.config.Node, 0))
 	c.writeKeys(leader, 0, 1)
+}
+
+// The muted node's stream to the leader stays open, as an established connection does behind a new firewall rule.
+func TestNodeWithoutOutgoingLinksIsNotReadyAndCountsTowardNoQuorum(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	leader, followers := c.waitForLeader()
+	muted, healthy := followers[0], followers[1]
+	waitUntil(t, "the node has caught up", func() bool { return muted.Status().CaughtUp })
+	defer leader.peers.addInbound(muted.config.Node, c.peers[muted.config.Node])()
+	muted.enqueueEvent(func() {
+		for _, s := range muted.peers.senders {
+			s.stop()
+		}
+	})
+	waitUntil(t, "the idle node is not ready", func() bool { return !muted.Status().CaughtUp })
+	if err := leader.RemoveMember(t.Context(), healthy.config.Node, 0); !errors.Is(err, ErrInvalidChange) {
+		t.Errorf("the removal of the healthy follower returned %v, expected ErrInvalidChange", err)
+	}
 }

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -176,8 +177,15 @@ func changeMembership[Request, Response any](
 func (c *Client) AddCenterNode(
 	ctx context.Context, directory *provision.Directory, address string, output io.Writer,
 ) error {
-	// The directory stays unchanged unless the center has a quorum.
+	// The directory stays unchanged unless the center has a quorum, and its next number is unused.
 	if _, err := c.ListTokens(ctx); err != nil {
+		return err
+	}
+	members, failure := c.fetchCenterMembers(ctx)
+	if failure != "" {
+		return errors.New(failure)
+	}
+	if err := checkDirectoryHasMembers(directory, members); err != nil {
 		return err
 	}
 	node, err := directory.AddCenter(address)
@@ -194,6 +202,21 @@ func (c *Client) AddCenterNode(
 		identity, directory.GetIdentityPath(identity))
 	warnOfSites(directory, output)
 	return nil
+}
+
+// checkDirectoryHasMembers fails for a copy of the deployment directory that predates one of members.
+func checkDirectoryHasMembers(directory *provision.Directory, members []*rpc.CenterNode) error {
+	for _, member := range members {
+		if !slices.ContainsFunc(directory.Centers, func(c provision.CenterNode) bool { return c.Node == member.Node }) {
+			return newOutdatedDirectoryError(directory, newCenterIdentity(member.Node))
+		}
+	}
+	return nil
+}
+
+func newOutdatedDirectoryError(directory *provision.Directory, missing fmt.Stringer) error {
+	return fmt.Errorf("the center has %s, which %s lacks; use the latest copy of the deployment directory",
+		missing, directory.Path)
 }
 
 // warnOfSites does not refuse, because a center of three sites can grow or shrink only through such a layout.

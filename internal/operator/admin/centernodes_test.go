@@ -2,8 +2,10 @@ package admin
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
+	"fogsum.example/fogsum/internal/operator/provision"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
@@ -40,5 +42,17 @@ func TestFindUninformedFogNodes(t *testing.T) {
 	if running, down := findUninformedFogNodes(nodes, 100); !slices.Equal(running, []uint32{1}) ||
 		!slices.Equal(down, []uint32{2}) {
 		t.Errorf("%v run and %v are down, expected [1] and [2]", running, down)
+	}
+}
+
+func TestOutdatedDirectoryIsRefused(t *testing.T) {
+	directory := &provision.Directory{Path: "copy"}
+	directory.Centers = []provision.CenterNode{{Node: 0}, {Node: 1}, {Node: 2}}
+	if err := checkDirectoryHasMembers(directory, []*rpc.CenterNode{{Node: 0}, {Node: 2}}); err != nil {
+		t.Errorf("a directory with every member has the error %v", err)
+	}
+	err := checkDirectoryHasMembers(directory, []*rpc.CenterNode{{Node: 0}, {Node: 3}})
+	if err == nil || !strings.Contains(err.Error(), "center-3, which copy lacks") {
+		t.Errorf("the error is %v, expected one that names center-3", err)
 	}
 }

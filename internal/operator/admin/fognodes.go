@@ -49,8 +49,7 @@ func (c *Client) addFogNodes(
 	}
 	err = directory.AddFogNodes(func(existing []provision.FogNode, nextNumber uint32) ([]provision.FogNode, error) {
 		if topology.findFogNode(nextNumber) != nil {
-			return nil, fmt.Errorf("the center has %s, which %s lacks; use the latest copy of the deployment directory",
-				newFogIdentity(nextNumber), directory.Path)
+			return nil, newOutdatedDirectoryError(directory, newFogIdentity(nextNumber))
 		}
 		existing = slices.DeleteFunc(existing, func(node provision.FogNode) bool { return node.Node == replacedNode })
 		return numberFogNodes(nodes, existing, nextNumber)

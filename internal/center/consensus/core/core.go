@@ -78,6 +78,7 @@ type Core struct {
 	gate     gate
 	election election
 	reads    reads
+	probes   probes
 }
 
 // New starts a node from the content of its disk.
@@ -94,6 +95,7 @@ func New(config Config, state State) (*Core, error) {
 		membership:      state.Applied.GetMembership(),
 		hardState:       log.hardState,
 		foreignClusters: map[uint32]uint64{},
+		probes:          probes{answeredIDs: map[uint32]uint64{}},
 	}
 	if c.logger == nil {
 		c.logger = slog.New(slog.DiscardHandler)

@@ -5,6 +5,8 @@ package core
 // No safety property depends on any of these timeouts.
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -20,13 +22,22 @@ const (
 	staggerTicks = 2
 	// diskTimeoutTicks without the completion of a pending write mark the disk as stalled.
 	diskTimeoutTicks = 100
+	// maxBackoffCount bounds the doublings of the election timeout at about a minute.
+	maxBackoffCount = 6
 )
 
 type election struct {
 	// leader is a Raft ID. It and term are the last observed values.
-	leader, term     uint64
+	leader, term uint64
+	// leaderTerm is the last term that had a leader.
+	leaderTerm       uint64
 	elapsed, timeout int
 	leaderlessTicks  int
+	// backoffCount is the number of elections since the last leader that have expired after this node's vote, and
+	// expiredTerm the term of the last. Each doubles the timeout, because a vote waits for its voter's fsync: with a
+	// fixed timeout, a quorum that needs one slower disk would start a new term before each vote arrives.
+	backoffCount int
+	expiredTerm  uint64
 }
 
 func (c *Core) hasLeader() bool { return c.election.leader != raft.None }
@@ -37,7 +48,7 @@ func (c *Core) getTerm() uint64 { return c.raft.BasicStatus().GetTerm() }
 
 func (c *Core) resetElectionTimer() {
 	c.election.elapsed = 0
-	c.election.timeout = leaderTimeoutTicks + 1 + c.random.IntN(electionJitterTicks)
+	c.election.timeout = (leaderTimeoutTicks + 1 + c.random.IntN(electionJitterTicks)) << c.election.backoffCount
 }
 
 // expediteElection shortens the timer when there is known to be no leader.
@@ -53,11 +64,9 @@ func (c *Core) expediteElection(excluded uint64) {
 
 func (c *Core) tickElection() {
 	e := &c.election
-	if c.isLeader() && c.isDiskStalled() {
-		// Its heartbeats would continue, but a leader that applies nothing
-		// eventually refuses every proposal.
+	if c.isLeader() && c.mustResign() {
 		c.logger.Warn("resigning as leader, because a disk write has not completed", "timeout",
-			diskTimeoutTicks*TickInterval)
+			time.Duration(c.writeTicks)*TickInterval)
 		c.enterTerm(e.term + 1)
 	}
 	if c.isLeader() {
@@ -75,8 +84,28 @@ func (c *Core) tickElection() {
 		c.forgetLeader("no message within the timeout")
 	}
 	if e.elapsed >= e.timeout {
+		c.recordExpiry()
 		c.startCampaign()
 	}
+}
+
+// mustResign reports whether a leader's disk is stalled. Its heartbeats would continue, but a leader that applies
+// nothing eventually refuses every proposal. If the others do not commit without that disk, a successor would
+// probably need it too, so the leader waits as long as the longest election.
+func (c *Core) mustResign() bool {
+	return c.isDiskStalled() && (c.raft.BasicStatus().GetCommit() > c.log.getLastPosition().Index ||
+		c.writeTicks >= leaderTimeoutTicks<<maxBackoffCount)
+}
+
+// recordExpiry counts the current term once, if this node has voted in it and has seen no leader of it.
+func (c *Core) recordExpiry() {
+	e := &c.election
+	if c.raft.BasicStatus().GetVote() == raft.None || e.term == e.expiredTerm || e.term == e.leaderTerm {
+		return
+	}
+	e.expiredTerm, e.backoffCount = e.term, min(e.backoffCount+1, maxBackoffCount)
+	c.logger.Warn("an election has timed out; if this repeats, a voter's disk or link is slow", "term", e.term,
+		"timeout", time.Duration(e.timeout)*TickInterval)
 }
 
 func (c *Core) startCampaign() {
@@ -122,6 +151,9 @@ func (c *Core) observeLeader() {
 	status := c.raft.BasicStatus()
 	if status.Lead == e.leader && status.GetTerm() == e.term {
 		return
+	}
+	if status.Lead != raft.None {
+		e.leaderTerm, e.backoffCount = status.GetTerm(), 0
 	}
 	switch {
 	case c.isLeader() && status.Lead == raft.None:

@@ -151,7 +151,7 @@ func (c *Core) handlePoll(from uint32, poll *rpc.GatePoll) {
 
 func (c *Core) handleReply(from uint32, reply *rpc.GateReply) {
 	g := &c.gate
-	if g.phase == phaseOpen || reply.Nonce != g.poll.Nonce {
+	if c.recordProbeReply(from, reply); g.phase == phaseOpen || reply.Nonce != g.poll.Nonce {
 		return
 	}
 	if g.membership != nil && reply.Membership != nil && reply.Membership.Cluster != g.membership.Cluster {

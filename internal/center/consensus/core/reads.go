@@ -2,7 +2,11 @@ package core
 
 import "go.etcd.io/raft/v3"
 
-const readRetryTicks = 10
+const (
+	readRetryTicks = 10
+	// readTimeoutTicks of waiting for the leader show that the node cannot serve, even if heartbeats arrive.
+	readTimeoutTicks = 60
+)
 
 // reads batches read barriers: one ReadIndex request is in flight, and it
 // covers every read whose ID is at most the one in its context.
@@ -15,6 +19,8 @@ type reads struct {
 	// unapplied wait for the state machine.
 	unapplied []indexedRead
 	caughtUp  bool
+	// waitTicks have passed since a read completed or none waited for the leader.
+	waitTicks int
 }
 
 type indexedRead struct{ id, index, term uint64 }
@@ -55,12 +61,28 @@ func (c *Core) tickReads() {
 	if r.inflightTicks++; r.inflightTicks >= readRetryTicks {
 		r.inflight = false
 	}
+	if r.waitTicks++; !c.isWaitingForLeader() {
+		r.waitTicks = 0
+	} else if r.waitTicks >= readTimeoutTicks && r.caughtUp {
+		r.caughtUp = false
+		c.logger.Warn("this node is not ready, because the leader has not answered a read; check the connections "+
+			"from this node to its peers", "timeout", readTimeoutTicks*TickInterval)
+	}
 	if c.hasLeader() || c.IsElecting() {
 		return
 	}
 	if r.caughtUp = false; len(r.unapplied) > 0 {
 		c.abortReads()
 	}
+}
+
+// isWaitingForLeader reports whether the oldest read lacks its index, or the entries up to that.
+func (c *Core) isWaitingForLeader() bool {
+	r := &c.reads
+	if len(r.unapplied) > 0 {
+		return r.unapplied[0].index > c.hardState.GetCommit()
+	}
+	return r.lastID != r.answeredID
 }
 
 func (c *Core) handleReadState(state raft.ReadState) {
@@ -79,7 +101,7 @@ func (c *Core) handleReadState(state raft.ReadState) {
 func (c *Core) releaseReads() {
 	r, applied := &c.reads, c.log.applied
 	for len(r.unapplied) > 0 && r.unapplied[0].index <= applied.GetIndex() && r.unapplied[0].term <= applied.GetTerm() {
-		c.output.ReadsReady, r.caughtUp = r.unapplied[0].id, true
+		c.output.ReadsReady, r.caughtUp, r.waitTicks = r.unapplied[0].id, true, 0
 		r.unapplied = r.unapplied[1:]
 	}
 }

@@ -115,8 +115,8 @@ type Status struct {
 	// Gated is true until the log has every entry that the node may have
 	// acknowledged before it started.
 	Gated bool
-	// CaughtUp is true if a read barrier has completed since the node started or
-	// was last without a leader for long, and its disk is not stalled.
+	// CaughtUp is true if a read barrier has completed since the node started, was
+	// without a leader for long or had a barrier time out, and its disk is not stalled.
 	CaughtUp bool
 }
 

@@ -30,6 +30,8 @@ type cluster struct {
 	lossProbability, delayProbability float64
 	// stalled is a node whose fsyncs do not complete, or nil.
 	stalled *Node
+	// syncTicks is the duration of an fsync of each slow node, and syncElapsed the part of it that has passed.
+	syncTicks, syncElapsed map[*Node]int
 
 	// digests maps the index of a command to the digest after the next command.
 	digests                      map[uint64]uint64
@@ -69,10 +71,11 @@ func readDigest(r consensus.Reader) (index, digest uint64) {
 // newCluster starts memberCount founders and spareCount nodes with empty disks.
 func newCluster(seed uint64, memberCount, spareCount int) *cluster {
 	c := &cluster{
-		random:  rand.New(rand.NewPCG(seed, 0)),
-		config:  core.Config{RetainedLogBytes: 2048},
-		nodes:   make([]*Node, memberCount+spareCount),
-		digests: map[uint64]uint64{},
+		random:    rand.New(rand.NewPCG(seed, 0)),
+		config:    core.Config{RetainedLogBytes: 2048},
+		nodes:     make([]*Node, memberCount+spareCount),
+		digests:   map[uint64]uint64{},
+		syncTicks: map[*Node]int{}, syncElapsed: map[*Node]int{},
 	}
 	for i := range c.nodes {
 		c.config.Peers, c.disks = append(c.config.Peers, uint32(i)), append(c.disks, NewDisk())
@@ -127,11 +130,15 @@ func (c *cluster) flushNode(n *Node) {
 func (c *cluster) runTick() {
 	running := c.listRunning()
 	for _, n := range running {
-		n.Tick()
+		if n.Tick(); n.NeedsSync() {
+			c.syncElapsed[n]++
+		}
 	}
 	for range 8 {
 		for _, n := range running {
-			if c.flushNode(n); n.NeedsSync() && n != c.stalled && c.random.Float64() >= c.delayProbability {
+			isDue := n != c.stalled && c.syncElapsed[n] >= c.syncTicks[n]
+			if c.flushNode(n); n.NeedsSync() && isDue && c.random.Float64() >= c.delayProbability {
+				c.syncElapsed[n] = 0
 				c.recordError(n.Sync())
 				c.flushNode(n)
 			}

@@ -316,3 +316,18 @@ func TestEmptyNodeThatHeardAnOldClusterJoinsTheRestoredOne(t *testing.T) {
 	c.restartNode(2, NewDisk())
 	c.requireLiveness(t)
 }
+
+func TestNodeThatCannotSendIsNotCaughtUp(t *testing.T) {
+	c, order := startCluster(t, 1, 3)
+	muted := c.nodes[order[1]]
+	c.isBlocked = func(m core.Message) bool { return int(m.From) == order[1] }
+	c.startRead(muted, func() {})
+	c.runTicks(80)
+	if status := muted.GetStatus(); !status.HasLeader || status.CaughtUp {
+		t.Errorf("status is %+v, expected a leader and CaughtUp false", status)
+	}
+	c.isBlocked = nil
+	if c.runUntil(20, func() bool { return muted.GetStatus().CaughtUp }) < 0 {
+		t.Errorf("status is %+v after the link's repair, expected CaughtUp", muted.GetStatus())
+	}
+}
