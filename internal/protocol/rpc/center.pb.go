@@ -119,6 +119,10 @@ type ExchangeRequest struct {
 	WatchedMeshes []uint32 `protobuf:"varint,131,rep,packed,name=watched_meshes,json=watchedMeshes,proto3" json:"watched_meshes,omitempty"`
 	// All operations are bulk (Operation.IsBulk), and the caller understands is_deferred.
 	MayDefer bool `protobuf:"varint,150,opt,name=may_defer,json=mayDefer,proto3" json:"may_defer,omitempty"`
+	// The meshes whose rendezvous nodes the caller reads.
+	RendezvousMeshes []uint32 `protobuf:"varint,160,rep,packed,name=rendezvous_meshes,json=rendezvousMeshes,proto3" json:"rendezvous_meshes,omitempty"`
+	// A write of the caller has taken longer than a deadline, so the request does not show that it is live.
+	HasStalledDisk bool `protobuf:"varint,161,opt,name=has_stalled_disk,json=hasStalledDisk,proto3" json:"has_stalled_disk,omitempty"`
 	// That of the center which the node has used, if any. A center of another bootstrap refuses the request.
 	BootstrapId   *uint64 `protobuf:"fixed64,170,opt,name=bootstrap_id,json=bootstrapId,proto3,oneof" json:"bootstrap_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -260,6 +264,20 @@ func (x *ExchangeRequest) GetMayDefer() bool {
 	return false
 }
 
+func (x *ExchangeRequest) GetRendezvousMeshes() []uint32 {
+	if x != nil {
+		return x.RendezvousMeshes
+	}
+	return nil
+}
+
+func (x *ExchangeRequest) GetHasStalledDisk() bool {
+	if x != nil {
+		return x.HasStalledDisk
+	}
+	return false
+}
+
 func (x *ExchangeRequest) GetBootstrapId() uint64 {
 	if x != nil && x.BootstrapId != nil {
 		return *x.BootstrapId
@@ -303,6 +321,8 @@ type ExchangeResponse struct {
 	// The center is overloaded, and results is empty. The caller repeats the operations after bulk_delay_ms.
 	// They may or may not have been applied.
 	IsDeferred bool `protobuf:"varint,151,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`
+	// One for each of rendezvous_meshes of which the caller is a replica.
+	RendezvousLists []*RendezvousList `protobuf:"bytes,160,rep,name=rendezvous_lists,json=rendezvousLists,proto3" json:"rendezvous_lists,omitempty"`
 	// Random for each bootstrap, and kept by a restore. Zero if the bootstrap preceded cluster version 6.
 	BootstrapId   uint64 `protobuf:"fixed64,170,opt,name=bootstrap_id,json=bootstrapId,proto3" json:"bootstrap_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -451,11 +471,71 @@ func (x *ExchangeResponse) GetIsDeferred() bool {
 	return false
 }
 
+func (x *ExchangeResponse) GetRendezvousLists() []*RendezvousList {
+	if x != nil {
+		return x.RendezvousLists
+	}
+	return nil
+}
+
 func (x *ExchangeResponse) GetBootstrapId() uint64 {
 	if x != nil {
 		return x.BootstrapId
 	}
 	return 0
+}
+
+type RendezvousList struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Mesh  uint32                 `protobuf:"varint,1,opt,name=mesh,proto3" json:"mesh,omitempty"`
+	// The content of rostersync.SectionRendezvous.
+	Nodes         []byte `protobuf:"bytes,2,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RendezvousList) Reset() {
+	*x = RendezvousList{}
+	mi := &file_center_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RendezvousList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RendezvousList) ProtoMessage() {}
+
+func (x *RendezvousList) ProtoReflect() protoreflect.Message {
+	mi := &file_center_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RendezvousList.ProtoReflect.Descriptor instead.
+func (*RendezvousList) Descriptor() ([]byte, []int) {
+	return file_center_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RendezvousList) GetMesh() uint32 {
+	if x != nil {
+		return x.Mesh
+	}
+	return 0
+}
+
+func (x *RendezvousList) GetNodes() []byte {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
 }
 
 // Assignment lists the meshes of which a node is a replica, and their neighborhoods.
@@ -476,7 +556,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_center_proto_msgTypes[2]
+	mi := &file_center_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -488,7 +568,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[2]
+	mi := &file_center_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -501,7 +581,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{2}
+	return file_center_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Assignment) GetVersion() uint64 {
@@ -558,7 +638,7 @@ type FormerNeighborhood struct {
 
 func (x *FormerNeighborhood) Reset() {
 	*x = FormerNeighborhood{}
-	mi := &file_center_proto_msgTypes[3]
+	mi := &file_center_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -570,7 +650,7 @@ func (x *FormerNeighborhood) String() string {
 func (*FormerNeighborhood) ProtoMessage() {}
 
 func (x *FormerNeighborhood) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[3]
+	mi := &file_center_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -583,7 +663,7 @@ func (x *FormerNeighborhood) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerNeighborhood.ProtoReflect.Descriptor instead.
 func (*FormerNeighborhood) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{3}
+	return file_center_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FormerNeighborhood) GetNeighborhood() uint32 {
@@ -625,7 +705,7 @@ type ReplicaCertificate struct {
 
 func (x *ReplicaCertificate) Reset() {
 	*x = ReplicaCertificate{}
-	mi := &file_center_proto_msgTypes[4]
+	mi := &file_center_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -637,7 +717,7 @@ func (x *ReplicaCertificate) String() string {
 func (*ReplicaCertificate) ProtoMessage() {}
 
 func (x *ReplicaCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[4]
+	mi := &file_center_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -650,7 +730,7 @@ func (x *ReplicaCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaCertificate.ProtoReflect.Descriptor instead.
 func (*ReplicaCertificate) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{4}
+	return file_center_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReplicaCertificate) GetNeighborhood() uint32 {
@@ -719,7 +799,7 @@ type Mesh struct {
 
 func (x *Mesh) Reset() {
 	*x = Mesh{}
-	mi := &file_center_proto_msgTypes[5]
+	mi := &file_center_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -731,7 +811,7 @@ func (x *Mesh) String() string {
 func (*Mesh) ProtoMessage() {}
 
 func (x *Mesh) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[5]
+	mi := &file_center_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -744,7 +824,7 @@ func (x *Mesh) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mesh.ProtoReflect.Descriptor instead.
 func (*Mesh) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{5}
+	return file_center_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Mesh) GetNumber() uint32 {
@@ -814,7 +894,7 @@ type Radio struct {
 
 func (x *Radio) Reset() {
 	*x = Radio{}
-	mi := &file_center_proto_msgTypes[6]
+	mi := &file_center_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +906,7 @@ func (x *Radio) String() string {
 func (*Radio) ProtoMessage() {}
 
 func (x *Radio) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[6]
+	mi := &file_center_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +919,7 @@ func (x *Radio) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Radio.ProtoReflect.Descriptor instead.
 func (*Radio) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{6}
+	return file_center_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Radio) GetNat() bool {
@@ -864,7 +944,7 @@ type MeshState struct {
 
 func (x *MeshState) Reset() {
 	*x = MeshState{}
-	mi := &file_center_proto_msgTypes[7]
+	mi := &file_center_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -876,7 +956,7 @@ func (x *MeshState) String() string {
 func (*MeshState) ProtoMessage() {}
 
 func (x *MeshState) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[7]
+	mi := &file_center_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -889,7 +969,7 @@ func (x *MeshState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeshState.ProtoReflect.Descriptor instead.
 func (*MeshState) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{7}
+	return file_center_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MeshState) GetMesh() *Mesh {
@@ -929,7 +1009,7 @@ type AssignedNeighborhood struct {
 
 func (x *AssignedNeighborhood) Reset() {
 	*x = AssignedNeighborhood{}
-	mi := &file_center_proto_msgTypes[8]
+	mi := &file_center_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +1021,7 @@ func (x *AssignedNeighborhood) String() string {
 func (*AssignedNeighborhood) ProtoMessage() {}
 
 func (x *AssignedNeighborhood) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[8]
+	mi := &file_center_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,7 +1034,7 @@ func (x *AssignedNeighborhood) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignedNeighborhood.ProtoReflect.Descriptor instead.
 func (*AssignedNeighborhood) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{8}
+	return file_center_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AssignedNeighborhood) GetNeighborhood() uint32 {
@@ -1009,7 +1089,7 @@ type FogPeer struct {
 
 func (x *FogPeer) Reset() {
 	*x = FogPeer{}
-	mi := &file_center_proto_msgTypes[9]
+	mi := &file_center_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +1101,7 @@ func (x *FogPeer) String() string {
 func (*FogPeer) ProtoMessage() {}
 
 func (x *FogPeer) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[9]
+	mi := &file_center_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +1114,7 @@ func (x *FogPeer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FogPeer.ProtoReflect.Descriptor instead.
 func (*FogPeer) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{9}
+	return file_center_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FogPeer) GetNode() uint32 {
@@ -1077,7 +1157,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_center_proto_msgTypes[10]
+	mi := &file_center_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1169,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[10]
+	mi := &file_center_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1182,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{10}
+	return file_center_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Operation) GetNeighborhood() uint32 {
@@ -1353,7 +1433,7 @@ type Lead struct {
 
 func (x *Lead) Reset() {
 	*x = Lead{}
-	mi := &file_center_proto_msgTypes[11]
+	mi := &file_center_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1365,7 +1445,7 @@ func (x *Lead) String() string {
 func (*Lead) ProtoMessage() {}
 
 func (x *Lead) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[11]
+	mi := &file_center_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1378,7 +1458,7 @@ func (x *Lead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lead.ProtoReflect.Descriptor instead.
 func (*Lead) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{11}
+	return file_center_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Lead) GetMesh() uint32 {
@@ -1410,7 +1490,7 @@ type GetState struct {
 
 func (x *GetState) Reset() {
 	*x = GetState{}
-	mi := &file_center_proto_msgTypes[12]
+	mi := &file_center_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1502,7 @@ func (x *GetState) String() string {
 func (*GetState) ProtoMessage() {}
 
 func (x *GetState) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[12]
+	mi := &file_center_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1515,7 @@ func (x *GetState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetState.ProtoReflect.Descriptor instead.
 func (*GetState) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{12}
+	return file_center_proto_rawDescGZIP(), []int{13}
 }
 
 type GetConfig struct {
@@ -1446,7 +1526,7 @@ type GetConfig struct {
 
 func (x *GetConfig) Reset() {
 	*x = GetConfig{}
-	mi := &file_center_proto_msgTypes[13]
+	mi := &file_center_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1538,7 @@ func (x *GetConfig) String() string {
 func (*GetConfig) ProtoMessage() {}
 
 func (x *GetConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[13]
+	mi := &file_center_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1551,7 @@ func (x *GetConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConfig.ProtoReflect.Descriptor instead.
 func (*GetConfig) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{13}
+	return file_center_proto_rawDescGZIP(), []int{14}
 }
 
 // GetCapabilities reads a NeighborhoodConfig that has only its version and each epoch's capabilities.
@@ -1483,7 +1563,7 @@ type GetCapabilities struct {
 
 func (x *GetCapabilities) Reset() {
 	*x = GetCapabilities{}
-	mi := &file_center_proto_msgTypes[14]
+	mi := &file_center_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1495,7 +1575,7 @@ func (x *GetCapabilities) String() string {
 func (*GetCapabilities) ProtoMessage() {}
 
 func (x *GetCapabilities) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[14]
+	mi := &file_center_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1508,7 +1588,7 @@ func (x *GetCapabilities) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCapabilities.ProtoReflect.Descriptor instead.
 func (*GetCapabilities) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{14}
+	return file_center_proto_rawDescGZIP(), []int{15}
 }
 
 // GetFrozen reads the frozen set of a frozen or published interval. For a withheld
@@ -1522,7 +1602,7 @@ type GetFrozen struct {
 
 func (x *GetFrozen) Reset() {
 	*x = GetFrozen{}
-	mi := &file_center_proto_msgTypes[15]
+	mi := &file_center_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1534,7 +1614,7 @@ func (x *GetFrozen) String() string {
 func (*GetFrozen) ProtoMessage() {}
 
 func (x *GetFrozen) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[15]
+	mi := &file_center_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1547,7 +1627,7 @@ func (x *GetFrozen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFrozen.ProtoReflect.Descriptor instead.
 func (*GetFrozen) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{15}
+	return file_center_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetFrozen) GetInterval() uint32 {
@@ -1570,7 +1650,7 @@ type StoreEpochKey struct {
 
 func (x *StoreEpochKey) Reset() {
 	*x = StoreEpochKey{}
-	mi := &file_center_proto_msgTypes[16]
+	mi := &file_center_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1662,7 @@ func (x *StoreEpochKey) String() string {
 func (*StoreEpochKey) ProtoMessage() {}
 
 func (x *StoreEpochKey) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[16]
+	mi := &file_center_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1675,7 @@ func (x *StoreEpochKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreEpochKey.ProtoReflect.Descriptor instead.
 func (*StoreEpochKey) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{16}
+	return file_center_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StoreEpochKey) GetMeterKey() []byte {
@@ -1626,7 +1706,7 @@ type AddressBackup struct {
 
 func (x *AddressBackup) Reset() {
 	*x = AddressBackup{}
-	mi := &file_center_proto_msgTypes[17]
+	mi := &file_center_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1638,7 +1718,7 @@ func (x *AddressBackup) String() string {
 func (*AddressBackup) ProtoMessage() {}
 
 func (x *AddressBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[17]
+	mi := &file_center_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1651,7 +1731,7 @@ func (x *AddressBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddressBackup.ProtoReflect.Descriptor instead.
 func (*AddressBackup) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{17}
+	return file_center_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AddressBackup) GetEpoch() uint32 {
@@ -1685,7 +1765,7 @@ type LocateMeter struct {
 
 func (x *LocateMeter) Reset() {
 	*x = LocateMeter{}
-	mi := &file_center_proto_msgTypes[18]
+	mi := &file_center_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1697,7 +1777,7 @@ func (x *LocateMeter) String() string {
 func (*LocateMeter) ProtoMessage() {}
 
 func (x *LocateMeter) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[18]
+	mi := &file_center_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1710,7 +1790,7 @@ func (x *LocateMeter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateMeter.ProtoReflect.Descriptor instead.
 func (*LocateMeter) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{18}
+	return file_center_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LocateMeter) GetMeterKey() []byte {
@@ -1738,7 +1818,7 @@ type Freeze struct {
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_center_proto_msgTypes[19]
+	mi := &file_center_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1750,7 +1830,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[19]
+	mi := &file_center_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1763,7 +1843,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{19}
+	return file_center_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Freeze) GetInterval() uint32 {
@@ -1830,7 +1910,7 @@ type Count struct {
 
 func (x *Count) Reset() {
 	*x = Count{}
-	mi := &file_center_proto_msgTypes[20]
+	mi := &file_center_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1842,7 +1922,7 @@ func (x *Count) String() string {
 func (*Count) ProtoMessage() {}
 
 func (x *Count) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[20]
+	mi := &file_center_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1855,7 +1935,7 @@ func (x *Count) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Count.ProtoReflect.Descriptor instead.
 func (*Count) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{20}
+	return file_center_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Count) GetInterval() uint32 {
@@ -1920,7 +2000,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_center_proto_msgTypes[21]
+	mi := &file_center_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1932,7 +2012,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[21]
+	mi := &file_center_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1945,7 +2025,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{21}
+	return file_center_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Publish) GetInterval() uint32 {
@@ -2001,7 +2081,7 @@ type SuppliedReports struct {
 
 func (x *SuppliedReports) Reset() {
 	*x = SuppliedReports{}
-	mi := &file_center_proto_msgTypes[22]
+	mi := &file_center_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2013,7 +2093,7 @@ func (x *SuppliedReports) String() string {
 func (*SuppliedReports) ProtoMessage() {}
 
 func (x *SuppliedReports) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[22]
+	mi := &file_center_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2026,7 +2106,7 @@ func (x *SuppliedReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuppliedReports.ProtoReflect.Descriptor instead.
 func (*SuppliedReports) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{22}
+	return file_center_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SuppliedReports) GetNode() uint32 {
@@ -2068,7 +2148,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_center_proto_msgTypes[23]
+	mi := &file_center_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2080,7 +2160,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[23]
+	mi := &file_center_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2093,7 +2173,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{23}
+	return file_center_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Result) GetCode() Code {
@@ -2169,7 +2249,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_center_proto_msgTypes[24]
+	mi := &file_center_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2181,7 +2261,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[24]
+	mi := &file_center_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2194,7 +2274,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{24}
+	return file_center_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Member) GetNode() uint32 {
@@ -2230,7 +2310,7 @@ type GroupState struct {
 
 func (x *GroupState) Reset() {
 	*x = GroupState{}
-	mi := &file_center_proto_msgTypes[25]
+	mi := &file_center_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2242,7 +2322,7 @@ func (x *GroupState) String() string {
 func (*GroupState) ProtoMessage() {}
 
 func (x *GroupState) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[25]
+	mi := &file_center_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2255,7 +2335,7 @@ func (x *GroupState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupState.ProtoReflect.Descriptor instead.
 func (*GroupState) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{25}
+	return file_center_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GroupState) GetRevision() uint64 {
@@ -2307,13 +2387,15 @@ type NeighborhoodConfig struct {
 	AddressBackups []*AddressBackup `protobuf:"bytes,40,rep,name=address_backups,json=addressBackups,proto3" json:"address_backups,omitempty"`
 	// The content of rostersync.SectionRendezvous. A change of it does not raise the version.
 	RendezvousNodes []byte `protobuf:"bytes,110,opt,name=rendezvous_nodes,json=rendezvousNodes,proto3" json:"rendezvous_nodes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The concatenation of the route under each earlier key of the center, oldest first.
+	EarlierKeyRoutes []byte `protobuf:"bytes,160,opt,name=earlier_key_routes,json=earlierKeyRoutes,proto3" json:"earlier_key_routes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NeighborhoodConfig) Reset() {
 	*x = NeighborhoodConfig{}
-	mi := &file_center_proto_msgTypes[26]
+	mi := &file_center_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2325,7 +2407,7 @@ func (x *NeighborhoodConfig) String() string {
 func (*NeighborhoodConfig) ProtoMessage() {}
 
 func (x *NeighborhoodConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[26]
+	mi := &file_center_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2338,7 +2420,7 @@ func (x *NeighborhoodConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NeighborhoodConfig.ProtoReflect.Descriptor instead.
 func (*NeighborhoodConfig) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{26}
+	return file_center_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *NeighborhoodConfig) GetVersion() uint64 {
@@ -2383,6 +2465,13 @@ func (x *NeighborhoodConfig) GetRendezvousNodes() []byte {
 	return nil
 }
 
+func (x *NeighborhoodConfig) GetEarlierKeyRoutes() []byte {
+	if x != nil {
+		return x.EarlierKeyRoutes
+	}
+	return nil
+}
+
 type EpochConfig struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The signed roster, as encoded by package roster.
@@ -2399,7 +2488,7 @@ type EpochConfig struct {
 
 func (x *EpochConfig) Reset() {
 	*x = EpochConfig{}
-	mi := &file_center_proto_msgTypes[27]
+	mi := &file_center_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2411,7 +2500,7 @@ func (x *EpochConfig) String() string {
 func (*EpochConfig) ProtoMessage() {}
 
 func (x *EpochConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[27]
+	mi := &file_center_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2424,7 +2513,7 @@ func (x *EpochConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochConfig.ProtoReflect.Descriptor instead.
 func (*EpochConfig) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{27}
+	return file_center_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *EpochConfig) GetRoster() []byte {
@@ -2472,7 +2561,7 @@ type Frozen struct {
 
 func (x *Frozen) Reset() {
 	*x = Frozen{}
-	mi := &file_center_proto_msgTypes[28]
+	mi := &file_center_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2484,7 +2573,7 @@ func (x *Frozen) String() string {
 func (*Frozen) ProtoMessage() {}
 
 func (x *Frozen) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[28]
+	mi := &file_center_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2497,7 +2586,7 @@ func (x *Frozen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frozen.ProtoReflect.Descriptor instead.
 func (*Frozen) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{28}
+	return file_center_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Frozen) GetInterval() uint32 {
@@ -2555,7 +2644,7 @@ type TermStart struct {
 
 func (x *TermStart) Reset() {
 	*x = TermStart{}
-	mi := &file_center_proto_msgTypes[29]
+	mi := &file_center_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2567,7 +2656,7 @@ func (x *TermStart) String() string {
 func (*TermStart) ProtoMessage() {}
 
 func (x *TermStart) ProtoReflect() protoreflect.Message {
-	mi := &file_center_proto_msgTypes[29]
+	mi := &file_center_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2580,7 +2669,7 @@ func (x *TermStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TermStart.ProtoReflect.Descriptor instead.
 func (*TermStart) Descriptor() ([]byte, []int) {
-	return file_center_proto_rawDescGZIP(), []int{29}
+	return file_center_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TermStart) GetMeterUnixMs() int64 {
@@ -2602,7 +2691,7 @@ var File_center_proto protoreflect.FileDescriptor
 const file_center_proto_rawDesc = "" +
 	"\n" +
 	"\fcenter.proto\x12\tfogsum.v1\x1a\x11clocknotice.proto\x1a\x0fdiagnosis.proto\x1a\x10leadership.proto\x1a\n" +
-	"link.proto\x1a\x13outcomecopies.proto\x1a\x0eversions.proto\"\x9b\x06\n" +
+	"link.proto\x1a\x13outcomecopies.proto\x1a\x0eversions.proto\"\xf4\x06\n" +
 	"\x0fExchangeRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12-\n" +
 	"\x12assignment_version\x18\x02 \x01(\x04R\x11assignmentVersion\x124\n" +
@@ -2621,9 +2710,11 @@ const file_center_proto_rawDesc = "" +
 	"\ahistory\x18\x17 \x01(\x04R\ahistory\x12?\n" +
 	"\x0eleader_reports\x18\x82\x01 \x03(\v2\x17.fogsum.v1.LeaderReportR\rleaderReports\x12&\n" +
 	"\x0ewatched_meshes\x18\x83\x01 \x03(\rR\rwatchedMeshes\x12\x1c\n" +
-	"\tmay_defer\x18\x96\x01 \x01(\bR\bmayDefer\x12'\n" +
+	"\tmay_defer\x18\x96\x01 \x01(\bR\bmayDefer\x12,\n" +
+	"\x11rendezvous_meshes\x18\xa0\x01 \x03(\rR\x10rendezvousMeshes\x12)\n" +
+	"\x10has_stalled_disk\x18\xa1\x01 \x01(\bR\x0ehasStalledDisk\x12'\n" +
 	"\fbootstrap_id\x18\xaa\x01 \x01(\x06H\x00R\vbootstrapId\x88\x01\x01B\x0f\n" +
-	"\r_bootstrap_idJ\x04\b\x05\x10\x06\"\xf1\x05\n" +
+	"\r_bootstrap_idJ\x04\b\x05\x10\x06\"\xb8\x06\n" +
 	"\x10ExchangeResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12+\n" +
 	"\x11stale_incarnation\x18\x02 \x01(\bR\x10staleIncarnation\x125\n" +
@@ -2644,8 +2735,12 @@ const file_center_proto_rawDesc = "" +
 	"\x0fleader_evidence\x18\x82\x01 \x03(\v2\x19.fogsum.v1.LeaderEvidenceR\x0eleaderEvidence\x12#\n" +
 	"\rbulk_delay_ms\x18\x96\x01 \x01(\rR\vbulkDelayMs\x12 \n" +
 	"\vis_deferred\x18\x97\x01 \x01(\bR\n" +
-	"isDeferred\x12\"\n" +
-	"\fbootstrap_id\x18\xaa\x01 \x01(\x06R\vbootstrapId\"\xc2\x02\n" +
+	"isDeferred\x12E\n" +
+	"\x10rendezvous_lists\x18\xa0\x01 \x03(\v2\x19.fogsum.v1.RendezvousListR\x0frendezvousLists\x12\"\n" +
+	"\fbootstrap_id\x18\xaa\x01 \x01(\x06R\vbootstrapId\":\n" +
+	"\x0eRendezvousList\x12\x12\n" +
+	"\x04mesh\x18\x01 \x01(\rR\x04mesh\x12\x14\n" +
+	"\x05nodes\x18\x02 \x01(\fR\x05nodes\"\xc2\x02\n" +
 	"\n" +
 	"Assignment\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12E\n" +
@@ -2784,14 +2879,15 @@ const file_center_proto_rawDesc = "" +
 	"\x0esettled_before\x18\a \x01(\rR\rsettledBefore\x12\x18\n" +
 	"\asettled\x18\b \x03(\rR\asettled\x12\x16\n" +
 	"\x06frozen\x18\t \x03(\rR\x06frozen\x122\n" +
-	"\tdiagnoses\x18\x14 \x03(\v2\x14.fogsum.v1.DiagnosisR\tdiagnosesJ\x04\b\x02\x10\a\"\x8c\x02\n" +
+	"\tdiagnoses\x18\x14 \x03(\v2\x14.fogsum.v1.DiagnosisR\tdiagnosesJ\x04\b\x02\x10\a\"\xbb\x02\n" +
 	"\x12NeighborhoodConfig\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05route\x18\x02 \x01(\fR\x05route\x12.\n" +
 	"\x06epochs\x18\x03 \x03(\v2\x16.fogsum.v1.EpochConfigR\x06epochs\x12(\n" +
 	"\x10mesh_private_key\x18\x04 \x01(\fR\x0emeshPrivateKey\x12A\n" +
 	"\x0faddress_backups\x18( \x03(\v2\x18.fogsum.v1.AddressBackupR\x0eaddressBackups\x12)\n" +
-	"\x10rendezvous_nodes\x18n \x01(\fR\x0frendezvousNodes\"\x87\x01\n" +
+	"\x10rendezvous_nodes\x18n \x01(\fR\x0frendezvousNodes\x12-\n" +
+	"\x12earlier_key_routes\x18\xa0\x01 \x01(\fR\x10earlierKeyRoutes\"\x87\x01\n" +
 	"\vEpochConfig\x12\x16\n" +
 	"\x06roster\x18\x01 \x01(\fR\x06roster\x12\x16\n" +
 	"\x06grants\x18\x02 \x01(\fR\x06grants\x12$\n" +
@@ -2830,106 +2926,108 @@ func file_center_proto_rawDescGZIP() []byte {
 }
 
 var file_center_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_center_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_center_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_center_proto_goTypes = []any{
 	(Code)(0),                    // 0: fogsum.v1.Code
 	(*ExchangeRequest)(nil),      // 1: fogsum.v1.ExchangeRequest
 	(*ExchangeResponse)(nil),     // 2: fogsum.v1.ExchangeResponse
-	(*Assignment)(nil),           // 3: fogsum.v1.Assignment
-	(*FormerNeighborhood)(nil),   // 4: fogsum.v1.FormerNeighborhood
-	(*ReplicaCertificate)(nil),   // 5: fogsum.v1.ReplicaCertificate
-	(*Mesh)(nil),                 // 6: fogsum.v1.Mesh
-	(*Radio)(nil),                // 7: fogsum.v1.Radio
-	(*MeshState)(nil),            // 8: fogsum.v1.MeshState
-	(*AssignedNeighborhood)(nil), // 9: fogsum.v1.AssignedNeighborhood
-	(*FogPeer)(nil),              // 10: fogsum.v1.FogPeer
-	(*Operation)(nil),            // 11: fogsum.v1.Operation
-	(*Lead)(nil),                 // 12: fogsum.v1.Lead
-	(*GetState)(nil),             // 13: fogsum.v1.GetState
-	(*GetConfig)(nil),            // 14: fogsum.v1.GetConfig
-	(*GetCapabilities)(nil),      // 15: fogsum.v1.GetCapabilities
-	(*GetFrozen)(nil),            // 16: fogsum.v1.GetFrozen
-	(*StoreEpochKey)(nil),        // 17: fogsum.v1.StoreEpochKey
-	(*AddressBackup)(nil),        // 18: fogsum.v1.AddressBackup
-	(*LocateMeter)(nil),          // 19: fogsum.v1.LocateMeter
-	(*Freeze)(nil),               // 20: fogsum.v1.Freeze
-	(*Count)(nil),                // 21: fogsum.v1.Count
-	(*Publish)(nil),              // 22: fogsum.v1.Publish
-	(*SuppliedReports)(nil),      // 23: fogsum.v1.SuppliedReports
-	(*Result)(nil),               // 24: fogsum.v1.Result
-	(*Member)(nil),               // 25: fogsum.v1.Member
-	(*GroupState)(nil),           // 26: fogsum.v1.GroupState
-	(*NeighborhoodConfig)(nil),   // 27: fogsum.v1.NeighborhoodConfig
-	(*EpochConfig)(nil),          // 28: fogsum.v1.EpochConfig
-	(*Frozen)(nil),               // 29: fogsum.v1.Frozen
-	(*TermStart)(nil),            // 30: fogsum.v1.TermStart
-	(*LinkMeasurement)(nil),      // 31: fogsum.v1.LinkMeasurement
-	(*ClockNotice)(nil),          // 32: fogsum.v1.ClockNotice
-	(*CopyCursor)(nil),           // 33: fogsum.v1.CopyCursor
-	(*OutcomeCopies)(nil),        // 34: fogsum.v1.OutcomeCopies
-	(*CopyInventory)(nil),        // 35: fogsum.v1.CopyInventory
-	(*LeaderReport)(nil),         // 36: fogsum.v1.LeaderReport
-	(*CopyPage)(nil),             // 37: fogsum.v1.CopyPage
-	(*HeldRange)(nil),            // 38: fogsum.v1.HeldRange
-	(*LeaderEvidence)(nil),       // 39: fogsum.v1.LeaderEvidence
-	(*StoreCapabilities)(nil),    // 40: fogsum.v1.StoreCapabilities
-	(*SetDiagnosis)(nil),         // 41: fogsum.v1.SetDiagnosis
-	(*CheckDiagnostic)(nil),      // 42: fogsum.v1.CheckDiagnostic
-	(*Diagnosis)(nil),            // 43: fogsum.v1.Diagnosis
+	(*RendezvousList)(nil),       // 3: fogsum.v1.RendezvousList
+	(*Assignment)(nil),           // 4: fogsum.v1.Assignment
+	(*FormerNeighborhood)(nil),   // 5: fogsum.v1.FormerNeighborhood
+	(*ReplicaCertificate)(nil),   // 6: fogsum.v1.ReplicaCertificate
+	(*Mesh)(nil),                 // 7: fogsum.v1.Mesh
+	(*Radio)(nil),                // 8: fogsum.v1.Radio
+	(*MeshState)(nil),            // 9: fogsum.v1.MeshState
+	(*AssignedNeighborhood)(nil), // 10: fogsum.v1.AssignedNeighborhood
+	(*FogPeer)(nil),              // 11: fogsum.v1.FogPeer
+	(*Operation)(nil),            // 12: fogsum.v1.Operation
+	(*Lead)(nil),                 // 13: fogsum.v1.Lead
+	(*GetState)(nil),             // 14: fogsum.v1.GetState
+	(*GetConfig)(nil),            // 15: fogsum.v1.GetConfig
+	(*GetCapabilities)(nil),      // 16: fogsum.v1.GetCapabilities
+	(*GetFrozen)(nil),            // 17: fogsum.v1.GetFrozen
+	(*StoreEpochKey)(nil),        // 18: fogsum.v1.StoreEpochKey
+	(*AddressBackup)(nil),        // 19: fogsum.v1.AddressBackup
+	(*LocateMeter)(nil),          // 20: fogsum.v1.LocateMeter
+	(*Freeze)(nil),               // 21: fogsum.v1.Freeze
+	(*Count)(nil),                // 22: fogsum.v1.Count
+	(*Publish)(nil),              // 23: fogsum.v1.Publish
+	(*SuppliedReports)(nil),      // 24: fogsum.v1.SuppliedReports
+	(*Result)(nil),               // 25: fogsum.v1.Result
+	(*Member)(nil),               // 26: fogsum.v1.Member
+	(*GroupState)(nil),           // 27: fogsum.v1.GroupState
+	(*NeighborhoodConfig)(nil),   // 28: fogsum.v1.NeighborhoodConfig
+	(*EpochConfig)(nil),          // 29: fogsum.v1.EpochConfig
+	(*Frozen)(nil),               // 30: fogsum.v1.Frozen
+	(*TermStart)(nil),            // 31: fogsum.v1.TermStart
+	(*LinkMeasurement)(nil),      // 32: fogsum.v1.LinkMeasurement
+	(*ClockNotice)(nil),          // 33: fogsum.v1.ClockNotice
+	(*CopyCursor)(nil),           // 34: fogsum.v1.CopyCursor
+	(*OutcomeCopies)(nil),        // 35: fogsum.v1.OutcomeCopies
+	(*CopyInventory)(nil),        // 36: fogsum.v1.CopyInventory
+	(*LeaderReport)(nil),         // 37: fogsum.v1.LeaderReport
+	(*CopyPage)(nil),             // 38: fogsum.v1.CopyPage
+	(*HeldRange)(nil),            // 39: fogsum.v1.HeldRange
+	(*LeaderEvidence)(nil),       // 40: fogsum.v1.LeaderEvidence
+	(*StoreCapabilities)(nil),    // 41: fogsum.v1.StoreCapabilities
+	(*SetDiagnosis)(nil),         // 42: fogsum.v1.SetDiagnosis
+	(*CheckDiagnostic)(nil),      // 43: fogsum.v1.CheckDiagnostic
+	(*Diagnosis)(nil),            // 44: fogsum.v1.Diagnosis
 }
 var file_center_proto_depIdxs = []int32{
-	11, // 0: fogsum.v1.ExchangeRequest.operations:type_name -> fogsum.v1.Operation
-	31, // 1: fogsum.v1.ExchangeRequest.measurements:type_name -> fogsum.v1.LinkMeasurement
-	32, // 2: fogsum.v1.ExchangeRequest.clock_notices:type_name -> fogsum.v1.ClockNotice
-	33, // 3: fogsum.v1.ExchangeRequest.copy_cursor:type_name -> fogsum.v1.CopyCursor
-	34, // 4: fogsum.v1.ExchangeRequest.returned_copies:type_name -> fogsum.v1.OutcomeCopies
-	35, // 5: fogsum.v1.ExchangeRequest.copy_inventory:type_name -> fogsum.v1.CopyInventory
-	36, // 6: fogsum.v1.ExchangeRequest.leader_reports:type_name -> fogsum.v1.LeaderReport
-	3,  // 7: fogsum.v1.ExchangeResponse.assignment:type_name -> fogsum.v1.Assignment
-	24, // 8: fogsum.v1.ExchangeResponse.results:type_name -> fogsum.v1.Result
-	37, // 9: fogsum.v1.ExchangeResponse.copy_page:type_name -> fogsum.v1.CopyPage
-	38, // 10: fogsum.v1.ExchangeResponse.held_range:type_name -> fogsum.v1.HeldRange
-	34, // 11: fogsum.v1.ExchangeResponse.missing_copies:type_name -> fogsum.v1.OutcomeCopies
-	39, // 12: fogsum.v1.ExchangeResponse.leader_evidence:type_name -> fogsum.v1.LeaderEvidence
-	9,  // 13: fogsum.v1.Assignment.neighborhoods:type_name -> fogsum.v1.AssignedNeighborhood
-	10, // 14: fogsum.v1.Assignment.peers:type_name -> fogsum.v1.FogPeer
-	8,  // 15: fogsum.v1.Assignment.meshes:type_name -> fogsum.v1.MeshState
-	4,  // 16: fogsum.v1.Assignment.former_neighborhoods:type_name -> fogsum.v1.FormerNeighborhood
-	7,  // 17: fogsum.v1.Mesh.radio:type_name -> fogsum.v1.Radio
-	6,  // 18: fogsum.v1.Mesh.expected_previous:type_name -> fogsum.v1.Mesh
-	6,  // 19: fogsum.v1.MeshState.mesh:type_name -> fogsum.v1.Mesh
-	25, // 20: fogsum.v1.MeshState.members:type_name -> fogsum.v1.Member
-	5,  // 21: fogsum.v1.AssignedNeighborhood.certificate:type_name -> fogsum.v1.ReplicaCertificate
-	13, // 22: fogsum.v1.Operation.get_state:type_name -> fogsum.v1.GetState
-	14, // 23: fogsum.v1.Operation.get_config:type_name -> fogsum.v1.GetConfig
-	16, // 24: fogsum.v1.Operation.get_frozen:type_name -> fogsum.v1.GetFrozen
-	20, // 25: fogsum.v1.Operation.freeze:type_name -> fogsum.v1.Freeze
-	22, // 26: fogsum.v1.Operation.publish:type_name -> fogsum.v1.Publish
-	21, // 27: fogsum.v1.Operation.count:type_name -> fogsum.v1.Count
-	17, // 28: fogsum.v1.Operation.store_epoch_key:type_name -> fogsum.v1.StoreEpochKey
-	18, // 29: fogsum.v1.Operation.store_addresses:type_name -> fogsum.v1.AddressBackup
-	40, // 30: fogsum.v1.Operation.store_capabilities:type_name -> fogsum.v1.StoreCapabilities
-	15, // 31: fogsum.v1.Operation.get_capabilities:type_name -> fogsum.v1.GetCapabilities
-	19, // 32: fogsum.v1.Operation.locate_meter:type_name -> fogsum.v1.LocateMeter
-	12, // 33: fogsum.v1.Operation.lead:type_name -> fogsum.v1.Lead
-	41, // 34: fogsum.v1.Operation.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
-	42, // 35: fogsum.v1.Operation.check_diagnostic:type_name -> fogsum.v1.CheckDiagnostic
-	25, // 36: fogsum.v1.Lead.members:type_name -> fogsum.v1.Member
-	30, // 37: fogsum.v1.Freeze.term_start:type_name -> fogsum.v1.TermStart
-	30, // 38: fogsum.v1.Count.term_start:type_name -> fogsum.v1.TermStart
-	23, // 39: fogsum.v1.Publish.unconfirmed_reports:type_name -> fogsum.v1.SuppliedReports
-	0,  // 40: fogsum.v1.Result.code:type_name -> fogsum.v1.Code
-	26, // 41: fogsum.v1.Result.state:type_name -> fogsum.v1.GroupState
-	27, // 42: fogsum.v1.Result.config:type_name -> fogsum.v1.NeighborhoodConfig
-	29, // 43: fogsum.v1.Result.frozen:type_name -> fogsum.v1.Frozen
-	43, // 44: fogsum.v1.GroupState.diagnoses:type_name -> fogsum.v1.Diagnosis
-	28, // 45: fogsum.v1.NeighborhoodConfig.epochs:type_name -> fogsum.v1.EpochConfig
-	18, // 46: fogsum.v1.NeighborhoodConfig.address_backups:type_name -> fogsum.v1.AddressBackup
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	12, // 0: fogsum.v1.ExchangeRequest.operations:type_name -> fogsum.v1.Operation
+	32, // 1: fogsum.v1.ExchangeRequest.measurements:type_name -> fogsum.v1.LinkMeasurement
+	33, // 2: fogsum.v1.ExchangeRequest.clock_notices:type_name -> fogsum.v1.ClockNotice
+	34, // 3: fogsum.v1.ExchangeRequest.copy_cursor:type_name -> fogsum.v1.CopyCursor
+	35, // 4: fogsum.v1.ExchangeRequest.returned_copies:type_name -> fogsum.v1.OutcomeCopies
+	36, // 5: fogsum.v1.ExchangeRequest.copy_inventory:type_name -> fogsum.v1.CopyInventory
+	37, // 6: fogsum.v1.ExchangeRequest.leader_reports:type_name -> fogsum.v1.LeaderReport
+	4,  // 7: fogsum.v1.ExchangeResponse.assignment:type_name -> fogsum.v1.Assignment
+	25, // 8: fogsum.v1.ExchangeResponse.results:type_name -> fogsum.v1.Result
+	38, // 9: fogsum.v1.ExchangeResponse.copy_page:type_name -> fogsum.v1.CopyPage
+	39, // 10: fogsum.v1.ExchangeResponse.held_range:type_name -> fogsum.v1.HeldRange
+	35, // 11: fogsum.v1.ExchangeResponse.missing_copies:type_name -> fogsum.v1.OutcomeCopies
+	40, // 12: fogsum.v1.ExchangeResponse.leader_evidence:type_name -> fogsum.v1.LeaderEvidence
+	3,  // 13: fogsum.v1.ExchangeResponse.rendezvous_lists:type_name -> fogsum.v1.RendezvousList
+	10, // 14: fogsum.v1.Assignment.neighborhoods:type_name -> fogsum.v1.AssignedNeighborhood
+	11, // 15: fogsum.v1.Assignment.peers:type_name -> fogsum.v1.FogPeer
+	9,  // 16: fogsum.v1.Assignment.meshes:type_name -> fogsum.v1.MeshState
+	5,  // 17: fogsum.v1.Assignment.former_neighborhoods:type_name -> fogsum.v1.FormerNeighborhood
+	8,  // 18: fogsum.v1.Mesh.radio:type_name -> fogsum.v1.Radio
+	7,  // 19: fogsum.v1.Mesh.expected_previous:type_name -> fogsum.v1.Mesh
+	7,  // 20: fogsum.v1.MeshState.mesh:type_name -> fogsum.v1.Mesh
+	26, // 21: fogsum.v1.MeshState.members:type_name -> fogsum.v1.Member
+	6,  // 22: fogsum.v1.AssignedNeighborhood.certificate:type_name -> fogsum.v1.ReplicaCertificate
+	14, // 23: fogsum.v1.Operation.get_state:type_name -> fogsum.v1.GetState
+	15, // 24: fogsum.v1.Operation.get_config:type_name -> fogsum.v1.GetConfig
+	17, // 25: fogsum.v1.Operation.get_frozen:type_name -> fogsum.v1.GetFrozen
+	21, // 26: fogsum.v1.Operation.freeze:type_name -> fogsum.v1.Freeze
+	23, // 27: fogsum.v1.Operation.publish:type_name -> fogsum.v1.Publish
+	22, // 28: fogsum.v1.Operation.count:type_name -> fogsum.v1.Count
+	18, // 29: fogsum.v1.Operation.store_epoch_key:type_name -> fogsum.v1.StoreEpochKey
+	19, // 30: fogsum.v1.Operation.store_addresses:type_name -> fogsum.v1.AddressBackup
+	41, // 31: fogsum.v1.Operation.store_capabilities:type_name -> fogsum.v1.StoreCapabilities
+	16, // 32: fogsum.v1.Operation.get_capabilities:type_name -> fogsum.v1.GetCapabilities
+	20, // 33: fogsum.v1.Operation.locate_meter:type_name -> fogsum.v1.LocateMeter
+	13, // 34: fogsum.v1.Operation.lead:type_name -> fogsum.v1.Lead
+	42, // 35: fogsum.v1.Operation.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
+	43, // 36: fogsum.v1.Operation.check_diagnostic:type_name -> fogsum.v1.CheckDiagnostic
+	26, // 37: fogsum.v1.Lead.members:type_name -> fogsum.v1.Member
+	31, // 38: fogsum.v1.Freeze.term_start:type_name -> fogsum.v1.TermStart
+	31, // 39: fogsum.v1.Count.term_start:type_name -> fogsum.v1.TermStart
+	24, // 40: fogsum.v1.Publish.unconfirmed_reports:type_name -> fogsum.v1.SuppliedReports
+	0,  // 41: fogsum.v1.Result.code:type_name -> fogsum.v1.Code
+	27, // 42: fogsum.v1.Result.state:type_name -> fogsum.v1.GroupState
+	28, // 43: fogsum.v1.Result.config:type_name -> fogsum.v1.NeighborhoodConfig
+	30, // 44: fogsum.v1.Result.frozen:type_name -> fogsum.v1.Frozen
+	44, // 45: fogsum.v1.GroupState.diagnoses:type_name -> fogsum.v1.Diagnosis
+	29, // 46: fogsum.v1.NeighborhoodConfig.epochs:type_name -> fogsum.v1.EpochConfig
+	19, // 47: fogsum.v1.NeighborhoodConfig.address_backups:type_name -> fogsum.v1.AddressBackup
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_center_proto_init() }
@@ -2944,7 +3042,7 @@ func file_center_proto_init() {
 	file_outcomecopies_proto_init()
 	file_versions_proto_init()
 	file_center_proto_msgTypes[0].OneofWrappers = []any{}
-	file_center_proto_msgTypes[10].OneofWrappers = []any{
+	file_center_proto_msgTypes[11].OneofWrappers = []any{
 		(*Operation_GetState)(nil),
 		(*Operation_GetConfig)(nil),
 		(*Operation_GetFrozen)(nil),
@@ -2966,7 +3064,7 @@ func file_center_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_center_proto_rawDesc), len(file_center_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
