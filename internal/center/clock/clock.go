@@ -117,6 +117,17 @@ func (c *Clock) RecordFogRequest(node uint32, request *rpc.ExchangeRequest) {
 	defer c.mutex.Unlock()
 	latest := reading{request.NowUnixMs, c.readMonotonic()}
 	c.directFogReadings[node], c.fogReadings[node] = latest, latest
+	c.raiseAssignmentVersion(node, request)
+}
+
+// RecordAssignmentVersion records that part of a request which does not count as a contact.
+func (c *Clock) RecordAssignmentVersion(node uint32, request *rpc.ExchangeRequest) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.raiseAssignmentVersion(node, request)
+}
+
+func (c *Clock) raiseAssignmentVersion(node uint32, request *rpc.ExchangeRequest) {
 	if request.AssignmentVersion != rpc.NewPollRequest().AssignmentVersion {
 		c.assignmentVersions[node] = max(c.assignmentVersions[node], request.AssignmentVersion)
 	}

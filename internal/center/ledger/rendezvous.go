@@ -1,9 +1,14 @@
 package ledger
 
 // A meter that reaches no replica asks its rendezvous nodes for the route. Any fog node can answer, so they are not
-// stored, and a list that a meter has fetched earlier stays useful. See journal/self-repair.md.
+// stored, and a list that a meter has fetched earlier stays useful.
+//
+// Invariant: a meter that has reported knows a live node outside its route, if the fleet has one, whose route it
+// accepts. The center prefers live nodes outside every route that the mesh is due to have, the replicas keep their
+// copy current, and the meter keeps the nodes of its list and its route distinct. See journal/self-repair.md.
 
 import (
+	"cmp"
 	"math/bits"
 	"math/rand/v2"
 	"slices"
@@ -17,27 +22,63 @@ import (
 // rendezvousSampleSize bounds the fog nodes that one call of ListRendezvousNodes visits.
 const rendezvousSampleSize = 48
 
-// ListRendezvousNodes returns fog nodes that are no replicas of mesh, if possible each in a failure domain that no
-// replica and no other of them has. They depend on the number of the mesh, and hardly on other fog nodes.
-func (s *State) ListRendezvousNodes(mesh *rpc.Mesh) (nodes []uint32) {
-	sample, domainCounts := rpc.SubtractNodes(s.sampleFogNodes(mesh.Number), mesh.Replicas), map[string]int{}
-	getDomain := func(node uint32) string { return s.GetFogNode(node).Definition.FailureDomain }
-	for _, node := range mesh.Replicas {
-		domainCounts[getDomain(node)]++
+// rendezvousRank orders the candidates, from the best to the worst.
+type rendezvousRank int
+
+const (
+	rankLive rendezvousRank = iota
+	// rankSubstitute is a replica that leaves the route when the home replicas return.
+	rankSubstitute
+	rankSilent
+	rankNeverStarted
+	// rankAbsentHome is a home replica that has a substitute. It joins the route again once it is stable.
+	rankAbsentHome
+)
+
+// ListRendezvousNodes returns the best-ranked fog nodes that are not both home and current replicas of mesh, if
+// possible each in a failure domain that no replica and no other of them has. They depend on the number of the mesh,
+// and hardly on other fog nodes.
+func (s *State) ListRendezvousNodes(mesh *rpc.Mesh, isLive func(node uint32) bool) (nodes []uint32) {
+	type candidate struct {
+		node   uint32
+		rank   rendezvousRank
+		domain string
 	}
-	for len(sample) > 0 && len(nodes) < rostersync.MaxRendezvousCount {
-		node := slices.MinFunc(sample, func(a, b uint32) int {
-			return domainCounts[getDomain(a)] - domainCounts[getDomain(b)]
+	var candidates []candidate
+	home, domainCounts := mesh.ListHomeReplicas(), map[string]int{}
+	for _, node := range slices.Concat(s.sampleFogNodes(mesh.Number), mesh.Replicas) {
+		record, rank := s.GetFogNode(node), rankLive
+		switch isHome, isReplica := slices.Contains(home, node), slices.Contains(mesh.Replicas, node); {
+		case isHome && isReplica:
+			continue
+		case isHome:
+			rank = rankAbsentHome
+		case record.Incarnation == 0:
+			rank = rankNeverStarted
+		case !isLive(node):
+			rank = rankSilent
+		case isReplica:
+			rank = rankSubstitute
+		}
+		candidates = append(candidates, candidate{node, rank, record.Definition.FailureDomain})
+	}
+	for _, node := range mesh.Replicas {
+		domainCounts[s.GetFogNode(node).Definition.FailureDomain]++
+	}
+	for len(candidates) > 0 && len(nodes) < rostersync.MaxRendezvousCount {
+		best := slices.MinFunc(candidates, func(a, b candidate) int {
+			return cmp.Or(cmp.Compare(a.rank, b.rank), domainCounts[a.domain]-domainCounts[b.domain])
 		})
-		domainCounts[getDomain(node)]++
-		nodes, sample = append(nodes, node), rpc.SubtractNodes(sample, []uint32{node})
+		domainCounts[best.domain]++
+		nodes = append(nodes, best.node)
+		candidates = slices.DeleteFunc(candidates, func(c candidate) bool { return c == best })
 	}
 	return nodes
 }
 
-// EncodeRendezvousNodes returns the rostersync.SectionRendezvous of group.
-func (s *State) EncodeRendezvousNodes(group *Group) (section []byte, _ error) {
-	endpoints, err := s.listEndpoints(s.ListRendezvousNodes(s.GetMesh(group.Mesh).Definition))
+// EncodeRendezvousNodes returns the rostersync.SectionRendezvous of mesh.
+func (s *State) EncodeRendezvousNodes(mesh *rpc.Mesh, isLive func(node uint32) bool) (section []byte, _ error) {
+	endpoints, err := s.listEndpoints(s.ListRendezvousNodes(mesh, isLive))
 	for _, endpoint := range endpoints {
 		section = endpoint.Append(section)
 	}

@@ -145,10 +145,23 @@ func TestSuspensionStopsAMoveThatWasPlannedBeforeIt(t *testing.T) {
 	}
 }
 
-func TestRendezvousNodesAreNoReplicas(t *testing.T) {
+func TestRendezvousNodesAreLiveAndOutsideTheHomeRoute(t *testing.T) {
 	c := centertest.NewProvisionedCenter(centertest.NewSpec(0, 5))
-	nodes := c.Ledger().GetState().ListRendezvousNodes(c.GetMesh(0).Definition)
-	if slices.Sort(nodes); !slices.Equal(nodes, []uint32{3, 4, 5}) {
-		t.Errorf("the rendezvous nodes are %v, expected [3 4 5]", nodes)
+	requireNodes := func(silent []uint32, expected ...uint32) {
+		t.Helper()
+		isLive := func(node uint32) bool { return !slices.Contains(silent, node) }
+		nodes := c.Ledger().GetState().ListRendezvousNodes(c.GetMesh(0).Definition, isLive)
+		if slices.Sort(nodes); !slices.Equal(nodes, expected) {
+			t.Errorf("with the silent nodes %v, the rendezvous nodes are %v, expected %v", silent, nodes, expected)
+		}
 	}
+	requireNodes(nil, 3, 4, 5)
+	schemetest.Must(c.CommitChange(&rpc.ApplyRequest{FogNodes: centertest.NewFogNodes(12)}))
+	requireNodes(nil, 3, 4, 5) // The added nodes have never started.
+	c.RegisterNodes(6, 7)
+	requireNodes([]uint32{3, 7}, 4, 5, 6)
+	if !commitMove(c, c.GetMesh(0).Definition, 3, 4, 5) {
+		t.Fatal("the move has been refused")
+	}
+	requireNodes([]uint32{3, 4}, 5, 6, 7) // The home replicas are live again, and will return.
 }

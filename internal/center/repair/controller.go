@@ -84,7 +84,10 @@ func (c *Controller) describeMesh(state *ledger.State, mesh *ledgerpb.Mesh, now 
 	idleStart, idleEnd := timing.IdlePeriod()
 	idleTime := now.Sub(timing.StartTime(interval)) - idleStart
 	m := Mesh{
-		Definition: definition, KnownReplicas: definition.Replicas, ListRendezvousNodes: state.ListRendezvousNodes,
+		Definition: definition, KnownReplicas: definition.Replicas,
+		ListRendezvousNodes: func(definition *rpc.Mesh) []uint32 {
+			return state.ListRendezvousNodes(definition, func(node uint32) bool { return c.getNodeState(node) >= Live })
+		},
 		HasReportedSinceChange: true, IsIdle: idleTime >= 0 && idleTime < (idleEnd-idleStart)*3/4,
 	}
 	if members := state.ListCurrentMembers(mesh); len(members) > 0 && c.getNodeState(members[0]) >= Live {

@@ -13,7 +13,20 @@ import (
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
-// isSilent reports whether no center node has had a request of a fog node within the timeout.
+// RecordRequest records the arrival of a request, and reports whether it counts as a contact: only if it shows that
+// its sender can serve a mesh. A node that the center refuses, or whose disk hangs, retries forever. Its outcome
+// copier also goes on polling, whatever the state of the rest of the node.
+func (s *Service) RecordRequest(node uint32, request *rpc.ExchangeRequest) (isContact bool) {
+	if !request.MayConfirmRosters() || request.HasStalledDisk ||
+		checkFogSupport(s.ledger.GetState(), node, request) != nil {
+		s.config.Clock.RecordAssignmentVersion(node, request)
+		return false
+	}
+	s.config.Clock.RecordFogRequest(node, request)
+	return true
+}
+
+// isSilent reports whether no center node has had a contact with a fog node within the timeout.
 func (s *Service) isSilent(node uint32) bool {
 	if s.config.Clock == nil {
 		return false
@@ -64,6 +77,7 @@ func (b *statusBuilder) checkFogContact() {
 		if unixMs := b.getLastContact(node); unixMs != 0 {
 			detail = "Its last request reached the center at " + formatTime(time.UnixMilli(unixMs)) + "."
 		}
+		detail += " Requests do not count while its release is refused or its disk hangs."
 		b.appendFinding(&rpc.Finding{
 			Kind: "fog_node_down", Subject: pki.Identity{Role: pki.RoleFog, Node: node}.String(), Detail: detail,
 		})

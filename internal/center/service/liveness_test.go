@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"fogsum.example/fogsum/internal/center/centertest"
 	"fogsum.example/fogsum/internal/center/clock"
 	"fogsum.example/fogsum/internal/center/service"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
@@ -70,6 +71,27 @@ func TestReplicaIsInformedOnlyOnceItStatesItsCurrentAssignment(t *testing.T) {
 		response := schemetest.Must(s.Respond(t.Context(), c.Store, 0, request, nil))
 		if response.Results[0].HasInformedMajority != step.expected {
 			t.Errorf("%+v: has_informed_majority is %t", step, !step.expected)
+		}
+	}
+}
+
+func TestOnlyARequestOfANodeThatCanServeIsAContact(t *testing.T) {
+	c := newServingCenter(20)
+	for name, test := range map[string]struct {
+		request   *rpc.ExchangeRequest
+		isContact bool
+	}{
+		"registration":     {&rpc.ExchangeRequest{Version: centertest.FogVersion}, true},
+		"poll":             {&rpc.ExchangeRequest{Incarnation: c.Incarnations[1]}, true},
+		"outdated release": {&rpc.ExchangeRequest{Version: "previous"}, false},
+		"stalled disk":     {&rpc.ExchangeRequest{Incarnation: c.Incarnations[1], HasStalledDisk: true}, false},
+		"outcome copier":   {rpc.NewPollRequest(), false},
+	} {
+		local := clock.New(c.ReadClock, func() time.Duration { return time.Hour })
+		s := service.New(service.Config{Deployment: c.Deployment, Secrets: c.Secrets, Clock: local})
+		schemetest.Must(s, s.Ledger().Reload(c.Store))
+		if s.RecordRequest(1, test.request); s.ListFogNodes()[1].Silent == test.isContact {
+			t.Errorf("%s: fog-1 is %v, expected silent: %t", name, s.ListFogNodes()[1], !test.isContact)
 		}
 	}
 }

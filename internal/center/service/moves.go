@@ -19,7 +19,7 @@ func (s *Service) addRoute(
 		var wasMember bool
 		if len(key) == keys.Size {
 			if wasMember, err = ledger.HasListedKey(reader, source.Number, keys.Public(key)); wasMember {
-				result.Route, err = s.signRedirects(state, source)
+				result.Route, err = s.signRedirects(state, source, source.GetCenterKeySerial()+1)
 			}
 		}
 		return err

@@ -83,7 +83,7 @@ func (s *Service) Respond(
 	})
 }
 
-// listNodeTasks returns the tasks that add the assignment and the outcome copies to response.
+// listNodeTasks returns the tasks that add the assignment, the rendezvous nodes and the outcome copies to response.
 func (s *Service) listNodeTasks(
 	reader keyvalue.Reader, state *ledger.State, node uint32,
 	request *rpc.ExchangeRequest, response *rpc.ExchangeResponse,
@@ -92,6 +92,12 @@ func (s *Service) listNodeTasks(
 		tasks = append(tasks, func() error {
 			response.Assignment = s.buildAssignment(state, node)
 			return nil
+		})
+	}
+	if len(request.RendezvousMeshes) > 0 {
+		tasks = append(tasks, func() (err error) {
+			response.RendezvousLists, err = s.listRendezvousNodes(state, node, request.RendezvousMeshes)
+			return err
 		})
 	}
 	if request.CopyCursor != nil {
@@ -201,7 +207,10 @@ func (s *Service) buildConfig(
 		return nil, err
 	}
 	config := &rpc.NeighborhoodConfig{Version: group.ConfigVersion, Route: route, MeshPrivateKey: meshKey.Bytes()}
-	if config.RendezvousNodes, err = state.EncodeRendezvousNodes(group); err != nil {
+	if config.RendezvousNodes, err = s.encodeRendezvousNodes(state, state.GetMesh(group.Mesh).Definition); err != nil {
+		return nil, err
+	}
+	if config.EarlierKeyRoutes, err = s.signRedirects(state, group, group.GetCenterKeySerial()); err != nil {
 		return nil, err
 	}
 	if config.AddressBackups, err = ledger.ReadAddressBackups(reader, group.Number); err != nil {

@@ -24,14 +24,17 @@ func (s *Service) signRoute(
 	return encoded, meshKey, err
 }
 
-// signRedirects concatenates the route of group under each of the center's keys up to its own, oldest first.
-// A meter that has been out of contact knows none of the later keys.
-func (s *Service) signRedirects(state *ledger.State, group *ledger.Group) (routes []byte, _ error) {
+// signRedirects concatenates the route of group under each of the center's first keyCount keys, oldest first.
+// A meter that has been out of contact, or has not installed the latest roster, knows none of the later keys.
+func (s *Service) signRedirects(state *ledger.State, group *ledger.Group, keyCount uint16) (routes []byte, _ error) {
+	if keyCount == 0 {
+		return nil, nil
+	}
 	route, _, err := state.BuildRoute(group, s.getSecrets(group.GetCenterKeySerial()).Agreement)
 	if err != nil {
 		return nil, err
 	}
-	for route.KeySerial = range group.GetCenterKeySerial() + 1 {
+	for route.KeySerial = range keyCount {
 		encoded, err := s.encodeSignedRoute(route)
 		if err != nil {
 			return nil, err

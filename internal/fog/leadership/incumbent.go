@@ -42,7 +42,7 @@ func (i *Incumbent) ListSynced() []*rpc.Member { return i.synced }
 func (i *Incumbent) AwaitsCatchUp() bool {
 	reachableCount := 0
 	for _, p := range i.mesh.Replicas {
-		if p.IsReachable() {
+		if p.IsReachable() && !p.Heartbeat.GetHasStalledDisk() {
 			reachableCount++
 		}
 	}
@@ -76,7 +76,7 @@ func (i *Incumbent) pollInformedMajority() {
 func (i *Incumbent) reportSynced() {
 	count := 0
 	for _, p := range i.mesh.Replicas {
-		if !p.IsReachable() ||
+		if !p.IsReachable() || p.Heartbeat.GetHasStalledDisk() ||
 			slices.ContainsFunc(i.mesh.Neighborhoods, func(n *replica.Neighborhood) bool { return !n.HasCaughtUp(p) }) {
 			continue
 		}

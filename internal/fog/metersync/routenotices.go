@@ -59,7 +59,9 @@ func (q *Queue) NotifySilentMeter(m served.Meter) {
 	}
 	if notices.periods[m.Slot] != period {
 		notices.periods[m.Slot] = period
-		q.queueRouteNotice(m)
+		// The meter may have installed only the oldest roster, and then knows no later key of the center.
+		config := m.Neighborhood.Config
+		q.queueRouteNotices(m, config.SyncServer.ListRouteNotices(config.Epochs[0].Roster.Center.Serial))
 	}
 }
 
@@ -77,9 +79,10 @@ func (q *Queue) AnnounceReset(s *served.Epoch) {
 	}
 	if resetAt > notices.resetAnnouncedAt || getDueTime() <= q.mesh.Timer.Now && q.mesh.Timer.Now < closeAt {
 		notices.resetAnnouncedAt = q.mesh.Timer.Now
+		latest := s.Neighborhood.Config.SyncServer.ListRouteNotices(s.Neighborhood.Config.Route.KeySerial)
 		for slot := range s.Latest.Roster.Members {
 			if !q.hasSyncedSince(s.GetMember(slot), resetAt) {
-				q.queueRouteNotice(s.GetMember(slot))
+				q.queueRouteNotices(s.GetMember(slot), latest)
 			}
 		}
 	}
@@ -98,18 +101,25 @@ func (q *Queue) hasSyncedSince(m served.Meter, since time.Duration) bool {
 	return false
 }
 
-func (q *Queue) queueRouteNotice(m served.Meter) {
-	state, notice := m.GetState(), m.Neighborhood.Config.SyncServer.MakeRouteNotice()
-	if notice == nil || q.mesh.HasNAT() || !state.IsReachable() {
+func (q *Queue) queueRouteNotices(m served.Meter, notices [][]byte) {
+	state := m.GetState()
+	if len(notices) == 0 || q.mesh.HasNAT() || !state.IsReachable() {
 		return
 	}
-	// The collector's queues wait for answers, which may need this notice.
+	sendNotices := func() {
+		for _, notice := range notices {
+			q.router.Send(m.Served.GetMember(m.Slot), wire.TypeSyncReply, notice)
+		}
+	}
+	// The collector's queues wait for answers, which may need these notices.
 	if state.GetCollector().IsSilent() || mayAllLackRoute(m) {
-		q.router.Send(m.Served.GetMember(m.Slot), wire.TypeSyncReply, notice)
+		sendNotices()
 		return
 	}
 	state.GetCollector().Setup.Add(fmt.Sprint("route", state.GetID()), func() {
-		q.router.Send(m.Served.GetMember(m.Slot), wire.TypeSyncReply, notice)
-		state.AddOneWay(wire.Overhead + len(notice))
+		sendNotices()
+		for _, notice := range notices {
+			state.AddOneWay(wire.Overhead + len(notice))
+		}
 	})
 }

@@ -54,6 +54,20 @@ func Serve(u gateway.Uplink, send Sender) gateway.Disposition {
 	return gateway.Accepted
 }
 
+// AnswerProbe passes a route notice under each of the center's keys to send, as a node that is no replica does.
+// The meter cannot fetch the roster with the latest key before it has the route.
+func AnswerProbe(u gateway.Uplink, send Sender) gateway.Disposition {
+	notices := u.Neighborhood.Config.SyncServer.ListRouteNotices(0)
+	if len(notices) == 0 {
+		return Serve(u, send) // A download of the first route with the nonce 0 has the form of a probe.
+	}
+	u.Header.Type = wire.TypeSyncReply
+	for _, notice := range notices {
+		send(u.Header, notice)
+	}
+	return gateway.Accepted
+}
+
 // needsLookup reports whether the reply to body must wait until the center has said where else the meter is enrolled.
 func needsLookup(n *replica.Neighborhood, key keys.Public, body []byte) bool {
 	expiry, isLocated := n.Config.LocatedUntil[key]

@@ -59,15 +59,14 @@ func (s *UnlistedServer) AnswerUnknown(u gateway.Uplink, datagram []byte) {
 	}
 }
 
-// AnswerForged sends a route notice for a manifest request with an invalid tag. If this node has taken over the address
+// AnswerForged sends route notices for a manifest request with an invalid tag. If this node has taken over the address
 // of a former replica, the meter may have been dark since then, and lack this node's link key.
 func (s *UnlistedServer) AnswerForged(u gateway.Uplink) {
 	if u.Header.Type != wire.TypeSyncRequest || !rostersync.IsManifestRequest(u.Body) {
 		return
 	}
-	if notice := u.Neighborhood.Config.SyncServer.MakeRouteNotice(); notice != nil && s.admitRequest(&s.redirectDueAt) {
-		u.Header.Type = wire.TypeSyncReply
-		s.gateway.Send(u.Meter, u.From, u.Header, notice)
+	if u.Neighborhood.Config.SyncServer.MakeRouteNotice() != nil && s.admitRequest(&s.redirectDueAt) {
+		AnswerProbe(u, func(header wire.Header, body []byte) { s.gateway.Send(u.Meter, u.From, header, body) })
 	}
 }
 

@@ -27,6 +27,11 @@ func (n *Node) HandleExchange(id uint64, encoded *rpc.ExchangeResponse) {
 		for _, m := range n.meshes {
 			m.follower.HandleResponse(encoded, response.SentAt)
 		}
+		for _, list := range encoded.RendezvousLists {
+			if m := n.findMesh(list.Mesh); m != nil {
+				m.SetRendezvousNodes(list.Nodes)
+			}
+		}
 	}
 }
 

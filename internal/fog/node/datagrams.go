@@ -50,7 +50,7 @@ func (n *Node) routeUplink(u gateway.Uplink) gateway.Disposition {
 	send := func(header wire.Header, body []byte) { n.gateway.Send(u.Meter, u.From, header, body) }
 	if u.Header.Type == wire.TypeSyncRequest && rostersync.IsRouteProbe(u.Body) {
 		// Meters pace their probes. The leader's window stays closed for as long as they drop its requests.
-		return metersync.Serve(u, send)
+		return metersync.AnswerProbe(u, send)
 	}
 	if l := n.findLeader(u.Neighborhood); l != nil {
 		return l.handleUplink(u)

@@ -30,7 +30,7 @@ func (m *mesh) advance() {
 
 // completeRequest adds the leader's report, or the follower's question about it.
 func (m *mesh) completeRequest(request *rpc.ExchangeRequest) {
-	if m.leader != nil {
+	if m.AddRendezvousQuery(request); m.leader != nil {
 		m.leader.incumbent.AddReport(request)
 	} else {
 		m.follower.AddWatch(request)

@@ -113,6 +113,7 @@ func (n *Node) Step() (output Output) {
 	output.Write = n.host.Log.TakeWrite(n.host.Timer.Now, n.isCollecting())
 	output.Exchanges = n.host.Center.TakeExchanges()
 	for _, exchange := range output.Exchanges {
+		exchange.Request.HasStalledDisk = n.host.HasStalledDisk()
 		for _, m := range n.meshes {
 			m.completeRequest(exchange.Request)
 		}

@@ -57,6 +57,7 @@ func (a *Assignment) TakeEnvelopes(
 		for isDue := h.isEnvelopeDue(p, period, isFlushed); isDue; isDue = p.HasMessages() {
 			envelope := p.TakeEnvelope(h.Timer.Now, a.GetPeerIncarnation(), period)
 			envelope.CenterUnreachable, envelope.Reachable = health.IsCenterUnreachable, health.Reachable
+			envelope.HasStalledDisk = h.HasStalledDisk()
 			envelope.DurableBatch, p.ConfirmedBatch = durableBatch, durableBatch
 			if addLeaderStatus(p, envelope); envelope.ReceiverIncarnation == 0 {
 				envelope.Certificates = a.listCertificates(p)

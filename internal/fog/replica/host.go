@@ -61,6 +61,11 @@ func (h *Host) ScheduleWrite(isAwaited bool) {
 	h.Log.ScheduleWrite(h.Timer.Now + h.Delays.WriteDelay)
 }
 
+// HasStalledDisk reports whether the write in progress is too late for the total that it belongs to.
+func (h *Host) HasStalledDisk() bool {
+	return h.Log.HasWriteBefore(h.Timer.Now - h.Deployment.Timing.Deadline)
+}
+
 func (h *Host) isSelf(member *rpc.Member) bool {
 	return member != nil && member.Node == h.Node && member.Incarnation == h.Center.GetIncarnation()
 }

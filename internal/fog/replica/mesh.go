@@ -33,6 +33,8 @@ type Mesh struct {
 	LeaderStatusAt time.Duration
 
 	statusSender uint32
+	// rendezvousDueAt is the time from which the rendezvous nodes are outdated.
+	rendezvousDueAt time.Duration
 	// heartbeatPeriod is as of the last UpdateHeartbeatPeriod.
 	heartbeatPeriod time.Duration
 	// term is nil unless the center names this node, at this incarnation, as the leader.

@@ -81,6 +81,7 @@ func Parse(d *deployment.Deployment, encoded *rpc.NeighborhoodConfig) (*Config, 
 	}
 	if config.SyncServer, err = rostersync.NewServer(d, encoded.Route, served); err == nil {
 		config.SyncServer.RendezvousNodes = encoded.RendezvousNodes
+		config.SyncServer.EarlierKeyRoutes = roster.SplitRoutes(encoded.EarlierKeyRoutes)
 	}
 	return config, err
 }

@@ -145,6 +145,19 @@ func (s *Server) MakeRouteNotice() []byte {
 	return makeReply(chunkAddress{section: SectionRoute}, s.route)
 }
 
+// ListRouteNotices is MakeRouteNotice for a meter that may know no later key of the center than firstSerial. It has a
+// notice for each key from that one on, oldest first.
+func (s *Server) ListRouteNotices(firstSerial uint16) (notices [][]byte) {
+	latest := s.MakeRouteNotice()
+	if latest == nil {
+		return nil
+	}
+	for _, route := range s.EarlierKeyRoutes[min(int(firstSerial), len(s.EarlierKeyRoutes)):] {
+		notices = append(notices, makeReply(chunkAddress{section: SectionRoute}, route))
+	}
+	return append(notices, latest)
+}
+
 // ParseRouteNotice returns the route in body, or nil. A notice has the form of a redirect with id 0.
 func ParseRouteNotice(body []byte) (route []byte) {
 	return (&Download{section: SectionManifest}).ParseRedirect(body)

@@ -26,8 +26,10 @@ type Epoch struct {
 // Server answers the sync requests of one neighborhood. It is safe for
 // concurrent use.
 type Server struct {
-	// RendezvousNodes is SectionRendezvous. It is set before the first request.
+	// RendezvousNodes is SectionRendezvous. It is not set during a request.
 	RendezvousNodes []byte
+	// EarlierKeyRoutes has the route under each earlier key of the center, by serial. It is set before any request.
+	EarlierKeyRoutes [][]byte
 
 	route        []byte
 	routeVersion uint32

@@ -93,6 +93,8 @@ type Envelope struct {
 	Certificates []*ReplicaCertificate `protobuf:"bytes,15,rep,name=certificates,proto3" json:"certificates,omitempty"`
 	// Always true. A node of cluster version 4 sends no frozen set to a peer without it.
 	AcceptsFrozenSets bool `protobuf:"varint,16,opt,name=accepts_frozen_sets,json=acceptsFrozenSets,proto3" json:"accepts_frozen_sets,omitempty"`
+	// As in ExchangeRequest. The leader does not list such a follower as a member.
+	HasStalledDisk bool `protobuf:"varint,160,opt,name=has_stalled_disk,json=hasStalledDisk,proto3" json:"has_stalled_disk,omitempty"`
 	// The center nodes that the sender uses: in the first envelope of a stream, and after a change.
 	CenterAddresses []string `protobuf:"bytes,30,rep,name=center_addresses,json=centerAddresses,proto3" json:"center_addresses,omitempty"`
 	// From cluster version 5 on, these replace all other fields on the stream. See package compression.
@@ -240,6 +242,13 @@ func (x *Envelope) GetCertificates() []*ReplicaCertificate {
 func (x *Envelope) GetAcceptsFrozenSets() bool {
 	if x != nil {
 		return x.AcceptsFrozenSets
+	}
+	return false
+}
+
+func (x *Envelope) GetHasStalledDisk() bool {
+	if x != nil {
+		return x.HasStalledDisk
 	}
 	return false
 }
@@ -1459,7 +1468,7 @@ var File_fog_proto protoreflect.FileDescriptor
 const file_fog_proto_rawDesc = "" +
 	"\n" +
 	"\tfog.proto\x12\rfogsum.fog.v3\x1a\fcenter.proto\x1a\x10leadership.proto\"\x11\n" +
-	"\x0fDeliverResponse\"\xea\x05\n" +
+	"\x0fDeliverResponse\"\x95\x06\n" +
 	"\bEnvelope\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x121\n" +
 	"\x14receiver_incarnation\x18\x02 \x01(\x04R\x13receiverIncarnation\x12\x1a\n" +
@@ -1480,6 +1489,7 @@ const file_fog_proto_rawDesc = "" +
 	"\bmessages\x18\x0e \x03(\v2\x1b.fogsum.fog.v3.GroupMessageR\bmessages\x12A\n" +
 	"\fcertificates\x18\x0f \x03(\v2\x1d.fogsum.v1.ReplicaCertificateR\fcertificates\x12.\n" +
 	"\x13accepts_frozen_sets\x18\x10 \x01(\bR\x11acceptsFrozenSets\x12)\n" +
+	"\x10has_stalled_disk\x18\xa0\x01 \x01(\bR\x0ehasStalledDisk\x12)\n" +
 	"\x10center_addresses\x18\x1e \x03(\tR\x0fcenterAddresses\x12\x1a\n" +
 	"\bdeflated\x18\x11 \x01(\fR\bdeflated\x12#\n" +
 	"\rrecord_values\x18\x12 \x01(\fR\frecordValues\"\xbc\x03\n" +

@@ -162,8 +162,9 @@ func (c *centerNode) serveExchange(
 			finish(nil, err)
 		}
 	}
-	c.clock.RecordFogRequest(fog, request)
-	c.sim.repairs.observeRequest(c, fog)
+	if c.service.RecordRequest(fog, request) {
+		c.sim.repairs.observeRequest(c, fog)
+	}
 	switch {
 	case !c.isReady():
 		respond(nil, errUnavailable)

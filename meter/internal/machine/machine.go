@@ -205,7 +205,9 @@ func (m *Machine) performDueWork(now step.Time, out *step.Output) error {
 		}
 		m.Anchors.SendRequest(now, out)
 		m.Transmitter.SendReports(now, out)
-		m.Rendezvous.SendRequests(now, out)
+		if err := m.Rendezvous.SendRequests(now, out); err != nil {
+			return err
+		}
 		if err := m.Supply.SendStatement(now, out); err != nil {
 			return err
 		}

@@ -10,11 +10,11 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rostersync"
 	"fogsum.example/fogsum/internal/protocol/wire"
 	"fogsum.example/fogsum/meter/internal/membership"
 	"fogsum.example/fogsum/meter/internal/rosterclient"
-	"fogsum.example/fogsum/meter/internal/state"
 	"fogsum.example/fogsum/meter/internal/step"
 )
 
@@ -36,7 +36,9 @@ type Client struct {
 
 	// isAnnounced means that the sender of the last sync reply has a list. A meter gets such a reply at least daily.
 	isAnnounced bool
-	// download is nil unless the stored list is outdated. version is that which its result gets.
+	// route is the one that followRoute has last seen, or nil.
+	route *roster.Route
+	// download is the next one, or nil before the first is scheduled. version is that which its result gets.
 	download      *rostersync.Download
 	version       listVersion
 	downloadTimer step.RetryTimer
@@ -45,39 +47,37 @@ type Client struct {
 	probeTimer step.RetryTimer
 }
 
-// listVersion precedes the section in a record. A new route may have the listed nodes as replicas, and a new epoch
-// renews a list whose nodes may have been removed.
-type listVersion struct {
-	Neighborhood, RouteVersion uint32
-	Epoch                      uint16
-}
-
-func getListVersion(n *membership.Neighborhood) listVersion {
-	return listVersion{n.Route.Neighborhood, n.Route.Version, n.GetLatestEpoch().Header.Epoch}
-}
-
-func (v listVersion) encode() []byte {
-	return binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint32(nil, v.RouteVersion), v.Epoch)
-}
-
-const encodedVersionSize = 6
-
 // New returns a client without a download.
 func New(rosters *rosterclient.Client) *Client { return &Client{rosters: rosters} }
 
 // SendRequests sends the download request or the probe that is due.
-func (c *Client) SendRequests(now step.Time, out *step.Output) {
-	n := c.rosters.Directory.FindCurrent()
-	if n != nil && c.rosters.Link.HasTriedAllReplicas() {
+func (c *Client) SendRequests(now step.Time, out *step.Output) error {
+	r := c.rosters
+	n := r.Directory.FindCurrent()
+	if n == nil {
+		c.probeTimer = step.RetryTimer{}
+		return nil
+	}
+	if err := c.followRoute(n); err != nil {
+		return err
+	}
+	if r.Link.HasTriedAllReplicas() {
 		c.sendProbe(now, n, out)
-		return
+		return nil
 	}
-	if c.probeTimer = (step.RetryTimer{}); n == nil || !c.isAnnounced || !c.rosters.Link.IsMeasured() {
-		return
-	}
-	if n.HasOpenEnrollment() && !c.rosters.GetSyncer(n).IsRunning() {
+	c.probeTimer = step.RetryTimer{}
+	isAllowed := r.Link.IsMeasured() || r.Link.IsSetUp() && c.dependsOnFirstList(n)
+	// A sync that has met a scheduled epoch waits for its turn for up to a day.
+	isSyncing := r.GetSyncer(n).HasRequestBefore(now.Monotonic + r.Deployment.Timing.Interval)
+	if c.isAnnounced && isAllowed && n.HasOpenEnrollment() && !isSyncing {
 		c.requestList(now, n, out)
 	}
+	return nil
+}
+
+// dependsOnFirstList reports whether the meter has no list, and no new replica could send it the route.
+func (c *Client) dependsOnFirstList(n *membership.Neighborhood) bool {
+	return n.Mode == membership.NAT && c.getRecord(n) == nil
 }
 
 // getSpread allows several probes in the interval or more for which a new leader waits.
@@ -85,20 +85,26 @@ func (c *Client) getSpread() time.Duration {
 	return max(c.rosters.Deployment.Timing.Interval/4, spreadRoundCount*c.rosters.Link.GetSchedule().RoundTime)
 }
 
-// requestList downloads at once only the first list, and only on a link with capacity to spare. Otherwise the downloads
-// would take the idle period from the syncs, for which totals wait.
+// requestList downloads a list soon only if the stored one is missing or incomplete, and only on a link with capacity
+// to spare. Otherwise the downloads would take the idle period from the syncs, for which totals wait. Behind a NAT the
+// first list is part of the setup on any link, because a mesh without it would lose every total with its replicas.
 func (c *Client) requestList(now step.Time, n *membership.Neighborhood, out *step.Output) {
 	r := c.rosters
 	if version := getListVersion(n); version != c.version {
-		c.version, c.download = version, nil
-		if stored := r.Store.Get(state.KindRendezvous, n.GetID()); !bytes.HasPrefix(stored, version.encode()) {
-			c.scheduleDownload(now, stored == nil)
+		c.version = version
+		switch record := c.getRecord(n); {
+		case record == nil:
+			c.scheduleDownload(now, 0, true)
+		case bytes.HasPrefix(record, version.encode()):
+			c.scheduleRefresh(now)
+		default:
+			c.scheduleDownload(now, c.getRouteDelay(), bytes.HasPrefix(record, listVersion{}.encode()))
 		}
 	}
-	if c.download != nil && c.isUrgent && r.Link.GetFallbackSpread()+r.Link.GetCongestedTime() > 0 {
-		c.scheduleDownload(now, false)
+	if c.isUrgent && r.Link.GetFallbackSpread()+r.Link.GetCongestedTime() > 0 && !c.dependsOnFirstList(n) {
+		c.scheduleDownload(now, c.getRouteDelay(), false)
 	}
-	if c.download == nil || !r.Link.ExpireOrArmIdle(now, &c.downloadTimer.Due, 0) {
+	if !r.Link.ExpireOrArmIdle(now, &c.downloadTimer.Due, 0) {
 		return
 	}
 	c.download.HandleTimeout()
@@ -108,17 +114,27 @@ func (c *Client) requestList(now step.Time, n *membership.Neighborhood, out *ste
 	r.Timers.ScheduleWakeup(c.downloadTimer.Due)
 }
 
-// scheduleDownload leaves the next intervals to the syncs of a new route, unless isUrgent.
-func (c *Client) scheduleDownload(now step.Time, isUrgent bool) {
-	r, timing := c.rosters, c.rosters.Deployment.Timing
+// getRouteDelay leaves the intervals after a new route to its syncs.
+func (c *Client) getRouteDelay() time.Duration {
+	return deployment.RouteDelayIntervals * c.rosters.Deployment.Timing.Interval
+}
+
+// scheduleRefresh renews a current list, because its nodes may fail or be removed without a new route or epoch.
+func (c *Client) scheduleRefresh(now step.Time) {
+	c.scheduleDownload(now, c.rosters.Deployment.Timing.ScalePeriod(slowSpread), false)
+}
+
+// scheduleDownload adds a random part to minDelay, which is short if isUrgent.
+func (c *Client) scheduleDownload(now step.Time, minDelay time.Duration, isUrgent bool) {
+	r := c.rosters
 	var random step.Timers // The other components' delays do not depend on whether a list is outdated.
 	random.SeedJitter(binary.BigEndian.Uint64(r.PublicKey[:]), uint64(now.Monotonic))
 	delay := random.DrawJitter(c.getSpread())
 	if c.isUrgent = isUrgent; !isUrgent {
-		delay = deployment.RouteDelayIntervals*timing.Interval + random.DrawJitter(timing.ScalePeriod(slowSpread))
+		delay = random.DrawJitter(r.Deployment.Timing.ScalePeriod(slowSpread))
 	}
 	c.download = rostersync.NewDownload(rostersync.SectionRendezvous, random.DrawNonce(), nil)
-	c.downloadTimer = step.RetryTimer{Due: now.Monotonic + delay}
+	c.downloadTimer = step.RetryTimer{Due: now.Monotonic + minDelay + delay}
 	r.Timers.ScheduleWakeup(c.downloadTimer.Due)
 }
 
@@ -133,13 +149,13 @@ func (c *Client) HandleReply(now step.Time, n *membership.Neighborhood, body []b
 	if isNew, _ := c.download.HandleReply(body); !isNew { // A malformed reply is a lost one.
 		return nil
 	}
-	section := c.download.GetResult()
-	if nodes, _ := rostersync.ParseRendezvousNodes(section); len(nodes) == 0 {
-		c.scheduleDownload(now, false)
+	nodes, _ := rostersync.ParseRendezvousNodes(c.download.GetResult())
+	if len(nodes) == 0 {
+		c.scheduleDownload(now, c.getRouteDelay(), false)
 		return nil
 	}
-	c.download = nil
-	return c.rosters.Store.Commit(state.KindRendezvous.MakeRecord(n.GetID(), append(c.version.encode(), section...)))
+	c.scheduleRefresh(now)
+	return c.storeNodes(n, c.version, append(nodes, c.listStoredNodes(n)...))
 }
 
 // sendProbe asks the nodes in turn, from one that depends on the meter.
@@ -151,9 +167,7 @@ func (c *Client) sendProbe(now step.Time, n *membership.Neighborhood, out *step.
 	if !r.Timers.ExpireOrArm(now, timer.Due) {
 		return
 	}
-	record := r.Store.Get(state.KindRendezvous, n.GetID())
-	// The list is only a hint, so a damaged record is an absent one.
-	nodes, _ := rostersync.ParseRendezvousNodes(record[min(len(record), encodedVersionSize):])
+	nodes := c.listStoredNodes(n)
 	if len(nodes) == 0 {
 		timer.Due = step.Never
 		return

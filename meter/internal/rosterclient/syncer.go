@@ -3,6 +3,7 @@ package rosterclient
 import (
 	"fmt"
 	"math/bits"
+	"time"
 
 	"fogsum.example/fogsum/internal/protocol/rostersync"
 	"fogsum.example/fogsum/internal/protocol/wire"
@@ -33,6 +34,11 @@ func (s *Syncer) newDownloadWithNonce(section rostersync.Section) *rostersync.Do
 
 // IsRunning reports whether a sync is scheduled or in progress.
 func (s *Syncer) IsRunning() bool { return s.session != nil }
+
+// HasRequestBefore reports whether a sync is in progress, or is scheduled for before the monotonic time end.
+func (s *Syncer) HasRequestBefore(end time.Duration) bool {
+	return s.session != nil && s.session.timer.Due < end
+}
 
 // Restart replaces the session by one that starts at the manifest.
 func (s *Syncer) Restart() {
