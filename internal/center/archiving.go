@@ -18,6 +18,7 @@ import (
 	"fogsum.example/fogsum/internal/platform/transport"
 	"fogsum.example/fogsum/internal/protocol/clusterversion"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
 )
 
@@ -129,8 +130,15 @@ func (s *archiveServer) ReadLog(ctx context.Context, request *rpc.ReadLogRequest
 		if err := s.checkNotDrill(); err != nil {
 			return err
 		}
+		if s.getState().AwaitsBootstrapID() { // The archive stores that ID, and any command sets it.
+			command := &ledgerpb.Command{Kind: &ledgerpb.Command_Audit{Audit: &ledgerpb.Audit{}}}
+			if _, err := s.proposeCommand(ctx, command); err != nil {
+				return err
+			}
+		}
 		raftStatus, metadata := s.raft.Status(), s.getState().Metadata
 		response.Cluster, response.History = raftStatus.Cluster, metadata.History
+		response.BootstrapId = metadata.BootstrapId
 		response.StandbyAddresses = metadata.Recovery.GetStandbyAddresses()
 		for _, member := range raftStatus.Members {
 			response.CenterAddresses = append(response.CenterAddresses, member.Address)
@@ -178,7 +186,8 @@ func (s *archiveServer) readBatch(ctx context.Context, request *rpc.ReadLogReque
 	if err != nil {
 		return nil, err
 	}
-	if request.AfterIndex > applied.Index || len(last) > 0 && request.CommandChecksum != nil &&
+	isOtherBootstrap := request.AfterIndex > 0 && request.BootstrapId != s.getState().Metadata.BootstrapId
+	if isOtherBootstrap || request.AfterIndex > applied.Index || len(last) > 0 && request.CommandChecksum != nil &&
 		archive.ComputeChecksum(last[0]) != *request.CommandChecksum {
 		return nil, status.Errorf(codes.FailedPrecondition, "this center lacks entry %d of the archive, so it has "+
 			"lost data or was bootstrapped again; restore it from the archive", request.AfterIndex)

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fogsum.example/fogsum/internal/center/consensus"
+	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/platform/pki"
 	"fogsum.example/fogsum/internal/platform/transport"
 	"fogsum.example/fogsum/internal/protocol/rpc"
@@ -61,6 +62,7 @@ func (s *exchangeServer) Exchange(ctx context.Context, request *rpc.ExchangeRequ
 		return nil, err
 	}
 	response.NowUnixMs, response.History = s.now().UnixMilli(), s.getState().Metadata.History
+	response.BootstrapId = s.getState().Metadata.BootstrapId
 	s.service.LeaderReports.HandleExchange(fogNode, request, response, time.Since(start))
 	response.StandbyAddresses = s.getState().Metadata.Recovery.GetStandbyAddresses()
 	for _, member := range s.raft.Status().Members {
@@ -103,6 +105,9 @@ func (s *exchangeServer) serveAdmitted(
 		return nil, err
 	}
 	if err := s.keys.admitFogNode(); err != nil {
+		return nil, err
+	}
+	if err := s.checkFogNode(ctx, fogNode, request.BootstrapId); err != nil {
 		return nil, err
 	}
 	if err := s.checkHistory(ctx, fogNode, request.History); err != nil {
@@ -223,6 +228,25 @@ func commitUnlessRedundant(
 		case <-changed:
 		}
 	}
+}
+
+// checkFogNode refuses a fog node that the ledger lacks, or that has used another bootstrap. Its retries would
+// otherwise fill the log.
+func (s *exchangeServer) checkFogNode(ctx context.Context, fogNode uint32, bootstrapID *uint64) error {
+	if s.getState().GetFogNode(fogNode) == nil {
+		if err := s.raft.ReadBarrier(ctx); err != nil {
+			return err
+		}
+	}
+	switch state := s.getState(); {
+	case bootstrapID != nil && *bootstrapID != state.Metadata.BootstrapId:
+		return status.Errorf(codes.FailedPrecondition, "fog node %d has used another center of this deployment, so "+
+			"this one was bootstrapped again; restore the center, or empty the fog node's data directory to start "+
+			"without any total", fogNode)
+	case state.GetFogNode(fogNode) == nil:
+		return ledger.NewUnknownNodeError(fogNode)
+	}
+	return nil
 }
 
 // checkHistory refuses a fog node that knows a later restore: the nodes that it left out may have formed this

@@ -54,6 +54,7 @@ const (
 // CenterPool sends each exchange to one center node, and moves on when that one fails.
 type CenterPool struct {
 	*centerList
+	bootstrap *bootstrapRecord
 	// hedgeDelay is the silence of one center node, beyond the network delay, after
 	// which the next is asked too.
 	hedgeDelay time.Duration
@@ -77,6 +78,7 @@ func NewCenterPool(c *config.Fog, h host.Host, logger *slog.Logger) (*CenterPool
 	return &CenterPool{
 		centerList: list, failureLog: rate.Sometimes{Interval: failureLogInterval},
 		hedgeDelay: tuning.GetFailureTimeout(c.Deployment.Timing),
+		bootstrap:  loadBootstrapRecord(c.DataDirectory, logger),
 	}, nil
 }
 
@@ -85,7 +87,7 @@ func (p *CenterPool) Exchange(ctx context.Context, request *rpc.ExchangeRequest)
 	if request.Incarnation == 0 {
 		request.RegistrationNonce = rand.Uint64()
 	}
-	request.History = p.getHistory()
+	request.History, request.BootstrapId = p.getHistory(), p.bootstrap.id.Load()
 	if conn, isDue := p.findReturn(); isDue {
 		go p.probeReturn(conn)
 	}
@@ -164,6 +166,9 @@ func (p *CenterPool) sendRequest(
 	}
 	response, err := rpcgrpc.NewCenterClient(conn).Exchange(ctx, request, options...)
 	if err == nil {
+		err = p.bootstrap.acceptID(response.BootstrapId)
+	}
+	if err == nil {
 		p.mayCompress.CompareAndSwap(false, clusterversion.Decode(response.ClusterVersion) >= clusterversion.V5)
 		conn.busyTime.Store(int64(min(time.Duration(response.BusyMs)*time.Millisecond, p.hedgeDelay)))
 	}
@@ -178,7 +183,7 @@ func (p *CenterPool) probeReturn(conn centerConn) {
 	ctx, cancel := context.WithTimeout(context.Background(), pollTimeout)
 	defer cancel()
 	request := rpc.NewPollRequest()
-	request.History = p.getHistory()
+	request.History, request.BootstrapId = p.getHistory(), p.bootstrap.id.Load()
 	if _, err := p.sendRequest(ctx, conn, request); err == nil {
 		p.recordReturn(conn.address)
 	}

@@ -225,7 +225,9 @@ func (f *follower) copyLog(ctx context.Context) error {
 // none does it return one with a gap, because a node that has just installed a snapshot lacks what its peers have.
 func (f *follower) fetchBatch(ctx context.Context, addresses []string) (result *rpc.ReadLogResponse, causes error) {
 	state, t := f.store.getState()
-	request := &rpc.ReadLogRequest{AfterIndex: t.lastIndex, CommandChecksum: t.lastChecksum}
+	request := &rpc.ReadLogRequest{
+		AfterIndex: t.lastIndex, CommandChecksum: t.lastChecksum, BootstrapId: state.BootstrapID,
+	}
 	if t.generation != nil {
 		request.Cluster = t.generation.Cluster
 	}
@@ -239,10 +241,8 @@ func (f *follower) fetchBatch(ctx context.Context, addresses []string) (result *
 			response, err = rpcgrpc.NewArchiveClient(conn).ReadLog(ctx, request)
 			return err
 		})
-		if err == nil && t.generation != nil && response.Cluster != request.Cluster &&
-			response.History <= state.History {
-			err = fmt.Errorf("the center has the history %d, and the archive has followed a restore with %d",
-				response.History, state.History)
+		if err == nil {
+			err = f.store.checkCenter(response)
 		}
 		if err != nil {
 			causes = errors.Join(causes, fmt.Errorf("%s: %w", address, err))
@@ -272,7 +272,7 @@ func (f *follower) takeSnapshots(ctx context.Context) error {
 	discardedCount := 0
 	fetchSegments := func(digests []segment.Digest) error {
 		err := f.fetchSegments(ctx, digests)
-		if discardedCount++; discardedCount > strictSnapshotCount && errors.Is(err, errMissingSegments) {
+		if discardedCount++; discardedCount > strictSnapshotCount && errors.Is(err, errLostSegments) {
 			return nil // repairSegments logs that, and tries again.
 		}
 		return err

@@ -10,7 +10,8 @@
 //
 // Invariants:
 //   - The archive reports an index only if a snapshot and every later entry up to that index are synced.
-//   - A file is never modified, except that the newest log file grows.
+//   - The content of a file never changes, except that the newest log file grows.
+//   - Once it has a snapshot, it follows no center of another bootstrap.
 package archive
 
 import (
@@ -41,6 +42,8 @@ const (
 type stateFile struct {
 	FormatVersion int    `yaml:"format_version"`
 	DeploymentID  string `yaml:"deployment_id"`
+	// BootstrapID is that of every center in the archive. It is absent unless they have cluster version 6.
+	BootstrapID uint64 `yaml:"bootstrap_id,omitempty"`
 	// History is the highest of any center that the archive has followed.
 	History uint64   `yaml:"history"`
 	Members []string `yaml:"members"`

@@ -22,8 +22,8 @@ import (
 )
 
 const (
-	// strictSnapshotCount is the number of snapshots that the archive discards for lack of a segment. It then takes
-	// one all the same, because a segment that the center has lost must not end the archiving of all else.
+	// strictSnapshotCount is the number of snapshots that the archive discards for a segment that the center has
+	// lost. It then takes one all the same, because that loss must not end the archiving of all else.
 	strictSnapshotCount = 3
 	// repairPeriod is the time between two attempts to fetch the missing segments, and scrubPeriod the
 	// pause between two passes over the files.
@@ -33,7 +33,7 @@ const (
 	uploadTimeout = time.Hour
 )
 
-var errMissingSegments = errors.New("the archive lacks segments")
+var errLostSegments = errors.New("the center has lost segments")
 
 // segmentRequest is a center node's request for segments that no peer has.
 type segmentRequest struct {
@@ -71,7 +71,8 @@ type manifest struct {
 	err error
 }
 
-// fetchSegments stores those of digests that the archive lacks, or has found damaged.
+// fetchSegments stores those of digests that the archive lacks, or has found damaged. Its error wraps
+// errLostSegments only if the center lacks each of the remaining ones.
 func (f *follower) fetchSegments(ctx context.Context, digests []segment.Digest) error {
 	state, _ := f.store.getState()
 	source, configured := f.getAddresses()
@@ -84,19 +85,23 @@ func (f *follower) fetchSegments(ctx context.Context, digests []segment.Digest) 
 		sources = append(sources, segment.NewRemoteSource(ctx, conn.ClientConn))
 	}
 	failures := map[segment.Digest]bool{}
-	var firstErr error
+	var lossErr, otherErr error
 	for _, digest := range digests {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		} else if failures[digest] || f.store.segments.HasIntact(digest) {
 			continue
 		}
-		if err := f.store.segments.Fetch(digest, sources, segment.Unpaced); err != nil {
-			failures[digest], firstErr = true, cmp.Or(firstErr, err)
+		if err := f.store.segments.Fetch(digest, sources, segment.Unpaced); errors.Is(err, segment.ErrLost) {
+			failures[digest], lossErr = true, cmp.Or(lossErr, err)
+		} else if err != nil {
+			failures[digest], otherErr = true, cmp.Or(otherErr, err)
 		}
 	}
-	if firstErr != nil {
-		return fmt.Errorf("%w: %d; the first: %w", errMissingSegments, len(failures), firstErr)
+	if otherErr != nil {
+		return fmt.Errorf("the archive lacks %d segments; the first: %w", len(failures), otherErr)
+	} else if lossErr != nil {
+		return fmt.Errorf("%w: %d; the first: %w", errLostSegments, len(failures), lossErr)
 	}
 	return nil
 }

@@ -135,6 +135,9 @@ func (s *store) loadTail(g *Generation) error {
 	if t.generation = g; len(g.SnapshotIndexes) == 0 {
 		return nil
 	}
+	if err := g.rewriteNewestLog(); err != nil {
+		return err
+	}
 	index := g.SnapshotIndexes[len(g.SnapshotIndexes)-1]
 	snapshotErr := g.VerifySnapshot(index)
 	logErr := t.scanLog(index)
@@ -151,19 +154,21 @@ func (s *store) loadTail(g *Generation) error {
 		return err
 	}
 	t.snapshotIndex, t.snapshotTime = index, info.ModTime()
-	// The previous process may have been killed between a write and its fsync.
-	if count := len(g.logIndexes); count > 0 {
-		err = syncFile(g.getFilePath(g.logIndexes[count-1], logExtension))
-	}
-	return errors.Join(err, atomicfile.SyncDirectory(g.path))
+	return atomicfile.SyncDirectory(g.path)
 }
 
-func syncFile(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
+// rewriteNewestLog makes all that the newest log file reads as durable. The previous process may have ended before
+// its last fsync, or at a failed one. Linux then keeps the pages readable, and a second fsync writes nothing.
+func (g *Generation) rewriteNewestLog() error {
+	if len(g.logIndexes) == 0 {
+		return nil
 	}
-	return errors.Join(file.Sync(), file.Close())
+	path := g.getFilePath(g.logIndexes[len(g.logIndexes)-1], logExtension)
+	content, err := os.ReadFile(path)
+	if err != nil || bytes.HasSuffix(content, []byte(syncMarker)) {
+		return nil // scanLog reports an unreadable file, and a marker follows only a successful fsync.
+	}
+	return atomicfile.Write(path, content, 0o600)
 }
 
 func (s *store) close() error {
@@ -208,6 +213,24 @@ func (s *store) checkFiles() error {
 	return nil
 }
 
+// checkCenter fails if the archive must not follow the center that has sent response.
+func (s *store) checkCenter(response *rpc.ReadLogResponse) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	state, current := s.catalog.state, s.tail.generation
+	hasSnapshot := slices.ContainsFunc(s.catalog.Generations,
+		func(g *Generation) bool { return len(g.SnapshotIndexes) > 0 })
+	switch {
+	case hasSnapshot && response.BootstrapId != state.BootstrapID:
+		return fmt.Errorf("the center has the bootstrap ID %x, expected %x: it was bootstrapped again, so restore it "+
+			"from the archive", response.BootstrapId, state.BootstrapID)
+	case current != nil && response.Cluster != current.Cluster && response.History <= state.History:
+		return fmt.Errorf("the center has the history %d, and the archive has followed a restore with %d",
+			response.History, state.History)
+	}
+	return nil
+}
+
 // followCenter records the center that has sent response, and starts a generation if it is another one.
 func (s *store) followCenter(response *rpc.ReadLogResponse) error {
 	s.mutex.Lock()
@@ -220,7 +243,7 @@ func (s *store) followCenter(response *rpc.ReadLogResponse) error {
 		state.FormerMembers = state.Members
 	}
 	state.History, state.Members = max(state.History, response.History), response.CenterAddresses
-	state.Standby = response.StandbyAddresses
+	state.Standby, state.BootstrapID = response.StandbyAddresses, response.BootstrapId
 	if bytes.Equal(yamlfile.Encode(state), yamlfile.Encode(s.catalog.state)) {
 		return nil
 	}
@@ -296,6 +319,8 @@ func (s *store) addSnapshot(
 	summary, listed, err := backup.ReadManifest(path)
 	if err != nil {
 		return 0, err
+	} else if err := s.checkLineage(summary.Cluster, listed); err != nil {
+		return 0, err
 	} else if err := fetch(listed.Digests); err != nil {
 		return 0, err
 	}
@@ -315,4 +340,18 @@ func (s *store) addSnapshot(
 	g.SnapshotIndexes = insertSorted(g.SnapshotIndexes, summary.Index)
 	t.snapshotIndex, t.snapshotTime, t.logBytes = summary.Index, time.Now(), 0
 	return summary.Index, s.catalog.deleteExpired(snapshotCount)
+}
+
+// checkLineage fails unless next, a snapshot of cluster, follows the latest one of that cluster. After a gap in the
+// log, nothing else shows that a center without a bootstrap ID has lost its data.
+func (s *store) checkLineage(cluster uint64, next backup.Manifest) error {
+	_, t := s.getState()
+	if t.generation.Cluster != cluster || len(t.generation.SnapshotIndexes) == 0 {
+		return nil
+	}
+	if _, latest, _ := s.listKeptSegments(); !next.Lineage.Follows(latest.Lineage) { // A damaged one is empty.
+		return errors.New("the center lacks outcomes or changes of the archive's latest snapshot, so it has lost " +
+			"data or was bootstrapped again; restore it from the archive")
+	}
+	return nil
 }

@@ -14,11 +14,13 @@ import (
 	"slices"
 	"testing"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"fogsum.example/fogsum/internal/center/segment"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
 
 func openTestStore(path string) *store {
@@ -193,3 +195,42 @@ func TestRunningArchiveNoticesTheLossOfAnyFileThatARestoreNeeds(t *testing.T) {
 }
 
 func fetchNothing([]segment.Digest) error { return nil }
+
+func TestArchiveRefusesAnotherBootstrap(t *testing.T) {
+	s, _ := newFilledStore(t)
+	for _, response := range []*rpc.ReadLogResponse{
+		{Cluster: 1, BootstrapId: 7}, {Cluster: 2, History: 1, BootstrapId: 7},
+	} {
+		if s.checkCenter(response) == nil {
+			t.Errorf("the archive accepts %v", response)
+		}
+	}
+	schemetest.Must(0, s.checkCenter(&rpc.ReadLogResponse{Cluster: 2, History: 1}))
+
+	// Neither center has an ID, and the second has compacted the archive's last entry.
+	const metadataPrefix = 0x11
+	metadata := protowire.AppendBytes(protowire.AppendBytes(nil, []byte{metadataPrefix}),
+		schemetest.Must(proto.Marshal(&ledgerpb.Metadata{PublishedCount: 1})))
+	schemetest.Must(s.addSnapshot(writeSnapshot(1, 11, metadata), fetchNothing, 1))
+	schemetest.Must(0, s.appendBatch(makeBatch(100, 0)))
+	if _, err := s.addSnapshot(writeSnapshot(1, 100), fetchNothing, 1); err == nil {
+		t.Error("the snapshot of an empty center has displaced one with an outcome")
+	}
+}
+
+// After a failed fsync, the frame is readable only from the page cache, and has no marker.
+func TestRestartWritesAFrameWithoutItsMarkerAgain(t *testing.T) {
+	s, path := newFilledStore(t)
+	logPath := s.tail.generation.getFilePath(10, logExtension)
+	content := schemetest.Must(os.ReadFile(logPath))
+	cached := schemetest.Must(os.OpenFile(logPath, os.O_WRONLY, 0))
+	defer cached.Close()
+	schemetest.Must(0, errors.Join(s.close(), cached.Truncate(int64(len(content)-len(syncMarker)))))
+	s = openTestStore(path)
+	defer func() { _ = s.close() }()
+	schemetest.Must(0, s.appendBatch(makeBatch(s.tail.lastIndex+1, 1)))
+	schemetest.Must(0, cached.Truncate(int64(len(content)/2))) // The second of its two frames leaves the cache.
+	if lastIndex, err := replayLatest(t, path); lastIndex != s.tail.getRestorableIndex() || err != nil {
+		t.Errorf("the log ends at %d with %v, expected the reported %d", lastIndex, err, s.tail.getRestorableIndex())
+	}
+}

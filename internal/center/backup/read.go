@@ -25,16 +25,19 @@ type Manifest struct {
 	Entries ledger.Manifest
 	// Digests has the segments of Entries.
 	Digests []segment.Digest
+	Lineage ledger.Lineage
 }
 
-// ReadManifest verifies the snapshot at path, and returns the segments that it lists.
+// ReadManifest verifies the snapshot of the backup at path, and returns the segments that it lists.
 func ReadManifest(path string) (summary consensus.BackupSummary, manifest Manifest, err error) {
-	file, err := os.Open(path)
+	file, err := Open(path)
 	if err != nil {
 		return summary, manifest, err
 	}
 	defer file.Close()
-	if summary, err = consensus.ScanBackup(file, manifest.Entries.AddRecord); err != nil {
+	if summary, err = consensus.ScanBackup(file.Snapshot, func(key, value []byte) error {
+		return errors.Join(manifest.Entries.AddRecord(key, value), manifest.Lineage.AddRecord(key, value))
+	}); err != nil {
 		return summary, Manifest{}, err
 	}
 	for _, listed := range manifest.Entries.ListSegments() {
@@ -68,12 +71,12 @@ func IsDirectory(path string) bool {
 	return err == nil
 }
 
-// CheckLatest fails if path is a directory whose latest backup is incomplete. Its complete one may be of any age,
-// because a segment that is lost for good makes every later backup incomplete.
+// CheckLatest fails if path is a directory whose latest backup is empty or incomplete. Its complete one may be of any
+// age, because a segment that is lost for good makes every later backup incomplete.
 func CheckLatest(path string) error {
 	completePath := filepath.Join(path, SnapshotName)
 	if _, err := os.Stat(completePath + incompleteSuffix); err != nil {
-		return nil // Open reports an unreadable path.
+		return checkNotEmpty(path)
 	}
 	return fmt.Errorf("the latest backup in %s lacks a part of the history: pass %s to restore it, or %s for the "+
 		"last complete one, which lacks everything since", path, completePath+incompleteSuffix, completePath)

@@ -22,7 +22,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"fogsum.example/fogsum/internal/center/consensus"
 	"fogsum.example/fogsum/internal/center/segment"
 	"fogsum.example/fogsum/internal/platform/atomicfile"
 	"fogsum.example/fogsum/internal/platform/filelock"
@@ -52,7 +51,7 @@ type Result struct {
 	SegmentCount, CopiedCount int
 	// UnlistedCount is the number of other files that a directory keeps, because the center lacks their records.
 	UnlistedCount int
-	// PreviousPath, unless empty, is the subdirectory with the earlier backup, which this one does not continue.
+	// PreviousPath, unless empty, is the new path of the earlier backup, which this one does not continue.
 	PreviousPath string
 }
 
@@ -66,11 +65,11 @@ func Write(path string, center Center) (Result, error) {
 	return writeFile(path, center)
 }
 
-func (c Center) takeSnapshot(path string) (summary consensus.BackupSummary, manifest Manifest, err error) {
-	if err := c.WriteSnapshot(path); err != nil {
-		return summary, manifest, err
+func (c Center) takeSnapshot(path string) (taken snapshot, err error) {
+	if err = c.WriteSnapshot(path); err == nil {
+		taken.BackupSummary, taken.Manifest, err = ReadManifest(path)
 	}
-	return ReadManifest(path)
+	return taken, err
 }
 
 // copySegments stores each of digests that store lacks, and then calls handle for it. It continues after a segment
@@ -83,7 +82,9 @@ func (c Center) copySegments(
 	for _, digest := range digests {
 		if store.HasIntact(digest) {
 			continue
-		} else if err := store.Fetch(digest, c.Sources, segment.Unpaced); err != nil {
+		} else if err := store.Fetch(digest, c.Sources, segment.Unpaced); errors.Is(err, segment.ErrNotStored) {
+			return result, nil, err
+		} else if err != nil {
 			failures = append(failures, err)
 		} else if err := handle(digest); err != nil {
 			return result, nil, err
@@ -112,53 +113,29 @@ func writeDirectory(path string, center Center) (result Result, err error) {
 	}
 	store, partialPath := segment.NewStore(vfs.Default, path), filepath.Join(path, SnapshotName+".partial")
 	defer func() { _ = os.Remove(partialPath) }() // After a success it is gone.
-	summary, manifest, err := center.takeSnapshot(partialPath)
-	digests := manifest.Digests
+	taken, err := center.takeSnapshot(partialPath)
+	digests, snapshotPath := taken.Digests, filepath.Join(path, SnapshotName)
 	if err = errors.Join(err, store.DeletePartial(), store.Sync()); err != nil {
 		return result, err
 	}
 	for range min(scrubCount, len(digests)) {
 		_ = store.Verify(digests[rand.IntN(len(digests))], segment.Unpaced) // A damaged file is then fetched again.
 	}
-	result, missingErr, _ := center.copySegments(digests, store, func(segment.Digest) error { return nil })
-	if missingErr != nil {
-		return result, keepIncomplete(partialPath, filepath.Join(path, SnapshotName), missingErr)
-	} else if result.PreviousPath, err = preservePrevious(path, summary); err != nil {
+	result, missingErr, err := center.copySegments(digests, store, func(segment.Digest) error { return nil })
+	if err != nil {
 		return result, err
-	} else if err := renameDurably(partialPath, filepath.Join(path, SnapshotName)); err != nil {
+	} else if _, err := taken.preserveInDirectory(snapshotPath + incompleteSuffix); err != nil {
+		return result, err
+	} else if missingErr != nil {
+		return result, keepIncomplete(partialPath, snapshotPath, missingErr)
+	} else if result.PreviousPath, err = taken.preserveInDirectory(snapshotPath); err != nil {
+		return result, err
+	} else if err := renameDurably(partialPath, snapshotPath); err != nil {
 		return result, err
 	}
-	_ = os.Remove(filepath.Join(path, SnapshotName+incompleteSuffix)) // Most often there is none.
-	result.UnlistedCount, err = manifest.DeleteRedundant(store, nil)
+	_ = os.Remove(snapshotPath + incompleteSuffix) // Most often there is none.
+	result.UnlistedCount, err = taken.DeleteRedundant(store, nil)
 	return result, err
-}
-
-// preservePrevious moves the backup in path to a subdirectory, which it returns, unless next continues that backup.
-// After a restore or a second bootstrap, it may have the only copy of rosters and outcomes.
-func preservePrevious(path string, next consensus.BackupSummary) (previousPath string, err error) {
-	snapshotPath := filepath.Join(path, SnapshotName)
-	summary, manifest, err := ReadManifest(snapshotPath)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, consensus.ErrInvalidBackup) ||
-		err == nil && summary.Cluster == next.Cluster && summary.Index <= next.Index {
-		return "", nil
-	} else if err != nil {
-		return "", err
-	}
-	previousPath = filepath.Join(path, fmt.Sprintf("previous-%016x-%d", summary.Cluster, summary.Index))
-	if err := errors.Join(os.MkdirAll(previousPath, 0o700), atomicfile.SyncDirectory(path)); err != nil {
-		return "", err
-	}
-	source := Reader{Stores: []*segment.Store{segment.NewStore(vfs.Default, path)}}
-	target := segment.NewStore(vfs.Default, previousPath)
-	for _, digest := range manifest.Digests {
-		if target.HasIntact(digest) {
-			continue
-		} else if err := source.ImportSegment(digest, target); err != nil && !errors.Is(err, segment.ErrMissing) &&
-			!errors.Is(err, segment.ErrDamaged) {
-			return "", err
-		}
-	}
-	return previousPath, renameDurably(snapshotPath, filepath.Join(previousPath, SnapshotName))
 }
 
 // checkDirectory refuses a directory whose segments/ belongs to a center node or an archive.
@@ -195,12 +172,18 @@ func writeFile(path string, center Center) (result Result, err error) {
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(staging)) }()
 	snapshotPath, zipPath := filepath.Join(staging, SnapshotName), filepath.Join(staging, "backup.zip")
-	_, manifest, err := center.takeSnapshot(snapshotPath)
-	digests := manifest.Digests
+	taken, err := center.takeSnapshot(snapshotPath)
+	digests := taken.Digests
+	replaceFile := func(newPath string) (_ Result, err error) {
+		if result.PreviousPath, err = taken.preserveFile(path); err != nil {
+			return result, err
+		}
+		return result, renameDurably(newPath, path)
+	}
 	if err != nil {
 		return result, err
 	} else if len(digests) == 0 {
-		return result, renameDurably(snapshotPath, path)
+		return replaceFile(snapshotPath)
 	}
 	var missingErr error
 	if err := atomicfile.Stream(zipPath, 0o600, func(output io.Writer) (err error) {
@@ -214,10 +197,12 @@ func writeFile(path string, center Center) (result Result, err error) {
 		return errors.Join(err, writer.Close())
 	}); err != nil {
 		return result, err
-	} else if missingErr != nil {
-		return result, keepIncomplete(zipPath, path, missingErr)
+	} else if missingErr == nil {
+		return replaceFile(zipPath)
+	} else if _, err := taken.preserveFile(path + incompleteSuffix); err != nil {
+		return result, err
 	}
-	return result, renameDurably(zipPath, path)
+	return result, keepIncomplete(zipPath, path, missingErr)
 }
 
 func getEntryName(digest segment.Digest) string { return segment.DirectoryName + "/" + digest.String() }

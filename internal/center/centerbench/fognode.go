@@ -65,6 +65,7 @@ type task struct {
 
 func startFogNode(d *driver, c *config.Fog) *fogNode {
 	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
+	schemetest.Must(0, os.MkdirAll(c.DataDirectory, 0o700))
 	f := &fogNode{
 		driver: d, number: c.Node, pool: schemetest.Must(fog.NewCenterPool(c, d.newHost(), logger)),
 		tasks:    map[centerclient.Key]task{},

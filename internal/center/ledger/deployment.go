@@ -34,6 +34,9 @@ func (u *update) adoptDeployment(command *ledgerpb.Command) error {
 	if err := u.timing.Validate(); err != nil {
 		return Rejectf("command is malformed: %v", err)
 	}
+	if u.AwaitsBootstrapID() {
+		u.Metadata.BootstrapId = command.BootstrapId
+	}
 	if len(u.Metadata.DeploymentId) == 0 {
 		u.Metadata.DeploymentId = command.DeploymentId
 	}

@@ -84,6 +84,8 @@ type Rejection struct {
 	Message string
 	// IsTransient is true if the same request may succeed later.
 	IsTransient bool
+	// requiredVersion, unless zero, is the cluster version for whose lack the request is invalid.
+	requiredVersion clusterversion.Version
 }
 
 func (r *Rejection) Error() string { return r.Message }

@@ -8,6 +8,7 @@ package ledger
 //   - A node stops at an entry or snapshot of a version that it does not support.
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"fogsum.example/fogsum/internal/protocol/clusterversion"
@@ -34,7 +35,7 @@ func (s *State) HasVersion(required clusterversion.Version) bool {
 // A proposer calls it before it proposes a command or field of that version.
 func (s *State) RequireVersion(required clusterversion.Version, feature string) error {
 	if err := s.GetVersion().Require(required, feature); err != nil {
-		return Rejectf("%v", err)
+		return &Rejection{Message: err.Error(), requiredVersion: required}
 	}
 	return nil
 }
@@ -43,6 +44,9 @@ func (s *State) RequireVersion(required clusterversion.Version, feature string) 
 func (l *Ledger) EncodeCommand(command *ledgerpb.Command, now time.Time) []byte {
 	d, version := l.signer.Deployment, l.GetState().GetVersion()
 	command.NowUnixMs, command.DeploymentId, command.Timing = now.UnixMilli(), d.ID, encodeTiming(d.Timing)
+	if l.GetState().AwaitsBootstrapID() {
+		command.BootstrapId = rand.Uint64() | 1
+	}
 	if command.GetFinalize() != nil {
 		version = clusterversion.Latest
 	}

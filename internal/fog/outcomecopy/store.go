@@ -12,6 +12,8 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 
@@ -42,6 +44,12 @@ type store struct {
 	fileMutex sync.Mutex
 	// names lists the files in ascending order.
 	names []string
+}
+
+// HasCopies reports whether a fog node has stored a copy in dataDirectory.
+func HasCopies(dataDirectory string) bool {
+	entries, _ := os.ReadDir(filepath.Join(dataDirectory, directoryName)) // openStore reports an error.
+	return len(entries) > 0
 }
 
 func openStore(fileSystem vfs.FS, dataDirectory string, logger *slog.Logger) (*store, error) {
