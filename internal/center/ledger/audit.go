@@ -121,8 +121,10 @@ func (l *Ledger) ImportAuditRecords(tx keyvalue.Transaction, records []*rpc.Audi
 	defer l.Committed(0)
 	_, err = l.runUpdate(tx, func(u *update) error {
 		for _, record := range records {
-			if !u.HasVersion(clusterversion.V5) || record.Position.GetHistory() >= u.Metadata.History {
+			if record.Position.GetHistory() >= u.Metadata.History {
 				continue
+			} else if err := u.raiseRestoredVersion(clusterversion.V5); err != nil {
+				return err
 			}
 			// A record whose segment is unavailable is stored again, and a reader omits the repetition.
 			stored, err := findAuditValue(tx, tx, manifest, makeAuditKey(record.Position))

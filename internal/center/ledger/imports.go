@@ -78,8 +78,8 @@ func (i outcomeImport) importOutcome(item *ledgerpb.ImportedOutcome) error {
 }
 
 // importSite gives group the site of item, from its interval until the next outcome, the next site change,
-// or the end of the hold if totals have settled since. An empty field of item, as in a log entry of an earlier
-// release, changes nothing.
+// or the end of the hold if totals have settled since. After a restore that has undone changes, that site may be one
+// of them, so only its interval gets it. An empty field of item, as in an earlier release's entry, changes nothing.
 func (i outcomeImport) importSite(group *Group, item *ledgerpb.ImportedOutcome) error {
 	history := site.BuildHistory(i.ListSiteChanges(group))
 	current := *history.FindSite(item.Interval)
@@ -101,12 +101,23 @@ func (i outcomeImport) importSite(group *Group, item *ledgerpb.ImportedOutcome) 
 	}
 	i.insertSiteChange(group, change)
 	changedHistory := site.BuildHistory(group.SiteChanges)
+	endSite := func(interval uint32) {
+		i.insertSiteChange(group,
+			subtractSite(group, interval, *history.FindSite(interval), *changedHistory.FindSite(interval)))
+	}
+	if i.Metadata.HasUndoneChanges {
+		endSite(item.Interval + 1)
+		if changedHistory.FindSite(item.Interval).FirstInterval < item.Interval { // It extends the previous import's.
+			group.SiteChanges = slices.DeleteFunc(group.SiteChanges,
+				func(entry *rpc.SiteChange) bool { return entry.FirstInterval == item.Interval })
+		}
+		return nil
+	}
 	for interval := item.Interval + 1; interval <= i.Metadata.LatestInterval; interval++ {
 		if _, exists, err := i.findRecord(group.Number, interval); err != nil {
 			return err
 		} else if exists || !group.IsHeld(interval) {
-			i.insertSiteChange(group,
-				subtractSite(group, interval, *history.FindSite(interval), *changedHistory.FindSite(interval)))
+			endSite(interval)
 			break
 		}
 	}

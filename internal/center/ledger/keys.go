@@ -36,6 +36,7 @@ const (
 	// sequence of a segment's last feed entry: its digest, or nothing if those entries are deleted
 	prefixSealedFeed      = 0x33
 	prefixProposedSegment = 0x34 // ledgerpb.Segment
+	prefixSegmentSites    = 0x35 // neighborhood: a ledgerpb.Group with its site_changes, only in a segment
 	prefixAudit           = 0x38 // history, sequence: rpc.AuditRecord
 	prefixAuditRead       = 0x39 // hour, read key: nothing
 )

@@ -142,22 +142,6 @@ func (h Holdings) hasRoster(key, encoded []byte) (bool, error) {
 	return bytes.Equal(sealed.Hash, hash[:]) && isListed && h.HasFile(sealed.Segment), err
 }
 
-// ScanSegmentOutcomes passes each outcome of file to visit, without its site.
-func ScanSegmentOutcomes(file keyvalue.Reader, visit func(*ledgerpb.ImportedOutcome) error) error {
-	if header, err := readSegmentHeader(file); header == nil {
-		return err
-	}
-	return scanRange(file, makeKey(prefixOutcome), makeKey(prefixOutcome+1), func(key, value []byte) error {
-		neighborhood, interval, err := parseOutcomeKey(key)
-		if err != nil {
-			return err
-		}
-		return visit(&ledgerpb.ImportedOutcome{
-			Neighborhood: neighborhood, Interval: interval, Record: bytes.Clone(value),
-		})
-	})
-}
-
 // HasOutcome reports whether the ledger has an outcome, or its retention has deleted that. It opens no segment.
 func HasOutcome(reader keyvalue.Reader, neighborhood, interval uint32) (bool, error) {
 	if _, found, err := reader.Get(makeOutcomeKey(neighborhood, interval)); found || err != nil {

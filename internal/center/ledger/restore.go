@@ -9,7 +9,7 @@ package ledger
 //   - No token of the backup is valid, because any may have been revoked since, unless the operator knows better.
 
 import (
-	"errors"
+	"cmp"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -17,7 +17,6 @@ import (
 	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/center/site"
 	"fogsum.example/fogsum/internal/protocol/clusterversion"
-	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
@@ -94,6 +93,10 @@ type Restoration struct {
 	// LaterChanges are those that the previous center accepted after the restored state, in order. Restore
 	// takes their rosters and their new definitions, because meters never return to an earlier roster.
 	LaterChanges []*rpc.ApplyRequest
+	// Later is the state after LaterChanges, or nil if that is unknown.
+	Later *State
+	// AwaitsChanges means that calls of AddRestoredChange follow, and then one of ExpireRestored.
+	AwaitsChanges bool
 	// HasEveryChange means that the state has the rosters and routes that the meters hold.
 	HasEveryChange bool
 	// HasArchive is false if the archive may be lost, so that changes must not wait for it until it reports.
@@ -110,7 +113,8 @@ func (l *Ledger) Restore(tx keyvalue.Transaction, restoration Restoration) (*Res
 		return nil, err
 	}
 	return l.runUpdate(tx, func(u *update) error {
-		if err := (migration{u}).convertRecords(uint32(u.GetVersion())); err != nil {
+		version := max(u.GetVersion(), cmp.Or(restoration.Later, u.State).GetVersion()) // No finalization is undone.
+		if err := (migration{u}).convertRecords(uint32(version)); err != nil {
 			return err
 		}
 		u.now = restoration.Now
@@ -122,10 +126,27 @@ func (l *Ledger) Restore(tx keyvalue.Transaction, restoration Restoration) (*Res
 func (l *Ledger) AddRestoredChange(tx keyvalue.Transaction, change *rpc.ApplyRequest, now time.Time) (*Result, error) {
 	return l.runUpdate(tx, func(u *update) error {
 		u.now = now
-		err := u.restoreChange(change)
-		u.holdStoppedIntervals()
-		return err
+		return u.restoreChange(change, nil)
 	})
+}
+
+// ExpireRestored follows the last AddRestoredChange. Result.Count is the number of intervals held.
+func (l *Ledger) ExpireRestored(tx keyvalue.Transaction) (*Result, error) {
+	defer l.Committed(0)
+	return l.runUpdate(tx, func(u *update) error {
+		u.holdStoppedIntervals()
+		return nil
+	})
+}
+
+// raiseRestoredVersion finalizes a restored ledger, once its input shows that the previous center had version.
+func (u *update) raiseRestoredVersion(version clusterversion.Version) error {
+	if u.HasVersion(version) {
+		return nil
+	}
+	err := migration{u}.convertRecords(uint32(version))
+	u.holdIntervals(u.Metadata.StoppedBefore)
+	return err
 }
 
 // ImportRestored is the command ImportOutcomes for a ledger that stays in PhaseRestored.
@@ -134,9 +155,10 @@ func (l *Ledger) ImportRestored(tx keyvalue.Transaction, request *ledgerpb.Impor
 }
 
 // RevertSites follows ImportRestored, which has continued the site of each neighborhood's last imported outcome.
-// It gives the intervals after the stop the sites that they have in previous.
+// It gives the intervals after the stop the sites that they have in previous, whatever copies follow.
 func (l *Ledger) RevertSites(tx keyvalue.Transaction, previous *State) error {
 	_, err := l.runUpdate(tx, func(u *update) error {
+		u.Metadata.HasUndoneChanges = u.HasVersion(clusterversion.V6)
 		interval := max(u.Metadata.StoppedBefore, u.Metadata.LatestInterval+1)
 		for number, group := range u.clone().Groups() {
 			expected := *site.BuildHistory(previous.ListSiteChanges(previous.GetGroup(number))).FindSite(interval)
@@ -165,17 +187,20 @@ func (u *update) finishRestore(restoration Restoration) error {
 		u.keepGenerations(previous)
 	}
 	u.Metadata.IsRestorePending, u.Metadata.StoppedBefore = true, heldBefore
+	u.Metadata.HasUndoneChanges = u.Metadata.HasUndoneChanges && restoration.HasEveryChange
 	u.holdIntervals(heldBefore) // A reset in a later change would withhold the frozen totals.
 	var fogNodes []*rpc.FogNode // A new mesh can have the replicas of any earlier change.
 	for _, change := range restoration.LaterChanges {
 		fogNodes = append(fogNodes, change.FogNodes...)
 		if err := u.restoreChange(&rpc.ApplyRequest{
 			FogNodes: fogNodes, Meshes: change.Meshes, Neighborhoods: change.Neighborhoods, Rosters: change.Rosters,
-		}); err != nil {
+		}, restoration.Later); err != nil {
 			return err
 		}
 	}
-	u.holdStoppedIntervals()
+	if !restoration.AwaitsChanges {
+		u.holdStoppedIntervals()
+	}
 	segmentUpdate{u}.withdrawProposal() // The nodes that have confirmed it are gone.
 	if !restoration.KeepsTokens {
 		u.result.RevokedTokens, u.Tokens = u.Tokens, nil
@@ -192,7 +217,8 @@ func (u *update) finishRestore(restoration Restoration) error {
 	return nil
 }
 
-// holdStoppedIntervals holds the intervals before the stop, and abandons those that no meter keeps.
+// holdStoppedIntervals holds the intervals before the stop, and abandons those that no meter keeps. It follows the last
+// restored roster, which may take effect in one of those.
 func (u *update) holdStoppedIntervals() {
 	heldBefore := u.Metadata.StoppedBefore
 	u.holdIntervals(heldBefore)
@@ -275,68 +301,6 @@ func (g *Group) advanceResync(interval uint32) {
 		g.RouteVersion++
 		g.ConfigVersion++
 	}
-}
-
-// selectAdditions copies the definitions of change, because their application modifies them.
-func selectAdditions(change *rpc.ApplyRequest) *rpc.ApplyRequest {
-	additions := proto.CloneOf(&rpc.ApplyRequest{
-		FogNodes: change.FogNodes, Meshes: change.Meshes, Neighborhoods: change.Neighborhoods,
-	})
-	additions.Rosters = change.Rosters
-	return additions
-}
-
-// restoreChange stores what the previous center accepted at some time after the backup.
-func (u *update) restoreChange(change *rpc.ApplyRequest) error {
-	findEarliestChange := func(group *Group) uint32 {
-		if len(group.Rosters) == 0 {
-			return 0
-		}
-		return group.findFirstUnusedInterval()
-	}
-	if err := u.applyChange(u.selectMissing(change), findEarliestChange); err != nil {
-		return err
-	}
-	if err := applyEachRoster(change.Rosters, func(next, following *roster.Roster) error {
-		if err := (segmentUpdate{u}).unsealForRestore(next); err != nil {
-			return err
-		}
-		// A reset reads the earlier rosters from tx, which a failed restore discards.
-		err := errors.Join(u.putRoster(next, following, findEarliestChange), u.flushWrites())
-		u.writes = nil
-		return err
-	}); err != nil {
-		return err
-	}
-	return u.checkRosterOrder()
-}
-
-// selectMissing returns the definitions that the rosters of change need
-// and s lacks. change may predate the backup, so it replaces no definition.
-func (s *State) selectMissing(change *rpc.ApplyRequest) *rpc.ApplyRequest {
-	missing, isReplica := &rpc.ApplyRequest{}, make(map[uint32]bool)
-	for _, neighborhood := range change.Neighborhoods {
-		if s.GetGroup(neighborhood.Number) == nil {
-			missing.Neighborhoods = append(missing.Neighborhoods, neighborhood)
-			for _, node := range neighborhood.Replicas {
-				isReplica[node] = true
-			}
-		}
-	}
-	for _, mesh := range change.Meshes {
-		if s.GetMesh(mesh.Number) == nil {
-			missing.Meshes = append(missing.Meshes, mesh)
-			for _, node := range mesh.Replicas {
-				isReplica[node] = true
-			}
-		}
-	}
-	for _, definition := range change.FogNodes {
-		if isReplica[definition.Node] && s.GetFogNode(definition.Node) == nil {
-			missing.FogNodes = append(missing.FogNodes, definition)
-		}
-	}
-	return missing
 }
 
 // raiseCounters moves the counters of group above those of the previous center.

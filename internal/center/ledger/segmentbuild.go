@@ -1,6 +1,6 @@
 package ledger
 
-// A segment has the keys and values that its outcomes and feed entries had in the database, and then a summary.
+// A segment has the keys and values that its outcomes and feed entries had in the database, their sites, and a summary.
 // One of rosters or of audit records has their keys and values alone.
 
 import (
@@ -13,8 +13,7 @@ import (
 
 	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/center/segment/summary"
-	"fogsum.example/fogsum/internal/center/site"
-	"fogsum.example/fogsum/internal/protocol/outcome"
+	"fogsum.example/fogsum/internal/protocol/clusterversion"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
 
@@ -36,7 +35,7 @@ func (s *State) PlanSegment(reader keyvalue.Reader, length, end uint32) (*ledger
 		}
 		plan := &ledgerpb.Segment{
 			From: max(interval-interval%length, from), To: interval - interval%length + length,
-			Sequence: s.CountOutcomes(), FeedAfter: state.FeedSealedUntil,
+			Sequence: s.CountOutcomes(), FeedAfter: state.FeedSealedUntil, HasSites: s.HasVersion(clusterversion.V6),
 		}
 		others, err := readManifest(reader, plan.From, plan.To)
 		if err != nil {
@@ -102,13 +101,19 @@ func (s *State) BuildSegment(
 	} else if plan.LacksMeterLists {
 		return copyWithoutMeterLists(reader, plan, add)
 	}
-	sums, err := s.copyOutcomes(reader, plan, add)
+	sites := segmentSites{}
+	sums, err := s.copyOutcomes(reader, plan, sites, add)
 	if err != nil {
 		return nil, err
 	}
 	built.Cells = sums.GetCells().Encode()
 	if built.FeedUntil, err = copyFeed(reader, plan, add); err != nil {
 		return nil, err
+	}
+	if built.HasSites = plan.HasSites; plan.HasSites {
+		if err := sites.writeRecords(add); err != nil {
+			return nil, err
+		}
 	}
 	return built, sums.WriteRecords(add)
 }
@@ -118,15 +123,16 @@ func (s *State) BuildSegment(
 func (s *State) Summarize(
 	reader keyvalue.Reader, from, to uint32, visit func(key, value []byte) error,
 ) (*summary.Builder, error) {
-	return s.copyOutcomes(reader, &ledgerpb.Segment{From: from, To: to, Sequence: s.CountOutcomes()}, visit)
+	plan := &ledgerpb.Segment{From: from, To: to, Sequence: s.CountOutcomes()}
+	return s.copyOutcomes(reader, plan, segmentSites{}, visit)
 }
 
 func (s *State) copyOutcomes(
-	reader keyvalue.Reader, plan *ledgerpb.Segment, add func(key, value []byte) error,
+	reader keyvalue.Reader, plan *ledgerpb.Segment, sites segmentSites, add func(key, value []byte) error,
 ) (*summary.Builder, error) {
-	sums, sites := summary.NewBuilder(plan.From, plan.To), map[uint32]site.History{}
+	sums := summary.NewBuilder(plan.From, plan.To)
+	addOutcome := s.newOutcomeAdder(sums, sites)
 	var isLater map[FeedEntry]bool
-	var parsed outcome.Outcome
 	lower, upper := makeOutcomeBound(plan.From), makeOutcomeBound(plan.To)
 	return sums, scanRange(reader, lower, upper, func(key, value []byte) error {
 		if isLater == nil { // The scan's view is fixed by now, so the feed has each of its outcomes.
@@ -142,19 +148,9 @@ func (s *State) copyOutcomes(
 		neighborhood, interval, err := parseOutcomeKey(key)
 		if err != nil || isLater[FeedEntry{neighborhood, interval}] {
 			return err
-		} else if _, err := parsed.Cut(neighborhood, interval, value); err != nil {
+		} else if err := addOutcome(neighborhood, interval, value); err != nil {
 			return err
 		}
-		history := sites[neighborhood]
-		if history == nil {
-			group := s.GetGroup(neighborhood)
-			if group == nil {
-				return fmt.Errorf("neighborhood %d does not exist", neighborhood)
-			}
-			history = site.BuildHistory(s.ListSiteChanges(group))
-			sites[neighborhood] = history
-		}
-		sums.AddOutcome(&parsed, history.FindSite(interval))
 		return add(key, value)
 	})
 }

@@ -159,8 +159,12 @@ func (r *Replica) Finish(options Options, later *Replica, issueHistory HistoryIs
 	restoration := ledger.Restoration{
 		Stopped: options.Stopped, Now: now, LaterChanges: latest.Changes, KeepsTokens: options.KeepsTokens,
 		IsDrill:        options.IsDrill,
+		AwaitsChanges:  len(options.SignedFiles) > 0,
 		HasEveryChange: issueHistory != nil && later == nil,
 		HasArchive:     issueHistory != nil && latest.service.Ledger().GetState().Metadata.Recovery.GetHasArchive(),
+	}
+	if later != nil {
+		restoration.Later = later.service.Ledger().GetState()
 	}
 	if options.Stopped.IsZero() {
 		if restoration.Stopped = latest.findStopTime(); restoration.Stopped.After(now) {
@@ -183,9 +187,9 @@ func (r *Replica) Finish(options Options, later *Replica, issueHistory HistoryIs
 	}
 	if result.Result, err = r.service.Restore(r.tx, restoration); err != nil {
 		return nil, err
-	} else if later == nil {
+	} else if restoration.AwaitsChanges {
 		err = r.addSignedFiles(options.SignedFiles, result, now)
-	} else {
+	} else if later != nil {
 		err = r.salvageOutcomes(before, later, result)
 	}
 	if err != nil {
@@ -200,6 +204,10 @@ func (r *Replica) Finish(options Options, later *Replica, issueHistory HistoryIs
 		for _, group := range result.State.Groups() {
 			result.Count += int(group.CountHeld())
 		}
+	}
+	if version := result.State.GetVersion(); version > before.GetVersion() {
+		result.Warnings = append(result.Warnings, fmt.Sprintf("the previous center had finalized an upgrade since, so "+
+			"the restored one has cluster version %d, and not %d", version, before.GetVersion()))
 	}
 	return result, nil
 }
@@ -222,16 +230,18 @@ func (r *Replica) salvageOutcomes(before *ledger.State, later *Replica, result *
 func (r *Replica) addSignedFiles(files []SignedFile, result *Result, now time.Time) error {
 	for _, file := range files {
 		change, err := file.BuildChange(r.service)
-		var added *ledger.Result
 		if err == nil {
-			added, err = r.service.AddRestoredChange(r.tx, change, now)
+			_, err = r.service.AddRestoredChange(r.tx, change, now)
 		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", file.Path, err)
 		}
-		result.State, result.Count = added.State, added.Count
 	}
-	return nil
+	expired, err := r.service.Ledger().ExpireRestored(r.tx)
+	if err == nil {
+		result.Count = expired.Count
+	}
+	return err
 }
 
 // checkRosters fails unless restored has the latest rosters of later. Meters would report under no other.

@@ -115,5 +115,11 @@ func (r *Replica) importUnlisted(result *Result) error {
 			"cannot be verified, so keep those files, and repeat the restore with any missing --rosters; the first: %v",
 			importer.InvalidCount, importer.FirstFailure))
 	}
+	if importer.MovedCount > 0 {
+		result.Warnings = append(result.Warnings, fmt.Sprintf("%d outcomes in segments from before cluster version 6 "+
+			"are not imported, because a feeder or substation has changed since the backup. Fog nodes return those of "+
+			"the last 7 days. For older ones, restore without those files, repeat the changes before any fog node "+
+			"runs, take a backup, and restore that with --segments", importer.MovedCount))
+	}
 	return nil
 }

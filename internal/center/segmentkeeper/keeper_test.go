@@ -20,6 +20,7 @@ import (
 	"fogsum.example/fogsum/internal/center/segment"
 	"fogsum.example/fogsum/internal/center/segmentkeeper"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/protocol/clusterversion"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/rpc"
@@ -42,9 +43,11 @@ type fixture struct {
 	feed []outcome.Outcome
 }
 
-func newFixture(seed uint64) *fixture {
-	f := &fixture{random: rand.New(rand.NewPCG(seed, 0)), Center: centertest.NewProvisionedCenter(
-		centertest.NewSpec(0, 10), centertest.NewSpec(1, 10), centertest.NewSpec(2, 10))}
+func newFixture(seed uint64) *fixture { return newFixtureAtVersion(clusterversion.Latest, seed) }
+
+func newFixtureAtVersion(version clusterversion.Version, seed uint64) *fixture {
+	f := &fixture{random: rand.New(rand.NewPCG(seed, 0)), Center: centertest.NewCenterAtVersion(version,
+		centertest.NewFleet(), centertest.NewSpec(0, 10), centertest.NewSpec(1, 10), centertest.NewSpec(2, 10))}
 	f.createKeepers(nil)
 	f.setPolicy(&rpc.HistoryPolicy{SegmentLength: 8})
 	return f
@@ -301,11 +304,15 @@ func TestNothingIsSealedBeforeTheFinalization(t *testing.T) {
 
 // Every node and every later release must build the same records from the same log.
 func TestDigestIsStable(t *testing.T) {
-	f := newFixture(1)
-	f.addIntervals(first, first+13)
-	const expected = "2d016e5ba458bbd82bee78ed95a368c88087c778a3ecff7ed440384deceb37a3"
-	if actual := fmt.Sprintf("%x", f.planCommand(0).GetSegment().GetPropose().Digest); actual != expected {
-		t.Errorf("the digest is %s, expected %s", actual, expected)
+	for version, expected := range map[clusterversion.Version]string{
+		clusterversion.V5: "2d016e5ba458bbd82bee78ed95a368c88087c778a3ecff7ed440384deceb37a3",
+		clusterversion.V6: "a763fc95215e451033508dc5b029d1b48fc84b244a413ab2021f4b40175be16f",
+	} {
+		f := newFixtureAtVersion(version, 1)
+		f.addIntervals(first, first+13)
+		if actual := fmt.Sprintf("%x", f.planCommand(0).GetSegment().GetPropose().Digest); actual != expected {
+			t.Errorf("the digest under version %d is %s, expected %s", version, actual, expected)
+		}
 	}
 }
 

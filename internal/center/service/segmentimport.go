@@ -18,6 +18,8 @@ type SegmentImporter struct {
 	Transaction keyvalue.Transaction
 
 	NewCount, InvalidCount int
+	// MovedCount is the number of outcomes that were skipped, because their feeder or substation is unknown.
+	MovedCount int
 	// FirstFailure is the error of the first invalid outcome.
 	FirstFailure error
 }
@@ -25,9 +27,13 @@ type SegmentImporter struct {
 // ImportFile imports the valid outcomes of file that the ledger lacks, also those before a failed read.
 func (i *SegmentImporter) ImportFile(file keyvalue.Reader) error {
 	var items []*ledgerpb.ImportedOutcome
-	err := ledger.ScanSegmentOutcomes(file, func(item *ledgerpb.ImportedOutcome) error {
+	state := i.Service.ledger.GetState()
+	err := state.ScanSegmentOutcomes(file, func(item *ledgerpb.ImportedOutcome, isMoved bool) error {
 		if exists, err := ledger.HasOutcome(i.Transaction, item.Neighborhood, item.Interval); exists || err != nil {
 			return err
+		} else if isMoved {
+			i.MovedCount++
+			return nil
 		} else if items = append(items, item); len(items) < salvageBatchCount {
 			return nil
 		}

@@ -157,6 +157,18 @@ func (b *Builder) WriteRecords(add func(key, value []byte) error) error {
 	return nil
 }
 
+// FindDifferentGroups ends the summary, and returns those of its groups that have other sums in records.
+func (b *Builder) FindDifferentGroups(records keyvalue.Reader) (map[Group]bool, error) {
+	isDifferent := map[Group]bool{}
+	return isDifferent, b.WriteRecords(func(key, value []byte) error {
+		stored, _, err := records.Get(key)
+		if name, _, _ := bytes.Cut(key[2:], []byte{0}); !bytes.Equal(stored, value) {
+			isDifferent[Group{GroupKind(key[1]), string(name)}] = true
+		}
+		return err
+	})
+}
+
 // encodeGaps sorts gaps, and returns three uvarints for each: the rise of the interval, the neighborhood and
 // the reason.
 func encodeGaps(gaps []Gap, previous uint32) (encoded []byte) {
