@@ -102,6 +102,8 @@ Events are printed as JSON lines.`,
 	command.MarkFlagsMutuallyExclusive("readings", "p1")
 	flags.BoolVar(&process.AcceptsRegisters, "accept-registers", false,
 		"with --p1, take the first telegram's registers as right, even if they contradict the stored ones")
+	flags.BoolVar(&process.IsNotCumulative, "not-cumulative", false,
+		"state that each value of the lines or the file is one interval's energy, even if it is large and never falls")
 	flags.BoolVar(&process.Config.MeasuresReactive, "reactive", false,
 		"also read reactive energy; it is reported only in a neighborhood whose roster asks for it")
 	flags.Int64Var(&process.Config.MaxReadingWh, "max-reading-wh", meter.DefaultMaxReadingWh,

@@ -46,6 +46,10 @@ func (l *eventLog) writeEvent(event meter.Event) {
 	if event.Err != nil {
 		line.Reason = event.Err.Error()
 	}
+	l.writeLine(line)
+}
+
+func (l *eventLog) writeLine(line eventLine) {
 	l.mutex.Lock()
 	if l.queue = append(l.queue, line); len(l.queue) > maxQueuedEvents {
 		l.queue = l.queue[1:]

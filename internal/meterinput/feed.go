@@ -29,6 +29,8 @@ type feeder struct {
 	readClocks    func() meter.Time
 	handleRefusal func(error)
 	exitsWhenDone bool
+	// hasRaisedRange means that Config.MaxReadingWh exceeds its default.
+	isNotCumulative, hasRaisedRange bool
 }
 
 // Feed passes the source's readings to client, until the source ends, ctx is done or the
@@ -37,6 +39,7 @@ func (p *Process) Feed(ctx context.Context, client Recorder, handleRefusal func(
 	f := &feeder{
 		format: format{p.Config.Deployment.Timing, p.Location, p.Config.MeasuresReactive}, client: client,
 		readClocks: p.ReadClocks, handleRefusal: handleRefusal, exitsWhenDone: p.ExitWhenDone,
+		isNotCumulative: p.IsNotCumulative, hasRaisedRange: p.Config.MaxReadingWh > meter.DefaultMaxReadingWh,
 	}
 	if p.ReadingsPath != "" {
 		return f.feedFile(ctx, p.ReadingsPath)
@@ -61,6 +64,10 @@ func (f *feeder) reportError(position string, err error) error {
 		f.handleRefusal(fmt.Errorf("%s: %w", position, err))
 	}
 	return nil
+}
+
+func (f format) formatPosition(interval uint32) string {
+	return "interval " + f.timing.StartTime(interval).Format(time.RFC3339)
 }
 
 // dropInvalidVarh removes a Varh that is out of range from reading, and returns why. The active energy is then still

@@ -45,6 +45,9 @@ func (f *feeder) feedFile(ctx context.Context, path string) error {
 	if err != nil {
 		return fmt.Errorf("%w; nothing was recorded", err)
 	}
+	if err := f.checkNotCumulative(samples); err != nil {
+		return fmt.Errorf("%s: %w; nothing was recorded", path, err)
+	}
 	for _, refusal := range refusals {
 		f.handleRefusal(refusal)
 	}

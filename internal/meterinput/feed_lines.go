@@ -34,19 +34,24 @@ type lineFeeder struct {
 	reader *bufio.Reader
 	// idleAt is a time at which the input had no line. A line may have waited since then, during a pause.
 	idleAt time.Time
-	// previous has the interval and the stamp of the last line without closed_at_s.
-	previous meter.Reading
+	lineStamps
+	filter cumulativeFilter
 }
 
 // feedLines records one reading per line of input, until its end. It continues after a bad line.
 func (f *feeder) feedLines(ctx context.Context, input io.Reader) error {
-	l := &lineFeeder{feeder: f, reader: bufio.NewReaderSize(input, maxLineSize), idleAt: time.Now()}
+	l := &lineFeeder{
+		feeder: f, reader: bufio.NewReaderSize(input, maxLineSize), idleAt: time.Now(),
+		filter: cumulativeFilter{feeder: f},
+	}
 	for lineNumber := 1; ; lineNumber++ {
 		position := fmt.Sprint("line ", lineNumber)
 		line, err := l.readLine(ctx)
 		switch {
 		case errors.Is(err, io.EOF):
-			return nil
+			return l.settleWaitingLines(false)
+		case errors.Is(err, errInputEnded):
+			lineNumber, err = lineNumber-1, nil
 		case errors.Is(err, errLongLine), errors.Is(err, errUnterminated):
 		case err != nil:
 			return fmt.Errorf("%s: %w", position, err)
@@ -67,31 +72,52 @@ func (f *feeder) feedLines(ctx context.Context, input io.Reader) error {
 
 func (l *lineFeeder) getTolerance() time.Duration { return max(l.timing.Interval/2, minStampTolerance) }
 
-// recordLine records the reading of line. Without closed_at_s its arrival is its stamp, so it must be near its close.
+// recordLine records the reading of line.
 func (l *lineFeeder) recordLine(line string) error {
 	reading, err := l.parseLine(line)
 	if err != nil {
 		return err
 	}
+	// A statement uses up no interval, so it needs no stamp, and is void if the interval gets a reading.
+	if reading.Outage > 0 && l.hasClosed(reading.Interval) {
+		if err := l.client.RecordOutage(reading.Interval); err != nil {
+			return err
+		}
+	}
 	reactiveErr := l.dropInvalidVarh(&reading)
-	now, closeTime, hasField := l.readClocks(), l.timing.CloseTime(reading.Interval), reading.ClosedAt != 0
-	age, tolerance := now.Wall.Sub(closeTime), l.getTolerance()
-	if !hasField {
-		reading.ClosedAt = l.estimateArrival(reading, now)
-		l.previous = meter.Reading{Interval: reading.Interval, ClosedAt: reading.ClosedAt}
+	if reading.ClosedAt == 0 {
+		err = l.stampLine(reading)
+	} else {
+		err = l.recordStampedLine(reading, true)
 	}
-	agreesWithStamp := func(age time.Duration) bool {
-		delay := age - (now.Monotonic - reading.ClosedAt)
-		return -l.timing.Interval/2 <= delay && delay <= tolerance
-	}
-	// The source may have its own clock, while the system clock is wrong.
+	return addRemedy(cmp.Or(err, reactiveErr))
+}
+
+// hasClosed reports whether interval has closed by the system clock or the center's time.
+func (l *lineFeeder) hasClosed(interval uint32) bool {
 	centerTime, found := l.client.EstimateCenterTime()
-	isTimely := agreesWithStamp(age) || found && agreesWithStamp(centerTime.Sub(closeTime))
-	switch {
-	case isTimely:
-	case age > tolerance && l.client.HasReading(reading.Interval):
+	return l.timing.IntervalAt(l.readClocks().Wall) > interval || found && l.timing.IntervalAt(centerTime) > interval
+}
+
+// isTimely reports whether the stamp of reading is near its close, by the system clock or the center's time. The source
+// may have its own clock, while the system clock is wrong.
+func (l *lineFeeder) isTimely(reading meter.Reading, now meter.Time) bool {
+	agreesWithStamp := func(present time.Time) bool {
+		delay := present.Sub(l.timing.CloseTime(reading.Interval)) - (now.Monotonic - reading.ClosedAt)
+		return -l.timing.Interval/2 <= delay && delay <= l.getTolerance()
+	}
+	centerTime, found := l.client.EstimateCenterTime()
+	return agreesWithStamp(now.Wall) || found && agreesWithStamp(centerTime)
+}
+
+// recordStampedLine records reading. Unless its line has the field closed_at_s, its stamp must be near its close.
+func (l *lineFeeder) recordStampedLine(reading meter.Reading, hasField bool) error {
+	now := l.readClocks()
+	switch age := now.Wall.Sub(l.timing.CloseTime(reading.Interval)); {
+	case l.isTimely(reading, now):
+	case age > l.getTolerance() && l.client.HasReading(reading.Interval):
 		// A line that is resent after a reboot has the stamp of another timer. It must not replace a held reading.
-		return addRemedy(l.client.CheckReading(reading))
+		return l.client.CheckReading(reading)
 	case hasField:
 	case age > 0:
 		return fmt.Errorf("%w, and it arrives %s after its close", errNoStamp, age.Round(time.Second))
@@ -99,22 +125,7 @@ func (l *lineFeeder) recordLine(line string) error {
 		return fmt.Errorf("%w: it closes in %s; interval_start must be that of an interval that has closed",
 			meter.ErrFuture, -age.Round(time.Second))
 	}
-	return addRemedy(cmp.Or(l.client.Record(reading), reactiveErr))
-}
-
-// estimateArrival returns the raw timer's value when the line of reading was written. After a stall of this process
-// that lies within the stall: one duration after the previous interval's line, which no wrong clock can alter, or
-// else where the system clock showed the close.
-func (l *lineFeeder) estimateArrival(reading meter.Reading, now meter.Time) time.Duration {
-	stall := time.Since(l.idleAt)
-	if stall <= l.getTolerance()/2 {
-		return now.Monotonic
-	}
-	arrival := now.Monotonic - now.Wall.Sub(l.timing.CloseTime(reading.Interval))
-	if reading.Interval == l.previous.Interval+1 {
-		arrival = l.previous.ClosedAt + reading.Duration
-	}
-	return min(max(arrival, now.Monotonic-stall), now.Monotonic)
+	return l.filter.recordReading(reading)
 }
 
 // readLine returns the next line, trimmed. It observes ctx and advances idleAt while it blocks.
@@ -123,7 +134,8 @@ func (l *lineFeeder) readLine(ctx context.Context) (string, error) {
 	result := make(chan error, 1)
 	go func() {
 		content, err := l.reader.ReadSlice('\n')
-		if line = string(content); errors.Is(err, io.EOF) && strings.TrimSpace(line) != "" {
+		isEnd := errors.Is(err, io.EOF) || errors.Is(err, errInputEnded)
+		if line = string(content); isEnd && strings.TrimSpace(line) != "" {
 			err = errUnterminated
 		}
 		for isPrefix := errors.Is(err, bufio.ErrBufferFull); isPrefix; err = errLongLine {

@@ -25,7 +25,7 @@ const (
 
 var (
 	errNoReactiveRegisters = errors.New("reactive energy: the telegram lacks the registers 3.8 and 4.8, or 5.8 " +
-		"to 8.8, in kvarh or varh")
+		"to 8.8, in kvarh or varh and for all tariffs")
 	errReactiveSpan = errors.New("reactive energy: its registers were not accepted at its start or its close")
 )
 
@@ -166,6 +166,9 @@ func (p *p1Feeder) feedStream(ctx context.Context, input io.Reader) error {
 func (p *p1Feeder) readTelegrams(ctx context.Context, input io.Reader, results chan<- p1Result) {
 	for reader := dsmr.NewReader(input, p.location); ; {
 		telegram, err := reader.ReadTelegram()
+		if errors.Is(err, errInputEnded) {
+			continue
+		}
 		select {
 		case results <- p1Result{telegram, p.readClocks(), err}:
 		case <-ctx.Done():
@@ -206,7 +209,7 @@ func (p *p1Feeder) addTelegram(telegram dsmr.Telegram, now meter.Time) error {
 	if err == nil {
 		err = cmp.Or(p.client.Record(*reading), reactiveErr)
 	}
-	return p.reportError("interval "+p.timing.StartTime(reading.Interval).Format(time.RFC3339), addRemedy(err))
+	return p.reportError(p.formatPosition(reading.Interval), addRemedy(err))
 }
 
 // addReactive passes telegram to p.reactive, and sets the Varh of reading, which may be nil, if both quantities were
@@ -216,6 +219,7 @@ func (p *p1Feeder) addReactive(telegram dsmr.Telegram, readAt time.Duration, rea
 		return errNoReactiveRegisters
 	}
 	telegram.ImportWh, telegram.ExportWh = telegram.ImportVarh, telegram.ExportVarh
+	telegram.Power = telegram.ReactivePower
 	reactive, err := p.reactive.addTelegram(telegram, readAt)
 	switch {
 	case err != nil:

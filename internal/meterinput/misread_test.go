@@ -129,26 +129,6 @@ func TestTrueFileThatEqualsAMisleadingOneIsRecorded(t *testing.T) {
 	}
 }
 
-// A steadily rising load and a small register that is given as readings are the same input, so both are recorded.
-func TestLoadOfAnySizeIsRecorded(t *testing.T) {
-	for _, loadWh := range [][]int64{
-		{120_000, 120_412, 120_824, 121_236, 121_648}, {300, 300, 250_000, 300, -250_000, 0},
-	} {
-		var values, expected []string
-		for index, wh := range loadWh {
-			values, expected = append(values, fmt.Sprint(wh, ",900,0")), append(expected, fmt.Sprint(index, ":", wh))
-		}
-		for _, isFile := range []bool{false, true} {
-			client := &fakeRecorder{}
-			refusals, err := feedText(t, Process{}, client, isFile,
-				formatRows("interval_start,wh,duration_s,outage_s", values...))
-			if actual := client.formatReadings(); actual != strings.Join(expected, " ") {
-				t.Errorf("readings are %q, expected %q: %v, %v", actual, expected, refusals, err)
-			}
-		}
-	}
-}
-
 func TestEmptyRowsOfTheSkippedHourAreMissingReadings(t *testing.T) {
 	location, err := time.LoadLocation("Europe/Amsterdam")
 	if err != nil {

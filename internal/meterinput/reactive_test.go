@@ -16,7 +16,7 @@ func makeReactiveEvents() []p1Event {
 	events := makeP1Events(10 * time.Second)
 	for index := range events {
 		seconds := int64(events[index].elapsed.Seconds())
-		events[index].ImportVarh, events[index].ExportVarh = []int64{400 + seconds}, []int64{8000 + 2*seconds}
+		events[index].ImportVarh, events[index].ExportVarh = []int64{400 + seconds, 0}, []int64{8000 + 2*seconds, 0}
 	}
 	return events
 }

@@ -27,6 +27,8 @@ type Process struct {
 	Input    io.Reader
 	// AcceptsRegisters ignores the stored registers of the P1 meter.
 	AcceptsRegisters bool
+	// IsNotCumulative states that the values of lines or a file are no register, however they run.
+	IsNotCumulative bool
 	// ReadClocks is ReadSystemClocks, except in tests.
 	ReadClocks func() meter.Time
 	// Output receives one JSON object per event.
@@ -78,6 +80,11 @@ func (p *Process) feedReadings(ctx context.Context, client *meter.Client, log *e
 			firstRefusal = err
 		}
 		log.writeEvent(meter.Event{Kind: meter.EventRefused, Err: err})
+	}
+	if !p.ExitWhenDone {
+		p.Input = &followedInput{ctx: ctx, input: p.Input, handleEnd: func() {
+			log.writeLine(eventLine{Event: "input_ended", Reason: errInputEnded.Error()})
+		}}
 	}
 	if err := p.Feed(ctx, client, handleRefusal); err != nil || !p.ExitWhenDone {
 		return err

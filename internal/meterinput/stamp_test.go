@@ -86,39 +86,68 @@ func (r *stallingRecorder) Record(reading meter.Reading) error {
 	return r.stampRecorder.Record(reading)
 }
 
-// The source writes a line at each close, under the given labels, where -1 is no line. The process stalls from the
-// first close until after the last. Each stamp must be the true close, which contradicts a wrong label.
+// The source writes a line at each close, under the given labels, where -1 is no line. Each line has the number of its
+// true interval as its energy. The process stalls from the first close until just after the last.
 func TestLinesThatWaitDuringAStallAreStampedAtTheirCloses(t *testing.T) {
 	for name, test := range map[string]struct {
-		labels     []int
-		clockError time.Duration
+		labels []int
+		// resentCount is the number of earlier lines that the source writes again at the start of the stall.
+		resentCount int
+		clockError  time.Duration
+		expected    string
 	}{
-		"consecutive":                  {[]int{0, 1, 2, 3}, 0},
-		"with a gap":                   {[]int{0, 1, -1, 3, 4}, 0},
-		"both clocks ahead":            {[]int{2, 3, 4, 5}, 2 * timing.Interval},
-		"the system clock alone ahead": {[]int{0, 1, 2, 3}, time.Hour},
+		"consecutive":                  {labels: []int{0, 1, 2, 3}, expected: "0:0 1:1 2:2 3:3"},
+		"source that ends":             {labels: []int{0, 1, 2, -1, -1}, expected: "0:0 1:1 2:2"},
+		"with a gap":                   {labels: []int{0, 1, -1, 3, 4}, expected: "0:0 1:1"},
+		"both clocks ahead":            {[]int{2, 3, 4, 5}, 0, 2 * timing.Interval, "2:0 3:1 4:2 5:3"},
+		"the system clock alone ahead": {[]int{0, 1, 2, 3}, 0, time.Hour, "0:0 1:1 2:2 3:3"},
+		"ahead for two closes":         {labels: []int{0, 3, 4, 3, 4, 5}, expected: "0:0 3:3 4:4 5:5"},
+		"ahead, and then a gap":        {labels: []int{0, 3, 4, -1, -1, 5}, expected: "0:0"},
+		"step back":                    {labels: []int{0, 0, 1, 2}, expected: "0:0"},
+		"resent lines":                 {labels: []int{0, 1, 2, 3}, resentCount: 3, expected: "0:0 1:1 2:2 3:3"},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			startedAt, client := time.Now(), &stallingRecorder{stall: 5 * timing.Interval}
+			startedAt := time.Now()
+			client := &stallingRecorder{stall: time.Duration(len(test.labels)-1)*timing.Interval + time.Minute}
 			readClocks := func() meter.Time {
 				now := makeClocks(timing.Interval + time.Since(startedAt))
 				client.centerTime, now.Wall = now.Wall, now.Wall.Add(test.clockError)
 				return now
 			}
 			var lines string
-			var expected []time.Duration
+			addLine := func(label, wh int) {
+				start := testStart.Add(time.Duration(label) * timing.Interval)
+				lines += fmt.Sprintf("%s,%d,900,0\n", start.Format(time.RFC3339), wh)
+			}
 			for index, label := range test.labels {
 				if label >= 0 {
-					lines += testStart.Add(time.Duration(label)*timing.Interval).Format(time.RFC3339) + ",7,900,0\n"
-					expected = append(expected, makeClocks(time.Duration(index+1)*timing.Interval).Monotonic)
+					addLine(label, index)
+				}
+				for resent := 1 - test.resentCount; index == 0 && resent <= 0; resent++ {
+					addLine(resent, resent)
 				}
 			}
 			refusals, err := feedInput(t, Process{Input: strings.NewReader(lines), ReadClocks: readClocks}, client)
-			if !slices.Equal(client.stamps, expected) {
-				t.Errorf("%s: stamps are %v with refusals %v and error %v, expected %v",
-					name, client.stamps, refusals, err, expected)
+			isAtTrueClose := !slices.ContainsFunc(client.readings, func(reading meter.Reading) bool {
+				return reading.ClosedAt != makeClocks(time.Duration(reading.Wh+1)*timing.Interval).Monotonic
+			})
+			if client.formatReadings() != test.expected || !isAtTrueClose {
+				t.Errorf("%s: readings are %q at %v with refusals %v and error %v, expected %q at their true closes",
+					name, client.formatReadings(), client.stamps, refusals, err, test.expected)
 			}
 		})
+	}
+}
+
+func TestLateLineStatesItsOutage(t *testing.T) {
+	for _, fields := range []string{"0,900,900", "0,200,200"} {
+		stream, client := &dsmrtest.Stream{}, &fakeRecorder{}
+		stream.Add(makeClocks(3*timing.Interval), testStart.Format(time.RFC3339)+","+fields+"\n")
+		refusals, err := feedInput(t, Process{Input: stream, ReadClocks: stream.ReadClocks}, client)
+		if !slices.Equal(client.outages, []uint32{timing.IntervalAt(testStart)}) || client.readings != nil {
+			t.Errorf("%s: outages are %v with refusals %v and error %v, expected one",
+				fields, client.outages, refusals, err)
+		}
 	}
 }
 

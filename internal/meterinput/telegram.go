@@ -4,6 +4,7 @@ package meterinput
 // measured on this device's raw timer, between the same two telegrams as its energy.
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -51,6 +52,7 @@ func (a *arrival) accumulateOutage(previous *arrival) {
 type telegramSampler struct {
 	timing  meter.Timing
 	checker registerChecker
+	power   powerChecker
 	// latest is the last telegram, and candidate is the same if checker has accepted it.
 	latest, candidate *arrival
 	// confirmedTime is that of the last confirmed telegram, and is zero after a discontinuity. An interval that had
@@ -69,18 +71,28 @@ func (t *telegramSampler) addTelegram(next *arrival) (reading *meter.Reading, er
 		next.accumulateOutage(t.latest)
 	}
 	if t.candidate != nil && t.checker.isConfirmed(t.candidate, next) {
-		if !t.confirmedTime.IsZero() && t.isFirstAfterClose(t.confirmedTime, t.candidate.Time) {
-			reading, err = t.closeInterval(t.candidate)
-		}
-		t.confirmedTime = t.candidate.Time
+		reading, err = t.addConfirmedTelegram(t.candidate)
 	}
 	isAccepted, discontinuity := t.checker.checkTelegram(t.latest, next)
 	if discontinuity != nil {
-		t.confirmedTime, t.discontinuity = time.Time{}, discontinuity
+		t.confirmedTime, t.discontinuity, t.power = time.Time{}, discontinuity, powerChecker{}
 	}
 	if t.latest, t.candidate = next, next; !isAccepted {
 		t.candidate, err = nil, errFaultyRegister // No candidate was confirmed, so reading is nil.
 	}
+	return reading, err
+}
+
+// addConfirmedTelegram returns the reading that confirmed ends, with the results of addTelegram.
+func (t *telegramSampler) addConfirmedTelegram(confirmed *arrival) (reading *meter.Reading, err error) {
+	isStale, discontinuity := t.power.checkTelegram(confirmed, t.timing.Interval)
+	if t.discontinuity = cmp.Or(t.discontinuity, discontinuity); isStale {
+		return nil, errStaleRegisters
+	}
+	if !t.confirmedTime.IsZero() && t.isFirstAfterClose(t.confirmedTime, confirmed.Time) {
+		reading, err = t.closeInterval(confirmed)
+	}
+	t.confirmedTime = confirmed.Time
 	return reading, err
 }
 

@@ -73,13 +73,30 @@ func TestObjects(t *testing.T) {
 			t.ImportVarh, t.ExportVarh = []int64{1, 2}, []int64{3, 4}
 		},
 
+		"1-0:1.8.12(000000.005*KWh) 1-0:2.8.12(6*Wh)": func(t *dsmr.Telegram) {
+			t.ImportWh, t.ExportWh = append(t.ImportWh, 5), append(t.ExportWh, 6)
+		},
+		"1-0:3.8.0(1*varh) 1-0:4.8.1(2*varh)": nil,
+		"1-0:3.8.1(1*varh) 1-0:4.8.1(2*varh)": nil,
+		"1-0:3.8.0(3*varh) 1-0:4.8.1(2*varh) 1-0:5.8.0(1*varh) 1-0:6.8.0(2*varh) 1-0:7.8.0(3*varh) " +
+			"1-0:8.8.0(4*varh) 1-0:7.7.0(0.1*kvar) 1-0:8.7.0(0.2*kvar)": func(t *dsmr.Telegram) {
+			t.ImportVarh, t.ExportVarh = []int64{1, 2}, []int64{3, 4}
+			t.ReactivePower = &dsmr.Power{ExportW: 300, ResolutionWh: 1}
+		},
+		"1-0:1.8.0(4127.0*kWh) 1-0:1.7.0(01.500*kW) 1-0:2.7.0(20*W)": func(t *dsmr.Telegram) {
+			t.ImportWh, t.Power = []int64{4127000}, &dsmr.Power{ImportW: 1500, ExportW: 20, ResolutionWh: 100}
+		},
+		"0-0:98.1.0 ( 0-0:1.0.0(260101000000W) 1-0:1.8.1(4000.000*kWh) ) 0-0:96.3.10(0)": disconnect,
+		"0-0:98.1.0( 0-0:1.0.0(260101000000W) 1-0:1.8.0(4000.000*kWh)) 0-0:96.3.10(0)":   disconnect,
+		"0-0:98.1.0 ( 1-0:1.8.0(4000.000*kWh)":                                           nil,
+		"0-0:96.13.0(:-() 0-0:96.3.10(0)":                                                disconnect,
+
 		"0-0:96.3.10(OFF)":                        disconnect,
 		"0-0:96.50.68(OFF)":                       disconnect,
 		"1-0:32.7.0(0000.000*kV)":                 disconnect,
 		"0-0:42.0.0(ABC71) 0-0:96.1.0(71)":        func(t *dsmr.Telegram) { t.EquipmentID = "71 ABC71" },
 		"0-0:0.0.0(3537)":                         func(t *dsmr.Telegram) { t.EquipmentID = "3537" },
 		"1-0:0.0.0*255(0272)":                     func(t *dsmr.Telegram) { t.EquipmentID = "0272" },
-		"1-0:1.8.12(000000.005*KWh)":              func(t *dsmr.Telegram) { t.ImportWh = append(t.ImportWh, 5) },
 		"0-0:96.3.10(0)":                          disconnect,
 		"0-0:96.3.10(2)":                          disconnect,
 		"1-0:32.7.0(000.0*V) 1-0:52.7.0(000.0*V)": disconnect,
@@ -147,6 +164,14 @@ func TestRegistersOfChannel1AndAHeaderWithoutAnEmptyLine(t *testing.T) {
 	}
 }
 
+func TestHeaderWithASecondSlash(t *testing.T) {
+	text := "/HLY5/D545\r\n\r\n" + strings.Join(baseLines, "\r\n") + "\r\n!"
+	actual, failures := readAll(t, fmt.Sprintf("%s%X\r\n", text, dsmr.ComputeChecksum([]byte(text))))
+	if len(actual) != 1 || actual[0].Model != "HLY5/D545" {
+		t.Errorf("the telegrams are %+v and the errors %v, expected one of HLY5/D545", actual, failures)
+	}
+}
+
 func TestReaderContinuesAfterInvalidInput(t *testing.T) {
 	valid := dsmrtest.AppendChecksum(baseLines...)
 	replace := func(old, replacement string) string {
@@ -159,6 +184,10 @@ func TestReaderContinuesAfterInvalidInput(t *testing.T) {
 		"115,200 baud":           strings.Repeat("\xff", dsmr.MaxTelegramSize+1),
 		"YYMMDDhhmmss":           replace("000S", "000X"),
 		"no register 1-0:2.8.1":  replace("2.8.", "4.8."),
+		"no register 1-0:2.8.2":  replace("2.8.2", "4.8.2"),
+		"no register 1-0:1.8.3":  dsmrtest.AppendChecksum(append(slices.Clone(baseLines), "0-0:96.14.0(0003)")...),
+		"one of several tariffs": dsmrtest.AppendChecksum(baseLines[0], "1-0:1.8.0(1*Wh)", "1-0:2.8.1(1*Wh)"),
+		"occurs 2 times":         dsmrtest.AppendChecksum(append(slices.Clone(baseLines), baseLines[0])...),
 		"one 1-0:1.8.1":          replace("1.8.2", "1.8.1"),
 		"1-0:1.8.1 with a num":   replace("001*kWh", "001*MWh"),
 		"no state of a breaker":  dsmrtest.AppendChecksum(append(slices.Clone(baseLines), "0-0:96.3.10(?)")...),

@@ -55,7 +55,7 @@ func (r *Reader) ReadTelegram() (Telegram, error) {
 		}
 		headers, isFirst := headerPattern.FindAllIndex(text, -1), !r.hasSeenEnd
 		if r.hasSeenEnd = true; headers != nil {
-			return r.decodeTelegram(append(text[headers[len(headers)-1][0]:], '!'), string(checksum))
+			return r.decodeTelegram(append(text, '!'), headers[len(headers)-1][0], string(checksum))
 		} else if !isFirst {
 			return Telegram{}, fmt.Errorf("%w: it has no header", ErrInvalid)
 		}
@@ -79,14 +79,22 @@ func stripParity(line []byte) []byte {
 	return stripped
 }
 
-func (r *Reader) decodeTelegram(text []byte, checksum string) (Telegram, error) {
+// decodeTelegram decodes the telegram that starts at the slash text[start] or, if the checksum says so, at the one
+// before it in that line. A header can contain a slash, and can follow the start of a truncated one.
+func (r *Reader) decodeTelegram(text []byte, start int, checksum string) (Telegram, error) {
 	if checksum == "" {
 		return Telegram{}, fmt.Errorf("%w: it has no checksum, expected DSMR 4 or later", ErrInvalid)
 	}
-	if stated, err := strconv.ParseUint(checksum, 16, 16); err != nil || uint16(stated) != ComputeChecksum(text) {
-		return Telegram{}, fmt.Errorf("%w: checksum mismatch", ErrInvalid)
+	stated, err := strconv.ParseUint(checksum, 16, 16)
+	if err == nil && uint16(stated) != ComputeChecksum(text[start:]) {
+		if earlier := bytes.LastIndexAny(text[:start], "/\n"); earlier >= 0 && text[earlier] == '/' {
+			start = earlier
+		}
 	}
-	telegram, err := parseTelegram(string(text), r.location)
+	if err != nil || uint16(stated) != ComputeChecksum(text[start:]) {
+		return Telegram{}, fmt.Errorf("%w: checksum mismatch, expected CRC-16/ARC", ErrInvalid)
+	}
+	telegram, err := parseTelegram(string(text[start:]), r.location)
 	if err != nil {
 		return Telegram{}, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}

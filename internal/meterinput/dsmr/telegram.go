@@ -2,7 +2,6 @@ package dsmr
 
 import (
 	"fmt"
-	"math"
 	"regexp"
 	"slices"
 	"strconv"
@@ -18,9 +17,6 @@ const (
 	obisFailureLog       = "1-0:99.97.0"
 )
 
-// maxTariff is the highest of IEC 62056-61. A register's reference ends in its tariff, or in 0 for the sum of all.
-const maxTariff = 63
-
 var (
 	// obisIdentifiers are the serial numbers and device names of the electricity meter. Those of
 	// the channels 0-1 to 0-4 belong to gas and water meters.
@@ -30,11 +26,10 @@ var (
 	}
 	obisBreakers = []string{"0-0:96.3.10", "0-0:96.50.68"}
 
-	objectPattern           = regexp.MustCompile(`(?m)^(\d+-\d+:\d+\.\d+\.\d+)(?:[*.]255)?\((.*)\) *\r$`)
-	registerPattern         = regexp.MustCompile(`(?i)^(\d{1,12}(?:\.\d+)?)\*(k?)Wh$`)
-	reactiveRegisterPattern = regexp.MustCompile(`(?i)^(\d{1,12}(?:\.\d+)?)\*(k?)varh$`)
-	failurePattern          = regexp.MustCompile(`\((\d{12}[SW]?)\)\((\d{1,10})\*s`)
-	zeroVoltPattern         = regexp.MustCompile(`(?i)^[0.]+\*k?V$`)
+	objectPattern     = regexp.MustCompile(`(?m)^(\d+-\d+:\d+\.\d+\.\d+)(?:[*.]255)?\((.*)\) *\r$`)
+	blockStartPattern = regexp.MustCompile(`^(\d+-\d+:[\d.*]+(\([^()]*\))*)? *\([^)]*\r\n$|^ *\(\d+-\d+:`)
+	failurePattern    = regexp.MustCompile(`\((\d{12}[SW]?)\)\((\d{1,10})\*s`)
+	zeroVoltPattern   = regexp.MustCompile(`(?i)^[0.]+\*k?V$`)
 	// A breaker is 0 if open, 1 if closed, and 2 if open but released for closing.
 	closedBreakerPattern = regexp.MustCompile(`(?i)^(0*1|on|connected|)$`)
 	openBreakerPattern   = regexp.MustCompile(`(?i)^(0*[02]|off|disconnected)$`)
@@ -50,9 +45,11 @@ type Telegram struct {
 	EquipmentID string
 	// ImportWh and ExportWh have the register of each tariff, or one for all tariffs.
 	ImportWh, ExportWh []int64
-	// ImportVarh and ExportVarh are those of reactive energy. Both are nil unless the telegram has valid ones for
-	// both directions.
+	// ImportVarh and ExportVarh are those of reactive energy. Both are nil unless the telegram has a complete and
+	// valid set.
 	ImportVarh, ExportVarh []int64
+	// Power and ReactivePower are nil unless the telegram states them.
+	Power, ReactivePower *Power
 	// FailureCount is the sum of the two counters of power failures in any phase.
 	FailureCount int
 	// Failures is the log of the latest long power failures.
@@ -83,31 +80,41 @@ type objects map[string][]string
 
 func (o objects) getValue(reference string) string { return strings.Join(o[reference], "\n") }
 
+// parseObjects skips each block of lines in parentheses, in which a meter repeats references with past values.
+func parseObjects(text string) objects {
+	o, depth := objects{}, 0
+	for line := range strings.Lines(text) {
+		if depth > 0 || blockStartPattern.MatchString(line) {
+			depth = max(0, depth+strings.Count(line, "(")-strings.Count(line, ")"))
+		} else if match := objectPattern.FindStringSubmatch(line); match != nil {
+			o[match[1]] = append(o[match[1]], match[2])
+		}
+	}
+	return o
+}
+
 func parseTelegram(text string, location *time.Location) (t Telegram, err error) {
-	o := objects{}
-	for _, match := range objectPattern.FindAllStringSubmatch(text, -1) {
-		o[match[1]] = append(o[match[1]], match[2])
+	o := findChannel(parseObjects(text))
+	if count := len(o.objects[obisTime]); count > 1 {
+		return t, fmt.Errorf("%s occurs %d times, expected once", obisTime, count)
 	}
 	if t.Time, err = parseTimestamp(o.getValue(obisTime), location); err != nil {
 		return t, fmt.Errorf("%s: %w", obisTime, err)
 	}
-	channel := "1-0:"
-	if o.listRegisters(channel+"1.8.") == nil && o.listRegisters("1-1:1.8.") != nil {
-		channel = "1-1:" // Swiss meters use it.
-	}
-	if t.ImportWh, err = o.parseRegisters(channel+"1.8.", registerPattern); err != nil {
+	active, err := o.parseRegisters(activeSet)
+	if err != nil {
 		return t, err
 	}
-	if t.ExportWh, err = o.parseRegisters(channel+"2.8.", registerPattern); err != nil {
-		return t, err
-	}
-	t.ImportVarh, t.ExportVarh = o.parseReactiveRegisters(channel)
+	reactive := o.parseReactiveRegisters()
+	t.ImportWh, t.ExportWh, t.Power = active.importWh, active.exportWh, o.parsePower(active, activeSet)
+	t.ImportVarh, t.ExportVarh = reactive.importWh, reactive.exportWh
+	t.ReactivePower = o.parsePower(reactive, reactiveDirectionSet, reactiveQuadrantSet)
 	if t.FailureCount, err = o.countFailures(); err != nil {
 		return t, err
 	}
 	t.Model, _, _ = strings.Cut(text[1:], "\r")
 	t.EquipmentID, t.Failures = o.joinIdentifiers(), o.listFailures(location)
-	t.IsDisconnected, err = o.isDisconnected(channel)
+	t.IsDisconnected, err = o.isDisconnected(o.channel)
 	return t, err
 }
 
@@ -120,56 +127,6 @@ func (o objects) joinIdentifiers() string {
 		}
 	}
 	return strings.Join(identifiers, " ")
-}
-
-// listRegisters returns the reference of the sum of all tariffs if there is one, and otherwise that of each tariff.
-func (o objects) listRegisters(prefix string) (references []string) {
-	for tariff := range maxTariff + 1 {
-		if reference := prefix + strconv.Itoa(tariff); o[reference] != nil {
-			if references = append(references, reference); tariff == 0 {
-				break
-			}
-		}
-	}
-	return references
-}
-
-func (o objects) parseRegisters(prefix string, pattern *regexp.Regexp) (registersWh []int64, err error) {
-	for _, reference := range o.listRegisters(prefix) {
-		match := pattern.FindStringSubmatch(o.getValue(reference))
-		if match == nil {
-			return nil, fmt.Errorf("expected one %s with a number of kWh or Wh", reference)
-		}
-		wh, _ := strconv.ParseFloat(match[1], 64) // The pattern has checked the syntax.
-		if match[2] != "" {
-			wh *= 1000
-		}
-		registersWh = append(registersWh, int64(math.Round(wh)))
-	}
-	if registersWh == nil {
-		return nil, fmt.Errorf("it has no register %s1 or %[1]s0", prefix)
-	}
-	return registersWh, nil
-}
-
-// parseReactiveRegisters returns the registers of the two directions, or else those of the four quadrants, of which
-// the first two are import. A problem gives none, because it must not cost the telegram's active energy.
-func (o objects) parseReactiveRegisters(channel string) (importVarh, exportVarh []int64) {
-	quantities := []string{"3.8.", "4.8."}
-	if o.listRegisters(channel+"3.8.") == nil && o.listRegisters(channel+"4.8.") == nil {
-		quantities = []string{"5.8.", "6.8.", "7.8.", "8.8."}
-	}
-	for index, quantity := range quantities {
-		registers, err := o.parseRegisters(channel+quantity, reactiveRegisterPattern)
-		if err != nil {
-			return nil, nil
-		} else if index < len(quantities)/2 {
-			importVarh = append(importVarh, registers...)
-		} else {
-			exportVarh = append(exportVarh, registers...)
-		}
-	}
-	return importVarh, exportVarh
 }
 
 func (o objects) countFailures() (sum int, err error) {

@@ -6,9 +6,11 @@
 | [bad-line-ends-meter](bad-line-ends-meter.md) | A line such as `null,null,null,null` ended the meter |
 | [bad-run-at-file-boundary](bad-run-at-file-boundary.md) | A bad run at the boundary of two register files gave wrong readings |
 | [bad-run-at-file-start](bad-run-at-file-start.md) | A bad run in the first rows of a register file gave wrong readings |
+| [clock-step-in-pause-gives-wrong-total](clock-step-in-pause-gives-wrong-total.md) | A wrong label passed the gate after a pause of the meter process |
 | [dst-week-refused](dst-week-refused.md) | A file in local time was refused in the week in which summer time ends |
 | [duplicate-row-in-repeated-hour](duplicate-row-in-repeated-hour.md) | A duplicated last row of the repeated hour counted in both passes |
 | [early-register-line](early-register-line.md) | A register line with the time of the next close shifted every reading |
+| [end-of-input-is-silent](end-of-input-is-silent.md) | After the end of its input, a meter ran on without readings or an event |
 | [fault-within-late-gap](fault-within-late-gap.md) | Late lines that began within a run of bad samples gave wrong readings |
 | [finer-rows-recorded](finer-rows-recorded.md) | A row for part of an interval was recorded as its whole reading |
 | [gap-confirms-offset](gap-confirms-offset.md) | The energy of a whole gap confirmed a register's jump |
@@ -34,7 +36,11 @@
 | [old-rows-evict-current-readings](old-rows-evict-current-readings.md) | Old rows evicted the newest readings |
 | [one-bad-line-ends-meter](one-bad-line-ends-meter.md) | One bad line or stray quote ended the meter |
 | [open-interval-line](open-interval-line.md) | A line for the interval that had just opened was accepted |
+| [outage-line-is-not-stated](outage-line-is-not-stated.md) | The line for a supply outage stated nothing if it was late |
+| [p1-billing-block-refused](p1-billing-block-refused.md) | A billing block of several lines made every telegram invalid |
+| [p1-hourly-registers-wrong-totals](p1-hourly-registers-wrong-totals.md) | A P1 meter with hourly registers gave totals of 0, 0, 0 and a whole hour |
 | [p1-pipe-never-reopened](p1-pipe-never-reopened.md) | A `--p1` meter kept reading a deleted pipe |
+| [p1-reactive-single-tariff-wrong-total](p1-reactive-single-tariff-wrong-total.md) | One tariff register was taken for all reactive export |
 | [p1-replacement](p1-replacement.md) | A new meter with an idle tariff gave no readings |
 | [p1-starting-interval-reported](p1-starting-interval-reported.md) | A `--p1` meter reported the interval in which it started |
 | [price-column-read-as-energy](price-column-read-as-energy.md) | `Export (€/kWh)` was read as energy |
@@ -43,7 +49,9 @@
 | [register-as-readings](register-as-readings.md) | A register below 250 kWh was published as readings (K11) |
 | [register-backfill-silently-skipped](register-backfill-silently-skipped.md) | Samples that filled a large gap were skipped without an event |
 | [register-offset-across-files](register-offset-across-files.md) | A register that was 100 kWh too high until the next file gave a reading of 100 kWh |
+| [register-read-as-energy](register-read-as-energy.md) | A file of register values gave wrong totals again |
 | [resend-accepts-refused-registers](resend-accepts-refused-registers.md) | A resend after a restart recorded the register readings that had been refused |
+| [resent-line-loses-queued-readings](resent-line-loses-queued-readings.md) | Lines that were resent during a pause cost the readings after them |
 | [rows-above-wider-header-skipped](rows-above-wider-header-skipped.md) | Valid rows above a wider header were skipped as a title |
 | [second-header-ignored](second-header-ignored.md) | Rows below a second header were read by the first |
 | [stale-register-file](stale-register-file.md) | A register file that ended in a repeated old sample gave readings of 0 Wh |

@@ -45,7 +45,13 @@ func Encode(version int, t dsmr.Telegram) string {
 	for _, failure := range t.Failures {
 		log += fmt.Sprintf("(%s)(%010.0f*s)", FormatTimestamp(failure.End), failure.Duration.Seconds())
 	}
-	lines = append(lines, "0-0:96.14.0(0002)", "1-0:1.7.0(00.412*kW)", "1-0:2.7.0(00.000*kW)",
+	for index, power := range []*dsmr.Power{t.Power, t.ReactivePower} {
+		if unit := []string{"kW", "kvar"}[index]; power != nil {
+			lines = append(lines, fmt.Sprintf("1-0:%d.7.0(%06.3f*%s)", 2*index+1, power.ImportW/1000, unit),
+				fmt.Sprintf("1-0:%d.7.0(%06.3f*%s)", 2*index+2, power.ExportW/1000, unit))
+		}
+	}
+	lines = append(lines, fmt.Sprintf("0-0:96.14.0(%04d)", len(t.ImportWh)),
 		fmt.Sprintf("0-0:96.7.21(%05d)", t.FailureCount), "0-0:96.7.9(00000)", log, "0-0:96.13.0()")
 	if t.IsDisconnected {
 		lines = append(lines, "0-0:96.3.10(0)")
