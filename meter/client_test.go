@@ -121,9 +121,9 @@ func TestProcessReportsValidLinesAndRefusesTheOthers(t *testing.T) {
 	runProcess, starts := startSocketGroup(t), listRecentStarts()
 	events, err := runProcess("",
 		addStamps(fmt.Sprintf(
-			"interval_start,wh\n%[1]s,54321,900,0\n%[1]s,54322,900,0\n%[2]s,8388609,900,0\n%[2]s,100,2.5,0\n\n"+
+			"interval_start,wh\n%[1]s,14321,900,0\n%[1]s,14322,900,0\n%[2]s,8388609,900,0\n%[2]s,100,2.5,0\n\n"+
 				"%[3]s,-7,900,0\r\nx\n%[2]s,100\n", starts[:]...)))
-	if err == nil || strings.Count(events, `"acked"`) != 2 || strings.Contains(events, "5432") {
+	if err == nil || strings.Count(events, `"acked"`) != 2 || strings.Contains(events, "1432") {
 		t.Errorf("error is %v, expected a refusal, two acks and no reading in:\n%s", err, events)
 	}
 	for _, expected := range []string{
