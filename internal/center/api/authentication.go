@@ -36,6 +36,10 @@ func (s *server) authenticate(request *http.Request) (*rpc.Token, error) {
 			return nil, newError(http.StatusServiceUnavailable, "unavailable",
 				"this center node cannot check the token's expiry before a majority has confirmed its clock")
 		}
+		// On a node that is cut off from the others, the fog nodes' clocks outvote its own.
+		if err := s.waitForReadBarrier(request.Context()); err != nil {
+			return nil, err
+		}
 		return nil, newError(http.StatusUnauthorized, "unauthenticated", "token %q expired at %s",
 			token.Name, expiry.Format(time.RFC3339))
 	}

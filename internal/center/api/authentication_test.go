@@ -27,6 +27,13 @@ func TestEveryEndpointNeedsValidToken(t *testing.T) {
 	}
 }
 
+func TestNodeThatIsCutOffCallsNoTokenExpired(t *testing.T) {
+	state, expired := newSampleState(), newToken("old", api.ScopeTotals)
+	expired.ExpiryUnixMs, state.Tokens = state.Now.UnixMilli(), append(state.Tokens, expired)
+	state.HadQuorum, state.HasNoQuorum = true, true
+	checkResponse(t, apitest.StartCluster(t, 1, state), "old", "/v1/totals", http.StatusServiceUnavailable, "no quorum")
+}
+
 func TestScopesAreIndependent(t *testing.T) {
 	state := newSampleState()
 	for _, scope := range api.ListScopes() {

@@ -49,6 +49,8 @@ type State struct {
 	Timings      map[uint32]deployment.Timing
 	LimitChanges map[uint32][]roster.DatedLimits
 
+	// HadQuorum makes the clock count as synchronized despite HasNoQuorum.
+	HadQuorum bool
 	// HasNoQuorum makes Barrier fail.
 	HasNoQuorum bool
 	// CatchUp, if not nil, is applied by the next Barrier that succeeds.
@@ -109,7 +111,9 @@ func (s *Store) RecordRead(_ context.Context, record *rpc.AuditRecord) (err erro
 }
 
 // IsClockSynchronized implements api.Store.
-func (s *Store) IsClockSynchronized() bool { return !s.GetState().HasNoQuorum }
+func (s *Store) IsClockSynchronized() bool {
+	return s.GetState().HadQuorum || !s.GetState().HasNoQuorum
+}
 
 // YieldToPublication implements api.Store.
 func (s *Store) YieldToPublication(context.Context) {
