@@ -33,6 +33,7 @@ type Client struct {
 	output Output
 	// addressDueAt is the monotonic time of the next check of the address.
 	addressDueAt time.Duration
+	resume       resumeDelay
 }
 
 // ListenUDP opens a meter's socket at address, which may be nil. If address has no port, it prefers the one
@@ -78,6 +79,7 @@ func (c *Client) Run(ctx context.Context) error {
 	buffer := make([]byte, wire.MaxDatagramSize+1) // the extra byte exposes an oversized datagram
 	input := c.tickMeter
 	for {
+		c.waitForBacklog()
 		if err := c.applyInput(input); err != nil {
 			return err
 		} else if ctx.Err() != nil {
@@ -127,6 +129,7 @@ func (c *Client) findLocalAddress() (netip.AddrPort, error) {
 // Record is Meter.Record. The reading is durable when it returns nil.
 func (c *Client) Record(reading Reading) error {
 	return c.applyInput(func(now Time, out *Output) error {
+		defer func() { c.resume.observeReading(time.Now()) }()
 		if reading.ClosedAt != 0 {
 			reading.ClosedAt = convertRawTime(now, reading.ClosedAt)
 		}
@@ -181,6 +184,7 @@ func (c *Client) applyInput(input func(Time, *Output) error) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	instant, now := time.Now(), c.timer.readTime()
+	c.resume.observeTime(instant)
 	err := input(now, &c.output)
 	for _, datagram := range c.output.Datagrams {
 		// A failed send is a lost datagram, which the meter or fog node repeats.
@@ -196,6 +200,7 @@ func (c *Client) applyInput(input func(Time, *Output) error) error {
 	if wakeup, ok := c.meter.NextWakeup(); ok {
 		delay = min(delay, wakeup-now.Monotonic)
 	}
+	c.resume.wakeAt = time.Now().Add(max(delay, 0))
 	_ = c.socket.SetReadDeadline(instant.Add(delay)) // Run reports a closed socket
 	return err
 }
