@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -75,6 +76,9 @@ func (n *node) checkReady() error {
 // proposeCommand is the node's service.ProposeFunc.
 func (n *node) proposeCommand(ctx context.Context, command *ledgerpb.Command) (*ledger.Result, error) {
 	n.attachRecords(ctx, command)
+	if n.getState().AwaitsBootstrapID() { // An empty ledger accepts no exchange, so its first command passes here.
+		command.BootstrapId = rand.Uint64() | 1
+	}
 	applied, err := n.raft.Propose(ctx, n.service.Ledger().EncodeCommand(command, n.now()))
 	if err != nil {
 		return nil, err

@@ -106,8 +106,7 @@ func TestRepeatedChangeHasNoEffect(t *testing.T) {
 }
 
 func TestChangeOfSeveralLogEntriesIsAtomic(t *testing.T) {
-	c := centertest.NewProvisionedCenter()
-	uninterrupted := centertest.NewCenter(c.Store.Clone()) // Another bootstrap would have another ID.
+	c, uninterrupted := centertest.NewProvisionedCenter(), centertest.NewProvisionedCenter()
 	change, spec := &rpc.ApplyRequest{}, centertest.NewSpec(0, 500)
 	for number := range uint32(100) {
 		neighborhood := centertest.NewNeighborhood(number, 0, 1, 2)

@@ -8,7 +8,6 @@ package ledger
 //   - A node stops at an entry or snapshot of a version that it does not support.
 
 import (
-	"math/rand/v2"
 	"time"
 
 	"fogsum.example/fogsum/internal/protocol/clusterversion"
@@ -44,9 +43,6 @@ func (s *State) RequireVersion(required clusterversion.Version, feature string) 
 func (l *Ledger) EncodeCommand(command *ledgerpb.Command, now time.Time) []byte {
 	d, version := l.signer.Deployment, l.GetState().GetVersion()
 	command.NowUnixMs, command.DeploymentId, command.Timing = now.UnixMilli(), d.ID, encodeTiming(d.Timing)
-	if l.GetState().AwaitsBootstrapID() {
-		command.BootstrapId = rand.Uint64() | 1
-	}
 	if command.GetFinalize() != nil {
 		version = clusterversion.Latest
 	}
