@@ -314,7 +314,7 @@ components:
       in: query
       description: |
         If true, a total that may still be published when its meters return, or its roster is extended, is
-        withheld with final false. If false, it is pending with the reason below_floor or no_roster, and
+        withheld with final false. If false, it is pending with the reason below_floor, no_roster or untested, and
         every withheld row is final.
       schema: {type: boolean, default: false}
     included:
@@ -353,8 +353,8 @@ components:
       description: Empty on the last page of a range, and never in the feed.
     Reason:
       type: string
-      description: Empty if published. The next five are withheld, and the rest pending. A provisional total is withheld with too_few_meters, dropout or no_roster. Later releases may add reasons.
-      x-extensible-enum: ["", too_few_meters, dropout, undecodable, data_lost, expired, open, collecting, recovering, no_leader, no_roster, restore_hold, below_floor, no_majority]
+      description: Empty if published. The next five are withheld, and the rest pending. A provisional total is withheld with too_few_meters, dropout, no_roster or untested. Later releases may add reasons.
+      x-extensible-enum: ["", too_few_meters, dropout, undecodable, data_lost, expired, open, collecting, recovering, no_leader, no_roster, restore_hold, below_floor, no_majority, untested]
     TotalPage:
       type: object
       required: [rows, next_cursor]

@@ -1,7 +1,7 @@
 package ledger
 
-// A total is provisional while the leader's latest count is below the privacy floor.
-// It is not an outcome: it has no signature and no feed entry, and a later count or
+// A total is provisional while the leader's latest count is below the privacy floor, or awaits
+// tests. It is not an outcome: it has no signature and no feed entry, and a later count or
 // freeze replaces it. See journal/provisional-outcomes.md.
 //
 // Invariant: Group.Provisional lists exactly the intervals that have a count record,
@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"fogsum.example/fogsum/internal/center/keyvalue"
+	"fogsum.example/fogsum/internal/protocol/clusterversion"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
@@ -61,6 +62,8 @@ func (g *Group) ReadProvisional(reader keyvalue.Reader, interval uint32) (*Recor
 	switch record.ReportedCount = uint32(record.Slots.Count()); {
 	case !r.Covers(interval):
 		record.Reason = outcome.ReasonNoRoster
+	case count.AwaitsTests:
+		record.Reason = outcome.ReasonUntested
 	case int(record.ReportedCount) < r.Limits.MinIncluded:
 		record.Reason = outcome.ReasonTooFewMeters
 	default:
@@ -83,6 +86,7 @@ func (s *State) IsCountRedundant(
 	stored, err := group.ReadProvisional(reader, request.Interval)
 	return stored != nil && bytes.Equal(stored.Slots, trimSlots(request.Reported)) &&
 		slotset.Set(request.NoSupply).Subtract(stored.NoSupply).Count() == 0 &&
+		request.AwaitsTests == (stored.Reason == outcome.ReasonUntested) &&
 		(stored.Epoch == request.Epoch || stored.Reason == outcome.ReasonNoRoster), err
 }
 
@@ -120,7 +124,9 @@ func (u *update) storeCount(group *Group, request *rpc.Count) (*rpc.Result, erro
 		return nil, nil
 	}
 	enrolledCount := enrolled.Count()
-	if current.Limits.Permit(reported.Count(), enrolledCount) {
+	meetsFloor := current.Limits.Permit(reported.Count(), enrolledCount)
+	awaitsTests := meetsFloor && request.AwaitsTests && u.HasVersion(clusterversion.V6)
+	if meetsFloor && !awaitsTests {
 		u.deleteCount(group, interval)
 	} else {
 		if !group.IsProvisional(interval) {
@@ -129,6 +135,7 @@ func (u *update) storeCount(group *Group, request *rpc.Count) (*rpc.Result, erro
 		group.setSupplyOutage(interval, isSupplyOutage(current.Limits, noSupply.Count(), enrolledCount))
 		count := &ledgerpb.Count{
 			Epoch: uint32(current.Epoch), Reported: reported, NoSupply: noSupply, UnixMs: u.now.UnixMilli(),
+			AwaitsTests: awaitsTests,
 		}
 		u.setMessage(makeKey(prefixCount, group.Number, interval), count)
 	}

@@ -138,7 +138,7 @@ func (u *update) storeExpired(group *Group, interval uint32) error {
 	if err != nil {
 		return err
 	}
-	if provisional != nil && provisional.Reason != outcome.ReasonNoRoster {
+	if provisional != nil && provisional.Reason.Status() == outcome.Withheld {
 		u.storeWithheld(group, interval, provisional.Reason, provisional.Slots, false)
 		return nil
 	}

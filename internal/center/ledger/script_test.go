@@ -293,7 +293,10 @@ func (s *script) buildOperation(name string, leader uint32, fence uint64) proto.
 		for _, slot := range s.takeList("no_supply", "") {
 			noSupply.Add(int(slot))
 		}
-		return &rpc.Count{Fence: fence, Interval: interval, Epoch: epoch, Reported: slots, NoSupply: noSupply}
+		return &rpc.Count{
+			Fence: fence, Interval: interval, Epoch: epoch, Reported: slots, NoSupply: noSupply,
+			AwaitsTests: s.takeText("awaits_tests", "") == "true",
+		}
 	case "get-frozen":
 		return &rpc.GetFrozen{Interval: interval}
 	case "publish":

@@ -37,6 +37,7 @@ var remedies = map[outcome.Reason]string{
 		"reach the center.",
 	outcome.ReasonRecovering: "If the deadline has passed, check the meter link of the fog nodes, and the meters " +
 		"of the committee.",
+	outcome.ReasonUntested:   "The total is published by itself once the tests have ended. On a slow link they take minutes.",
 	outcome.ReasonNoLeader:   "Start a replica, and check that it reaches the center.",
 	outcome.ReasonNoMajority: "Start or reconnect the absent replicas, or replace them (fogsum node replace).",
 	outcome.ReasonNoRoster: "Propose a roster (fogsum roster renew), have the enrollment authority sign " +
@@ -57,11 +58,11 @@ func (s *Service) DescribePending(
 	}
 	enrolledCount, err := s.enrolledCounts.CountEnrolled(reader, group, interval)
 	count, countErr := s.readCurrentCount(reader, state, group, interval, now)
-	return s.findPendingReason(state, group, interval, now, count != nil), enrolledCount, cmp.Or(err, countErr)
+	return s.findPendingReason(state, group, interval, now, count), enrolledCount, cmp.Or(err, countErr)
 }
 
 func (s *Service) findPendingReason(
-	state *ledger.State, group *ledger.Group, interval uint32, now time.Time, isProvisional bool,
+	state *ledger.State, group *ledger.Group, interval uint32, now time.Time, provisional *ledger.Record,
 ) outcome.Reason {
 	timing := state.ApplyMeshTiming(group, s.config.Deployment.Timing)
 	switch r := group.FindRoster(interval); {
@@ -73,7 +74,9 @@ func (s *Service) findPendingReason(
 		return outcome.ReasonRestoreHold // The first command will hold it.
 	case interval >= timing.IntervalAt(now) && !group.State.IsDecided(interval):
 		return outcome.ReasonOpen
-	case isProvisional:
+	case provisional != nil && provisional.Reason == outcome.ReasonUntested:
+		return outcome.ReasonUntested
+	case provisional != nil:
 		return outcome.ReasonBelowFloor
 	}
 	// A minority of the replicas usually publishes too, so it is the reason only of an overdue total.
@@ -168,7 +171,7 @@ func (s *Service) Explain(
 		response.Detail = strings.TrimSpace(response.Detail + " The retention has deleted its meter lists.")
 	}
 	if record.IsProvisional {
-		if record.Reason != outcome.ReasonNoRoster {
+		if record.Reason.Status() == outcome.Withheld {
 			response.Remedy = cmp.Or(s.describeCongestion(group, interval), belowFloorRemedy)
 		}
 		explainSupply(record, response)

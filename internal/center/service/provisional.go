@@ -89,7 +89,7 @@ func (b *statusBuilder) checkProvisional(
 		}
 		if record != nil && hasReportedSlots(record) &&
 			!slices.ContainsFunc(records, func(other *ledger.Record) bool { return other.Interval == interval }) {
-			if records = append(records, record); !record.IsSupplyOutage {
+			if records = append(records, record); !record.IsSupplyOutage && record.Reason != outcome.ReasonUntested {
 				latest = record
 			}
 		}

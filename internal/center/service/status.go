@@ -209,7 +209,7 @@ func (b *statusBuilder) checkProgress(group *ledger.Group) {
 	timing := b.state.ApplyMeshTiming(group, b.config.Deployment.Timing)
 	if count, oldest := group.CountOverdue(timing.IntervalAt(b.now.Add(-timing.Deadline))); count > 0 {
 		b.response.OverdueCount += uint64(count)
-		reason := b.findPendingReason(b.state, group, oldest, b.now, false)
+		reason := b.findPendingReason(b.state, group, oldest, b.now, nil)
 		b.appendFinding(&rpc.Finding{
 			Kind: "overdue", NeighborhoodId: group.Id, Reason: reason.String(),
 			Detail: fmt.Sprintf("Intervals pending past their deadline: %d. The oldest starts at %s, with "+

@@ -29,6 +29,8 @@ const (
 	ReasonConfig
 	// ReasonTests waits for the tests of suspects.
 	ReasonTests
+	// ReasonOtherTotal waits for the decryption of another total, which may reveal a faulty meter.
+	ReasonOtherTotal
 	// ReasonEarlierSet waits for the holders to name the set that was frozen before a restore, and for its reports.
 	ReasonEarlierSet
 	// ReasonCenter waits for the center's answer to a freeze, a read of the frozen set or a result.
@@ -51,8 +53,8 @@ const (
 func (r Reason) String() string {
 	return [ReasonCount]string{
 		"merge", "burst", "floor", "holders", "paused_meters", "delayed_reports", "meter_time", "link", "retries",
-		"timeouts", "config", "tests", "earlier_set", "center", "shares", "diagnosis", "complete", "silent",
-		"last_seal_time",
+		"timeouts", "config", "tests", "other_total", "earlier_set", "center", "shares", "diagnosis", "complete",
+		"silent", "last_seal_time",
 	}[r]
 }
 

@@ -38,7 +38,7 @@ type Outcome struct {
 	Status                 Status
 	Reason                 Reason
 	// IsProvisional marks a withheld total that may still be published. It has no
-	// signature, and its Reason may also be ReasonNoRoster.
+	// signature, and its Reason may also be ReasonNoRoster or ReasonUntested.
 	IsProvisional bool
 	// NoSupplyCount is the number of missing meters of a provisional total that have stated a loss of supply.
 	// IsSupplyOutage means that they alone put it below its floor. Both are advisory, and never signed or stored.

@@ -59,6 +59,7 @@ const (
 	// ReasonBelowFloor describes a provisional total to a client that expects Withheld to be final.
 	ReasonBelowFloor
 	ReasonNoMajority
+	ReasonUntested
 )
 
 var reasons = []struct {
@@ -90,6 +91,9 @@ var reasons = []struct {
 			"The total is published if enough of them return with readings.",
 	},
 	ReasonNoMajority: {Pending, "no_majority", "Fewer than a majority of the neighborhood's fog replicas are serving."},
+	ReasonUntested: {
+		Pending, "untested", "Enough meters have reported, but a report has been corrupt, and theirs are being tested.",
+	},
 }
 
 // String returns the name that the API uses, which is empty for ReasonNone.

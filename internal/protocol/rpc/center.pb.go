@@ -1902,6 +1902,8 @@ type Count struct {
 	Fence    uint64 `protobuf:"varint,4,opt,name=fence,proto3" json:"fence,omitempty"`
 	// The other slots whose meters have stated a loss of supply. From cluster version 5 on.
 	NoSupply []byte `protobuf:"bytes,5,opt,name=no_supply,json=noSupply,proto3" json:"no_supply,omitempty"`
+	// The total meets its floor, and waits for the tests of suspects. From cluster version 6 on.
+	AwaitsTests bool `protobuf:"varint,6,opt,name=awaits_tests,json=awaitsTests,proto3" json:"awaits_tests,omitempty"`
 	// Only for a held interval.
 	TermStart     *TermStart `protobuf:"bytes,100,opt,name=term_start,json=termStart,proto3" json:"term_start,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1971,6 +1973,13 @@ func (x *Count) GetNoSupply() []byte {
 		return x.NoSupply
 	}
 	return nil
+}
+
+func (x *Count) GetAwaitsTests() bool {
+	if x != nil {
+		return x.AwaitsTests
+	}
+	return false
 }
 
 func (x *Count) GetTermStart() *TermStart {
@@ -2838,13 +2847,14 @@ const file_center_proto_rawDesc = "" +
 	"\taggregate\x18\x05 \x01(\fR\taggregate\x12\x14\n" +
 	"\x05fence\x18\a \x01(\x04R\x05fence\x123\n" +
 	"\n" +
-	"term_start\x18d \x01(\v2\x14.fogsum.v1.TermStartR\ttermStartJ\x04\b\x01\x10\x02J\x04\b\x06\x10\a\"\xbd\x01\n" +
+	"term_start\x18d \x01(\v2\x14.fogsum.v1.TermStartR\ttermStartJ\x04\b\x01\x10\x02J\x04\b\x06\x10\a\"\xe0\x01\n" +
 	"\x05Count\x12\x1a\n" +
 	"\binterval\x18\x01 \x01(\rR\binterval\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1a\n" +
 	"\breported\x18\x03 \x01(\fR\breported\x12\x14\n" +
 	"\x05fence\x18\x04 \x01(\x04R\x05fence\x12\x1b\n" +
-	"\tno_supply\x18\x05 \x01(\fR\bnoSupply\x123\n" +
+	"\tno_supply\x18\x05 \x01(\fR\bnoSupply\x12!\n" +
+	"\fawaits_tests\x18\x06 \x01(\bR\vawaitsTests\x123\n" +
 	"\n" +
 	"term_start\x18d \x01(\v2\x14.fogsum.v1.TermStartR\ttermStart\"\xeb\x01\n" +
 	"\aPublish\x12\x1a\n" +

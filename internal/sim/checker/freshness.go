@@ -14,6 +14,7 @@ const (
 	reasonTooFewMeters = "too_few_meters"
 	reasonExpired      = "expired"
 	reasonUndecodable  = "undecodable"
+	reasonUntested     = "untested"
 )
 
 func isBelowFloorReason(reason string) bool {
@@ -53,7 +54,7 @@ func evaluateFreshness(
 		faultedReplica: history.countNodes(replicas, func(o outage) bool { return o.overlaps(window) }) > 0,
 	}
 	v.violation = cmp.Or(checkFinalOutcome(history, neighborhood, v), checkEndState(r, history, neighborhood, v),
-		checkDeadline(history, neighborhood, v, window))
+		checkDeadline(history, neighborhood, v, window), checkUntested(history, neighborhood, v))
 	return v
 }
 
@@ -78,6 +79,16 @@ func checkFinalOutcome(history *faultHistory, neighborhood *record.Neighborhood,
 		// checkOutcomeTime requires that it has expired.
 	case v.Reason != reasonUndecodable || !hasCorruptReports(unsettled):
 		return new(newViolation(v.Result, WronglyWithheld, "no fault explains the reason %q", v.Reason))
+	}
+	return nil
+}
+
+// checkUntested requires a fault that explains a wait for tests.
+func checkUntested(history *faultHistory, neighborhood *record.Neighborhood, v verdict) *record.Violation {
+	window := period{0, getTime(v.WithheldMs)}
+	if v.IsUntested &&
+		len(history.listMeterFaults(neighborhood, window, scenario.CorruptReports, scenario.WrongHolders)) == 0 {
+		return new(newViolation(v.Result, WronglyWithheld, "no fault explains the reason %q", reasonUntested))
 	}
 	return nil
 }

@@ -224,6 +224,8 @@ func (t *totalState) addProvisional(line *record.Total) error {
 	case line.ObservedMs > getTime(result.ObservedMs):
 		t.addViolation(ChangedOutcome, "withheld provisionally %d ms after it was %s",
 			line.ObservedMs-*result.ObservedMs, result.Status)
+	case line.Reason == reasonUntested:
+		result.IsUntested = true
 	case !isBelowFloorReason(line.Reason):
 		t.addViolation(WronglyWithheld, "withheld provisionally as %q", line.Reason)
 	}

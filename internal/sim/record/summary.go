@@ -98,6 +98,8 @@ type Result struct {
 	ReadyMs    *int64 `json:"ready_ms"`
 	ObservedMs *int64 `json:"observed_ms"`
 	WithheldMs *int64 `json:"withheld_ms"`
+	// IsUntested means that the provisional outcome had the reason untested.
+	IsUntested bool `json:"untested,omitempty"`
 	// These are the advisory fields of a provisional total, as they were last read.
 	NoSupplyCount  int  `json:"no_supply_count,omitempty"`
 	IsSupplyOutage bool `json:"supply_outage,omitempty"`

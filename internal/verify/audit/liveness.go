@@ -3,6 +3,8 @@ package audit
 // These checks assume that a threshold of share holders is alive whenever the
 // privacy floor is met.
 
+import "slices"
+
 // recoveryDeadlineCount is the number of deadlines of uninterrupted service within
 // which a total that an outage delayed must have its outcome.
 const recoveryDeadlineCount = 2
@@ -102,7 +104,11 @@ func (c *checker) canMeetFloor(t *total, window period) bool {
 
 // checkWithholding requires a cause for each reason.
 func (c *checker) checkWithholding(t *total) {
-	if t.provisional != nil && !isBelowFloorReason(t.provisional.Reason) {
+	causesTests := func(f meterFault) bool {
+		return f.Neighborhood == t.Neighborhood && (f.Action == "corrupt_reports" || f.Action == "wrong_holders")
+	}
+	if t.provisional != nil && !isBelowFloorReason(t.provisional.Reason) &&
+		(t.provisional.Reason != "untested" || !slices.ContainsFunc(c.meterFaults, causesTests)) {
 		c.addViolation("wrongly_withheld", t, "the provisional reason is %q", t.provisional.Reason)
 	}
 	if len(t.outcomes) == 0 || t.getStatus() != statusWithheld {

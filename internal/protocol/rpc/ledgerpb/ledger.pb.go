@@ -2018,7 +2018,9 @@ type Count struct {
 	// The center's time when it was stored. Zero before format 4.
 	UnixMs int64 `protobuf:"varint,3,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	// The enrolled slots without a report whose meters have stated a loss of supply.
-	NoSupply      []byte `protobuf:"bytes,4,opt,name=no_supply,json=noSupply,proto3" json:"no_supply,omitempty"`
+	NoSupply []byte `protobuf:"bytes,4,opt,name=no_supply,json=noSupply,proto3" json:"no_supply,omitempty"`
+	// The reports meet the floor, and the total waits for the tests of suspects. From cluster version 6 on.
+	AwaitsTests   bool `protobuf:"varint,5,opt,name=awaits_tests,json=awaitsTests,proto3" json:"awaits_tests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2079,6 +2081,13 @@ func (x *Count) GetNoSupply() []byte {
 		return x.NoSupply
 	}
 	return nil
+}
+
+func (x *Count) GetAwaitsTests() bool {
+	if x != nil {
+		return x.AwaitsTests
+	}
+	return false
 }
 
 type Withheld struct {
@@ -2556,12 +2565,13 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\bclosures\x18P \x03(\v2\x19.fogsum.ledger.v1.ClosureR\bclosures\"3\n" +
 	"\aClosure\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x14\n" +
-	"\x05until\x18\x02 \x01(\rR\x05until\"o\n" +
+	"\x05until\x18\x02 \x01(\rR\x05until\"\x92\x01\n" +
 	"\x05Count\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x1a\n" +
 	"\breported\x18\x02 \x01(\fR\breported\x12\x17\n" +
 	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x12\x1b\n" +
-	"\tno_supply\x18\x04 \x01(\fR\bnoSupply\"f\n" +
+	"\tno_supply\x18\x04 \x01(\fR\bnoSupply\x12!\n" +
+	"\fawaits_tests\x18\x05 \x01(\bR\vawaitsTests\"f\n" +
 	"\bWithheld\x12\x1a\n" +
 	"\binterval\x18\x01 \x01(\rR\binterval\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\rR\x06reason\x12&\n" +

@@ -69,7 +69,7 @@ function describeReason(info, state, reason) {
   const title = STATE_TITLES[state];
   if (!reason) return { state, title, explanation: NEAR_LIMIT_EXPLANATION, remedy: NEAR_LIMIT_REMEDY };
   let remedy = info.remedies[reason];
-  if (state === "provisional" && reason !== "no_roster") remedy = info.remedies.below_floor;
+  if (state === "provisional" && !["no_roster", "untested"].includes(reason)) remedy = info.remedies.below_floor;
   if (state === "pending" && PROGRESS_REASONS.includes(reason)) remedy = "These totals are not due yet.";
   return { state, title: `${title}: ${formatCode(reason)}`, explanation: info.reasons[reason], remedy };
 }
