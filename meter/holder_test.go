@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"testing"
+	"time"
 
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/protocol/roster"
@@ -103,6 +104,18 @@ func TestHolderEnforcesTheRosterLimits(t *testing.T) {
 	small := n.startGroup(scheme.ElGamal, 4)
 	if small.requestShare(small.getLatestRoster(), 0, firstInterval, makeSet(4)) != nil {
 		t.Error("a holder answered for 4 meters")
+	}
+}
+
+func TestHolderWithASlowClockAnswersByTheCentersTime(t *testing.T) {
+	n := newNetwork(t)
+	g := n.startGroup(scheme.ElGamal, 20)
+	n.devices[0].skew = -24 * time.Hour
+	if g.requestShare(g.getLatestRoster(), 0, firstInterval, makeSet(20)) == nil {
+		t.Error("the holder did not answer for an interval that the center's time has reached")
+	}
+	if g.requestShare(g.getLatestRoster(), 0, firstInterval+2, makeSet(20)) != nil {
+		t.Error("the holder answered for an interval in the future")
 	}
 }
 

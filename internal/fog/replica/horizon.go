@@ -29,10 +29,35 @@ func (n *Neighborhood) HasRecentConfigCheck() bool {
 	return !h.Center.IsUnreachable() && h.Timer.Now < n.Config.CheckedAt+h.Delays.IdlePeriod+h.Center.GetTimeout()
 }
 
+// getWitnessOrigin returns the origin of a clock that the center's may be corrected to: the meters' if this node has a
+// sample of it, and otherwise its own. It returns the center's if they agree.
+func (n *Neighborhood) getWitnessOrigin() time.Time {
+	center, witness := n.Host.Center.GetOrigin(), n.Host.Center.GetWallOrigin()
+	if term := n.Mesh.GetTerm(); term != nil && term.MeterClock != nil {
+		if origin, found := term.MeterClock.GetTime(0); found {
+			witness = origin
+		}
+	}
+	if witness.Sub(center).Abs() <= n.Mesh.Timing.RadioTimeout() {
+		return center
+	}
+	return witness
+}
+
+// findHorizon returns the first interval that the center may have changed, if the clock with origin is right.
+func (n *Neighborhood) findHorizon(origin time.Time) uint32 {
+	timing := n.Host.Deployment.Timing
+	return timing.IntervalAt(origin.Add(n.Config.CheckedAt-timing.Interval/horizonMarginDivisor)) + roster.MinLead
+}
+
 // GetFirstUnconfirmedInterval returns the first interval for which the center may have a roster that n.Config lacks.
+// Once the center's last response is old, its time may have been corrected since.
 func (n *Neighborhood) GetFirstUnconfirmedInterval() uint32 {
-	timing, checkedAt := n.Host.Deployment.Timing, n.Host.Center.GetOrigin().Add(n.Config.CheckedAt)
-	return timing.IntervalAt(checkedAt.Add(-timing.Interval/horizonMarginDivisor)) + roster.MinLead
+	horizon := n.findHorizon(n.Host.Center.GetOrigin())
+	if n.CanConfirmRoster() {
+		return horizon
+	}
+	return min(horizon, n.findHorizon(n.getWitnessOrigin()))
 }
 
 // CanConfirmRoster reports whether a meter may rely on n.Config for the interval after its open one.
@@ -40,8 +65,14 @@ func (n *Neighborhood) CanConfirmRoster() bool {
 	h, timing := n.Host, n.Mesh.Timing
 	// The monotonic clock stops while the host is suspended, which looks like a step of the wall clock.
 	now := h.Timer.Now + min(h.Center.GetSuspendedTime(), roster.MinLead*timing.Interval)
-	arrivalTime := h.Center.GetOrigin().Add(now + timing.Interval/horizonMarginDivisor)
-	return timing.IntervalAt(arrivalTime)+1 < n.GetFirstUnconfirmedInterval()
+	arrivalAt := now + timing.Interval/horizonMarginDivisor
+	if arrivalAt-n.Config.CheckedAt+timing.Interval/horizonMarginDivisor <= (roster.MinLead-2)*timing.Interval {
+		return true // That holds on any clock.
+	}
+	isBeforeHorizon := func(origin time.Time) bool {
+		return timing.IntervalAt(origin.Add(arrivalAt))+1 < n.findHorizon(origin)
+	}
+	return isBeforeHorizon(h.Center.GetOrigin()) && isBeforeHorizon(n.getWitnessOrigin())
 }
 
 // GetGeneration returns the generation for an ack or a request about interval.

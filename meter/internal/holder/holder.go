@@ -22,6 +22,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/slotset"
 	"fogsum.example/fogsum/internal/protocol/wire"
 	"fogsum.example/fogsum/meter/internal/device"
+	"fogsum.example/fogsum/meter/internal/gate"
 	"fogsum.example/fogsum/meter/internal/history"
 	"fogsum.example/fogsum/meter/internal/link"
 	"fogsum.example/fogsum/meter/internal/membership"
@@ -44,6 +45,7 @@ type Holder struct {
 	*device.Device
 	directory   *membership.Directory
 	history     *history.History
+	gate        *gate.Gate
 	outbox      *outbox.Outbox
 	link        *link.Link
 	transmitter *transmit.Transmitter
@@ -62,12 +64,12 @@ type Request struct {
 
 // New returns a holder without answers.
 func New(
-	directory *membership.Directory, readings *history.History, reports *outbox.Outbox, fogLink *link.Link,
-	transmitter *transmit.Transmitter,
+	directory *membership.Directory, readings *history.History, labelGate *gate.Gate, reports *outbox.Outbox,
+	fogLink *link.Link, transmitter *transmit.Transmitter,
 ) *Holder {
 	return &Holder{
-		Device: directory.Device, directory: directory, history: readings, outbox: reports, link: fogLink,
-		transmitter: transmitter,
+		Device: directory.Device, directory: directory, history: readings, gate: labelGate, outbox: reports,
+		link: fogLink, transmitter: transmitter,
 	}
 }
 
@@ -115,7 +117,7 @@ func (h *Holder) checkRequest(
 	if !e.IsHolder() || !e.CoversInterval(request.Interval) {
 		return setHash, errNotHolder
 	}
-	if err := errors.Join(h.checkRetained(request.Interval), h.CheckNotFuture(now, request.Interval)); err != nil {
+	if err := errors.Join(h.checkRetained(request.Interval), h.checkBegun(now, request.Interval)); err != nil {
 		return setHash, err
 	}
 	if setHash, err = h.verifyIncludedSet(e, request.Interval, request.Included); err != nil {
@@ -129,6 +131,14 @@ func (h *Holder) checkRequest(
 		return setHash, errSecondSet
 	}
 	return setHash, nil
+}
+
+// checkBegun fails if interval is in the future by both the wall clock and the center's time, as either may be behind.
+func (h *Holder) checkBegun(now step.Time, interval uint32) error {
+	if h.gate.HasAnchor() && h.IsFuture(now, interval) {
+		now.Wall = h.gate.EstimateCenterTime(now.Monotonic)
+	}
+	return h.CheckNotFuture(now, interval)
 }
 
 func (h *Holder) checkRetained(interval uint32) error {

@@ -134,7 +134,7 @@ func assembleComponents(config Config) *Machine {
 	m.Outbox = outbox.New(m.Directory, m.History, m.Gate)
 	m.Link = link.New(m.Directory, m.History, m.Outbox, reportRelay)
 	m.Transmitter = transmit.New(m.Directory, m.History, m.Outbox, m.Link, reportRelay)
-	m.Holder = holder.New(m.Directory, m.History, m.Outbox, m.Link, m.Transmitter)
+	m.Holder = holder.New(m.Directory, m.History, m.Gate, m.Outbox, m.Link, m.Transmitter)
 	m.Keyring, m.Routes = keyring.New(m.Directory), routes.New(m.Directory)
 	m.Rosters = rosterclient.New(rosterclient.Components{
 		Device: d, Directory: m.Directory, Outbox: m.Outbox, Link: m.Link, Transmitter: m.Transmitter, Holder: m.Holder,
