@@ -175,7 +175,7 @@ func BuildRequest(topology admin.Topology, signed *enrollmentpb.SignedRosters) (
 	if len(statusByNumber) == 0 {
 		request.FogNodes = placement.FogNodes
 	}
-	isDiscarded := map[uint32]bool{}
+	isDiscarded, meterCounts := map[uint32]bool{}, map[uint32]int{}
 	var needed []signedRoster
 	for _, entry := range rosters {
 		currentVersion := statusByNumber[entry.parsed.Neighborhood].GetRosterVersion()
@@ -191,12 +191,14 @@ func BuildRequest(topology admin.Topology, signed *enrollmentpb.SignedRosters) (
 		}
 		if isNeeded && !entry.isObsolete(statusByNumber[entry.parsed.Neighborhood]) {
 			request.Rosters, needed = append(request.Rosters, entry.Roster), append(needed, entry)
+			meterCounts[entry.parsed.Neighborhood] = len(entry.parsed.Members)
 		}
 	}
-	for _, n := range placement.Neighborhoods {
-		if statusByNumber[n.Number] == nil && !isDiscarded[n.Number] {
-			topology.AddNeighborhood(request, placement, n)
-		}
+	added := slices.DeleteFunc(slices.Clone(placement.Neighborhoods), func(n *rpc.Neighborhood) bool {
+		return statusByNumber[n.Number] != nil || isDiscarded[n.Number]
+	})
+	if err := topology.AddNeighborhoods(request, placement, added, meterCounts); err != nil {
+		return nil, err
 	}
 	for _, entry := range needed {
 		if number := entry.parsed.Neighborhood; statusByNumber[number] == nil &&

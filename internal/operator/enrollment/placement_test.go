@@ -28,7 +28,7 @@ func extractTopology(c *centertest.Center) (topology admin.Topology) {
 	return topology
 }
 
-func TestApplyOmitsAReplicaThatWasRemovedAfterPlanning(t *testing.T) {
+func TestApplyReplacesAReplicaThatWasRemovedAfterPlanning(t *testing.T) {
 	c := centertest.NewProvisionedCenter(centertest.NewSpec(0, 5), centertest.NewSpec(1, 5))
 	placement := &rpc.ApplyRequest{Neighborhoods: []*rpc.Neighborhood{centertest.NewNeighborhood(2, 3, 5, 4)}}
 	extractTopology(c).AttachDefinitions(placement)
@@ -38,7 +38,7 @@ func TestApplyOmitsAReplicaThatWasRemovedAfterPlanning(t *testing.T) {
 		Placement: schemetest.Must(proto.Marshal(placement)),
 	}
 	schemetest.Must(c.CommitChange(schemetest.Must(BuildRequest(extractTopology(c), signed))))
-	if replicas := c.GetGroup(2).Replicas; !slices.Equal(replicas, []uint32{3, 4}) {
-		t.Errorf("replicas are %v, expected [3 4]", replicas)
+	if replicas := c.GetGroup(2).Replicas; len(replicas) != 3 || !slices.Equal(replicas[:2], []uint32{3, 4}) {
+		t.Errorf("replicas are %v, expected 3, 4 and another node", replicas)
 	}
 }
