@@ -60,11 +60,12 @@ func classifyFogNode(status *rpc.FogNodeStatus) string {
 }
 
 func (s *server) serveFindings(c *call) error {
-	if err := c.lease.acquireWorker(c.ctx); err != nil {
-		return err
-	}
+	// The store bounds the status's processor time, and shares one computation among the callers that wait for it.
 	status, err := s.Store.GetStatus(math.MaxUint32)
 	if err != nil {
+		return err
+	}
+	if err := c.lease.acquireWorker(c.ctx); err != nil {
 		return err
 	}
 	var listed []*rpc.Finding

@@ -14,6 +14,7 @@ import (
 	"fogsum.example/fogsum/internal/center/api"
 	"fogsum.example/fogsum/internal/center/api/apitest"
 	"fogsum.example/fogsum/internal/center/api/export"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 func TestStalledExportsBlockOnlyTheirOwnToken(t *testing.T) {
@@ -90,4 +91,16 @@ func TestExportsStreamInBoundedMemory(t *testing.T) {
 			t.Errorf("%s: heap grew by more than %d bytes", format, maxHeapGrowth)
 		}
 	}
+}
+
+// A status waits for other callers for up to a second, in which its request must hold no worker.
+func TestFindingsAreComputedBeforeTheWaitForAWorker(t *testing.T) {
+	cluster := apitest.StartCluster(t, 1, newLargeState(1, 1))
+	setFinding := func(state *apitest.State, kind string) { state.Findings = []*rpc.Finding{{Kind: kind}} }
+	store := cluster.Stores[0]
+	store.Update(func(state *apitest.State) {
+		setFinding(state, "without_worker")
+		state.OnYield = func() { store.Update(func(state *apitest.State) { setFinding(state, "with_worker") }) }
+	})
+	checkResponse(t, cluster, apitest.Token, "/v1/findings", http.StatusOK, "without_worker")
 }

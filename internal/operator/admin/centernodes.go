@@ -29,8 +29,8 @@ type centerProbe struct {
 	err    error
 }
 
-// probeCenters asks each of addresses for its own status, in parallel. Once one is ready, it
-// omits those whose handshake takes handshakeTimeout longer than twice that node's answer.
+// probeCenters asks each of addresses for its own status and first page of findings, in parallel. Once one is ready,
+// it omits those whose handshake takes handshakeTimeout longer than twice that node's answer.
 func (c *Client) probeCenters(
 	ctx context.Context, addresses []string, findingLimit uint32, handshakeTimeout time.Duration,
 ) []centerProbe {
@@ -49,7 +49,8 @@ func (c *Client) probeCenters(
 		connection := c.connections[address]
 		group.Go(func() {
 			if probe.err = waitForHandshake(handshakeCtx, connection, probeTimeout); probe.err == nil {
-				probe.status, probe.err = node.GetStatus(ctx, &rpc.GetStatusRequest{FindingLimit: findingLimit})
+				probe.status, probe.err = node.GetStatus(ctx,
+					&rpc.GetStatusRequest{FindingLimit: findingLimit, FindingPage: &rpc.Page{}})
 			}
 			if probe.status.GetReady() {
 				time.AfterFunc(time.Since(startTime)+handshakeTimeout, cancelHandshakes)
@@ -64,14 +65,14 @@ func (c *Client) probeCenters(
 // It needs no quorum, so the caller must look at Ready.
 func (c *Client) FetchStatus(ctx context.Context, findingLimit uint32) (*rpc.GetStatusResponse, error) {
 	var best *rpc.GetStatusResponse
-	var failures string
+	var bestAddress, failures string
 	probes := c.probeCenters(ctx, c.Centers, findingLimit, handshakeWait)
 	for index, probe := range probes {
 		switch candidate := probe.status; {
 		case probe.err != nil:
 			failures += fmt.Sprintf("\n  %s: %s", c.Centers[index], status.Convert(probe.err).Message())
 		case best == nil, isMoreCurrent(candidate, best):
-			if best = candidate; probes[c.preferredIndex].err != nil {
+			if best, bestAddress = candidate, c.Centers[index]; probes[c.preferredIndex].err != nil {
 				c.preferredIndex = index
 			}
 		}
@@ -81,7 +82,24 @@ func (c *Client) FetchStatus(ctx context.Context, findingLimit uint32) (*rpc.Get
 	}
 	markStaleMembers(best, probes)
 	mergeArchiveStatus(best, probes)
-	return best, nil
+	return best, c.addFindingPages(ctx, bestAddress, findingLimit, best)
+}
+
+// addFindingPages appends the remaining findings of the node at address to its response.
+func (c *Client) addFindingPages(
+	ctx context.Context, address string, findingLimit uint32, response *rpc.GetStatusResponse,
+) error {
+	node := rpcgrpc.NewAdminClient(c.connections[address])
+	for response.NextFindingPage != nil {
+		pageCtx, cancel := context.WithTimeout(ctx, probeTimeout)
+		page, err := node.GetStatus(pageCtx,
+			&rpc.GetStatusRequest{FindingLimit: findingLimit, FindingPage: response.NextFindingPage})
+		if cancel(); err != nil {
+			return fmt.Errorf("read the findings after the first %d from %s: %w", len(response.Findings), address, err)
+		}
+		response.Findings, response.NextFindingPage = append(response.Findings, page.Findings...), page.NextFindingPage
+	}
+	return nil
 }
 
 func isMoreCurrent(a, b *rpc.GetStatusResponse) bool {
