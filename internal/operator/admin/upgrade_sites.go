@@ -29,13 +29,32 @@ func (c *Client) applySiteChangeAtV4(ctx context.Context, name string, request *
 		if err != nil {
 			return err
 		}
-		if err := CheckSiteChangeAtV4(status.SiteChanges, change); err != nil {
-			return err
+		request.SiteChanges = omitUnchangedFields(status.SiteChanges, change)
+		if len(request.SiteChanges)+len(request.Neighborhoods) == 0 {
+			return nil
+		}
+		for _, remaining := range request.SiteChanges {
+			if err := CheckSiteChangeAtV4(status.SiteChanges, remaining); err != nil {
+				return err
+			}
 		}
 		request.ExpectedChangeCount = &revision.ChangeCount
 		_, err = rpcgrpc.ApplyParts(ctx, node, request)
 		return err
 	})
+}
+
+// omitUnchangedFields returns change, unless it is then empty, without each field that has that value both before and
+// in its first interval.
+func omitUnchangedFields(stored []*rpc.SiteChange, change *rpc.SiteChange) []*rpc.SiteChange {
+	history, remaining := site.BuildHistory(stored), []*rpc.SiteChange{change}
+	previous, current := history.FindSite(change.FirstInterval-1), history.FindSite(change.FirstInterval)
+	for _, entry := range site.ListEntries(change) {
+		if entry.Value == previous.GetValue(entry.Field) && entry.Value == current.GetValue(entry.Field) {
+			remaining, _ = site.Withdraw(remaining, entry.Field, change.FirstInterval)
+		}
+	}
+	return remaining
 }
 
 // CheckSiteChangeAtV4 refuses a change that sets a field to the value that it has just before. Cluster version 4 may
