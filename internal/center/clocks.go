@@ -37,6 +37,9 @@ func (s *clockServer) ReadClocks(
 	response.Measurements, response.MeasurementRevision = s.service.ListMeasurements(request.MeasurementRevision)
 	response.ClockNotices, response.ClockNoticeRevision = s.service.ListClockNotices(request.ClockNoticeRevision)
 	response.LeaderReports, response.LeaderReportRevision = s.service.LeaderReports.List(request.LeaderReportRevision)
+	if s.raft.Status().IsLeader {
+		response.RepairDelays = s.service.GetRepairs().DescribeDelays(s.getState())
+	}
 	return response, nil
 }
 
@@ -120,6 +123,9 @@ func (n *node) pollClock(ctx context.Context, h host.Host, peer clockPeer) {
 		n.service.MergeMeasurements(response.Measurements)
 		n.service.MergeClockNotices(response.ClockNotices)
 		n.service.LeaderReports.Merge(response.LeaderReports)
+		if response.RepairDelays != nil {
+			n.service.GetRepairs().RecordLeaderDelays(response.RepairDelays)
+		}
 		n.service.RecordStorage(response.Storage, n.now())
 		request = &rpc.ReadClocksRequest{
 			MeasurementRevision: response.MeasurementRevision, ClockNoticeRevision: response.ClockNoticeRevision,

@@ -49,7 +49,7 @@ func (s *exchangeServer) Exchange(ctx context.Context, request *rpc.ExchangeRequ
 	if err != nil {
 		return nil, err
 	}
-	s.clock.RecordFogRequest(fogNode, request)
+	s.service.RecordRequest(fogNode, request)
 	s.service.RecordMeasurements(fogNode, request.Measurements, s.now())
 	s.service.RecordClockNotices(fogNode, request.ClockNotices, s.now())
 	start := time.Now()

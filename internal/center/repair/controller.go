@@ -22,6 +22,9 @@ type Controller struct {
 	observer
 	// blocked is from the last round.
 	blocked []*rpc.Mesh
+	// leaderDelays are the last of another node that leads, or nil.
+	leaderDelays         *rpc.RepairDelays
+	leaderDelaysExpireAt time.Duration
 }
 
 // NewController returns a controller that reads the center's time and the fog nodes' requests from c.

@@ -97,3 +97,29 @@ func TestMoveIsListedWhileItsSubstituteServes(t *testing.T) {
 		t.Errorf("the findings are %q once the substitute is a home replica, expected none", findings)
 	}
 }
+
+func TestFollowerReportsThePauseOfTheLeader(t *testing.T) {
+	center := centertest.NewProvisionedCenter(centertest.NewSpec(0, 5))
+	restarted, settled := newHarness(center), newHarness(center)
+	settled.runIntervals(5)
+	restarted.runIntervals(1)
+	state := center.Ledger().GetState()
+	isPaused := func(h *harness) bool { return strings.Contains(h.describeFindings(), "repair_paused") }
+	if !isPaused(restarted) || isPaused(settled) {
+		t.Fatal("expected a pause only in the own observation of the restarted node")
+	}
+	restarted.controller.RecordLeaderDelays(settled.controller.DescribeDelays(state))
+	settled.controller.RecordLeaderDelays(restarted.controller.DescribeDelays(state))
+	if isPaused(restarted) || !isPaused(settled) {
+		t.Error("a follower reports its own observation, expected that of its leader")
+	}
+	if restarted.elapsed += time.Minute; !isPaused(restarted) {
+		t.Error("a node reports the observation of a leader that has not answered for a minute")
+	}
+}
+
+func TestNodesThatHaveNeverStartedDoNotPauseTheMoves(t *testing.T) {
+	center := centertest.NewProvisionedCenter(centertest.NewSpec(0, 5))
+	schemetest.Must(center.CommitChange(&rpc.ApplyRequest{FogNodes: centertest.NewFogNodes(20)}))
+	newHarness(center).requireDelayedMove(t)
+}

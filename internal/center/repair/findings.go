@@ -18,11 +18,36 @@ import (
 // moveReportPeriod is the time for which the status lists a move, unless its mesh still has a substitute.
 const moveReportPeriod = 24 * time.Hour
 
+// leaderDelaysLifetime covers three polls of the leader.
+const leaderDelaysLifetime = 3 * time.Second
+
 // ListFindings returns the moves, the newest first, and what keeps the center from making others.
 func (c *Controller) ListFindings(state *ledger.State, now time.Time) []*rpc.Finding {
 	findings := slices.Concat(c.listMoves(state, now), listSuspensions(state, now))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.leaderDelays != nil && c.clock.GetMonotonicTime() < c.leaderDelaysExpireAt {
+		return append(findings, c.leaderDelays.Findings...)
+	}
+	return append(findings, c.listDelays(state)...)
+}
+
+// DescribeDelays returns what keeps this node from making moves, for the other nodes while it leads.
+func (c *Controller) DescribeDelays(state *ledger.State) *rpc.RepairDelays {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return &rpc.RepairDelays{Findings: c.listDelays(state)}
+}
+
+// RecordLeaderDelays makes ListFindings report the leader's DescribeDelays for the next seconds, in place of this
+// node's own observation, which moves nothing.
+func (c *Controller) RecordLeaderDelays(delays *rpc.RepairDelays) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.leaderDelays, c.leaderDelaysExpireAt = delays, c.clock.GetMonotonicTime()+leaderDelaysLifetime
+}
+
+func (c *Controller) listDelays(state *ledger.State) (findings []*rpc.Finding) {
 	if reason := c.findDoubt(); reason != noDoubt && state.HasVersion(clusterversion.V5) && c.hasDelayedMove(state) {
 		findings = append(findings, &rpc.Finding{
 			Kind: "repair_paused", Subject: "center",

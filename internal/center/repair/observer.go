@@ -29,7 +29,7 @@ type doubt string
 
 const (
 	noDoubt         doubt = ""
-	doubtStart      doubt = "this center node has started, or has been paused or without a quorum"
+	doubtStart      doubt = "the center's leader has started, or has been paused or without a quorum"
 	doubtRestore    doubt = "the center has been restored"
 	doubtClockStep  doubt = "the center's time has stepped"
 	doubtIsolation  doubt = "over half of the fog nodes have been silent, so the center may have been cut off"
@@ -60,7 +60,7 @@ type observer struct {
 // observeNodes is one round. The caller omits it while its node has no quorum, or is behind.
 func (o *observer) observeNodes(state *ledger.State, now time.Time) {
 	monotonic, timeout := o.clock.GetMonotonicTime(), clock.GetContactTimeout(o.timing.Interval)
-	nodes, silentCount := make(map[uint32]nodeHistory, len(o.nodes)), 0
+	nodes, startedCount, silentCount := make(map[uint32]nodeHistory, len(o.nodes)), 0, 0
 	for number, record := range state.FogNodes() {
 		age, isHeard := o.clock.GetContactAge(number)
 		current := nodeHistory{record.Incarnation, !isHeard || age > timeout, monotonic}
@@ -70,7 +70,11 @@ func (o *observer) observeNodes(state *ledger.State, now time.Time) {
 		case found && current.isSilent:
 			current.since -= min(age, timeout)
 		}
-		if nodes[number] = current; current.isSilent {
+		// The silence of a node that has never registered says nothing about the center's links.
+		if nodes[number] = current; record.RegisteredUnixMs == 0 {
+			continue
+		}
+		if startedCount++; current.isSilent {
 			silentCount++
 		}
 	}
@@ -84,7 +88,7 @@ func (o *observer) observeNodes(state *ledger.State, now time.Time) {
 		current = doubtRestore
 	case origin.Sub(o.origin).Abs() > clock.MaxSkew:
 		current = doubtClockStep
-	case 2*silentCount > len(nodes):
+	case 2*silentCount > startedCount:
 		current = doubtIsolation
 	}
 	if o.nodes, o.observedAt, o.origin = nodes, monotonic, origin; current != noDoubt {

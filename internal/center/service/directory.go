@@ -67,11 +67,22 @@ func (s *Service) ListMeshes(reader keyvalue.Reader, now time.Time) (list []*rpc
 
 func (s *Service) describeMesh(state *ledger.State, number uint32) *rpc.MeshStatus {
 	mesh := state.GetMesh(number)
-	return &rpc.MeshStatus{
+	status := &rpc.MeshStatus{
 		Mesh: mesh.Definition, Members: s.listLiveMembers(state, number), Fence: mesh.Fence,
-		NeighborhoodCount: uint32(len(state.ListMeshGroups(number))),
-		MeterCount:        uint32(state.CountMeshMeters(number)),
+		MeterCount: uint32(state.CountMeshMeters(number)),
 	}
+	for _, group := range state.ListMeshGroups(number) {
+		if !isFinished(group) {
+			status.NeighborhoodCount++
+		}
+	}
+	return status
+}
+
+// isFinished reports whether group is closed and all its intervals have outcomes, so that it needs no replica.
+func isFinished(group *ledger.Group) bool {
+	closing := group.GetClosingInterval()
+	return closing != 0 && group.CountUnsettled(closing) == 0 && !group.HasOpenHold()
 }
 
 // ListNeighborhoods returns the neighborhoods in ascending order, without routes.

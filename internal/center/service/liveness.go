@@ -9,6 +9,7 @@ import (
 
 	"fogsum.example/fogsum/internal/center/clock"
 	"fogsum.example/fogsum/internal/center/ledger"
+	"fogsum.example/fogsum/internal/center/repair"
 	"fogsum.example/fogsum/internal/platform/pki"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
@@ -83,3 +84,6 @@ func (b *statusBuilder) checkFogContact() {
 		})
 	}
 }
+
+// GetRepairs returns Config.Repairs.
+func (s *Service) GetRepairs() *repair.Controller { return s.config.Repairs }

@@ -122,3 +122,19 @@ func TestResetRevokesAClosureThatHasNotBegun(t *testing.T) {
 		t.Errorf("%d intervals lack an outcome, expected all 10", count)
 	}
 }
+
+// The center does not repair such a mesh, so no restart or drain may wait for its replicas.
+func TestMeshCountsAClosedNeighborhoodOnlyUntilItsTotalsAreFinal(t *testing.T) {
+	const first = centertest.FirstInterval
+	c, closure := centertest.NewProvisionedCenter(centertest.NewSpec(0, 10)), centertest.NewSpec(0, 0)
+	c.LeadMesh(0, 0, 1)
+	closure.Epoch, closure.Version, closure.FirstInterval = 2, 2, first+3
+	schemetest.Must(c.CommitChange(&rpc.ApplyRequest{Rosters: [][]byte{c.SignRoster(closure)}}))
+	c.SetClock(first+5, 0)
+	for offset, expected := range []uint32{1, 1, 0} {
+		c.PublishInterval(0, 0, first+uint32(offset), slotset.NewFull(10))
+		if count := c.ListMeshes(c.Store, c.Now)[0].NeighborhoodCount; count != expected {
+			t.Errorf("after %d totals the mesh has %d neighborhoods, expected %d", offset+1, count, expected)
+		}
+	}
+}

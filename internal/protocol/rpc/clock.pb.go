@@ -105,7 +105,9 @@ type ReadClocksResponse struct {
 	// True once the answering node has prepared the keys of the epochs in force.
 	HasKeys bool `protobuf:"varint,110,opt,name=has_keys,json=hasKeys,proto3" json:"has_keys,omitempty"`
 	// A restore asks for this. Absent from a node that supports only cluster version 5.
-	ServiceState  *ServiceState `protobuf:"bytes,170,opt,name=service_state,json=serviceState,proto3" json:"service_state,omitempty"`
+	ServiceState *ServiceState `protobuf:"bytes,170,opt,name=service_state,json=serviceState,proto3" json:"service_state,omitempty"`
+	// Only from the Raft leader, which alone moves replicas.
+	RepairDelays  *RepairDelays `protobuf:"bytes,160,opt,name=repair_delays,json=repairDelays,proto3" json:"repair_delays,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -224,6 +226,58 @@ func (x *ReadClocksResponse) GetServiceState() *ServiceState {
 	return nil
 }
 
+func (x *ReadClocksResponse) GetRepairDelays() *RepairDelays {
+	if x != nil {
+		return x.RepairDelays
+	}
+	return nil
+}
+
+// RepairDelays are the findings that say why replicas do not move.
+type RepairDelays struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Findings      []*Finding             `protobuf:"bytes,1,rep,name=findings,proto3" json:"findings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RepairDelays) Reset() {
+	*x = RepairDelays{}
+	mi := &file_clock_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepairDelays) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepairDelays) ProtoMessage() {}
+
+func (x *RepairDelays) ProtoReflect() protoreflect.Message {
+	mi := &file_clock_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepairDelays.ProtoReflect.Descriptor instead.
+func (*RepairDelays) Descriptor() ([]byte, []int) {
+	return file_clock_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RepairDelays) GetFindings() []*Finding {
+	if x != nil {
+		return x.Findings
+	}
+	return nil
+}
+
 // ServiceState says whether a center node is part of a center in service.
 type ServiceState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -236,7 +290,7 @@ type ServiceState struct {
 
 func (x *ServiceState) Reset() {
 	*x = ServiceState{}
-	mi := &file_clock_proto_msgTypes[2]
+	mi := &file_clock_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -248,7 +302,7 @@ func (x *ServiceState) String() string {
 func (*ServiceState) ProtoMessage() {}
 
 func (x *ServiceState) ProtoReflect() protoreflect.Message {
-	mi := &file_clock_proto_msgTypes[2]
+	mi := &file_clock_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -261,7 +315,7 @@ func (x *ServiceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceState.ProtoReflect.Descriptor instead.
 func (*ServiceState) Descriptor() ([]byte, []int) {
-	return file_clock_proto_rawDescGZIP(), []int{2}
+	return file_clock_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ServiceState) GetMayServe() bool {
@@ -289,7 +343,7 @@ type ReadSecretsRequest struct {
 
 func (x *ReadSecretsRequest) Reset() {
 	*x = ReadSecretsRequest{}
-	mi := &file_clock_proto_msgTypes[3]
+	mi := &file_clock_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -301,7 +355,7 @@ func (x *ReadSecretsRequest) String() string {
 func (*ReadSecretsRequest) ProtoMessage() {}
 
 func (x *ReadSecretsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_clock_proto_msgTypes[3]
+	mi := &file_clock_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -314,7 +368,7 @@ func (x *ReadSecretsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSecretsRequest.ProtoReflect.Descriptor instead.
 func (*ReadSecretsRequest) Descriptor() ([]byte, []int) {
-	return file_clock_proto_rawDescGZIP(), []int{3}
+	return file_clock_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReadSecretsRequest) GetFiles() []*SecretFile {
@@ -336,7 +390,7 @@ type SecretFile struct {
 
 func (x *SecretFile) Reset() {
 	*x = SecretFile{}
-	mi := &file_clock_proto_msgTypes[4]
+	mi := &file_clock_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -348,7 +402,7 @@ func (x *SecretFile) String() string {
 func (*SecretFile) ProtoMessage() {}
 
 func (x *SecretFile) ProtoReflect() protoreflect.Message {
-	mi := &file_clock_proto_msgTypes[4]
+	mi := &file_clock_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -361,7 +415,7 @@ func (x *SecretFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretFile.ProtoReflect.Descriptor instead.
 func (*SecretFile) Descriptor() ([]byte, []int) {
-	return file_clock_proto_rawDescGZIP(), []int{4}
+	return file_clock_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SecretFile) GetNeighborhood() uint32 {
@@ -399,7 +453,7 @@ type FogClockReading struct {
 
 func (x *FogClockReading) Reset() {
 	*x = FogClockReading{}
-	mi := &file_clock_proto_msgTypes[5]
+	mi := &file_clock_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -411,7 +465,7 @@ func (x *FogClockReading) String() string {
 func (*FogClockReading) ProtoMessage() {}
 
 func (x *FogClockReading) ProtoReflect() protoreflect.Message {
-	mi := &file_clock_proto_msgTypes[5]
+	mi := &file_clock_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -424,7 +478,7 @@ func (x *FogClockReading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FogClockReading.ProtoReflect.Descriptor instead.
 func (*FogClockReading) Descriptor() ([]byte, []int) {
-	return file_clock_proto_rawDescGZIP(), []int{5}
+	return file_clock_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FogClockReading) GetNode() uint32 {
@@ -459,12 +513,12 @@ var File_clock_proto protoreflect.FileDescriptor
 
 const file_clock_proto_rawDesc = "" +
 	"\n" +
-	"\vclock.proto\x12\tfogsum.v1\x1a\x11clocknotice.proto\x1a\x10leadership.proto\x1a\n" +
+	"\vclock.proto\x12\tfogsum.v1\x1a\vadmin.proto\x1a\x11clocknotice.proto\x1a\x10leadership.proto\x1a\n" +
 	"link.proto\x1a\x0esegments.proto\"\xb1\x01\n" +
 	"\x11ReadClocksRequest\x121\n" +
 	"\x14measurement_revision\x18\x01 \x01(\x04R\x13measurementRevision\x122\n" +
 	"\x15clock_notice_revision\x18< \x01(\x04R\x13clockNoticeRevision\x125\n" +
-	"\x16leader_report_revision\x18\x82\x01 \x01(\x04R\x14leaderReportRevision\"\x86\x05\n" +
+	"\x16leader_report_revision\x18\x82\x01 \x01(\x04R\x14leaderReportRevision\"\xc5\x05\n" +
 	"\x12ReadClocksResponse\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x127\n" +
 	"\tfog_nodes\x18\x02 \x03(\v2\x1a.fogsum.v1.FogClockReadingR\bfogNodes\x12>\n" +
@@ -478,7 +532,10 @@ const file_clock_proto_rawDesc = "" +
 	" \x01(\rR\x14latestClusterVersion\x122\n" +
 	"\astorage\x18d \x01(\v2\x18.fogsum.v1.StorageStatusR\astorage\x12\x19\n" +
 	"\bhas_keys\x18n \x01(\bR\ahasKeys\x12=\n" +
-	"\rservice_state\x18\xaa\x01 \x01(\v2\x17.fogsum.v1.ServiceStateR\fserviceState\"J\n" +
+	"\rservice_state\x18\xaa\x01 \x01(\v2\x17.fogsum.v1.ServiceStateR\fserviceState\x12=\n" +
+	"\rrepair_delays\x18\xa0\x01 \x01(\v2\x17.fogsum.v1.RepairDelaysR\frepairDelays\">\n" +
+	"\fRepairDelays\x12.\n" +
+	"\bfindings\x18\x01 \x03(\v2\x12.fogsum.v1.FindingR\bfindings\"J\n" +
 	"\fServiceState\x12\x1b\n" +
 	"\tmay_serve\x18\x01 \x01(\bR\bmayServe\x12\x1d\n" +
 	"\n" +
@@ -508,32 +565,36 @@ func file_clock_proto_rawDescGZIP() []byte {
 	return file_clock_proto_rawDescData
 }
 
-var file_clock_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_clock_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_clock_proto_goTypes = []any{
 	(*ReadClocksRequest)(nil),  // 0: fogsum.v1.ReadClocksRequest
 	(*ReadClocksResponse)(nil), // 1: fogsum.v1.ReadClocksResponse
-	(*ServiceState)(nil),       // 2: fogsum.v1.ServiceState
-	(*ReadSecretsRequest)(nil), // 3: fogsum.v1.ReadSecretsRequest
-	(*SecretFile)(nil),         // 4: fogsum.v1.SecretFile
-	(*FogClockReading)(nil),    // 5: fogsum.v1.FogClockReading
-	(*LinkMeasurement)(nil),    // 6: fogsum.v1.LinkMeasurement
-	(*ClockNotice)(nil),        // 7: fogsum.v1.ClockNotice
-	(*LeaderReport)(nil),       // 8: fogsum.v1.LeaderReport
-	(*StorageStatus)(nil),      // 9: fogsum.v1.StorageStatus
+	(*RepairDelays)(nil),       // 2: fogsum.v1.RepairDelays
+	(*ServiceState)(nil),       // 3: fogsum.v1.ServiceState
+	(*ReadSecretsRequest)(nil), // 4: fogsum.v1.ReadSecretsRequest
+	(*SecretFile)(nil),         // 5: fogsum.v1.SecretFile
+	(*FogClockReading)(nil),    // 6: fogsum.v1.FogClockReading
+	(*LinkMeasurement)(nil),    // 7: fogsum.v1.LinkMeasurement
+	(*ClockNotice)(nil),        // 8: fogsum.v1.ClockNotice
+	(*LeaderReport)(nil),       // 9: fogsum.v1.LeaderReport
+	(*StorageStatus)(nil),      // 10: fogsum.v1.StorageStatus
+	(*Finding)(nil),            // 11: fogsum.v1.Finding
 }
 var file_clock_proto_depIdxs = []int32{
-	5, // 0: fogsum.v1.ReadClocksResponse.fog_nodes:type_name -> fogsum.v1.FogClockReading
-	6, // 1: fogsum.v1.ReadClocksResponse.measurements:type_name -> fogsum.v1.LinkMeasurement
-	7, // 2: fogsum.v1.ReadClocksResponse.clock_notices:type_name -> fogsum.v1.ClockNotice
-	8, // 3: fogsum.v1.ReadClocksResponse.leader_reports:type_name -> fogsum.v1.LeaderReport
-	9, // 4: fogsum.v1.ReadClocksResponse.storage:type_name -> fogsum.v1.StorageStatus
-	2, // 5: fogsum.v1.ReadClocksResponse.service_state:type_name -> fogsum.v1.ServiceState
-	4, // 6: fogsum.v1.ReadSecretsRequest.files:type_name -> fogsum.v1.SecretFile
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	6,  // 0: fogsum.v1.ReadClocksResponse.fog_nodes:type_name -> fogsum.v1.FogClockReading
+	7,  // 1: fogsum.v1.ReadClocksResponse.measurements:type_name -> fogsum.v1.LinkMeasurement
+	8,  // 2: fogsum.v1.ReadClocksResponse.clock_notices:type_name -> fogsum.v1.ClockNotice
+	9,  // 3: fogsum.v1.ReadClocksResponse.leader_reports:type_name -> fogsum.v1.LeaderReport
+	10, // 4: fogsum.v1.ReadClocksResponse.storage:type_name -> fogsum.v1.StorageStatus
+	3,  // 5: fogsum.v1.ReadClocksResponse.service_state:type_name -> fogsum.v1.ServiceState
+	2,  // 6: fogsum.v1.ReadClocksResponse.repair_delays:type_name -> fogsum.v1.RepairDelays
+	11, // 7: fogsum.v1.RepairDelays.findings:type_name -> fogsum.v1.Finding
+	5,  // 8: fogsum.v1.ReadSecretsRequest.files:type_name -> fogsum.v1.SecretFile
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_clock_proto_init() }
@@ -541,6 +602,7 @@ func file_clock_proto_init() {
 	if File_clock_proto != nil {
 		return
 	}
+	file_admin_proto_init()
 	file_clocknotice_proto_init()
 	file_leadership_proto_init()
 	file_link_proto_init()
@@ -551,7 +613,7 @@ func file_clock_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clock_proto_rawDesc), len(file_clock_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
