@@ -9,7 +9,9 @@ type clock struct {
 	origin, wallOrigin time.Time
 	// respondedWallOrigin is wallOrigin as of the last response.
 	respondedWallOrigin time.Time
-	alignment           alignment
+	// metersOrigin is the latest that RecordMetersOrigin has got since the last request, or zero.
+	metersOrigin time.Time
+	alignment    alignment
 }
 
 // alignment caches the last result of AlignDelay, which is called for every stored record and divides a time.Time.
@@ -38,6 +40,21 @@ func (c *Client) SetWallTime(wall time.Time, maxStep time.Duration) {
 	if c.clock.wallOrigin.Sub(previous).Abs() > maxStep {
 		c.RequestPoll()
 	}
+}
+
+// RecordMetersOrigin states the time of a mesh's meters in the next request.
+func (c *Client) RecordMetersOrigin(origin time.Time) {
+	if origin.After(c.clock.metersOrigin) {
+		c.clock.metersOrigin = origin
+	}
+}
+
+// takeMetersUnixMs returns ExchangeRequest.MetersUnixMs at the monotonic time now.
+func (c *clock) takeMetersUnixMs(now time.Duration) (unixMs int64) {
+	if !c.metersOrigin.IsZero() {
+		unixMs, c.metersOrigin = c.metersOrigin.Add(now).UnixMilli(), time.Time{}
+	}
+	return unixMs
 }
 
 // GetOrigin returns the center's time at monotonic time 0.

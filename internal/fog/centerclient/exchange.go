@@ -88,6 +88,7 @@ func (c *Client) startExchange(kind exchangeKind, operations []queuedOperation) 
 	request := &rpc.ExchangeRequest{
 		Incarnation: c.incarnation, AssignmentVersion: c.assignmentVersion,
 		NowUnixMs: c.clock.wallOrigin.Add(c.Timer.Now).UnixMilli(), MayDefer: kind == exchangeBulk,
+		MetersUnixMs: c.clock.takeMetersUnixMs(c.Timer.Now),
 	}
 	if c.incarnation == 0 {
 		request.Version = clusterversion.DescribeProgram(c.Version)

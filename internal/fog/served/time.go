@@ -10,6 +10,9 @@ import (
 // changed.
 func (m *Mesh) UpdateTime() (isNewInterval bool) {
 	origin := m.Collection.Clock.LimitOrigin(m.Center.GetOrigin(), m.Timing.RadioTimeout())
+	if metersOrigin, _ := m.Collection.Clock.GetTime(0); m.Collection.Clock.HasAllSamples() {
+		m.Center.RecordMetersOrigin(metersOrigin)
+	}
 	hasSteppedBack := m.Origin.Sub(origin) > m.Timing.RadioTimeout()
 	m.Collection.SetTime(m.Timer.Now, origin, m.Center.GetTimeout())
 	interval := m.Timing.IntervalAt(origin.Add(m.Timer.Now))

@@ -124,7 +124,9 @@ type ExchangeRequest struct {
 	// A write of the caller has taken longer than a deadline, so the request does not show that it is live.
 	HasStalledDisk bool `protobuf:"varint,161,opt,name=has_stalled_disk,json=hasStalledDisk,proto3" json:"has_stalled_disk,omitempty"`
 	// That of the center which the node has used, if any. A center of another bootstrap refuses the request.
-	BootstrapId   *uint64 `protobuf:"fixed64,170,opt,name=bootstrap_id,json=bootstrapId,proto3,oneof" json:"bootstrap_id,omitempty"`
+	BootstrapId *uint64 `protobuf:"fixed64,170,opt,name=bootstrap_id,json=bootstrapId,proto3,oneof" json:"bootstrap_id,omitempty"`
+	// The median of the meters' clocks in a mesh that the node leads, or the latest of several, or 0.
+	MetersUnixMs  int64 `protobuf:"varint,180,opt,name=meters_unix_ms,json=metersUnixMs,proto3" json:"meters_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -281,6 +283,13 @@ func (x *ExchangeRequest) GetHasStalledDisk() bool {
 func (x *ExchangeRequest) GetBootstrapId() uint64 {
 	if x != nil && x.BootstrapId != nil {
 		return *x.BootstrapId
+	}
+	return 0
+}
+
+func (x *ExchangeRequest) GetMetersUnixMs() int64 {
+	if x != nil {
+		return x.MetersUnixMs
 	}
 	return 0
 }
@@ -2700,7 +2709,7 @@ var File_center_proto protoreflect.FileDescriptor
 const file_center_proto_rawDesc = "" +
 	"\n" +
 	"\fcenter.proto\x12\tfogsum.v1\x1a\x11clocknotice.proto\x1a\x0fdiagnosis.proto\x1a\x10leadership.proto\x1a\n" +
-	"link.proto\x1a\x13outcomecopies.proto\x1a\x0eversions.proto\"\xf4\x06\n" +
+	"link.proto\x1a\x13outcomecopies.proto\x1a\x0eversions.proto\"\x9b\a\n" +
 	"\x0fExchangeRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12-\n" +
 	"\x12assignment_version\x18\x02 \x01(\x04R\x11assignmentVersion\x124\n" +
@@ -2722,7 +2731,8 @@ const file_center_proto_rawDesc = "" +
 	"\tmay_defer\x18\x96\x01 \x01(\bR\bmayDefer\x12,\n" +
 	"\x11rendezvous_meshes\x18\xa0\x01 \x03(\rR\x10rendezvousMeshes\x12)\n" +
 	"\x10has_stalled_disk\x18\xa1\x01 \x01(\bR\x0ehasStalledDisk\x12'\n" +
-	"\fbootstrap_id\x18\xaa\x01 \x01(\x06H\x00R\vbootstrapId\x88\x01\x01B\x0f\n" +
+	"\fbootstrap_id\x18\xaa\x01 \x01(\x06H\x00R\vbootstrapId\x88\x01\x01\x12%\n" +
+	"\x0emeters_unix_ms\x18\xb4\x01 \x01(\x03R\fmetersUnixMsB\x0f\n" +
 	"\r_bootstrap_idJ\x04\b\x05\x10\x06\"\xb8\x06\n" +
 	"\x10ExchangeResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12+\n" +
