@@ -161,7 +161,11 @@ func (p *Pool) releaseWorker(class Class, isSpare bool, elapsed time.Duration) {
 		}
 	}
 	if next == nil {
-		p.freeCount++
+		// Time without contention is no debt. Otherwise days of totals would rank behind the first burst of handshakes.
+		p.freeCount, p.clock = p.freeCount+1, 0
+		for candidate := range classCount {
+			p.queues[candidate].usedTime = 0
+		}
 		return
 	}
 	p.clock = max(p.clock, next.usedTime)

@@ -124,3 +124,19 @@ func TestEachClassGetsItsShareWhileTheSpareWorkerIsBusy(t *testing.T) {
 		}
 	}
 }
+
+func TestClassHasNoDebtFromTimeWithoutContention(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool, callers := NewPool(1), &sync.WaitGroup{}
+		for range 1000 {
+			pool.RunEach(Total, 1, func(int) { time.Sleep(10 * time.Millisecond) })
+		}
+		for range 400 {
+			startLoop(callers, pool, Handshake, 1, 10*time.Millisecond)
+		}
+		duration := startLoop(callers, pool, Total, 100, time.Millisecond)
+		if callers.Wait(); *duration > 220*time.Millisecond {
+			t.Errorf("100ms of totals took %v beside handshakes, expected 200ms", *duration)
+		}
+	})
+}
