@@ -203,7 +203,7 @@ func (c *Client) AddCenterNode(
 	if failure != "" {
 		return errors.New(failure)
 	}
-	if err := checkDirectoryHasMembers(directory, members); err != nil {
+	if err := cmp.Or(checkDirectoryHasMembers(directory, members), checkAddressUnused(members, address)); err != nil {
 		return err
 	}
 	node, err := directory.AddCenter(address)
@@ -230,6 +230,18 @@ func checkDirectoryHasMembers(directory *provision.Directory, members []*rpc.Cen
 		}
 	}
 	return nil
+}
+
+// checkAddressUnused fails for the address of a voter. That of a learner repeats the command that has added it.
+func checkAddressUnused(members []*rpc.CenterNode, address string) error {
+	added, err := provision.NewCenterNode(0, address)
+	for _, member := range members {
+		if err == nil && member.Voter && member.RpcAddress == added.RPCAddress {
+			return fmt.Errorf("%s already votes at %s, so no node was added; pass the address of the new machine",
+				newCenterIdentity(member.Node), member.RpcAddress)
+		}
+	}
+	return err
 }
 
 func newOutdatedDirectoryError(directory *provision.Directory, missing fmt.Stringer) error {
@@ -367,6 +379,10 @@ func (c *Client) DrainCenterNode(
 	}
 	if err := directory.RemoveCenter(node); err != nil {
 		return err
+	}
+	if count := len(directory.Centers); count < 3 {
+		WriteWarnings(output, []string{fmt.Sprintf("the center's node count is now %d, so the loss of one node stops "+
+			"all totals; run fogsum node add --center", count)})
 	}
 	warnOfSites(directory, output)
 	return nil

@@ -56,3 +56,27 @@ func TestOutdatedDirectoryIsRefused(t *testing.T) {
 		t.Errorf("the error is %v, expected one that names center-3", err)
 	}
 }
+
+func TestNewCenterNodeCannotTakeTheAddressOfAVoter(t *testing.T) {
+	members := []*rpc.CenterNode{
+		{Node: 1, RpcAddress: "192.0.2.1:7500", Voter: true}, {Node: 3, RpcAddress: "192.0.2.3:7500"},
+	}
+	for address, isRefused := range map[string]bool{
+		"192.0.2.1:7500": true, "west=192.0.2.1:7500": true, "192.0.2.3:7500": false, "192.0.2.4:7500": false,
+	} {
+		if err := checkAddressUnused(members, address); (err != nil) != isRefused {
+			t.Errorf("%s has the error %v, expected a refusal: %t", address, err, isRefused)
+		}
+	}
+}
+
+func TestOutdatedDirectoryIsRefusedAlsoIfItsNextFogNumberWasDrained(t *testing.T) {
+	topology, directory := newRing(5), &provision.Directory{Path: "copy"}
+	topology.FogNodes = slices.Delete(topology.FogNodes, 3, 4)
+	if err := topology.checkNumbersUnused(directory, 5); err != nil {
+		t.Errorf("the current directory has the error %v", err)
+	}
+	if err := topology.checkNumbersUnused(directory, 3); err == nil || !strings.Contains(err.Error(), "fog-4") {
+		t.Errorf("the error is %v, expected one that names fog-4", err)
+	}
+}

@@ -48,8 +48,8 @@ func (c *Client) addFogNodes(
 		return err
 	}
 	err = directory.AddFogNodes(func(existing []provision.FogNode, nextNumber uint32) ([]provision.FogNode, error) {
-		if topology.findFogNode(nextNumber) != nil {
-			return nil, newOutdatedDirectoryError(directory, newFogIdentity(nextNumber))
+		if err := topology.checkNumbersUnused(directory, nextNumber); err != nil {
+			return nil, err
 		}
 		existing = slices.DeleteFunc(existing, func(node provision.FogNode) bool { return node.Node == replacedNode })
 		return numberFogNodes(nodes, existing, nextNumber)
@@ -68,6 +68,16 @@ func (c *Client) addFogNodes(
 		identity := newFogIdentity(node.Node)
 		fmt.Fprintf(output, "Registered %s for substation %q. Its files are in %s.\n",
 			identity, node.Name, directory.GetIdentityPath(identity))
+	}
+	return nil
+}
+
+// checkNumbersUnused fails if the center has a fog node from nextNumber on, which directory therefore lacks.
+func (t Topology) checkNumbersUnused(directory *provision.Directory, nextNumber uint32) error {
+	for _, status := range t.FogNodes {
+		if status.Node.Node >= nextNumber {
+			return newOutdatedDirectoryError(directory, newFogIdentity(status.Node.Node))
+		}
 	}
 	return nil
 }
