@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"fogsum.example/fogsum/internal/center"
+	"fogsum.example/fogsum/internal/center/restore"
 	"fogsum.example/fogsum/internal/platform/config"
 	"fogsum.example/fogsum/internal/platform/host"
 )
@@ -25,6 +26,9 @@ center, run "fogsum center bootstrap" first.`,
 		Args: cobra.NoArgs,
 	}, func(command *cobra.Command, c *config.Center, _ []string) error {
 		ignoreBrokenPipes()
+		if err := restore.CheckFirstStart(command.Context(), c, host.System()); err != nil {
+			return err
+		}
 		return center.Run(command.Context(), c, host.System(), slog.Default())
 	})
 	command.AddCommand(newCenterBootstrapCommand(), newCenterRestoreCommand(), newCenterBackupCommand(),

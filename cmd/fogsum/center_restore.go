@@ -35,7 +35,8 @@ func newCenterRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restore ARCHIVE|BACKUP",
 		Short: "Create a new center from an archive directory or a backup file",
-		Long: `Create a new center from an archive directory or a backup file. Stop every center node first.
+		Long: `Create a new center from an archive directory or a backup file. Stop every center node first:
+without --drill, the restore fails while the previous center is in service.
 
 With --centers, run it in the deployment directory, with an operator's --config. It writes
 the directory of a center node for each address, the first with the restored data, and
@@ -84,7 +85,8 @@ Every API token is revoked, unless you pass --keep-tokens.`,
 		}
 		options.User = describeLocalUser()
 		var result *restore.Result
-		restoreNode := func(c *config.Center) (err error) {
+		restoreNode := func(c, previous *config.Center) (err error) {
+			options.Previous = previous
 			if result, err = restore.Run(c, host.System(), arguments[0], options); err != nil {
 				return fmt.Errorf("restore %s: %w", arguments[0], err)
 			}
@@ -140,27 +142,43 @@ func readSignedFiles(paths []string) (parts []restore.SignedFile, _ error) {
 	return parts, nil
 }
 
-func restoreInPlace(command *cobra.Command, configPath string, restoreNode func(*config.Center) error) error {
+// restoreFunc initializes the data directory of c. previous is as in restore.Options.
+type restoreFunc func(c, previous *config.Center) error
+
+func restoreInPlace(command *cobra.Command, configPath string, restoreNode restoreFunc) error {
 	c, err := config.LoadCenter(configPath)
 	if err != nil {
 		return err
 	} else if err := checkDirectoryOwner(c.DataDirectory, os.Geteuid()); err != nil {
 		return err
 	}
-	return cli.Confirmf(command, restoreNode(c), "Restored center node %d.", c.Node)
+	return cli.Confirmf(command, restoreNode(c, c), "Restored center node %d.", c.Node)
 }
 
-func relocateCenter(
-	command *cobra.Command, configPath string, addresses []string, restoreNode func(*config.Center) error,
-) error {
+// loadAnyCenter returns the configuration of a center node in directory. If it has none, the result has only the
+// addresses, which the restored node then checks at its first start.
+func loadAnyCenter(directory *provision.Directory) *config.Center {
+	fallback := &config.Center{Peers: map[uint32]string{}}
+	for _, node := range directory.Centers {
+		if c, err := config.LoadCenter(directory.GetCenterConfigPath(node.Node)); err == nil {
+			return c
+		}
+		fallback.Peers[node.Node] = node.RPCAddress
+	}
+	return fallback
+}
+
+func relocateCenter(command *cobra.Command, configPath string, addresses []string, restoreNode restoreFunc) error {
 	if configPath == "" {
 		return fmt.Errorf("with --centers, pass --config DEPLOYMENT/operator-0/config.yaml, or set %s", configVariable)
 	}
 	call := operatorCall{Command: command, configPath: configPath}
 	return call.runInDirectory(func(_ operatorCall, directory *provision.Directory) error {
+		previous := loadAnyCenter(directory)
 		if err := checkDirectoryOwner(directory.Path, os.Geteuid()); err != nil {
 			return err
-		} else if err := directory.RelocateCenter(addresses, restoreNode); err != nil {
+		} else if err := directory.RelocateCenter(addresses,
+			func(c *config.Center) error { return restoreNode(c, previous) }); err != nil {
 			return err
 		}
 		fmt.Fprintln(command.OutOrStdout(),

@@ -136,6 +136,9 @@ func (c *Catalog) CheckDeployment(id []byte) error {
 	return nil
 }
 
+// GetAddresses returns those of the center that the archive follows.
+func (c *Catalog) GetAddresses() (members, standby []string) { return c.state.Members, c.state.Standby }
+
 // IssueHistory durably records and returns the history of a new restore. findNext gets the highest history
 // that the archive has followed or issued, and returns a higher one.
 func (c *Catalog) IssueHistory(findNext func(previous uint64) uint64) (uint64, error) {

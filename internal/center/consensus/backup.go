@@ -116,6 +116,15 @@ func ScanBackup(source io.Reader, visit func(key, value []byte) error) (BackupSu
 	return summary, err
 }
 
+// ReadBackupAddresses returns the RPC addresses of the cluster of a backup. It reads only the start of source.
+func ReadBackupAddresses(source io.Reader) (addresses []string, err error) {
+	checkpoint, err := (&frameReader{source: source}).readCheckpoint()
+	for _, member := range checkpoint.GetMembership().GetMembers() {
+		addresses = append(addresses, member.Address)
+	}
+	return addresses, err
+}
+
 // Restore creates a new cluster of config.Peers from a backup. Run it on exactly
 // one node, and start all others with empty data directories: the new cluster
 // ignores nodes of the old one, and of any other restore.

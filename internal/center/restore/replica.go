@@ -24,6 +24,7 @@ import (
 	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/center/service"
+	"fogsum.example/fogsum/internal/platform/config"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
@@ -39,6 +40,9 @@ type Options struct {
 	KeepsTokens  bool
 	// IsDrill makes a center that serves no fog node and no archive, and leaves the source unchanged.
 	IsDrill bool
+	// Previous is the configuration of a node of the previous center. Unless it is nil or this is a drill, the
+	// restore and the first start fail while that center is in service.
+	Previous *config.Center
 	// SignedFiles are those that were applied after a backup file, in order.
 	SignedFiles []SignedFile
 	// SegmentParents are further directories whose segments/ may have outcomes that the source lacks.

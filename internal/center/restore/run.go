@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -57,6 +58,8 @@ type job struct {
 	config  *config.Center
 	host    host.Host
 	options Options
+	// previous is empty unless the restored node must check it at its first start.
+	previous previousCenter
 }
 
 // Run initializes the data directory of one node of a new center from sourcePath, which is an archive
@@ -74,7 +77,7 @@ func Run(c *config.Center, h host.Host, sourcePath string, options Options) (*Re
 		}
 	}
 	options.sourcePath = sourcePath
-	j, isArchive := job{c, h, options}, info.IsDir() && !backup.IsDirectory(sourcePath)
+	j, isArchive := job{config: c, host: h, options: options}, info.IsDir() && !backup.IsDirectory(sourcePath)
 	switch {
 	case options.AfterHistory > ledger.MaxHistory:
 		return nil, fmt.Errorf("--after-history is %d, expected at most %d", options.AfterHistory, ledger.MaxHistory)
@@ -82,13 +85,20 @@ func Run(c *config.Center, h host.Host, sourcePath string, options Options) (*Re
 		return nil, errors.New("--keep-tokens needs a whole archive, because no other source has every revocation")
 	case isArchive && len(options.SignedFiles) > 0:
 		return nil, errors.New("--rosters is for a backup file; an archive has every roster")
-	case isArchive:
-		return j.restoreArchive(sourcePath)
-	case options.UntilIndex != 0:
+	case !isArchive && options.UntilIndex != 0:
 		return nil, errors.New("--until needs an archive directory, and the source is a backup")
-	case options.Stopped.IsZero():
+	case !isArchive && options.Stopped.IsZero():
 		// The clock of a rebuilt machine may be wrong, so it cannot be the default.
 		return nil, errors.New("a restore from a backup file needs --stopped-at")
+	}
+	if options.Previous != nil && !options.IsDrill {
+		j.previous = j.findPreviousCenter(sourcePath)
+		if err := j.previous.checkStopped(context.Background(), h, options.Previous.TLS, nil); err != nil {
+			return nil, fmt.Errorf("%w: pass --drill to rehearse, or stop those nodes to replace them", err)
+		}
+	}
+	if isArchive {
+		return j.restoreArchive(sourcePath)
 	}
 	return j.restoreSource(source{snapshotPath: sourcePath})
 }
@@ -137,7 +147,9 @@ func (j job) restoreArchive(path string) (*Result, error) {
 
 func (j job) restoreSource(s source) (result *Result, err error) {
 	err = j.loadSnapshot(s, j.config.DataDirectory, func(replica *Replica) (err error) {
-		if s.catalog == nil {
+		if err := j.previous.store(j.config.DataDirectory); err != nil {
+			return err
+		} else if s.catalog == nil {
 			result, err = replica.Finish(j.options, nil, nil, j.host.Now())
 		} else if err = replica.Replay(s.generation.ReadLog(s.snapshotIndex), j.options.UntilIndex); err != nil {
 			return err
