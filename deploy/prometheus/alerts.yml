@@ -118,6 +118,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "No snapshot or backup has succeeded for 26 hours. Read the log of fogsum-archive.service or fogsum-backup.service."
+      - alert: FogsumArchiveMissing
+        expr: max(fogsum_center_finding{kind="no_archive"} and on (instance) fogsum_center_is_leader == 1) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "No archive follows the center, so a restore would lose the changes since the last backup. Start fogsum-archive.service."
       - alert: FogsumArchiveBehind
         expr: min(fogsum_center_archive_lag_seconds) > 300 and max(fogsum_center_archive_expected) == 1
         for: 1m

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"fogsum.example/fogsum/internal/center/service"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
@@ -36,7 +37,11 @@ type statusRun struct {
 
 func newStatusRunner(n *node) *statusRunner {
 	return &statusRunner{compute: func() (*rpc.GetStatusResponse, error) {
-		return n.service.GetStatus(n.getReader(), math.MaxUint32, n.now())
+		status, err := n.service.GetStatus(n.getReader(), math.MaxUint32, n.now())
+		if index, lag := n.archive.getStatus(); err == nil {
+			service.AddArchiveFinding(status, index > 0 && lag < archiveTimeout)
+		}
+		return status, err
 	}}
 }
 

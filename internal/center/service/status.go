@@ -42,6 +42,7 @@ var findingRemedies = map[string]string{
 	"clock_skew":         "Repair the node's time synchronization.",
 	"low_disk":           lowDiskRemedy,
 	"missing_segments":   missingSegmentsRemedy,
+	noArchiveKind:        noArchiveRemedy,
 	"sealing_stalled":    sealingStalledRemedy,
 	"unlisted_segments":  unlistedSegmentsRemedy,
 	"meter_clock":        meterClockRemedy,
