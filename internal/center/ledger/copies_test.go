@@ -15,6 +15,7 @@ import (
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
 // fetchCopies returns every copy for node.
@@ -228,5 +229,26 @@ func TestHoldLastsUntilAMeshHasLeftThePreviousCenter(t *testing.T) {
 	c.LeadMesh(0, 1)
 	if group := c.GetGroup(0); !group.IsHeld(110) || group.IsHeld(112) {
 		t.Errorf("the hold ends at %d, expected at the first leader, after 110", group.HeldBefore)
+	}
+}
+
+func TestLatestCopyReturnsTheQuarantine(t *testing.T) {
+	original, backup := newBackedUpCenter()
+	var copies []*rpc.OutcomeCopy
+	for slot := range 2 {
+		centertest.RequireOK(original.RunOperation(0, 0, &rpc.SetDiagnosis{
+			Fence: original.GetMesh(0).Fence, Diagnosis: &rpc.Diagnosis{Epoch: 1, Failed: slotset.New(slot)},
+		}))
+		publishAtClose(original, 100+uint32(slot))
+		copies = append(copies, fetchCopies(original, 0)[slot])
+	}
+	for _, order := range [][]*rpc.OutcomeCopy{copies, {copies[1], copies[0]}} {
+		c := restoreCenter(backup, original.Now)
+		importCopies(t, c, order...)
+		if actual, expected := c.GetGroup(0).State.FindDiagnosis(1),
+			original.GetGroup(0).State.FindDiagnosis(1); !proto.Equal(actual, expected) {
+			t.Errorf("the diagnosis is %v, expected %v", actual, expected)
+		}
+		checkReload(t, c)
 	}
 }

@@ -67,6 +67,7 @@ func (i outcomeImport) importOutcome(item *ledgerpb.ImportedOutcome) error {
 	if err := i.importSite(group, item); err != nil {
 		return err
 	}
+	i.importDiagnosis(group, item)
 	if group.State.IsSettled(item.Interval) {
 		group.HeldCount--
 	}

@@ -146,6 +146,7 @@ func readImportedOutcome(
 	return &ledgerpb.ImportedOutcome{
 		Neighborhood: group.Number, Interval: interval, Record: record.Encode(),
 		Name: current.Name, Feeder: current.Feeder, Substation: current.Substation,
+		Diagnosis: group.State.FindDiagnosis(uint16(record.Epoch)),
 	}, nil
 }
 
@@ -245,7 +246,7 @@ func (s *Service) verifyCopy(
 	}
 	verified := VerifiedOutcome{
 		NeighborhoodID: group.Id, Outcome: record.Outcome, IncludedIDs: record.IncludedIDs,
-		Name: item.Name, Feeder: item.Feeder, Substation: item.Substation,
+		Name: item.Name, Feeder: item.Feeder, Substation: item.Substation, Diagnosis: item.Diagnosis,
 	}
 	// A withheld outcome is valid without its roster.
 	r, rosterErr := group.ReadRoster(reader, record)

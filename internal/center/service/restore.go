@@ -93,6 +93,8 @@ type VerifiedOutcome struct {
 	MissingIDs []string
 	// Name, Feeder and Substation are those of the outcome's interval, or empty.
 	Name, Feeder, Substation string
+	// Diagnosis is as in ledgerpb.ImportedOutcome.
+	Diagnosis *rpc.Diagnosis
 }
 
 // ImportOutcomes atomically stores the outcomes that the ledger lacks, and returns
@@ -150,7 +152,7 @@ func convertVerified(
 	}
 	return &ledgerpb.ImportedOutcome{
 		Neighborhood: group.Number, Interval: record.Interval, Record: record.Encode(),
-		Name: verified.Name, Feeder: verified.Feeder, Substation: verified.Substation,
+		Name: verified.Name, Feeder: verified.Feeder, Substation: verified.Substation, Diagnosis: verified.Diagnosis,
 	}, nil
 }
 

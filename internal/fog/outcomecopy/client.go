@@ -147,7 +147,8 @@ func (c *Client) runTransfers(ctx context.Context) error {
 			if err := c.store.flushQueue(); err != nil {
 				return err
 			}
-			for batch := range slices.Chunk(c.store.readCopies(c.returnCopies(ctx, nil)), maxReturnedCount) {
+			copies := orderLatestFirst(c.store.readCopies(c.returnCopies(ctx, nil)))
+			for batch := range slices.Chunk(copies, maxReturnedCount) {
 				c.returnCopies(ctx, batch)
 				c.fetchBacklog(ctx)
 			}
@@ -172,6 +173,24 @@ func (c *Client) runTransfers(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// orderLatestFirst moves the latest copy of each neighborhood to the front. It has the current quarantines, which
+// the leader needs before it freezes the next total.
+func orderLatestFirst(copies []*rpc.OutcomeCopy) []*rpc.OutcomeCopy {
+	latestIntervals := map[uint32]uint32{}
+	for _, sealed := range copies {
+		latestIntervals[sealed.Neighborhood] = max(latestIntervals[sealed.Neighborhood], sealed.Interval)
+	}
+	var latest, earlier []*rpc.OutcomeCopy
+	for _, sealed := range copies {
+		if sealed.Interval == latestIntervals[sealed.Neighborhood] {
+			latest = append(latest, sealed)
+		} else {
+			earlier = append(earlier, sealed)
+		}
+	}
+	return append(latest, earlier...)
 }
 
 // returnCopies retries until the center has processed copies, and returns its held range, or nil once ctx is done.

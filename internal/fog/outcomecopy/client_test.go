@@ -109,8 +109,12 @@ func checkReturnedRange(t *testing.T, center *fakeCenter, from, to uint32) {
 	for interval := from; interval < to; interval++ {
 		expected = append(expected, interval)
 	}
+	if last := len(expected) - 1; last > 0 {
+		expected = slices.Concat(expected[last:], expected[:last])
+	}
 	if !slices.Equal(center.returnedIntervals, expected) {
-		t.Errorf("the returned intervals are %v, expected [%d, %d)", center.returnedIntervals, from, to)
+		t.Errorf("the returned intervals are %v, expected [%d, %d) with the last first",
+			center.returnedIntervals, from, to)
 	}
 }
 
@@ -216,4 +220,12 @@ func TestBacklogOfCopiesCrossesASlowBackhaulOnce(t *testing.T) {
 			t.Errorf("the center sent %d pages in %s, expected at most %d pages", sentCount, time.Since(start), limit)
 		}
 	})
+}
+
+func TestLatestCopyOfEachNeighborhoodIsReturnedFirst(t *testing.T) {
+	copies := []*rpc.OutcomeCopy{{Interval: 1}, {Neighborhood: 1, Interval: 1}, {Interval: 3}, {Interval: 2}}
+	expected := []*rpc.OutcomeCopy{copies[1], copies[2], copies[0], copies[3]}
+	if actual := orderLatestFirst(copies); !slices.Equal(actual, expected) {
+		t.Errorf("the order is %v, expected %v", actual, expected)
+	}
 }

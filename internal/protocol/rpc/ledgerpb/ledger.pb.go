@@ -1127,9 +1127,11 @@ type ImportedOutcome struct {
 	Interval     uint32                 `protobuf:"varint,2,opt,name=interval,proto3" json:"interval,omitempty"`
 	Record       []byte                 `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"`
 	// The site under which the outcome was published. An empty field is unknown.
-	Name          string `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
-	Feeder        string `protobuf:"bytes,5,opt,name=feeder,proto3" json:"feeder,omitempty"`
-	Substation    string `protobuf:"bytes,6,opt,name=substation,proto3" json:"substation,omitempty"`
+	Name       string `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
+	Feeder     string `protobuf:"bytes,5,opt,name=feeder,proto3" json:"feeder,omitempty"`
+	Substation string `protobuf:"bytes,6,opt,name=substation,proto3" json:"substation,omitempty"`
+	// That of the outcome's epoch when the copy was made, if any. It has no effect before cluster version 6.
+	Diagnosis     *rpc.Diagnosis `protobuf:"bytes,7,opt,name=diagnosis,proto3" json:"diagnosis,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1204,6 +1206,13 @@ func (x *ImportedOutcome) GetSubstation() string {
 		return x.Substation
 	}
 	return ""
+}
+
+func (x *ImportedOutcome) GetDiagnosis() *rpc.Diagnosis {
+	if x != nil {
+		return x.Diagnosis
+	}
+	return nil
 }
 
 // Metadata is the record of the ledger as a whole.
@@ -2469,7 +2478,7 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"addedNodes\x12\x1b\n" +
 	"\tis_return\x18\x05 \x01(\bR\bisReturn\"O\n" +
 	"\x0eImportOutcomes\x12=\n" +
-	"\boutcomes\x18\x01 \x03(\v2!.fogsum.ledger.v1.ImportedOutcomeR\boutcomes\"\xb5\x01\n" +
+	"\boutcomes\x18\x01 \x03(\v2!.fogsum.ledger.v1.ImportedOutcomeR\boutcomes\"\xe9\x01\n" +
 	"\x0fImportedOutcome\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12\x1a\n" +
 	"\binterval\x18\x02 \x01(\rR\binterval\x12\x16\n" +
@@ -2478,7 +2487,8 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x06feeder\x18\x05 \x01(\tR\x06feeder\x12\x1e\n" +
 	"\n" +
 	"substation\x18\x06 \x01(\tR\n" +
-	"substation\"\x9b\b\n" +
+	"substation\x122\n" +
+	"\tdiagnosis\x18\a \x01(\v2\x14.fogsum.v1.DiagnosisR\tdiagnosis\"\x9b\b\n" +
 	"\bMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\x04R\ahistory\x12'\n" +
@@ -2641,16 +2651,17 @@ var file_ledgerpb_ledger_proto_goTypes = []any{
 	(*rpc.StoreEpochKey)(nil),     // 31: fogsum.v1.StoreEpochKey
 	(*rpc.AddressBackup)(nil),     // 32: fogsum.v1.AddressBackup
 	(*rpc.StoreCapabilities)(nil), // 33: fogsum.v1.StoreCapabilities
-	(*Format1_Clock)(nil),         // 34: fogsum.ledger.v1.Format1.Clock
-	(*rpc.Recovery)(nil),          // 35: fogsum.v1.Recovery
-	(*SegmentState)(nil),          // 36: fogsum.ledger.v1.SegmentState
-	(*rpc.FogNode)(nil),           // 37: fogsum.v1.FogNode
-	(*rpc.Mesh)(nil),              // 38: fogsum.v1.Mesh
-	(*rpc.Member)(nil),            // 39: fogsum.v1.Member
-	(*rpc.GroupState)(nil),        // 40: fogsum.v1.GroupState
-	(*Format1_GroupState)(nil),    // 41: fogsum.ledger.v1.Format1.GroupState
-	(*rpc.SiteChange)(nil),        // 42: fogsum.v1.SiteChange
-	(*rpc.SuppliedReports)(nil),   // 43: fogsum.v1.SuppliedReports
+	(*rpc.Diagnosis)(nil),         // 34: fogsum.v1.Diagnosis
+	(*Format1_Clock)(nil),         // 35: fogsum.ledger.v1.Format1.Clock
+	(*rpc.Recovery)(nil),          // 36: fogsum.v1.Recovery
+	(*SegmentState)(nil),          // 37: fogsum.ledger.v1.SegmentState
+	(*rpc.FogNode)(nil),           // 38: fogsum.v1.FogNode
+	(*rpc.Mesh)(nil),              // 39: fogsum.v1.Mesh
+	(*rpc.Member)(nil),            // 40: fogsum.v1.Member
+	(*rpc.GroupState)(nil),        // 41: fogsum.v1.GroupState
+	(*Format1_GroupState)(nil),    // 42: fogsum.ledger.v1.Format1.GroupState
+	(*rpc.SiteChange)(nil),        // 43: fogsum.v1.SiteChange
+	(*rpc.SuppliedReports)(nil),   // 44: fogsum.v1.SuppliedReports
 }
 var file_ledgerpb_ledger_proto_depIdxs = []int32{
 	4,  // 0: fogsum.ledger.v1.Command.exchange:type_name -> fogsum.ledger.v1.Exchange
@@ -2676,28 +2687,29 @@ var file_ledgerpb_ledger_proto_depIdxs = []int32{
 	33, // 20: fogsum.ledger.v1.Write.store_capabilities:type_name -> fogsum.v1.StoreCapabilities
 	23, // 21: fogsum.ledger.v1.Repair.moves:type_name -> fogsum.ledger.v1.Repair.Move
 	13, // 22: fogsum.ledger.v1.ImportOutcomes.outcomes:type_name -> fogsum.ledger.v1.ImportedOutcome
-	34, // 23: fogsum.ledger.v1.Metadata.format1_clocks:type_name -> fogsum.ledger.v1.Format1.Clock
-	35, // 24: fogsum.ledger.v1.Metadata.recovery:type_name -> fogsum.v1.Recovery
-	36, // 25: fogsum.ledger.v1.Metadata.segments:type_name -> fogsum.ledger.v1.SegmentState
-	2,  // 26: fogsum.ledger.v1.Metadata.audit:type_name -> fogsum.ledger.v1.AuditState
-	3,  // 27: fogsum.ledger.v1.Metadata.timing:type_name -> fogsum.ledger.v1.Timing
-	37, // 28: fogsum.ledger.v1.FogNode.definition:type_name -> fogsum.v1.FogNode
-	38, // 29: fogsum.ledger.v1.Mesh.definition:type_name -> fogsum.v1.Mesh
-	39, // 30: fogsum.ledger.v1.Mesh.members:type_name -> fogsum.v1.Member
-	11, // 31: fogsum.ledger.v1.Mesh.moves:type_name -> fogsum.ledger.v1.ReplicaMove
-	40, // 32: fogsum.ledger.v1.Group.state:type_name -> fogsum.v1.GroupState
-	21, // 33: fogsum.ledger.v1.Group.roster_versions:type_name -> fogsum.ledger.v1.RosterVersion
-	41, // 34: fogsum.ledger.v1.Group.format1:type_name -> fogsum.ledger.v1.Format1.GroupState
-	42, // 35: fogsum.ledger.v1.Group.site_changes:type_name -> fogsum.v1.SiteChange
-	20, // 36: fogsum.ledger.v1.Group.last_withheld:type_name -> fogsum.ledger.v1.Withheld
-	18, // 37: fogsum.ledger.v1.Group.closures:type_name -> fogsum.ledger.v1.Closure
-	43, // 38: fogsum.ledger.v1.OutcomeDetail.unconfirmed_reports:type_name -> fogsum.v1.SuppliedReports
-	38, // 39: fogsum.ledger.v1.Repair.Move.previous:type_name -> fogsum.v1.Mesh
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	34, // 23: fogsum.ledger.v1.ImportedOutcome.diagnosis:type_name -> fogsum.v1.Diagnosis
+	35, // 24: fogsum.ledger.v1.Metadata.format1_clocks:type_name -> fogsum.ledger.v1.Format1.Clock
+	36, // 25: fogsum.ledger.v1.Metadata.recovery:type_name -> fogsum.v1.Recovery
+	37, // 26: fogsum.ledger.v1.Metadata.segments:type_name -> fogsum.ledger.v1.SegmentState
+	2,  // 27: fogsum.ledger.v1.Metadata.audit:type_name -> fogsum.ledger.v1.AuditState
+	3,  // 28: fogsum.ledger.v1.Metadata.timing:type_name -> fogsum.ledger.v1.Timing
+	38, // 29: fogsum.ledger.v1.FogNode.definition:type_name -> fogsum.v1.FogNode
+	39, // 30: fogsum.ledger.v1.Mesh.definition:type_name -> fogsum.v1.Mesh
+	40, // 31: fogsum.ledger.v1.Mesh.members:type_name -> fogsum.v1.Member
+	11, // 32: fogsum.ledger.v1.Mesh.moves:type_name -> fogsum.ledger.v1.ReplicaMove
+	41, // 33: fogsum.ledger.v1.Group.state:type_name -> fogsum.v1.GroupState
+	21, // 34: fogsum.ledger.v1.Group.roster_versions:type_name -> fogsum.ledger.v1.RosterVersion
+	42, // 35: fogsum.ledger.v1.Group.format1:type_name -> fogsum.ledger.v1.Format1.GroupState
+	43, // 36: fogsum.ledger.v1.Group.site_changes:type_name -> fogsum.v1.SiteChange
+	20, // 37: fogsum.ledger.v1.Group.last_withheld:type_name -> fogsum.ledger.v1.Withheld
+	18, // 38: fogsum.ledger.v1.Group.closures:type_name -> fogsum.ledger.v1.Closure
+	44, // 39: fogsum.ledger.v1.OutcomeDetail.unconfirmed_reports:type_name -> fogsum.v1.SuppliedReports
+	39, // 40: fogsum.ledger.v1.Repair.Move.previous:type_name -> fogsum.v1.Mesh
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_ledgerpb_ledger_proto_init() }
