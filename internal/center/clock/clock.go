@@ -52,6 +52,8 @@ type Clock struct {
 	// fogReadings has directFogReadings, and the later ones of other center nodes.
 	// Only direct readings are forwarded, so that network delays do not accumulate.
 	fogReadings, directFogReadings map[uint32]reading
+	// meterReadings and directMeterReadings are the same for the meters' time that each fog node has last stated.
+	meterReadings, directMeterReadings map[uint32]reading
 	// fogMedian is nil if no fog node had a recent reading at the last SetPeers.
 	fogMedian *reading
 	// assignmentVersions is indexed by fog node, and forwarded with directFogReadings.
@@ -63,6 +65,7 @@ func New(readWall func() time.Time, readMonotonic func() time.Duration) *Clock {
 	return &Clock{
 		readWall: readWall, readMonotonic: readMonotonic, centerReadings: make(map[uint32]reading),
 		fogReadings: make(map[uint32]reading), directFogReadings: make(map[uint32]reading),
+		meterReadings: make(map[uint32]reading), directMeterReadings: make(map[uint32]reading),
 		assignmentVersions: make(map[uint32]uint64),
 	}
 }
@@ -117,6 +120,9 @@ func (c *Clock) RecordFogRequest(node uint32, request *rpc.ExchangeRequest) {
 	defer c.mutex.Unlock()
 	latest := reading{request.NowUnixMs, c.readMonotonic()}
 	c.directFogReadings[node], c.fogReadings[node] = latest, latest
+	if meters := (reading{request.MetersUnixMs, latest.takenAt}); meters.unixMs != 0 {
+		c.directMeterReadings[node], c.meterReadings[node] = meters, meters
+	}
 	c.raiseAssignmentVersion(node, request)
 }
 
@@ -162,10 +168,14 @@ func (c *Clock) ReadClocks() *rpc.ReadClocksResponse {
 	defer c.mutex.Unlock()
 	response, now := &rpc.ReadClocksResponse{UnixMs: c.readWall().UnixMilli()}, c.readMonotonic()
 	for node, latest := range c.directFogReadings {
-		response.FogNodes = append(response.FogNodes, &rpc.FogClockReading{
+		entry := &rpc.FogClockReading{
 			Node: node, UnixMs: latest.unixMs, AgeMs: (now - latest.takenAt).Milliseconds(),
 			AssignmentVersion: c.assignmentVersions[node],
-		})
+		}
+		if meters, found := c.directMeterReadings[node]; found {
+			entry.MetersUnixMs, entry.MetersAgeMs = meters.unixMs, (now - meters.takenAt).Milliseconds()
+		}
+		response.FogNodes = append(response.FogNodes, entry)
 	}
 	return response
 }
@@ -183,9 +193,11 @@ func (c *Clock) RecordPeerResponse(node uint32, response *rpc.ReadClocksResponse
 	c.centerReadings[node] = reading{response.UnixMs, takenAt}
 	for _, fog := range response.FogNodes {
 		c.assignmentVersions[fog.Node] = max(c.assignmentVersions[fog.Node], fog.AssignmentVersion)
-		forwarded := reading{fog.UnixMs, takenAt - time.Duration(fog.AgeMs)*time.Millisecond}
-		if known, found := c.fogReadings[fog.Node]; !found || known.takenAt < forwarded.takenAt {
-			c.fogReadings[fog.Node] = forwarded
+		storeForwardedReading(c.fogReadings, fog.Node,
+			reading{fog.UnixMs, takenAt - time.Duration(fog.AgeMs)*time.Millisecond})
+		if fog.MetersUnixMs != 0 {
+			storeForwardedReading(c.meterReadings, fog.Node,
+				reading{fog.MetersUnixMs, takenAt - time.Duration(fog.MetersAgeMs)*time.Millisecond})
 		}
 	}
 }

@@ -140,3 +140,29 @@ func TestLearnersHaveNoVote(t *testing.T) {
 		t.Errorf("the offset of learner 2 is %d ms, expected %d", offset, -day.Milliseconds())
 	}
 }
+
+func TestEveryNodeHasTheMedianOfTheMetersTimes(t *testing.T) {
+	c := newCluster(3)
+	stateTime := func(fogNode uint32, offset time.Duration) {
+		request := &rpc.ExchangeRequest{MetersUnixMs: c.getTrueTime().Add(offset).UnixMilli()}
+		c.clocks[0].RecordFogRequest(fogNode, request)
+	}
+	checkTime := func(expectedOffset time.Duration) {
+		t.Helper()
+		c.exchangeReadings(3)
+		for node, clock := range c.clocks {
+			if actual, found := clock.GetMetersTime(); !found || actual.Sub(c.getTrueTime()) != expectedOffset {
+				t.Errorf("node %d has the meters' time %s, expected an offset of %s", node, actual, expectedOffset)
+			}
+		}
+	}
+	for fogNode, offset := range []time.Duration{day, 0, day} {
+		stateTime(uint32(fogNode), offset)
+	}
+	checkTime(day)
+	c.elapsed += time.Hour
+	c.clocks[0].RecordFogRequest(0, &rpc.ExchangeRequest{})
+	checkTime(day)
+	stateTime(1, 0)
+	checkTime(0)
+}

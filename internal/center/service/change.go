@@ -44,6 +44,9 @@ func (s *Service) ApplyChange(
 			return 0, err
 		}
 	}
+	if err := s.checkNotAhead(change); err != nil {
+		return 0, err
+	}
 	if err := s.verifyRosters(change.Rosters); err != nil {
 		return 0, err
 	}

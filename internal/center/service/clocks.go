@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/center/clock"
+	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/platform/pki"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
@@ -30,6 +31,23 @@ func (s *Service) MeasureClockSkews() map[string]int64 {
 		}
 	}
 	return skewed
+}
+
+// checkNotAhead refuses a change that counts from the center's time, while that is ahead of the meters'. The change
+// would otherwise keep that error after the correction.
+func (s *Service) checkNotAhead(change *rpc.ApplyRequest) error {
+	isUndated := func(siteChange *rpc.SiteChange) bool { return siteChange.FirstInterval == 0 }
+	if s.config.Clock == nil ||
+		change.RepairSuspension.GetDurationMs() == 0 && !slices.ContainsFunc(change.SiteChanges, isUndated) {
+		return nil
+	}
+	metersTime, found := s.config.Clock.GetMetersTime()
+	lead := s.config.Clock.Now().Sub(metersTime)
+	if found && lead > max(s.config.Deployment.Timing.Interval/2, clock.MaxSkew) {
+		return ledger.Rejectf("the change counts from the center's time, which is %s ahead of the meters' clocks; "+
+			"correct the wrong clocks first", lead.Round(time.Second))
+	}
+	return nil
 }
 
 func isSkewed(offsetMs int64) bool { return max(offsetMs, -offsetMs) > clock.MaxSkew.Milliseconds() }

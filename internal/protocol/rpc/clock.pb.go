@@ -447,8 +447,11 @@ type FogClockReading struct {
 	AgeMs  int64 `protobuf:"varint,3,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	// The highest ExchangeRequest.assignment_version.
 	AssignmentVersion uint64 `protobuf:"varint,4,opt,name=assignment_version,json=assignmentVersion,proto3" json:"assignment_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The last ExchangeRequest.meters_unix_ms that was not 0, and the monotonic time since it arrived.
+	MetersUnixMs  int64 `protobuf:"varint,180,opt,name=meters_unix_ms,json=metersUnixMs,proto3" json:"meters_unix_ms,omitempty"`
+	MetersAgeMs   int64 `protobuf:"varint,181,opt,name=meters_age_ms,json=metersAgeMs,proto3" json:"meters_age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FogClockReading) Reset() {
@@ -509,6 +512,20 @@ func (x *FogClockReading) GetAssignmentVersion() uint64 {
 	return 0
 }
 
+func (x *FogClockReading) GetMetersUnixMs() int64 {
+	if x != nil {
+		return x.MetersUnixMs
+	}
+	return 0
+}
+
+func (x *FogClockReading) GetMetersAgeMs() int64 {
+	if x != nil {
+		return x.MetersAgeMs
+	}
+	return 0
+}
+
 var File_clock_proto protoreflect.FileDescriptor
 
 const file_clock_proto_rawDesc = "" +
@@ -546,12 +563,14 @@ const file_clock_proto_rawDesc = "" +
 	"SecretFile\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\x84\x01\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xd0\x01\n" +
 	"\x0fFogClockReading\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x15\n" +
 	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\x12-\n" +
-	"\x12assignment_version\x18\x04 \x01(\x04R\x11assignmentVersionB-Z+fogsum.example/fogsum/internal/protocol/rpcb\x06proto3"
+	"\x12assignment_version\x18\x04 \x01(\x04R\x11assignmentVersion\x12%\n" +
+	"\x0emeters_unix_ms\x18\xb4\x01 \x01(\x03R\fmetersUnixMs\x12#\n" +
+	"\rmeters_age_ms\x18\xb5\x01 \x01(\x03R\vmetersAgeMsB-Z+fogsum.example/fogsum/internal/protocol/rpcb\x06proto3"
 
 var (
 	file_clock_proto_rawDescOnce sync.Once

@@ -1,8 +1,15 @@
 package simtest
 
 import (
+	"context"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
+
+	"fogsum.example/fogsum/internal/center/ledger"
+	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
 
 func (s *simulation) stepCenterClocks(step time.Duration) {
@@ -30,4 +37,24 @@ func TestFastCenterClockBeforeABackhaulOutageLosesNoTotal(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestChangeThatCountsFromAFastCenterClockIsRefused(t *testing.T) {
+	t.Parallel()
+	runEpochScript(t, NewFaultFreePlan(0), func(s *simulation) {
+		propose := func(context.Context, *ledgerpb.Command) (*ledger.Result, error) { return &ledger.Result{}, nil }
+		for _, step := range []time.Duration{time.Hour, -time.Hour} {
+			s.stepCenterClocks(step)
+			s.advanceIntervals(1)
+			for _, change := range []*rpc.ApplyRequest{
+				{SiteChanges: []*rpc.SiteChange{{Feeder: "f9"}}},
+				{RepairSuspension: &rpc.RepairSuspension{DurationMs: 1000}},
+			} {
+				_, err := s.centers[0].service.ApplyChange(t.Context(), propose, change, 1)
+				if isRefused := strings.Contains(fmt.Sprint(err), "ahead of the meters"); isRefused != (step > 0) {
+					t.Errorf("after a step of %s, %v gives the error %v", step, change, err)
+				}
+			}
+		}
+	})
 }
