@@ -29,8 +29,8 @@ type update struct {
 	tx     keyvalue.Transaction
 	signer outcome.Signer
 	timing deployment.Timing
-	// now is the center's time at the proposer.
-	now time.Time
+	// now is the center's time at the proposer, and metersTime that of the meters, or zero.
+	now, metersTime time.Time
 	// recordsFormerReplicas is that of the command's Upload.
 	recordsFormerReplicas bool
 	hooks                 replayHooks
@@ -89,7 +89,9 @@ func decodeCommand(entry []byte, minFormat uint32) (*ledgerpb.Command, error) {
 }
 
 func (u *update) setTime(command *ledgerpb.Command) error {
-	u.now = time.UnixMilli(command.NowUnixMs)
+	if u.now, u.metersTime = time.UnixMilli(command.NowUnixMs), (time.Time{}); command.MetersUnixMs != 0 {
+		u.metersTime = time.UnixMilli(command.MetersUnixMs)
+	}
 	if command.NowUnixMs < 0 || u.timing.IntervalAt(u.now) > maxInterval {
 		return Rejectf("now_unix_ms %d is out of range", command.NowUnixMs)
 	}
@@ -117,7 +119,7 @@ func (u *update) applyCommand(command *ledgerpb.Command) error {
 		} else if err := (segmentUpdate{u}).changeHistoryPolicy(change.HistoryPolicy); err != nil {
 			return err
 		}
-		return u.applyChange(change, func(group *Group) uint32 { return u.FindEarliestChange(group, u.timing, u.now) })
+		return u.applyChangeWithNotice(change)
 	case *ledgerpb.Command_Expire:
 		return u.expireOverdue()
 	case *ledgerpb.Command_ImportOutcomes:

@@ -61,7 +61,9 @@ func (s *Service) ApplyChange(
 		}
 	}
 	upload.Part = encoded
-	result, err := propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Change{Change: upload}})
+	result, err := propose(ctx, &ledgerpb.Command{
+		Kind: &ledgerpb.Command_Change{Change: upload}, MetersUnixMs: s.getMetersUnixMs(),
+	})
 	if err != nil {
 		return 0, err
 	}

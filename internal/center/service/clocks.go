@@ -9,6 +9,7 @@ import (
 	"fogsum.example/fogsum/internal/center/clock"
 	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/platform/pki"
+	"fogsum.example/fogsum/internal/protocol/clusterversion"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
@@ -31,6 +32,16 @@ func (s *Service) MeasureClockSkews() map[string]int64 {
 		}
 	}
 	return skewed
+}
+
+// getMetersUnixMs returns ledgerpb.Command.MetersUnixMs.
+func (s *Service) getMetersUnixMs() int64 {
+	if s.config.Clock != nil && s.ledger.GetState().HasVersion(clusterversion.V6) {
+		if metersTime, found := s.config.Clock.GetMetersTime(); found {
+			return metersTime.UnixMilli()
+		}
+	}
+	return 0
 }
 
 // checkNotAhead refuses a change that counts from the center's time, while that is ahead of the meters'. The change

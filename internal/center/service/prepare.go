@@ -100,6 +100,9 @@ func (s *Service) Prepare(
 		return nil, err
 	}
 	command := &ledgerpb.Command{Kind: &ledgerpb.Command_Exchange{Exchange: exchange}}
+	if exchange.RewoundInterval != 0 {
+		command.MetersUnixMs = s.getMetersUnixMs()
+	}
 	return s.ledger.EncodeCommand(command, now), nil
 }
 

@@ -58,3 +58,53 @@ func TestChangeThatCountsFromAFastCenterClockIsRefused(t *testing.T) {
 		}
 	})
 }
+
+// A rotation is signed in time, and applied after its start, which the center's slow clocks have yet to reach.
+func TestLateChangeUnderSlowCenterClocksLosesNoTotal(t *testing.T) {
+	for name, natTimeout := range map[string]time.Duration{"direct": 0, "nat": mediumTiming.Cutoff * 2 / 3} {
+		runForSeeds(t, name, 2, func(t *testing.T, plan Plan) {
+			plan.Mesh.NATTimeout, plan.MeterCounts = natTimeout, []int{9}
+			runEpochScript(t, plan, func(s *simulation) {
+				request := s.buildChange(RotateEpoch)
+				s.stepCenterClocks(-10 * s.Timing.Interval)
+				s.advanceIntervals(7)
+				s.submitChange(request, func(rejection error) {
+					if rejection == nil {
+						s.recordChange(request)
+					}
+				})
+				s.advanceIntervals(2)
+				s.stepCenterClocks(10 * s.Timing.Interval)
+				s.advanceIntervals(8)
+				s.requireCompleteTotals(s.getOpenInterval() - 2)
+			})
+		})
+	}
+}
+
+// A new leader cannot read the clocks of its dark meters, and counts the intervals up to the center's time.
+func TestCountsOfFutureIntervalsEndWithTheCorrection(t *testing.T) {
+	t.Parallel()
+	runEpochScript(t, NewFaultFreePlan(0), func(s *simulation) {
+		countFuture := func() (count int) {
+			for _, interval := range s.centers[0].service.Ledger().GetState().GetGroup(0).Provisional {
+				if interval >= s.getOpenInterval() {
+					count++
+				}
+			}
+			return count
+		}
+		s.stepCenterClocks(20 * s.Timing.Interval)
+		s.scheduleMeterLinkOutage(s.now, s.getDeadlineAfter(4))
+		s.scheduleFault(FogCrash, s.now, s.now+time.Second, 0, 1, 2)
+		s.advanceIntervals(3)
+		countBefore := countFuture()
+		s.stepCenterClocks(-20 * s.Timing.Interval)
+		if s.advanceIntervals(1); countBefore == 0 || countFuture() > 0 {
+			t.Errorf("%d future counts before the correction and %d after it, expected some and then none",
+				countBefore, countFuture())
+		}
+		s.advanceIntervals(4)
+		s.requireCompleteTotals(s.getOpenInterval() - 2)
+	})
+}

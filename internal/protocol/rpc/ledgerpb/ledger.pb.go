@@ -48,7 +48,10 @@ type Command struct {
 	// From cluster version 5 on, they enter the audit log unless the command is rejected.
 	AuditRecords []*rpc.AuditRecord `protobuf:"bytes,102,rep,name=audit_records,json=auditRecords,proto3" json:"audit_records,omitempty"`
 	// Random, and set only while the proposer's ledger has accepted no command. It needs cluster version 6.
-	BootstrapId   uint64 `protobuf:"fixed64,170,opt,name=bootstrap_id,json=bootstrapId,proto3" json:"bootstrap_id,omitempty"`
+	BootstrapId uint64 `protobuf:"fixed64,170,opt,name=bootstrap_id,json=bootstrapId,proto3" json:"bootstrap_id,omitempty"`
+	// In a change, and in an exchange with a rewound_interval: the meters' time at the proposer, or 0 if that is unknown.
+	// It needs cluster version 6.
+	MetersUnixMs  int64 `protobuf:"varint,180,opt,name=meters_unix_ms,json=metersUnixMs,proto3" json:"meters_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -202,6 +205,13 @@ func (x *Command) GetAuditRecords() []*rpc.AuditRecord {
 func (x *Command) GetBootstrapId() uint64 {
 	if x != nil {
 		return x.BootstrapId
+	}
+	return 0
+}
+
+func (x *Command) GetMetersUnixMs() int64 {
+	if x != nil {
+		return x.MetersUnixMs
 	}
 	return 0
 }
@@ -2400,7 +2410,7 @@ var File_ledgerpb_ledger_proto protoreflect.FileDescriptor
 
 const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x15ledgerpb/ledger.proto\x12\x10fogsum.ledger.v1\x1a\vaudit.proto\x1a\vadmin.proto\x1a\fcenter.proto\x1a\x0fdiagnosis.proto\x1a\x17ledgerpb/segments.proto\x1a\x16ledgerpb/upgrade.proto\x1a\x0eversions.proto\"\xed\x05\n" +
+	"\x15ledgerpb/ledger.proto\x12\x10fogsum.ledger.v1\x1a\vaudit.proto\x1a\vadmin.proto\x1a\fcenter.proto\x1a\x0fdiagnosis.proto\x1a\x17ledgerpb/segments.proto\x1a\x16ledgerpb/upgrade.proto\x1a\x0eversions.proto\"\x94\x06\n" +
 	"\aCommand\x12\x1e\n" +
 	"\vnow_unix_ms\x18\x01 \x01(\x03R\tnowUnixMs\x128\n" +
 	"\bexchange\x18\x02 \x01(\v2\x1a.fogsum.ledger.v1.ExchangeH\x00R\bexchange\x120\n" +
@@ -2416,7 +2426,8 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\rdeployment_id\x18\b \x01(\fR\fdeploymentId\x120\n" +
 	"\x06timing\x18\t \x01(\v2\x18.fogsum.ledger.v1.TimingR\x06timing\x12;\n" +
 	"\raudit_records\x18f \x03(\v2\x16.fogsum.v1.AuditRecordR\fauditRecords\x12\"\n" +
-	"\fbootstrap_id\x18\xaa\x01 \x01(\x06R\vbootstrapIdB\x06\n" +
+	"\fbootstrap_id\x18\xaa\x01 \x01(\x06R\vbootstrapId\x12%\n" +
+	"\x0emeters_unix_ms\x18\xb4\x01 \x01(\x03R\fmetersUnixMsB\x06\n" +
 	"\x04kindJ\x04\b\x05\x10\x06\"\a\n" +
 	"\x05Audit\"l\n" +
 	"\n" +
