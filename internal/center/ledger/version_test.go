@@ -65,8 +65,12 @@ func TestRosterWithLabelsNeedsTheFinalization(t *testing.T) {
 }
 
 // In a rolling upgrade, nodes of both releases apply one log, and exchange snapshots.
-func TestVersion4EntriesHaveTheEffectOfTheRelease(t *testing.T) {
-	for number, history := range readReleaseHistories("20d2da5b") {
+func TestVersion4EntriesHaveTheEffectOfTheRelease(t *testing.T) { checkEffectsOfRelease(t, "20d2da5b") }
+
+func TestVersion5EntriesHaveTheEffectOfTheRelease(t *testing.T) { checkEffectsOfRelease(t, "2c35205d") }
+
+func checkEffectsOfRelease(t *testing.T, commit string) {
+	for number, history := range readReleaseHistories(commit) {
 		t.Run(fmt.Sprint(number), func(t *testing.T) {
 			t.Parallel()
 			c := history.openCenter(0)
@@ -85,7 +89,7 @@ func TestVersion4EntriesHaveTheEffectOfTheRelease(t *testing.T) {
 }
 
 func TestFinalizationKeepsTheHistoryOfTheRelease(t *testing.T) {
-	for _, history := range readReleaseHistories("20d2da5b") {
+	for _, history := range append(readReleaseHistories("20d2da5b"), readReleaseHistories("2c35205d")...) {
 		for appliedCount, stored := range history.Stores {
 			c := history.openCenter(appliedCount)
 			c.SetClock(c.Ledger().GetState().Metadata.LatestInterval+1, 0)

@@ -23,7 +23,10 @@ import (
 
 // The other tests open the first release's files. operationstest publishes the pending totals of these.
 func TestFilesOfEveryLaterRelease(t *testing.T) {
-	for _, release := range []string{"cd17f01", "511d4af", "f674837", "20d2da5b"} {
+	for release, version := range map[string]clusterversion.Version{
+		"cd17f01": clusterversion.V4, "511d4af": clusterversion.V4, "f674837": clusterversion.V4,
+		"20d2da5b": clusterversion.V4, "2c35205d": clusterversion.V5,
+	} {
 		t.Run(release, func(t *testing.T) {
 			directory := t.TempDir()
 			schemetest.Must(0, os.CopyFS(directory, os.DirFS("testdata/"+release)))
@@ -42,8 +45,8 @@ func TestFilesOfEveryLaterRelease(t *testing.T) {
 				checkEqual(t, "published totals in "+format, report.PublishedCount, 1)
 			}
 			f.checkMetersAndFogLogs(t)
-			t.Run("database", func(t *testing.T) { f.checkCenter(t, false) })
-			t.Run("backup", func(t *testing.T) { f.checkCenter(t, true) })
+			t.Run("database", func(t *testing.T) { f.checkCenter(t, version, false) })
+			t.Run("backup", func(t *testing.T) { f.checkCenter(t, version, true) })
 		})
 	}
 }
@@ -64,7 +67,7 @@ func (f *fixture) checkMetersAndFogLogs(t *testing.T) {
 }
 
 // checkCenter requires the rosters and the published total, and that opening the data finalizes nothing.
-func (f *fixture) checkCenter(t *testing.T, isRestored bool) {
+func (f *fixture) checkCenter(t *testing.T, version clusterversion.Version, isRestored bool) {
 	c := &centerFixture{fixture: f, host: host.System()}
 	c.config = schemetest.Must(config.LoadCenter(f.GetCenterConfigPath(0)))
 	c.host.Now = func() time.Time { return f.Deployment.Timing.CloseTime(f.firstInterval + 1).Add(9 * time.Second) }
@@ -76,5 +79,5 @@ func (f *fixture) checkCenter(t *testing.T, isRestored bool) {
 	latest := schemetest.Must(c.admin.FetchSchedule(t.Context(), "elm")).GetLatest()
 	checkEqual(t, "latest roster", latest.Signature, f.rosters[1].Signature)
 	checkEqual(t, "published totals", schemetest.Must(c.admin.FetchStatus(t.Context(), 0)).PublishedCount, 1)
-	checkEqual(t, "cluster version", schemetest.Must(c.admin.GetClusterVersion(t.Context())), clusterversion.V4)
+	checkEqual(t, "cluster version", schemetest.Must(c.admin.GetClusterVersion(t.Context())), version)
 }

@@ -11,7 +11,7 @@ import (
 
 func TestHistoryOfThePreviousReleaseIsSealedUnderKills(test *testing.T) {
 	programDirectory := buildProgram(test, "default")
-	previousDirectory := buildPreviousRelease(test)
+	previousDirectory := buildPreviousRelease(test, "20d2da5b") // The last release without segments.
 	t := newTrialWithProgram(test, programDirectory)
 	t.timeout = 15 * time.Minute
 	script := strings.Replace(t.insertCommands("testdata/history.sh", "history.md"), "10y", "10y --yes", 1)

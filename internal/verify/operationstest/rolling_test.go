@@ -19,30 +19,51 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/protocol/clusterversion"
 )
 
-// previousRelease is the commit from which a cluster upgrades without a stop.
-const previousRelease = "20d2da5b"
+// rollingReleases has the cluster version of each commit from which a cluster upgrades without a stop.
+var rollingReleases = map[string]clusterversion.Version{"20d2da5b": clusterversion.V4, "2c35205d": clusterversion.V5}
 
 var upgradeSeed = flag.Uint64("upgrade-seed", 1, "seed of the order of the restarts in TestRollingUpgrade")
 
-// buildPreviousRelease returns a directory with the fogsum and the fogsum-trial of previousRelease.
-func buildPreviousRelease(t *testing.T) string {
-	// A mistyped previousRelease would otherwise skip the test in every copy of the source.
-	schemetest.Must(os.Stat(filepath.Join("../compatibilitytest/testdata", previousRelease)))
-	if exec.Command("git", "-C", repositoryRoot, "cat-file", "-e", previousRelease+"^{commit}").Run() != nil {
-		t.Skipf("this copy of the source lacks commit %s: use a clone with its history", previousRelease)
+// buildPreviousRelease returns a directory with the fogsum and the fogsum-trial of commit. Like
+// buildProgram, its first call must precede t.Parallel.
+func buildPreviousRelease(t *testing.T, commit string) string {
+	// A mistyped commit would otherwise skip the test in every copy of the source.
+	schemetest.Must(os.Stat(filepath.Join("../compatibilitytest/testdata", commit)))
+	if exec.Command("git", "-C", repositoryRoot, "cat-file", "-e", commit+"^{commit}").Run() != nil {
+		t.Skipf("this copy of the source lacks commit %s: use a clone with its history", commit)
 	}
-	directory := filepath.Join(buildDirectory, previousRelease)
-	schemetest.Must(0, os.MkdirAll(directory, 0o700))
-	command := exec.Command("bash", "-euo", "pipefail", "-c",
-		`git -C "$1" archive "$2" | tar -x -C "$3"; go build -C "$3" -trimpath -o deploy/ ./cmd/fogsum`,
-		"bash", repositoryRoot, previousRelease, directory)
-	if output, err := command.CombinedOutput(); err != nil {
-		t.Fatalf("build %s: %v\n%s", previousRelease, err, output)
+	directory := filepath.Join(buildDirectory, commit)
+	if _, err := os.Stat(filepath.Join(directory, "deploy", "fogsum")); err != nil {
+		command := exec.Command("bash", "-euo", "pipefail", "-c",
+			`mkdir -p "$3"; git -C "$1" archive "$2" | tar -x -C "$3"; go build -C "$3" -trimpath -o deploy/ ./cmd/fogsum`,
+			"bash", repositoryRoot, commit, directory)
+		if output, err := command.CombinedOutput(); err != nil {
+			t.Fatalf("build %s: %v\n%s", commit, err, output)
+		}
+		syscall.Sync()
 	}
-	syscall.Sync()
 	return filepath.Join(directory, "deploy")
+}
+
+// runForRollingReleases runs check for each of rollingReleases. variables is shell code that sets previous to the
+// directory of that release's programs, and sets previous_version and latest_version.
+func runForRollingReleases(test *testing.T, check func(t *trial, variables string)) {
+	programDirectory := buildProgram(test, "default")
+	for commit := range rollingReleases {
+		buildPreviousRelease(test, commit)
+	}
+	test.Parallel()
+	for commit, version := range rollingReleases {
+		test.Run(commit, func(test *testing.T) {
+			t := newTrialWithProgram(test, programDirectory)
+			t.timeout = 15 * time.Minute
+			check(t, fmt.Sprintf("previous=%q previous_version=%d latest_version=%d",
+				buildPreviousRelease(test, commit), version, clusterversion.Latest))
+		})
+	}
 }
 
 // readLedgerRecords returns the replicated records of a stopped center node.
@@ -65,12 +86,9 @@ func (t *trial) readLedgerRecords(node string) map[string]string {
 
 // TestRollingUpgrade upgrades every node and meter, rolls back every node and some meters, upgrades again and
 // finalizes, in a random order. Meters report, and operators of both releases read and write, throughout.
-func TestRollingUpgrade(test *testing.T) {
-	programDirectory := buildProgram(test, "default")
-	previousDirectory := buildPreviousRelease(test)
-	t := newTrialWithProgram(test, programDirectory)
-	t.timeout = 15 * time.Minute
+func TestRollingUpgrade(t *testing.T) { runForRollingReleases(t, (*trial).checkRollingUpgrade) }
 
+func (t *trial) checkRollingUpgrade(variables string) {
 	metersByNeighborhood := map[string][]string{"elm": listMeters("elm", 20), "oak": listMeters("oak", 10)}
 	nodes := []string{"center-0", "center-1", "center-2", "fog-0", "fog-1", "fog-2"}
 	random := rand.New(rand.NewPCG(*upgradeSeed, 0))
@@ -80,8 +98,8 @@ func TestRollingUpgrade(test *testing.T) {
 		return strings.Join(names, " ")
 	}
 	// Half of elm, and oak-1 to oak-3, end on the previous release.
-	t.Log(t.runScript(fmt.Sprintf("previous=%q\nupgrade_order=(%s)\nrollback_order=(%s)\nfinal_order=(%s)\n%s",
-		previousDirectory, shuffleWithNodes(listMeters("elm", 10), listMeters("oak", 4)),
+	t.Log(t.runScript(fmt.Sprintf("%s\nupgrade_order=(%s)\nrollback_order=(%s)\nfinal_order=(%s)\n%s",
+		variables, shuffleWithNodes(listMeters("elm", 10), listMeters("oak", 4)),
 		shuffleWithNodes(listMeters("oak", 4)), shuffleWithNodes(listMeters("oak", 10, 1, 2, 3)),
 		t.readFile("testdata/rolling.sh"))))
 

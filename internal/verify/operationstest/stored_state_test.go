@@ -5,21 +5,18 @@ package operationstest
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"fogsum.example/fogsum/client"
 )
 
 // TestUpgradeKeepsEveryStoredFile follows docs/upgrading.md on a cluster that the previous release has left with
 // provisional and pending totals, scheduled rosters, unapplied signed files, a backup and an export.
-func TestUpgradeKeepsEveryStoredFile(test *testing.T) {
-	programDirectory := buildProgram(test, "default")
-	previousDirectory := buildPreviousRelease(test)
-	t := newTrialWithProgram(test, programDirectory)
-	t.timeout = 15 * time.Minute
+func TestUpgradeKeepsEveryStoredFile(t *testing.T) { runForRollingReleases(t, (*trial).checkStoredFiles) }
+
+func (t *trial) checkStoredFiles(variables string) {
 	blocks := t.listCommandBlocks("upgrading.md")
-	t.Log(t.runScript(fmt.Sprintf("previous=%q\nrestart_nodes() {\n%s}\nfinalize_upgrade() {\n%s}\n%s",
-		previousDirectory, blocks[0], blocks[1], t.readFile("testdata/stored-state.sh"))))
+	t.Log(t.runScript(fmt.Sprintf("%s\nrestart_nodes() {\n%s}\nfinalize_upgrade() {\n%s}\n%s",
+		variables, blocks[0], blocks[1], t.readFile("testdata/stored-state.sh"))))
 
 	totals, lastInterval := t.indexExport("restored.jsonl")
 	for _, name := range []string{"previous.jsonl", "upgraded.jsonl"} {

@@ -69,8 +69,10 @@ func TestUpgradeFromProtocolVersion2(t *testing.T) { checkUpgrade(t, "511d4af", 
 // The center of this release was killed too. One total is provisional, and its missing meter returns.
 func TestUpgradeFromTheFourthRelease(t *testing.T) { checkUpgrade(t, "f674837", 2, "f674837") }
 
-// This cluster is in the same state. It has stopped, so the steps with a stop apply.
-func TestUpgradeFromThePreviousRelease(t *testing.T) { checkUpgrade(t, previousRelease, 2, "f674837") }
+// These clusters are in the same state. They have stopped, so the steps with a stop apply.
+func TestUpgradeFromTheFifthRelease(t *testing.T) { checkUpgrade(t, "20d2da5b", 2, "f674837") }
+
+func TestUpgradeFromThePreviousRelease(t *testing.T) { checkUpgrade(t, "2c35205d", 2, "f674837") }
 
 // checkUpgrade runs the commands of sections on the files of a cluster that a release left
 // with four closed intervals, of which at least two have no outcome. compatibilitytest/testdata/generate.sh made them.

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # generate.sh COMMIT OUTPUT_DIRECTORY runs a trial of five meters with the program of COMMIT,
-# and keeps the files that it stores. The directory 20d2da5b is the output for
-# 20d2da5b. Earlier versions of this script made the directories beside it, and v1 for 48555e2. Never
+# and keeps the files that it stores. The directory 2c35205d is the output for
+# 2c35205d. Earlier versions of this script made the directories beside it, and v1 for 48555e2. Never
 # generate them again: add a directory for a later release, with other addresses. Their keys protect nothing.
 #
 # Meter m-N reads 100*N + OFFSET Wh, and m-5 has the first reading only.
@@ -28,9 +28,9 @@ fogsum authority init authority --trial
 fogsum-trial keygen m-{1..5} >keys.csv
 fogsum authority register authority keys.csv --manufacturer trial
 printf '%s\n' meter,neighborhood,feeder,substation m-{1..5},elm,feeder-1,north >meters.csv
-printf '%s\n' substation,ip_address north,127.0.88.20 south,127.0.88.21 east,127.0.88.22 >substations.csv
+printf '%s\n' substation,ip_address north,127.0.89.20 south,127.0.89.21 east,127.0.89.22 >substations.csv
 fogsum init deployment --meters meters.csv --keys keys.csv --substations substations.csv --root authority/root.yaml \
-  --centers 127.0.88.10 --center-count 1 --interval 10s --cutoff 2s --deadline 5s --from "$(format_start 0)"
+  --centers 127.0.89.10 --center-count 1 --interval 10s --cutoff 2s --deadline 5s --from "$(format_start 0)"
 fogsum center bootstrap --config deployment/center-0/config.yaml
 fogsum-trial start center-0 fog-{0..2}
 fogsum authority sign authority deployment/initial.proposal --output initial.signed --yes --except size:elm --reason trial

@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# shellcheck disable=SC2154 # The test sets previous, upgrade_order, rollback_order and final_order.
+# shellcheck disable=SC2154 # The test sets previous, previous_version, latest_version, upgrade_order, rollback_order and final_order.
 export FOGSUM_CONFIG=deployment/operator-0/config.yaml FOGSUM_TOKEN
 current=$(dirname "$(command -v fogsum)")
 interval_s=15
@@ -101,8 +101,10 @@ current_load=$!
 
 echo '# An upgrade and a rollback.'
 fogsum upgrade status | tee status.txt
-grep -E '^center +\S+ +4 +3 ' status.txt
-expect_failure 'supports only version 4' fogsum upgrade finalize
+grep -E "^center +\S+ +$previous_version +3 " status.txt
+outdated="supports only version $previous_version"
+outdated_center="node at .* $outdated|center-. has $previous_version: use the same release"
+expect_failure "$outdated_center" fogsum upgrade finalize
 restart_with "$current" "${upgrade_order[@]}"
 fogsum upgrade status | grep 'run fogsum upgrade finalize'
 kill "$export_pid"
@@ -117,7 +119,7 @@ rotate_epoch elm
 echo '# The finalization waits for the last node, and for one that is down.'
 for name in "${final_order[@]}"; do
   case $name in center-* | fog-*)
-    expect_failure "$name supports only version 4|node at .* supports only version 4" fogsum upgrade finalize
+    expect_failure "$name $outdated|$outdated_center" fogsum upgrade finalize
     ;;
   esac
   restart_with "$current" "$name"
@@ -128,26 +130,28 @@ expect_failure 'center-2 does not answer' fogsum upgrade finalize
 fogsum upgrade status | grep -E '^center +unreachable .* center-2'
 fogsum-trial start center-2
 fogsum status --wait --timeout 3m >/dev/null
-fogsum upgrade status | grep 'Cluster version: 4'
+fogsum upgrade status | grep "Cluster version: $previous_version"
 fogsum upgrade finalize
 fogsum upgrade finalize
-fogsum upgrade status | grep 'Cluster version: 5'
+fogsum upgrade status | grep "Cluster version: $latest_version"
 
 echo '# A new epoch starts with meters of both releases, which state their capabilities in its sync.'
 rotate_epoch oak
 
 echo '# A late rollback affects only its own node.'
 fogsum-trial stop center-1
-expect_failure 'format version 5' timeout 120 "$previous/fogsum" center --config deployment/center-1/config.yaml
+expect_failure "format version $latest_version" \
+  timeout 120 "$previous/fogsum" center --config deployment/center-1/config.yaml
 fogsum-trial start center-1
 run_release "$previous" fogsum-trial restart fog-2
-until grep -q 'supports only cluster version 4' run/fog-2.log; do sleep 0.5; done
+until grep -q "supports only cluster version $previous_version" run/fog-2.log; do sleep 0.5; done
 fogsum-trial restart fog-2
 fogsum status --wait --timeout 3m >/dev/null
 
 echo '# A new center node of the previous release gets no vote.'
 fogsum node add --center 127.0.74.13
-expect_failure 'format version 5' timeout 120 "$previous/fogsum" center --config deployment/center-3/config.yaml
+expect_failure "format version $latest_version" \
+  timeout 120 "$previous/fogsum" center --config deployment/center-3/config.yaml
 fogsum status --json | tr -d ' \n' | grep -o '"node":3,"rpc_address":"[^"]*","voter":false'
 fogsum-trial start center-3
 fogsum status --wait --timeout 3m >/dev/null
@@ -158,8 +162,12 @@ until [[ $(format_start 0) > $rotation_start ]]; do sleep 0.5; done
 until fogsum totals --from "$(<first-start)" --to "$end" --included --format jsonl >final.jsonl &&
   ! grep -q '"final":false' final.jsonl; do sleep 0.5; done
 fogsum upgrade status --neighborhood oak | tee status.txt
-grep -E '^- +3 +oak-1 oak-2 oak-3$' status.txt
-grep -E '^base subtotals overload supply_statements +7 ' status.txt
+if ((previous_version == 4)); then # That firmware states no capabilities.
+  grep -E '^- +3 +oak-1 oak-2 oak-3$' status.txt
+  grep -E '^base subtotals overload supply_statements +7 ' status.txt
+else
+  grep -E '^base subtotals overload supply_statements +10 ' status.txt
+fi
 for format in csv parquet; do fogsum totals --from "$(<first-start)" --to "$end" --output "final.$format"; done
 for release in "$current" "$previous"; do
   run_release "$release" fogsum verify final.{jsonl,csv,parquet} --deployment deployment/deployment.yaml

@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# shellcheck disable=SC2154 # The test sets previous, and defines restart_nodes and finalize_upgrade.
+# shellcheck disable=SC2154 # The test sets previous and previous_version, and defines restart_nodes and finalize_upgrade.
 # No neighborhood has ten meters, so a total waits for all of them, and no result depends on the host's speed.
 export FOGSUM_CONFIG=deployment/operator-0/config.yaml FOGSUM_TOKEN
 interval_s=6
@@ -53,8 +53,8 @@ until grep -qs '"published"' outcomes/*.jsonl; do sleep 0.5; done
 
 echo '# One roster is scheduled, one is signed and not applied, and the time of a third passes.'
 sign_addition ash 30s
-sign_addition oak 24h
-sign_addition elm 60s
+FOGSUM_QUEUE=oak-queue sign_addition oak 24h # The default queue would add the change of ash.
+FOGSUM_QUEUE=elm-queue sign_addition elm 60s
 fogsum roster apply elm.signed
 missed_start=$(format_start 6)
 
@@ -105,7 +105,7 @@ fogsum center restore previous.backup --config deployment/center-0/config.yaml -
   --rosters oak.signed --rosters supersede.signed
 fogsum-trial start center-{0..2}
 FOGSUM_TOKEN=$(fogsum token create export-2 --scopes totals,meters)
-fogsum upgrade status | grep 'Cluster version: 4'
+fogsum upgrade status | grep "Cluster version: $previous_version"
 until finalize_upgrade; do sleep 1; done # It is refused until each fog node has registered again.
 start_export
 sleep "$interval_s"
