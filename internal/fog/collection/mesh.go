@@ -65,6 +65,8 @@ type Mesh struct {
 	random          *rand.Rand
 	// No leader could hear the meters from downSince, which is minTime if unknown, until upSince.
 	downSince, upSince time.Duration
+	// startedAt is the time at which this leader began, and delayedAt the last at which it was behind.
+	startedAt, delayedAt time.Duration
 	// reportedAt is the time of the last new report, and currentReportedAt that of the last that was not overdue.
 	reportedAt, currentReportedAt time.Duration
 	// sharedAt is the time of the last new share response from a head.
@@ -79,8 +81,8 @@ func NewMesh(config Config, now time.Duration) *Mesh {
 		Timing: config.Mode.Timing, ReplicaCount: config.ReplicaCount,
 		Scheduler: scheduler.New(config.Mode.Timing, config.Seed, now), now: now, downSince: minTime, upSince: now,
 		reportedAt: minTime, answeredAt: minTime, lastReceivedAt: minTime, clockReadAt: minTime,
-		firstContactAt: minTime,
-		tree:           newTree(), sharedAt: minTime, random: rand.New(rand.NewPCG(uint64(config.Seed), 0)),
+		firstContactAt: minTime, startedAt: now, delayedAt: minTime,
+		tree: newTree(), sharedAt: minTime, random: rand.New(rand.NewPCG(uint64(config.Seed), 0)),
 	}
 	m.policy = linkmode.NewPolicy(config.Mode, meshView{m})
 	return m

@@ -23,8 +23,20 @@ func (n *Node) HandleDatagram(source netip.AddrPort, datagram []byte) {
 	n.stats.Datagrams[n.routeDatagram(source, datagram)]++
 }
 
-// HandleOverload records that datagrams arrive faster than the node reads them. No rule depends on this.
-func (n *Node) HandleOverload() { n.stats.Overloads++ }
+// HandleOverload records that datagrams arrive faster than the node reads them.
+func (n *Node) HandleOverload() {
+	n.stats.Overloads++
+	n.recordDelay()
+}
+
+// recordDelay tells each leader that this node has been behind until now.
+func (n *Node) recordDelay() {
+	for _, m := range n.meshes {
+		if m.leader != nil {
+			m.leader.mesh.Collection.RecordLeaderDelay(n.host.Timer.Now)
+		}
+	}
+}
 
 func (n *Node) routeDatagram(source netip.AddrPort, datagram []byte) gateway.Disposition {
 	u, disposition := n.gateway.Authenticate(source, datagram)

@@ -64,6 +64,8 @@ type Node struct {
 	stats  Stats
 	// hasNewDatagrams means that one has arrived since the last Step.
 	hasNewDatagrams bool
+	// stepDueAt is the time at which the next Step would run on a node without any delay of its own.
+	stepDueAt time.Duration
 }
 
 // New returns an unregistered node. All of state must be durable.
@@ -88,6 +90,7 @@ func New(config Config, state *store.State) *Node {
 // direction. monotonic is not negative and never decreases.
 func (n *Node) SetTime(wall time.Time, monotonic time.Duration) {
 	previous := *n.host.Timer
+	n.stepDueAt = min(n.stepDueAt, monotonic)
 	*n.host.Timer = wakeup.Timer{Now: monotonic, WakeAt: monotonic}
 	if monotonic-previous.WakeAt > n.host.Delays.HeartbeatTolerance {
 		// The process did not run, so the silence of its peers and of the center shows no failure.
@@ -101,6 +104,9 @@ func (n *Node) SetTime(wall time.Time, monotonic time.Duration) {
 
 // Step runs everything that is due, and returns the resulting work.
 func (n *Node) Step() (output Output) {
+	if n.host.Timer.Now-n.stepDueAt > n.Deployment.Timing.RadioTimeout() {
+		n.recordDelay()
+	}
 	n.host.Timer.WakeAt = wakeup.Never
 	n.host.Peers.Expire(n.host.Timer)
 	for _, m := range n.meshes {
@@ -129,7 +135,7 @@ func (n *Node) Step() (output Output) {
 	}
 	output.DatagramsCanWait = n.scheduleRead()
 	output.Datagrams = n.gateway.TakeDatagrams()
-	output.WakeAt = n.host.Timer.WakeAt
+	output.WakeAt, n.stepDueAt = n.host.Timer.WakeAt, max(n.host.Timer.WakeAt, n.host.Timer.Now)
 	return output
 }
 

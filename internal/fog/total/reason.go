@@ -19,6 +19,8 @@ const (
 	ReasonDelayedReports
 	// ReasonMeterTime waits for a sample of the meters' clocks.
 	ReasonMeterTime
+	// ReasonLeaderDelay waits for meters whose reports the leader may have missed while it was behind.
+	ReasonLeaderDelay
 	// ReasonLink waits beyond the last seal time for a link that is down or overloaded.
 	ReasonLink
 	// ReasonRetries waits for the retries of meters that cannot be asked.
@@ -52,9 +54,9 @@ const (
 
 func (r Reason) String() string {
 	return [ReasonCount]string{
-		"merge", "burst", "floor", "holders", "paused_meters", "delayed_reports", "meter_time", "link", "retries",
-		"timeouts", "config", "tests", "other_total", "earlier_set", "center", "shares", "diagnosis", "complete",
-		"silent", "last_seal_time",
+		"merge", "burst", "floor", "holders", "paused_meters", "delayed_reports", "meter_time", "leader_delay", "link",
+		"retries", "timeouts", "config", "tests", "other_total", "earlier_set", "center", "shares", "diagnosis",
+		"complete", "silent", "last_seal_time",
 	}[r]
 }
 

@@ -35,6 +35,8 @@ type Evidence interface {
 	// HasJustResumed reports whether the meters have become reachable so recently that the requests to the missing ones
 	// cannot have timed out.
 	HasJustResumed() bool
+	// AwaitsLeader reports whether the leader has been behind so recently that a live meter may be missing for that.
+	AwaitsLeader() bool
 	// AwaitsLink reports whether the link, and not a meter, is why reports are missing after lastSealAt.
 	AwaitsLink(lastSealAt time.Duration) bool
 	// AreMissingSilent reports whether the final round has found every missing meter silent while the link answered.
@@ -81,11 +83,13 @@ func DecideSeal(o Observation) Decision {
 	if pauseEnd := o.Evidence.GetPauseEnd(); o.Now < pauseEnd {
 		return wait(ReasonPausedMeters, pauseEnd)
 	}
-	// Either seal would omit live meters. See seal-on-overloaded-link.md and seal-at-the-end-of-an-outage.md in
-	// journal/bugs/collection.
+	// Each of these seals would omit live meters. See seal-on-overloaded-link.md, seal-at-the-end-of-an-outage.md and
+	// slow-fog-omits-live-meters.md in journal/bugs/collection.
 	isLastSealDue := o.Now >= o.LastSealAt
 	if isLastSealDue && !o.IsLate && (o.Evidence.IsOverloaded() || o.Evidence.HasJustResumed()) {
 		return decide(Postpone, ReasonLink)
+	} else if isLastSealDue && !o.IsLate && o.Evidence.AwaitsLeader() {
+		return decide(Postpone, ReasonLeaderDelay)
 	}
 
 	sealAt := min(o.IdleAt, o.LastSealAt)
@@ -99,6 +103,8 @@ func DecideSeal(o Observation) Decision {
 		return wait(ReasonDelayedReports, sealAt)
 	case !o.HasMeterTime: // The cutoff may have passed only on wrong server clocks.
 		return wait(ReasonMeterTime, wakeup.Never)
+	case o.Evidence.AwaitsLeader():
+		return wait(ReasonLeaderDelay, o.Now+o.Timeout)
 	case isLastSealDue && !o.Evidence.AwaitsLink(o.LastSealAt):
 		return decide(Seal, ReasonLastSealTime)
 	case o.Evidence.AreMissingSilent():

@@ -10,14 +10,15 @@ import (
 
 // evidence has the answers of a total.Evidence. The zero value is a working link with a meter that may be alive.
 type evidence struct {
-	lacksHolders, isOverloaded, hasJustResumed, awaitsLink, areSilent bool
-	pauseEnd, retryEnd, burstEnd                                      time.Duration
+	lacksHolders, isOverloaded, hasJustResumed, awaitsLeader, awaitsLink, areSilent bool
+	pauseEnd, retryEnd, burstEnd                                                    time.Duration
 }
 
 func (e evidence) HasEnoughHolders() bool        { return !e.lacksHolders }
 func (e evidence) GetPauseEnd() time.Duration    { return e.pauseEnd }
 func (e evidence) IsOverloaded() bool            { return e.isOverloaded }
 func (e evidence) HasJustResumed() bool          { return e.hasJustResumed }
+func (e evidence) AwaitsLeader() bool            { return e.awaitsLeader }
 func (e evidence) AwaitsLink(time.Duration) bool { return e.awaitsLink }
 func (e evidence) AreMissingSilent() bool        { return e.areSilent }
 func (e evidence) GetRetryEnd() time.Duration    { return e.retryEnd }
@@ -67,6 +68,12 @@ func TestDecideSeal(t *testing.T) {
 		{"link is down", lastSealAt, nil, evidence{awaitsLink: true}, wait(total.ReasonLink, lastSealAt+timeout)},
 		{"overload", lastSealAt, nil, evidence{isOverloaded: true}, decide(total.Postpone, total.ReasonLink)},
 		{"end of an outage", lastSealAt, nil, evidence{hasJustResumed: true}, decide(total.Postpone, total.ReasonLink)},
+		{"silence under a leader that was behind", idleAt, nil, evidence{awaitsLeader: true, areSilent: true},
+			wait(total.ReasonLeaderDelay, idleAt+timeout)},
+		{"last seal time of a leader that was behind", lastSealAt, nil, evidence{awaitsLeader: true},
+			decide(total.Postpone, total.ReasonLeaderDelay)},
+		{"late under a leader that was behind", lastSealAt, late, evidence{awaitsLeader: true},
+			wait(total.ReasonLeaderDelay, lastSealAt+timeout)},
 		{"a late total is not postponed", lastSealAt, late, evidence{isOverloaded: true},
 			decide(total.Seal, total.ReasonLastSealTime)},
 	} {

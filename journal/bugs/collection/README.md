@@ -53,6 +53,7 @@
 | [seal-omits-meter-in-key-setup](seal-omits-meter-in-key-setup.md) | A total was sealed without a meter that was seconds from finishing its key setup |
 | [seal-omits-unasked-meters](seal-omits-unasked-meters.md) | A total was sealed without live meters that a full link had yet to ask |
 | [seal-on-overloaded-link](seal-on-overloaded-link.md) | A total was sealed while an overloaded link was still delivering its reports |
+| [slow-fog-omits-live-meters](slow-fog-omits-live-meters.md) | A fog node that was short of CPU time sealed totals without live meters |
 | [setup-backoff-on-idle-link](setup-backoff-on-idle-link.md) | A first key setup took 14 minutes on an idle link |
 | [share-retries-delay-sync](share-retries-delay-sync.md) | Repeated share requests delayed the holders that were fetching late keys |
 | [short-interval-seals-early](short-interval-seals-early.md) | With an interval below the deadline, a late total was sealed before its meters had retried |
