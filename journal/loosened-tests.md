@@ -184,3 +184,20 @@ At 1.5 times the share they are 16% against 25%, and 20% against 31%. A change o
 
 A second model read these changes, and **judged both seed tests eased**, and the first test stricter. A late seed had ended at its deadline and skipped every later check, and nothing bounded its delay. We took both of its remedies, which the table includes.
 It also read `894094d1`, which fixes the simulation's repeated datagrams, and found it correct.
+
+## The limits that were put back
+
+A review of `20d2da5b` to `2c35205d` found limits, workloads and seeds that had been eased after a failure. Each old limit is a test again, as an expected failure where the system misses it. The bounds that had replaced them stay.
+
+| Test | Now |
+| --- | --- |
+| The two tests that allowed late seeds | Every seed must meet the old limit, as the expected failures `rejoining-meters-delay-total` and `short-idle-period-defers-syncs`. |
+| `multihop-dark-after-report`, which passed by its two seeds | It is an expected failure over 20 seeds again. |
+| The cases that ignore meters that go dark | Three also run with every available reading as live: `storm-omits-available-readings`. The README gives the fleet's figure by that definition. |
+| The failover from a busy center node | 2 s is the expected failure `busy-center-node-is-left-late`. |
+| The drain with dead meters | The bound on each single pair is the expected failure `dead-meters-slow-a-drain`. |
+| The old link scenarios | The seven that had changed run unchanged in virtual time, from `testdata/accelerated-links`. |
+| Eight days of 5-minute intervals | It runs in CI again. |
+
+Not put back: the seal at 72 s in the script "and no more" of `tree.txt`, which would require a total without a live meter; one move for two failed fog nodes, which depends on real time;
+and the accelerated timing on real processes, which a pause of the host fails.

@@ -3,6 +3,7 @@ package simtest
 // These tests hold the targets for totals whose readings arrive after the deadline.
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/sim/radio"
+	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 // namedLink is an uncongested link for a few hundred meters, at the default timing.
@@ -155,19 +157,29 @@ func TestDeadMetersDoNotSlowTheDrainOfABacklog(t *testing.T) {
 			if link.name == multihopLink.name {
 				seedCount = 4
 			}
-			measureDrain := func(deadIndexes ...int) (mean time.Duration) {
-				for offset := range seedCount {
-					mean += measureSeed(seeded.Seed*seedCount+offset, deadIndexes) / time.Duration(seedCount)
+			checkBound := func(withNone, withDead time.Duration) error {
+				// A total with a missing meter cannot be sealed before that meter has timed out.
+				const timeout = 16 * time.Second
+				if withDead <= withNone+withNone/10+timeout {
+					return nil
 				}
-				return mean
+				return fmt.Errorf("drained in %s with 1%% dead meters, expected at most 10%% and %s more than %s",
+					withDead, timeout, withNone)
 			}
-			// A total with a missing meter cannot be sealed before that meter has timed out.
-			const timeout = 16 * time.Second
-			withNone, withDead := measureDrain(), measureDrain(7, 150, meterCount+33, meterCount+190)
-			t.Logf("drained in %.0f s with 1%% dead meters, and in %.0f s with none",
-				withDead.Seconds(), withNone.Seconds())
-			if withDead > withNone+withNone/10+timeout {
-				t.Errorf("expected at most 10%% and %s more than with none", timeout)
+			var meanWithNone, meanWithDead time.Duration
+			var pairErr error
+			for offset := range seedCount {
+				seed := seeded.Seed*seedCount + offset
+				withNone, withDead := measureSeed(seed, nil), measureSeed(seed, []int{7, 150, meterCount + 33, meterCount + 190})
+				t.Logf("drained in %.0f s with 1%% dead meters, and in %.0f s with none", withDead.Seconds(), withNone.Seconds())
+				meanWithNone += withNone / time.Duration(seedCount)
+				meanWithDead += withDead / time.Duration(seedCount)
+				pairErr = cmp.Or(pairErr, checkBound(withNone, withDead))
+			}
+			if err := checkBound(meanWithNone, meanWithDead); err != nil {
+				t.Error(err)
+			} else if seedCount > 1 {
+				knownbug.Expect(t, "dead-meters-slow-a-drain", "^drained in", func() error { return pairErr })
 			}
 		})
 	}

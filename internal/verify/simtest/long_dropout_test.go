@@ -69,9 +69,6 @@ func TestEightDaysBelowTheFloor(t *testing.T) {
 }
 
 func TestEightDaysOfFiveMinuteIntervalsBelowTheFloor(t *testing.T) {
-	if *dropoutMeterCount == 0 {
-		t.Skip("this takes minutes, so it needs -dropout-meters")
-	}
 	t.Parallel()
 	plan := fastLink.newPlan(*firstSeed, calmIntervalCount+8*288+1, max(*dropoutMeterCount, 20))
 	plan.Scheme, plan.Radio.LossPercent = scheme.ElGamal, 0

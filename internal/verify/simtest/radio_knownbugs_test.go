@@ -12,17 +12,33 @@ import (
 // These multi-hop cases of TestRadio miss its target by far. Move a case that passes to defaultCases.
 func TestKnownFailingRadioCases(t *testing.T) {
 	for name, errorPattern := range map[string]string{
-		"multihop-hidden-addresses": "totals fail|is published after|is not published",
-		"multihop-overload":         "the goodput is",
-		"nat-multihop-overload":     "is published after",
+		"multihop-dark-after-report": "totals fail|is published after",
+		"multihop-hidden-addresses":  "totals fail|is published after|is not published",
+		"multihop-overload":          "the goodput is",
+		"nat-multihop-overload":      "is published after",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			cases := slices.Concat(radioCases, recoveryCases)
-			index := slices.IndexFunc(cases, func(c radioCase) bool { return c.name == name })
-			knownbug.Expect(t, name, errorPattern, cases[index].checkSeeds)
+			knownbug.Expect(t, name, errorPattern, findRadioCase(name).checkSeeds)
 		})
 	}
+}
+
+// Every reading that was available by the cutoff is live here, also if its meter then goes dark.
+func TestStormDuringACollectionOmitsNoAvailableReading(t *testing.T) {
+	for _, name := range []string{"multihop-waves", "relays-mixed-waves", "relays-fleet"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := findRadioCase(name)
+			c.ignoresDarkMeters = false
+			knownbug.Expect(t, "storm-omits-available-readings", "totals fail", c.checkSeeds)
+		})
+	}
+}
+
+func findRadioCase(name string) radioCase {
+	cases := slices.Concat(radioCases, recoveryCases)
+	return cases[slices.IndexFunc(cases, func(c radioCase) bool { return c.name == name })]
 }
 
 // checkSeeds applies the rule of TestRadio to 20 seeds, and returns as soon as they cannot meet it.

@@ -18,7 +18,7 @@ import (
 // defaultCases has one quick case for each kind of link, and for each other kind of fault.
 const defaultCases = "multihop-150|relays-150|channel-halved|cellular|lossy|wide-jitter(-setup)?|" +
 	"relays-(calm|area|waves|mixed|first-1000|reboot|addresses)|(multihop|relays)-reboot-same-ports|multihop-setup|" +
-	"multihop-rotation|channel-power-cut|relays-regional|return|nat-multihop-first|multihop-dark-after-report"
+	"multihop-rotation|channel-power-cut|relays-regional|return|nat-multihop-first"
 
 var (
 	casePattern    = flag.String("case", defaultCases, "regular expression for the whole case names of TestRadio")

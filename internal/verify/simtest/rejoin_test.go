@@ -21,7 +21,7 @@ func checkNoticeDelivery(t *testing.T, trace []byte) {
 // Meters that are dark from their installation until after a rotation have slots without
 // a key. They all return in the idle time of one interval, on a narrow mesh. About one seed in six is up to 10 s late.
 func TestDarkMetersRejoinWithoutDelayingATotal(t *testing.T) {
-	limitLateSeeds(t, 12, 4, runRejoin)
+	expectLateSeeds(t, "rejoining-meters-delay-total", 12, 4, runRejoin)
 }
 
 // runRejoin returns an error if a total takes over 1.5 cutoffs, and fails t for anything else.

@@ -34,9 +34,9 @@ func newSwapSimulation(seed uint64, interval time.Duration) *simulation {
 
 // 300 meters learn of a change from the acks of one interval, and cannot all fetch it before the next close.
 func TestRosterChangeThatMetersHaveNotFetchedDelaysNoTotal(t *testing.T) {
-	// The late seeds are those of short-idle-period-defers-syncs.
+	// The syncs collapse the mesh in each short idle period, so the holders still lack the roster at a share request.
 	t.Run("short interval", func(t *testing.T) {
-		limitLateSeeds(t, 24, 5, func(t *testing.T, seeded Plan) error {
+		expectLateSeeds(t, "short-idle-period-defers-syncs", 24, 5, func(t *testing.T, seeded Plan) error {
 			s := newSwapSimulation(seeded.Seed, 150*time.Second)
 			if violation := s.runToEnd().Violation; violation != nil && violation.Property == Freshness {
 				requireOneLateSwapTotal(t, newSwapSimulation(seeded.Seed, 150*time.Second))

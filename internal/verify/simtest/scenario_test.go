@@ -39,20 +39,22 @@ const (
 	coldStart
 )
 
-// The files in testdata/accelerated have the deadlines of 5 to 24 s that real processes cannot meet on a busy host.
-// They bound what does not scale with the timing, such as an election.
+// The files in testdata/accelerated and accelerated-links have deadlines of 5 to 24 s, which real processes cannot meet
+// on a busy host. They bound what does not scale with the timing, such as an election.
 func TestScenarios(t *testing.T) {
-	for _, directory := range []string{
-		scenarioDirectory + "/faults", scenarioDirectory + "/links", scenarioDirectory + "/long",
-		"testdata/accelerated",
-	} {
+	checkScenarios(t, warmStart, scenarioDirectory+"/faults", scenarioDirectory+"/links", scenarioDirectory+"/long",
+		"testdata/accelerated", "testdata/accelerated-links")
+}
+
+func checkScenarios(t *testing.T, start scenarioStart, directories ...string) {
+	for _, directory := range directories {
 		paths := requireValue(filepath.Glob(directory + "/*.yaml"))
 		if len(paths) == 0 {
 			t.Fatalf("%s has no scenario", directory)
 		}
 		for _, path := range paths {
 			t.Run(filepath.Base(directory)+"/"+strings.TrimSuffix(filepath.Base(path), ".yaml"), func(t *testing.T) {
-				checkScenario(t, path, warmStart)
+				checkScenario(t, path, start)
 			})
 		}
 	}
@@ -60,11 +62,7 @@ func TestScenarios(t *testing.T) {
 
 // What the fog and the meters know of a link after key setup alone is wrong for these files, whose limits begin later.
 func TestLinkScenariosFromKeySetup(t *testing.T) {
-	for _, path := range requireValue(filepath.Glob(scenarioDirectory + "/links/*.yaml")) {
-		t.Run(strings.TrimSuffix(filepath.Base(path), ".yaml"), func(t *testing.T) {
-			checkScenario(t, path, coldStart)
-		})
-	}
+	checkScenarios(t, coldStart, scenarioDirectory+"/links", "testdata/accelerated-links")
 }
 
 func TestScenarioFile(t *testing.T) {

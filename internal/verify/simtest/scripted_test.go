@@ -16,6 +16,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 // scheduleFault makes fault hit the given nodes of its tier during [start, end).
@@ -52,15 +53,21 @@ func runForSeeds(t *testing.T, name string, seedCount uint64, test func(*testing
 	}
 }
 
-// limitLateSeeds runs test for seedCount seeds, and fails if it returns an error for over maxLateCount of them. It is
-// for a time limit that a known share of the seeds misses, so that one pinned seed would pass or fail by chance.
-func limitLateSeeds(t *testing.T, seedCount, maxLateCount uint64, test func(*testing.T, Plan) error) {
+// expectLateSeeds is an expected failure of the bug called name: test must return no error for any of seedCount seeds.
+// While the bug lasts, t fails if test returns an error for over maxLateCount of them.
+func expectLateSeeds(t *testing.T, name string, seedCount, maxLateCount uint64, test func(*testing.T, Plan) error) {
 	var lateCount atomic.Uint64
 	t.Cleanup(func() { // It runs after the parallel subtests.
 		if lateCount.Load() > maxLateCount**seedFactor {
 			t.Errorf("%d of %d seeds are late, expected at most %d",
 				lateCount.Load(), seedCount**seedFactor, maxLateCount**seedFactor)
 		}
+		knownbug.Expect(t, name, "seeds are late", func() error {
+			if lateCount.Load() == 0 {
+				return nil
+			}
+			return fmt.Errorf("%d of %d seeds are late, expected none", lateCount.Load(), seedCount**seedFactor)
+		})
 	})
 	runForSeeds(t, "late", seedCount, func(t *testing.T, plan Plan) {
 		if err := test(t, plan); err != nil {

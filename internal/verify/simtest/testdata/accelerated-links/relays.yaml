@@ -1,0 +1,15 @@
+# scale/relays.yaml, five times as fast and with half of its meters.
+seed: 38
+neighborhoods: [{count: 2, meters: 500}]
+fog_nodes: 3
+placement_skew: 100 # one mesh, with fog node 0 as its primary
+intervals: 2
+timing: {interval: 40s, cutoff: 14s, deadline: 24s}
+arrivals: {burst: 400ms}
+clock_skew: 200ms
+radio:
+  multihop: {phy_kbps: 150, relays: true, speedup: 5}
+faults:
+  - {action: meters_dark, fraction: 0.08, interval: 1, at: -600ms}
+  - {action: kill, fog: [0], interval: 1, at: 4s}
+expect: {published: 4, on_time_fraction: 1, min_live_included_fraction: 0.995}
