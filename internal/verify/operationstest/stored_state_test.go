@@ -11,7 +11,9 @@ import (
 
 // TestUpgradeKeepsEveryStoredFile follows docs/upgrading.md on a cluster that the previous release has left with
 // provisional and pending totals, scheduled rosters, unapplied signed files, a backup and an export.
-func TestUpgradeKeepsEveryStoredFile(t *testing.T) { runForRollingReleases(t, (*trial).checkStoredFiles) }
+func TestUpgradeKeepsEveryStoredFile(t *testing.T) {
+	runForRollingReleases(t, (*trial).checkStoredFiles)
+}
 
 func (t *trial) checkStoredFiles(variables string) {
 	blocks := t.listCommandBlocks("upgrading.md")
