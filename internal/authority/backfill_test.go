@@ -287,11 +287,17 @@ func (f *fixture) requireInheritedCommittee(r *roster.Roster) {
 	f.requireText(diff, "share holders of an epoch of another neighborhood")
 }
 
-func TestMergeFollowsARenewalBeforeItsMetersUploadAKey(t *testing.T) {
+func TestMergeWaitsForKeysAfterARenewalButNotAfterARotation(t *testing.T) {
 	f := newMoveFixture(t)
+	allIDs := slices.Concat(repeatRow(60, "third-%d"), repeatRow(200, "large-%d"))
 	f.applyProposal(f.planRenewal(45).Proposal)
+	f.darkIDs = allIDs
+	_, _, err := f.signProposal(f.proposeMerge("large", "third"))
+	f.requireText(err, "200 of 260")
+	f.darkIDs, f.now = nil, f.now.Add(40*day)
+	f.applyProposal(f.proposeRotation("third", "large"))
 	scheduled := f.findRoster("third")
-	f.darkIDs = slices.Concat(repeatRow(60, "third-%d"), repeatRow(200, "large-%d"))
+	f.darkIDs = allIDs
 	f.requireText(f.applyProposal(f.proposeMerge("large", "third")), "without an epoch key: 0")
 	f.requireOneNeighborhood("third-1", "large")
 	f.requireInheritedCommittee(scheduled)

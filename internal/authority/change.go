@@ -3,6 +3,7 @@ package authority
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -55,6 +56,8 @@ type change struct {
 	epochReason     string
 	// keyOrigin is the interval from which the lifetime of the keys in epoch counts, or 0 for its own start.
 	keyOrigin uint32
+	// retainedKeys has an entry for each of removed that has a key for its next epoch.
+	retainedKeys map[keys.Public]*enrollmentpb.RetainedKey
 	// hasPlaceholderKeys means that epoch is a reset that yields no total.
 	hasPlaceholderKeys bool
 	violations         []Violation
@@ -236,7 +239,10 @@ func (c *change) buildRosters() (err error) {
 			continue
 		}
 		spec.Epoch, spec.Version, spec.IsPreview = c.next.Epoch+1, c.next.Version+1, c.review.isPreview
-		if c.next, err = roster.New(*spec, bytes.NewReader(c.seed[:])); err != nil {
+		if c.next, err = roster.New(*spec, bytes.NewReader(c.seed[:])); errors.Is(err, roster.ErrTooFewKeys) {
+			return fmt.Errorf("%w; meters take up to a day to upload their next keys after a renewal or another new "+
+				"epoch is applied, so plan it again then", err)
+		} else if err != nil {
 			return err
 		}
 		c.rosters = append(c.rosters, c.next)

@@ -108,5 +108,11 @@ func (k *Check) loadView(
 			derived.addIdentity(keys.Public(meter.Key)).FirstEpochKey = meter.Key // Any valid key will do.
 		}
 	}
-	return derived.loadView(&archive{AuthorityArchive: head, store: recordfile.NewStore("")}, timing), err
+	v := derived.loadView(&archive{AuthorityArchive: head, store: recordfile.NewStore("")}, timing)
+	for _, meter := range derived.Identities { // Only the archive has the keys of retired meters.
+		if meter.Current.GetUntilInterval() != 0 {
+			meter.Current.RetainedKey = &enrollmentpb.RetainedKey{Key: meter.Key, OriginInterval: unspent}
+		}
+	}
+	return v, err
 }

@@ -3,6 +3,9 @@ package authority
 // A meter has one unused epoch key, which the first roster that lists it spends. The key's origin is the first interval
 // of that epoch. Meters accept it in further epochs, which must end within roster.MaxEpochLength of the origin. The
 // authority counts every signed roster as installed, so it keeps that bound whichever rosters the center holds.
+//
+// A new epoch supersedes the earlier ones of its own neighborhood only. A meter that moves still holds those of its
+// source, so they must end within the key's lifetime too, even if the new epoch makes its origin earlier.
 
 import (
 	"cmp"
@@ -13,6 +16,7 @@ import (
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/protocol/identity"
 	"fogsum.example/fogsum/internal/protocol/roster"
+	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
 
 const (
@@ -26,6 +30,8 @@ const (
 type offeredKey struct {
 	key    keys.Public
 	origin uint32
+	// foreignExpiry bounds the expiry of the epochs of other neighborhoods that list key. It is 0 if there are none.
+	foreignExpiry uint32
 }
 
 // indexUploadedKeys returns the signed keys by long-term key. The center has those of a moved meter in its source.
@@ -49,7 +55,7 @@ func (c *change) listOfferedKeys(members []roster.Member) []offeredKey {
 		offered[index] = c.findOfferedKey(member, uploaded[string(member.Key[:])])
 		// A key that was signed for a forged epoch looks unspent after a reset has listed it.
 		if key := &offered[index]; c.isSuperseding && key.key == listed[member.ID].EpochKey {
-			key.origin = min(key.origin, cmp.Or(c.history.KeyOriginInterval, last.FirstInterval))
+			key.origin = min(key.origin, c.getKeyOrigin(last))
 		}
 	}
 	return offered
@@ -59,36 +65,61 @@ func (c *change) findOfferedKey(member roster.Member, uploaded []byte) (offered 
 	r, meter := c.review, c.getIdentity(member)
 	current := meter.Current
 	if len(uploaded) == 0 {
-		if current == nil {
-			offered.origin = unspent
-		} else if host := r.changeByNumber[current.Neighborhood]; meter.Former == nil && host != nil &&
-			host.isSuperseding && current.JoinVersion > host.proposed.BaseVersion {
-			offered.origin = current.KeyOriginInterval
-		} else {
-			return offeredKey{}
-		}
-		offered.key = r.findFirstEpochKey(meter)
-		return offered
+		return c.findFirstKey(meter)
 	}
 	signed, err := identity.ParseEpochKey(uploaded)
 	if err != nil || current == nil || !r.isPreview && signed.Verify(r.deployment, member.Key) != nil {
 		return offeredKey{}
 	}
-	offered = offeredKey{signed.Key, unspent}
+	offered = offeredKey{key: signed.Key, origin: unspent}
 	for epoch, start := range r.getNeighborhood(signed.Neighborhood).history.GetEpochStarts() {
 		if epoch >= uint32(signed.Epoch) {
 			offered.origin = min(offered.origin, start)
 		}
 	}
+	offered.foreignExpiry = c.findForeignExpiry(signed.Neighborhood, offered.origin)
 	switch {
 	case signed.Neighborhood == current.Neighborhood:
 		return offered
 	case c.followsMissedFile() && meter.Former != nil && signed.Neighborhood == meter.Former.Neighborhood:
-		return offeredKey{signed.Key, min(offered.origin, current.KeyOriginInterval)} // The move has listed it.
+		offered.origin = min(offered.origin, current.KeyOriginInterval) // The move has listed it.
+		return offered
 	case c.followsMissedFile():
 		return offeredKey{key: signed.Key} // The registry lacks the move that has listed it, and so its origin.
 	}
 	return offeredKey{}
+}
+
+// findFirstKey returns the key in the enrollment record of a meter that is new, or whose first join the center lacks.
+func (c *change) findFirstKey(meter *enrollmentpb.MeterIdentity) offeredKey {
+	current := meter.Current
+	if current == nil {
+		return offeredKey{key: c.review.findFirstEpochKey(meter), origin: unspent}
+	}
+	host := c.review.changeByNumber[current.Neighborhood]
+	if meter.Former != nil || host == nil || !host.isSuperseding || current.JoinVersion <= host.proposed.BaseVersion {
+		return offeredKey{}
+	}
+	// A meter that returns after a retirement has spent that key long ago, and its join does not list it.
+	key, joined := c.review.findFirstEpochKey(meter), host.schedule.FindRoster(current.FromInterval)
+	if joined == nil || !slices.ContainsFunc(joined.Members, func(m roster.Member) bool { return m.EpochKey == key }) {
+		return offeredKey{}
+	}
+	return offeredKey{key, current.KeyOriginInterval,
+		c.findForeignExpiry(current.Neighborhood, current.KeyOriginInterval)}
+}
+
+// findForeignExpiry returns offeredKey.foreignExpiry for a key with origin that the neighborhood number has listed.
+func (c *change) findForeignExpiry(number, origin uint32) uint32 {
+	if number == c.proposed.Neighborhood || origin == unspent {
+		return 0
+	}
+	history := c.review.getNeighborhood(number).history
+	lastStart := origin
+	for _, start := range history.GetEpochStarts() {
+		lastStart = max(lastStart, start)
+	}
+	return min(history.GetLiveUntilInterval(), c.review.addDuration(lastStart, roster.MaxEpochLength))
 }
 
 // canListAgain reports whether c.epoch may list a key that an epoch from start has, and whose lifetime counts from
@@ -108,6 +139,7 @@ func (c *change) followsMissedFile() bool {
 // selectEpochKeys gives the members of c.amendment and c.epoch their keys. It lists spent keys only if the unspent
 // ones are too few. A member without a key signs a late one.
 func (c *change) selectEpochKeys() {
+	c.selectRetainedKeys()
 	var amended map[string]roster.Member
 	if c.amendment != nil {
 		added := slices.Clone(c.added)
@@ -145,6 +177,9 @@ func (c *change) selectEpochKeys() {
 			c.copyEpochKeys(source)
 		}
 	}
+	if !hasEnoughKeys(members) {
+		c.restoreRetainedKeys()
+	}
 	if !c.review.isReset() && (!c.followsMissedFile() || !hasEnoughKeys(members)) {
 		stale := listKeys(func(key offeredKey) bool { return !c.canListAgain(key.origin, key.origin) })
 		c.reportMembers(RuleStaleKey, stale, "with the epoch key of an earlier roster")
@@ -157,19 +192,27 @@ func (c *change) acceptKey(offered offeredKey) bool {
 	if offered.origin == unspent {
 		return true
 	}
-	isAccepted := c.canListAgain(offered.origin, offered.origin)
+	isAccepted := c.canListAgain(offered.origin, offered.origin) && !c.isOutlastedElsewhere(offered)
 	if isAccepted {
 		c.limitKeyLifetime(offered.origin)
 	}
 	return isAccepted
 }
 
+// isOutlastedElsewhere reports whether a meter that holds another neighborhood's epoch with offered would refuse it
+// in c.epoch. That is so for the keys of a scheduled renewal, which ends up to 90 days later.
+func (c *change) isOutlastedElsewhere(offered offeredKey) bool {
+	return roster.OutlastsKey(offered.foreignExpiry, min(offered.origin, c.epoch.FirstInterval),
+		c.review.deployment.Timing.Interval)
+}
+
 // copyEpochKeys gives each member without a key the one in the last signed epoch of source. The keys in a roster of an
 // earlier format attest no root.
 func (c *change) copyEpochKeys(source *change) {
 	last := source.findLastOpenRoster()
-	origin := cmp.Or(source.history.KeyOriginInterval, last.FirstInterval)
-	if !last.HasAttestedKeys() || !c.canListAgain(last.FirstInterval, origin) {
+	origin := source.getKeyOrigin(last)
+	offered := offeredKey{origin: origin, foreignExpiry: c.findForeignExpiry(source.proposed.Neighborhood, origin)}
+	if !last.HasAttestedKeys() || !c.canListAgain(last.FirstInterval, origin) || c.isOutlastedElsewhere(offered) {
 		return
 	}
 	listed := roster.IndexByID(last.Members)
@@ -179,6 +222,11 @@ func (c *change) copyEpochKeys(source *change) {
 			c.limitKeyLifetime(origin)
 		}
 	}
+}
+
+// getKeyOrigin returns the origin of the keys in last, which is the result of findLastOpenRoster.
+func (c *change) getKeyOrigin(last *roster.Roster) uint32 {
+	return cmp.Or(c.history.KeyOriginInterval, last.FirstInterval)
 }
 
 // findLastOpenRoster returns the last roster of the schedule that is no closure, or an empty one.

@@ -81,15 +81,24 @@ func (c *change) updateRegistry() {
 			c.endEnrollment(enrollment)
 		}
 	}
+	for key, retained := range c.retainedKeys {
+		if current := c.getIdentity(roster.Member{Key: key}).GetCurrent(); c.isLocal(current) {
+			current.RetainedKey = retained
+		}
+	}
 	if c.backfill != nil { // It lists meters that leave, or have left with a missed file.
 		for _, member := range c.backfill.Members {
 			if enrollment := c.findLocalEnrollment(member.Key); enrollment.GetUntilInterval() != 0 {
 				enrollment.LiveUntilInterval = max(enrollment.LiveUntilInterval, c.backfill.ExpiryInterval)
+				enrollment.RetainedKey = nil // The backfill spends it.
 			}
 		}
 	}
 	for _, member := range c.joining {
 		meter := c.getIdentity(member)
+		if meter.Current != nil {
+			meter.Current.RetainedKey = nil
+		}
 		if c.isContinuing(meter) {
 			meter.Current.UntilInterval, meter.Current.LiveUntilInterval = 0, 0
 			continue

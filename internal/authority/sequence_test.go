@@ -36,7 +36,7 @@ type sequence struct {
 	unappliedFiles []*enrollmentpb.SignedRosters
 }
 
-func newSequence(t *testing.T, seed uint64) *sequence {
+func newEmptySequence(t *testing.T, seed uint64) *sequence {
 	s, fleet := &sequence{fixture: newEmptyFixture(t), random: rand.New(rand.NewPCG(seed, 2))}, centertest.NewFleet()
 	fleet.Deployment.Root = s.fleet.Deployment.Root
 	s.fleet.Deployment, s.center = fleet.Deployment, centertest.NewFleetCenter(keyvaluetest.NewMemoryStore(), fleet)
@@ -44,6 +44,11 @@ func newSequence(t *testing.T, seed uint64) *sequence {
 		node.Name, node.FailureDomain = fmt.Sprint("s", index), fmt.Sprint("s", index)
 		s.fleet.Topology.FogNodes[index].Node = node
 	}
+	return s
+}
+
+func newSequence(t *testing.T, seed uint64) *sequence {
+	s := newEmptySequence(t, seed)
 	var rows []string
 	for index := range sequenceMeterCount {
 		rows = append(rows, fmt.Sprintf("add,m%d,n%d,,f,s0", index, index%3))
@@ -81,6 +86,14 @@ func describeFile(signed *enrollmentpb.SignedRosters) (descriptions []string) {
 }
 
 func (s *sequence) applyFile(signed *enrollmentpb.SignedRosters) error {
+	err := s.commitFile(signed)
+	if err == nil {
+		s.requireEachMeterOnce()
+	}
+	return err
+}
+
+func (s *sequence) commitFile(signed *enrollmentpb.SignedRosters) error {
 	request, err := enrollment.BuildRequest(s.fleet.Topology, signed)
 	if s.center.Now = s.now; err == nil && len(request.Rosters) > 0 {
 		_, err = s.center.CommitChange(request)
@@ -88,11 +101,14 @@ func (s *sequence) applyFile(signed *enrollmentpb.SignedRosters) error {
 	if s.Log("apply at", s.fleet.Deployment.Timing.IntervalAt(s.now), describeFile(signed), err); err != nil {
 		return err
 	}
+	s.readCenter()
+	return nil
+}
+
+func (s *sequence) readCenter() {
 	s.fleet.Rosters = s.center.ReadRosters()
 	s.fleet.Topology.Neighborhoods = s.center.ListNeighborhoods(s.now)
 	s.fleet.Topology.Meshes = s.center.ListMeshes(s.center.Store, s.now)
-	s.requireEachMeterOnce()
-	return nil
 }
 
 // requireEachMeterOnce checks every interval at which the center's memberships change.

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/protocol/deployment"
@@ -20,6 +21,12 @@ const LateKeySize = 2 + keys.Size + len(keys.Signature{})
 
 // ErrTooFewKeys means that a new epoch must wait for more meters to upload a key.
 var ErrTooFewKeys = errors.New("under 90% of the meters have an epoch key")
+
+// OutlastsKey reports whether an epoch that ends at expiryInterval would keep a key that was first used at
+// originInterval beyond MaxEpochLength. A meter takes no slot that would cause that, so the authority signs none.
+func OutlastsKey(expiryInterval, originInterval uint32, intervalLength time.Duration) bool {
+	return int64(expiryInterval)-int64(originInterval) > int64(MaxEpochLength/intervalLength)
+}
 
 // LateKey is the epoch key of a slot that the authority signed without one.
 type LateKey struct {

@@ -134,7 +134,7 @@ func (k *Keyring) assignSharedKey(n *membership.Neighborhood, c *Candidate) erro
 
 // OutlastsKey reports whether header would keep a key that was first used at keyOrigin beyond roster.MaxEpochLength.
 func OutlastsKey(header *verifier.Header, keyOrigin uint32) bool {
-	return int64(header.ExpiryInterval)-int64(keyOrigin) > int64(roster.MaxEpochLength/header.IntervalLength)
+	return roster.OutlastsKey(header.ExpiryInterval, keyOrigin, header.IntervalLength)
 }
 
 // findListedKey returns the key in the record of e with kind if that is listedKey, or else nil.

@@ -276,8 +276,10 @@ type MeterEnrollment struct {
 	UntilInterval uint32 `protobuf:"varint,4,opt,name=until_interval,json=untilInterval,proto3" json:"until_interval,omitempty"`
 	// The latest expiry of the superseded rosters, which still list the meter.
 	LiveUntilInterval uint32 `protobuf:"varint,5,opt,name=live_until_interval,json=liveUntilInterval,proto3" json:"live_until_interval,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Absent once the meter is in another roster, and if it had no key at its removal.
+	RetainedKey   *RetainedKey `protobuf:"bytes,8,opt,name=retained_key,json=retainedKey,proto3" json:"retained_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MeterEnrollment) Reset() {
@@ -359,6 +361,68 @@ func (x *MeterEnrollment) GetLiveUntilInterval() uint32 {
 	return 0
 }
 
+func (x *MeterEnrollment) GetRetainedKey() *RetainedKey {
+	if x != nil {
+		return x.RetainedKey
+	}
+	return nil
+}
+
+// RetainedKey is the epoch key that a meter had for its next epoch when it was retired. The center drops that key with
+// the meter's slot, and a meter that no roster lists can upload none.
+type RetainedKey struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// The first interval of the first signed epoch that lists it, or 2^32 - 1 if none does.
+	OriginInterval uint32 `protobuf:"varint,2,opt,name=origin_interval,json=originInterval,proto3" json:"origin_interval,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RetainedKey) Reset() {
+	*x = RetainedKey{}
+	mi := &file_enrollmentpb_archive_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetainedKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetainedKey) ProtoMessage() {}
+
+func (x *RetainedKey) ProtoReflect() protoreflect.Message {
+	mi := &file_enrollmentpb_archive_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetainedKey.ProtoReflect.Descriptor instead.
+func (*RetainedKey) Descriptor() ([]byte, []int) {
+	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RetainedKey) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *RetainedKey) GetOriginInterval() uint32 {
+	if x != nil {
+		return x.OriginInterval
+	}
+	return 0
+}
+
 type NeighborhoodHistory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The recent committee draws, oldest first.
@@ -391,7 +455,7 @@ type NeighborhoodHistory struct {
 
 func (x *NeighborhoodHistory) Reset() {
 	*x = NeighborhoodHistory{}
-	mi := &file_enrollmentpb_archive_proto_msgTypes[4]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -403,7 +467,7 @@ func (x *NeighborhoodHistory) String() string {
 func (*NeighborhoodHistory) ProtoMessage() {}
 
 func (x *NeighborhoodHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_archive_proto_msgTypes[4]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -416,7 +480,7 @@ func (x *NeighborhoodHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NeighborhoodHistory.ProtoReflect.Descriptor instead.
 func (*NeighborhoodHistory) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{4}
+	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NeighborhoodHistory) GetDraws() []*CommitteeDraw {
@@ -515,7 +579,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_enrollmentpb_archive_proto_msgTypes[5]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -527,7 +591,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_archive_proto_msgTypes[5]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -540,7 +604,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{5}
+	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Move) GetVersion() uint32 {
@@ -569,7 +633,7 @@ type Signing struct {
 
 func (x *Signing) Reset() {
 	*x = Signing{}
-	mi := &file_enrollmentpb_archive_proto_msgTypes[6]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +645,7 @@ func (x *Signing) String() string {
 func (*Signing) ProtoMessage() {}
 
 func (x *Signing) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_archive_proto_msgTypes[6]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +658,7 @@ func (x *Signing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signing.ProtoReflect.Descriptor instead.
 func (*Signing) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{6}
+	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Signing) GetProposalDigest() []byte {
@@ -637,7 +701,7 @@ type Committee struct {
 
 func (x *Committee) Reset() {
 	*x = Committee{}
-	mi := &file_enrollmentpb_archive_proto_msgTypes[7]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +713,7 @@ func (x *Committee) String() string {
 func (*Committee) ProtoMessage() {}
 
 func (x *Committee) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_archive_proto_msgTypes[7]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +726,7 @@ func (x *Committee) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Committee.ProtoReflect.Descriptor instead.
 func (*Committee) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{7}
+	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Committee) GetEpoch() uint32 {
@@ -720,7 +784,7 @@ type SigningStep struct {
 
 func (x *SigningStep) Reset() {
 	*x = SigningStep{}
-	mi := &file_enrollmentpb_archive_proto_msgTypes[8]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +796,7 @@ func (x *SigningStep) String() string {
 func (*SigningStep) ProtoMessage() {}
 
 func (x *SigningStep) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_archive_proto_msgTypes[8]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +809,7 @@ func (x *SigningStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SigningStep.ProtoReflect.Descriptor instead.
 func (*SigningStep) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{8}
+	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SigningStep) GetVersion() uint32 {
@@ -780,7 +844,7 @@ type StepLink struct {
 
 func (x *StepLink) Reset() {
 	*x = StepLink{}
-	mi := &file_enrollmentpb_archive_proto_msgTypes[9]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +856,7 @@ func (x *StepLink) String() string {
 func (*StepLink) ProtoMessage() {}
 
 func (x *StepLink) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_archive_proto_msgTypes[9]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +869,7 @@ func (x *StepLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepLink.ProtoReflect.Descriptor instead.
 func (*StepLink) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{9}
+	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StepLink) GetNeighborhood() uint32 {
@@ -833,7 +897,7 @@ type CommitteeDraw struct {
 
 func (x *CommitteeDraw) Reset() {
 	*x = CommitteeDraw{}
-	mi := &file_enrollmentpb_archive_proto_msgTypes[10]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +909,7 @@ func (x *CommitteeDraw) String() string {
 func (*CommitteeDraw) ProtoMessage() {}
 
 func (x *CommitteeDraw) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_archive_proto_msgTypes[10]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +922,7 @@ func (x *CommitteeDraw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitteeDraw.ProtoReflect.Descriptor instead.
 func (*CommitteeDraw) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{10}
+	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CommitteeDraw) GetUnixTime() int64 {
@@ -896,7 +960,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_enrollmentpb_archive_proto_msgTypes[11]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +972,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_archive_proto_msgTypes[11]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +985,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{11}
+	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Membership) GetVersion() uint32 {
@@ -955,7 +1019,7 @@ type AuthorityLogEntry struct {
 
 func (x *AuthorityLogEntry) Reset() {
 	*x = AuthorityLogEntry{}
-	mi := &file_enrollmentpb_archive_proto_msgTypes[12]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -967,7 +1031,7 @@ func (x *AuthorityLogEntry) String() string {
 func (*AuthorityLogEntry) ProtoMessage() {}
 
 func (x *AuthorityLogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_archive_proto_msgTypes[12]
+	mi := &file_enrollmentpb_archive_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -980,7 +1044,7 @@ func (x *AuthorityLogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthorityLogEntry.ProtoReflect.Descriptor instead.
 func (*AuthorityLogEntry) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{12}
+	return file_enrollmentpb_archive_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AuthorityLogEntry) GetUnixTime() int64 {
@@ -1033,7 +1097,7 @@ const file_enrollmentpb_archive_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12&\n" +
 	"\x0ffirst_epoch_key\x18\x02 \x01(\fR\rfirstEpochKey\x124\n" +
 	"\acurrent\x18\x03 \x01(\v2\x1a.fogsum.v1.MeterEnrollmentR\acurrent\x122\n" +
-	"\x06former\x18\x04 \x01(\v2\x1a.fogsum.v1.MeterEnrollmentR\x06former\"\xba\x02\n" +
+	"\x06former\x18\x04 \x01(\v2\x1a.fogsum.v1.MeterEnrollmentR\x06former\"\xf5\x02\n" +
 	"\x0fMeterEnrollment\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12!\n" +
 	"\fjoin_version\x18\x02 \x01(\rR\vjoinVersion\x12#\n" +
@@ -1041,7 +1105,11 @@ const file_enrollmentpb_archive_proto_rawDesc = "" +
 	"\x13key_origin_interval\x18\a \x01(\rR\x11keyOriginInterval\x124\n" +
 	"\x16overlap_until_interval\x18\x06 \x01(\rR\x14overlapUntilInterval\x12%\n" +
 	"\x0euntil_interval\x18\x04 \x01(\rR\runtilInterval\x12.\n" +
-	"\x13live_until_interval\x18\x05 \x01(\rR\x11liveUntilInterval\"\xba\x06\n" +
+	"\x13live_until_interval\x18\x05 \x01(\rR\x11liveUntilInterval\x129\n" +
+	"\fretained_key\x18\b \x01(\v2\x16.fogsum.v1.RetainedKeyR\vretainedKey\"H\n" +
+	"\vRetainedKey\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12'\n" +
+	"\x0forigin_interval\x18\x02 \x01(\rR\x0eoriginInterval\"\xba\x06\n" +
 	"\x13NeighborhoodHistory\x12.\n" +
 	"\x05draws\x18\x01 \x03(\v2\x18.fogsum.v1.CommitteeDrawR\x05draws\x127\n" +
 	"\vmemberships\x18\x02 \x03(\v2\x15.fogsum.v1.MembershipR\vmemberships\x12.\n" +
@@ -1116,50 +1184,52 @@ func file_enrollmentpb_archive_proto_rawDescGZIP() []byte {
 	return file_enrollmentpb_archive_proto_rawDescData
 }
 
-var file_enrollmentpb_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_enrollmentpb_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_enrollmentpb_archive_proto_goTypes = []any{
 	(*AuthorityArchive)(nil),    // 0: fogsum.v1.AuthorityArchive
 	(*StoredNeighborhood)(nil),  // 1: fogsum.v1.StoredNeighborhood
 	(*MeterIdentity)(nil),       // 2: fogsum.v1.MeterIdentity
 	(*MeterEnrollment)(nil),     // 3: fogsum.v1.MeterEnrollment
-	(*NeighborhoodHistory)(nil), // 4: fogsum.v1.NeighborhoodHistory
-	(*Move)(nil),                // 5: fogsum.v1.Move
-	(*Signing)(nil),             // 6: fogsum.v1.Signing
-	(*Committee)(nil),           // 7: fogsum.v1.Committee
-	(*SigningStep)(nil),         // 8: fogsum.v1.SigningStep
-	(*StepLink)(nil),            // 9: fogsum.v1.StepLink
-	(*CommitteeDraw)(nil),       // 10: fogsum.v1.CommitteeDraw
-	(*Membership)(nil),          // 11: fogsum.v1.Membership
-	(*AuthorityLogEntry)(nil),   // 12: fogsum.v1.AuthorityLogEntry
-	nil,                         // 13: fogsum.v1.AuthorityArchive.NumberByIdEntry
-	nil,                         // 14: fogsum.v1.AuthorityArchive.HistoriesEntry
-	nil,                         // 15: fogsum.v1.NeighborhoodHistory.EpochStartsEntry
-	nil,                         // 16: fogsum.v1.NeighborhoodHistory.MovesEntry
+	(*RetainedKey)(nil),         // 4: fogsum.v1.RetainedKey
+	(*NeighborhoodHistory)(nil), // 5: fogsum.v1.NeighborhoodHistory
+	(*Move)(nil),                // 6: fogsum.v1.Move
+	(*Signing)(nil),             // 7: fogsum.v1.Signing
+	(*Committee)(nil),           // 8: fogsum.v1.Committee
+	(*SigningStep)(nil),         // 9: fogsum.v1.SigningStep
+	(*StepLink)(nil),            // 10: fogsum.v1.StepLink
+	(*CommitteeDraw)(nil),       // 11: fogsum.v1.CommitteeDraw
+	(*Membership)(nil),          // 12: fogsum.v1.Membership
+	(*AuthorityLogEntry)(nil),   // 13: fogsum.v1.AuthorityLogEntry
+	nil,                         // 14: fogsum.v1.AuthorityArchive.NumberByIdEntry
+	nil,                         // 15: fogsum.v1.AuthorityArchive.HistoriesEntry
+	nil,                         // 16: fogsum.v1.NeighborhoodHistory.EpochStartsEntry
+	nil,                         // 17: fogsum.v1.NeighborhoodHistory.MovesEntry
 }
 var file_enrollmentpb_archive_proto_depIdxs = []int32{
-	12, // 0: fogsum.v1.AuthorityArchive.log:type_name -> fogsum.v1.AuthorityLogEntry
-	13, // 1: fogsum.v1.AuthorityArchive.number_by_id:type_name -> fogsum.v1.AuthorityArchive.NumberByIdEntry
+	13, // 0: fogsum.v1.AuthorityArchive.log:type_name -> fogsum.v1.AuthorityLogEntry
+	14, // 1: fogsum.v1.AuthorityArchive.number_by_id:type_name -> fogsum.v1.AuthorityArchive.NumberByIdEntry
 	2,  // 2: fogsum.v1.AuthorityArchive.identities:type_name -> fogsum.v1.MeterIdentity
-	14, // 3: fogsum.v1.AuthorityArchive.histories:type_name -> fogsum.v1.AuthorityArchive.HistoriesEntry
-	4,  // 4: fogsum.v1.StoredNeighborhood.history:type_name -> fogsum.v1.NeighborhoodHistory
+	15, // 3: fogsum.v1.AuthorityArchive.histories:type_name -> fogsum.v1.AuthorityArchive.HistoriesEntry
+	5,  // 4: fogsum.v1.StoredNeighborhood.history:type_name -> fogsum.v1.NeighborhoodHistory
 	2,  // 5: fogsum.v1.StoredNeighborhood.identities:type_name -> fogsum.v1.MeterIdentity
 	3,  // 6: fogsum.v1.MeterIdentity.current:type_name -> fogsum.v1.MeterEnrollment
 	3,  // 7: fogsum.v1.MeterIdentity.former:type_name -> fogsum.v1.MeterEnrollment
-	10, // 8: fogsum.v1.NeighborhoodHistory.draws:type_name -> fogsum.v1.CommitteeDraw
-	11, // 9: fogsum.v1.NeighborhoodHistory.memberships:type_name -> fogsum.v1.Membership
-	7,  // 10: fogsum.v1.NeighborhoodHistory.committees:type_name -> fogsum.v1.Committee
-	8,  // 11: fogsum.v1.NeighborhoodHistory.steps:type_name -> fogsum.v1.SigningStep
-	15, // 12: fogsum.v1.NeighborhoodHistory.epoch_starts:type_name -> fogsum.v1.NeighborhoodHistory.EpochStartsEntry
-	16, // 13: fogsum.v1.NeighborhoodHistory.moves:type_name -> fogsum.v1.NeighborhoodHistory.MovesEntry
-	6,  // 14: fogsum.v1.NeighborhoodHistory.last_signing:type_name -> fogsum.v1.Signing
-	9,  // 15: fogsum.v1.SigningStep.links:type_name -> fogsum.v1.StepLink
-	4,  // 16: fogsum.v1.AuthorityArchive.HistoriesEntry.value:type_name -> fogsum.v1.NeighborhoodHistory
-	5,  // 17: fogsum.v1.NeighborhoodHistory.MovesEntry.value:type_name -> fogsum.v1.Move
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	4,  // 8: fogsum.v1.MeterEnrollment.retained_key:type_name -> fogsum.v1.RetainedKey
+	11, // 9: fogsum.v1.NeighborhoodHistory.draws:type_name -> fogsum.v1.CommitteeDraw
+	12, // 10: fogsum.v1.NeighborhoodHistory.memberships:type_name -> fogsum.v1.Membership
+	8,  // 11: fogsum.v1.NeighborhoodHistory.committees:type_name -> fogsum.v1.Committee
+	9,  // 12: fogsum.v1.NeighborhoodHistory.steps:type_name -> fogsum.v1.SigningStep
+	16, // 13: fogsum.v1.NeighborhoodHistory.epoch_starts:type_name -> fogsum.v1.NeighborhoodHistory.EpochStartsEntry
+	17, // 14: fogsum.v1.NeighborhoodHistory.moves:type_name -> fogsum.v1.NeighborhoodHistory.MovesEntry
+	7,  // 15: fogsum.v1.NeighborhoodHistory.last_signing:type_name -> fogsum.v1.Signing
+	10, // 16: fogsum.v1.SigningStep.links:type_name -> fogsum.v1.StepLink
+	5,  // 17: fogsum.v1.AuthorityArchive.HistoriesEntry.value:type_name -> fogsum.v1.NeighborhoodHistory
+	6,  // 18: fogsum.v1.NeighborhoodHistory.MovesEntry.value:type_name -> fogsum.v1.Move
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_enrollmentpb_archive_proto_init() }
@@ -1173,7 +1243,7 @@ func file_enrollmentpb_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_enrollmentpb_archive_proto_rawDesc), len(file_enrollmentpb_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
