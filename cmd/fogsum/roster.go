@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"time"
@@ -58,12 +59,15 @@ func addPlanner(command *cobra.Command, buildPlan planFunc) *proposalFlags {
 		} else if err != nil { // Rosters must not expire because the timer cannot read the queue.
 			admin.WriteWarnings(call.ErrOrStderr(), []string{"the proposal lacks the waiting changes: " + err.Error()})
 		}
+		if fleet.PhaseNaming, err = enrollment.ReadPhaseNaming(queue.getPath(call)); err != nil && !flags.keepsQueue {
+			return err
+		}
 		check := &authority.Check{ArchivePath: *archivePath, Now: flags.plannedAt}
 		defer check.Close()
 		fleet.ReviewProposal = check.ReviewProposal
 		plan, err := buildPlan(call, fleet, options)
 		if err == nil && !flags.keepsQueue {
-			err = plan.Queue.WriteFile(queue.getPath(call))
+			err = errors.Join(plan.StorePhaseNaming(queue.getPath(call)), plan.Queue.WriteFile(queue.getPath(call)))
 		}
 		if err != nil {
 			return err

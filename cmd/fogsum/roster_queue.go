@@ -22,7 +22,7 @@ func addQueueFlag(command *cobra.Command) queueFlag {
 }
 
 func (f queueFlag) getPath(call operatorCall) string {
-	return cmp.Or(*f.path, filepath.Join(filepath.Dir(call.configPath), "queue"))
+	return cmp.Or(*f.path, filepath.Join(filepath.Dir(call.configPath), enrollment.QueueName))
 }
 
 func (f queueFlag) lockQueue(call operatorCall) (io.Closer, error) {

@@ -184,12 +184,25 @@ func (c *change) findNewcomers(members []roster.Member) (newcomers slotset.Set) 
 		return nil
 	}
 	for slot, member := range members {
-		meter := c.getIdentity(member)
-		if meter == nil || !c.isContinuing(meter) || meter.Current.JoinVersion > c.history.Memberships[0].Version {
+		if e := c.findUninterruptedEnrollment(member); e == nil || e.JoinVersion > c.history.Memberships[0].Version {
 			newcomers.Add(slot)
 		}
 	}
 	return newcomers
+}
+
+// findUninterruptedEnrollment returns the enrollment here that a proposed member continues, or nil. That includes one
+// whose move the change undoes before it takes effect.
+func (c *change) findUninterruptedEnrollment(member roster.Member) *enrollmentpb.MeterEnrollment {
+	switch meter := c.getIdentity(member); {
+	case meter == nil:
+	case c.isContinuing(meter):
+		return meter.Current
+	case !c.isLocal(meter.Current) && c.isLocal(meter.Former) && !isCancelled(meter.Former) &&
+		meter.Former.UntilInterval >= c.firstInterval:
+		return meter.Former
+	}
+	return nil
 }
 
 // hasTooManyDraws reports whether another draw would exceed the limit. Drawing

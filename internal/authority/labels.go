@@ -33,7 +33,7 @@ func (c *change) describeLabelChange() string {
 	if c.isClosing() {
 		return ""
 	}
-	return c.labels.DescribeChange(c.previous.GetLabels(), c.members)
+	return c.labels.DescribeChange(c.findLastOpenRoster().GetLabels(), c.members)
 }
 
 // findLabelConflict returns why the labels of amended cannot take the change, or "".
@@ -78,7 +78,7 @@ func (c *change) writeLabels(output io.Writer) {
 	for index, slots := range c.next.LabelIndexes.Split(c.next.Enrolled(c.next.FindLastChange()), c.next.LabelCount) {
 		fmt.Fprintf(output, "  %s %q: %d meters\n", p.Kind, p.Labels[index], slots.Count())
 	}
-	previous := c.previous.GetLabels()
+	previous := c.findLastOpenRoster().GetLabels()
 	for _, member := range c.members {
 		if label := c.labels.ByID[member.ID]; label != "" && label != previous.ByID[member.ID] {
 			fmt.Fprintf(output, "~ %q: %s %q -> %q\n", member.ID, p.Kind, previous.ByID[member.ID], label)

@@ -2,7 +2,7 @@ package authority
 
 // Reactive energy needs no rule of its own: it applies to every meter of an epoch, and has the total's included set.
 
-func (c *change) hadReactive() bool { return c.previous != nil && c.previous.HasReactive }
+func (c *change) hadReactive() bool { return c.findLastOpenRoster().HasReactive }
 
 func (c *change) startsReactive() bool {
 	return !c.hadReactive() && c.proposed.ApplyReactive(c.previous)

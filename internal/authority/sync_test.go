@@ -95,6 +95,49 @@ func TestRowThatIsSetAsideChangesNothing(t *testing.T) {
 	}
 }
 
+// The rows stand for large-1 and large-2. retiredIDs has small-1 unless the row may stand for any meter.
+func TestMalformedRowFailsNoSyncAndRetiresNoHome(t *testing.T) {
+	f := newMoveFixture(t)
+	key := f.registerMeter("new")
+	for rows, expected := range map[string]struct{ problem, retiredIDs string }{
+		"large-1,large,,Elm Street, rear\nlarge-2,large":            {"5 fields, but the header has 4", "[small-1]"},
+		"large-1,large,,5\" pipe\nlarge-2,large":                    {`bare "`, "[]"},
+		"large-1,large,,\"Elm\nlarge-2,large,,rear\"":               {"join these rows", "[]"},
+		"large-1,large,,\"Elm\nlarge-2,large,,\"Oak\"":              {`extraneous or missing "`, "[]"},
+		"large-1,large,,\"Elm\n" + strings.Repeat("x\n", 40000):     {"a quote is not closed", "[]"},
+		"large-l,\nlarge-2,large":                                   {"neighborhood is missing", "[]"},
+		"large-1,NULL,NULL,NULL\nlarge-2,large,\\N":                 {"neighborhood is missing", "[small-1]"},
+		"large-1,large,,\"Flat 2\nElm Street, Ely\"\nlarge-2,large": {"[]", "[small-1]"},
+		"-------,-----\nlarge-1,large\nlarge-2,large\n(272 rows)":   {"[]", "[small-1]"},
+	} {
+		listed := strings.Join(listExportRows("large-1", "large-2", "small-1"), "\n")
+		path := f.writeFile("meter,neighborhood,public_key,address\nnew,third," + key + "\n" + rows + "\n" + listed)
+		plan, result, err := enrollment.PlanSync(f.fleet, schemetest.Must(inventory.ReadExport(path, "")), nil, 0,
+			f.advanceOptions())
+		f.requireSuccess(err)
+		f.requireText(result.Problems, expected.problem)
+		var retiredIDs []string
+		for _, proposed := range plan.Proposal.Rosters {
+			retiredIDs = append(retiredIDs, proposed.LeavingIds...)
+		}
+		if fmt.Sprint(retiredIDs) != expected.retiredIDs || result.AddedCount != 1 {
+			t.Errorf("the rows %.80q add %d and retire %v, expected 1 and %s", rows, result.AddedCount, retiredIDs,
+				expected.retiredIDs)
+		}
+	}
+}
+
+func TestMissingValueBecomesNoID(t *testing.T) {
+	f := newMoveFixture(t)
+	for _, site := range []string{"NULL,,f,s0", `\N,,f,s0`, "None,,f,s0", "n,,NULL,s0", "n,,N/A,s0"} {
+		movedIDs := repeatRow(5, "large-%d")
+		plan, result, err := f.planSync(append(listExportRows(movedIDs...), repeatRow(5, "large-%d,"+site)...)...)
+		if err != nil || len(plan.Queue) > 0 || len(result.Problems) != 5 {
+			t.Errorf("%s gives %v (error: %v), expected 5 problems and no change", site, result, err)
+		}
+	}
+}
+
 func TestSyncAsksBeforeImplausibleLosses(t *testing.T) {
 	f := newMoveFixture(t)
 	_, _, err := f.planSync(listExportRows(repeatRow(4, "large-%d")...)...)

@@ -116,7 +116,9 @@ func (p *planner) listBatches() (batches []*batch) {
 // loadInputs fetches the rosters and the keys, and completes the operations. One batch at a time calls it.
 func (b *batch) loadInputs() (err error) {
 	if err := b.loadMembers(b.neighborhoods, rpc.RosterSelection_ROSTER_SELECTION_ALL,
-		func(_ *neighborhood, schedule roster.Schedule) { b.rosters = append(b.rosters, schedule...) }); err != nil {
+		func(n *neighborhood, schedule roster.Schedule) {
+			n.schedule, b.rosters = schedule, append(b.rosters, schedule...)
+		}); err != nil {
 		return err
 	}
 	for _, n := range b.neighborhoods {

@@ -12,6 +12,7 @@ import (
 
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/operator/inventory"
+	"fogsum.example/fogsum/internal/protocol/partition"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
@@ -34,7 +35,7 @@ type caseFoldedIDs map[string]string
 func (s caseFoldedIDs) addID(column, id string, altered inventory.AlteredIDs) error {
 	if known, ok := s[strings.ToLower(id)]; ok && known != id {
 		return fmt.Errorf("%s %q differs from %q only in letter case", column, id, known)
-	} else if err := altered.CheckID(column, id); !ok && err != nil {
+	} else if err := cmp.Or(altered.CheckID(column, id), inventory.CheckNewID(column, id)); !ok && err != nil {
 		return err
 	}
 	if err := roster.ValidateID(id); err != nil {
@@ -61,6 +62,8 @@ type changePlanner struct {
 	knownFeeders                                             map[string]bool
 	// isCreated has the neighborhoods that the file adds.
 	isCreated map[*neighborhood]bool
+	// fileNaming is the naming of the phases after the file.
+	fileNaming inventory.PhaseNaming
 }
 
 func newChangePlanner(fleet *Fleet, file *inventory.ChangeFile, options Options) (*changePlanner, error) {
@@ -91,6 +94,15 @@ func newChangePlanner(fleet *Fleet, file *inventory.ChangeFile, options Options)
 		p.knownFeeders[feeder] = true
 	}
 	return p, nil
+}
+
+// normalizeLabels refuses an ambiguous phase if it could become a label, which hasSubtotals says unless an option does.
+func (p *changePlanner) normalizeLabels(hasSubtotals bool) (err error) {
+	if p.LabelKind != nil {
+		hasSubtotals = *p.LabelKind == partition.Phase
+	}
+	p.fileNaming, err = p.file.NormalizeLabels(p.PhaseNaming, hasSubtotals)
+	return err
 }
 
 // scanMembers calls visit for each neighborhood, with its roster and its members after the waiting operations.
@@ -167,6 +179,9 @@ func PlanChanges(fleet *Fleet, file *inventory.ChangeFile, options Options) (*Pl
 	if err != nil {
 		return nil, err
 	}
+	if err := p.normalizeLabels(len(p.listNeighborhoods((*neighborhood).hasLabels)) > 0); err != nil {
+		return nil, err
+	}
 	isReplaced, hasKey := map[string]bool{}, map[keys.Public]bool{}
 	for _, change := range file.All() {
 		isReplaced[change.Replaces], hasKey[change.Key] = true, true
@@ -204,10 +219,16 @@ func (p *changePlanner) finishPlan() (*Plan, error) {
 		return nil, err
 	}
 	plan, err := p.buildPlan()
-	if err == nil && p.file.LabelWarning != "" {
+	if err != nil {
+		return nil, err
+	}
+	if p.file.LabelWarning != "" {
 		plan.Warnings = append(plan.Warnings, p.file.LabelWarning)
 	}
-	return plan, err
+	if p.fileNaming != p.PhaseNaming {
+		plan.PhaseNaming = p.fileNaming
+	}
+	return plan, nil
 }
 
 // describeUnknownMeter returns the error for an ID that is not enrolled, which a spreadsheet may have altered.
@@ -239,7 +260,7 @@ func (p *changePlanner) applyChange(change *inventory.Change) (err error) {
 		return nil
 	}
 	formerID := cmp.Or(change.Replaces, change.Meter)
-	input := labelInput{Labels: change.Labels, source: p.meters[formerID].neighborhood, formerID: formerID}
+	input := p.meters[formerID].neighborhood.inheritLabels(formerID, change.Labels)
 	switch change.Action {
 	case inventory.ActionRetire:
 		if _, site.Neighborhood, err = p.removeMeter(change.Meter, site.Neighborhood, change.RowNumber); err == nil {

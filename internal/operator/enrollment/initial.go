@@ -37,6 +37,10 @@ func CreateDeployment(
 		if plan, err = planFirstRosters(fleet, meters, options); err != nil {
 			return err
 		}
+		queuePath := filepath.Join(filepath.Dir(directory.GetOperatorConfigPath()), QueueName)
+		if err := plan.StorePhaseNaming(queuePath); err != nil {
+			return err
+		}
 		plan.Placement.FogNodes = definitions
 		_, err = plan.WriteFile(filepath.Join(temporaryPath, InitialProposalName))
 		return err
@@ -49,6 +53,9 @@ func CreateDeployment(
 func planFirstRosters(fleet *Fleet, file *inventory.ChangeFile, options Options) (*Plan, error) {
 	p, err := newChangePlanner(fleet, file, options)
 	if err != nil {
+		return nil, err
+	}
+	if err := p.normalizeLabels(false); err != nil {
 		return nil, err
 	}
 	isKeyRepeated, isReplaced := file.FindRepeatedKeys(), map[string]bool{}

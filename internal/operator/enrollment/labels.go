@@ -50,19 +50,35 @@ func (n *neighborhood) recordLabels(id string, input labelInput) {
 	n.labelInputs[id] = input
 }
 
+// inheritLabels returns the input of a row with labels whose meter replaces or is formerID of n, which may be nil. An
+// earlier row of the file may have labelled, swapped or moved that meter.
+func (n *neighborhood) inheritLabels(formerID string, labels inventory.Labels) (input labelInput) {
+	if n != nil {
+		input = n.labelInputs[formerID]
+	}
+	if input.source == nil {
+		input.source, input.formerID = n, formerID
+	}
+	input.Phase, input.TariffClass = cmp.Or(labels.Phase, input.Phase), cmp.Or(labels.TariffClass, input.TariffClass)
+	return input
+}
+
+func (n *neighborhood) hasLabels() bool {
+	return n.waiting.Operations.Labels != nil || n.latest != nil && n.latest.LabelCount > 0
+}
+
 // getLabels returns the labels after the operations that waited before the command.
 func (n *neighborhood) getLabels() roster.Labels {
 	if n.labels == nil {
-		n.labels = new(n.waiting.Operations.ApplyLabels(n.latest))
+		n.labels = new(n.waiting.Operations.ApplyLabels(cmp.Or(n.findReopenedRoster(), n.latest)))
 	}
 	return *n.labels
 }
 
 // needsLabels reports whether n has rows with labels, or has labels and will get a roster.
 func (p *planner) needsLabels(n *neighborhood) bool {
-	isLabelled := n.waiting.Operations.Labels != nil || n.latest != nil && n.latest.LabelCount > 0
-	return len(n.labelInputs) > 0 || n.isListed && p.LabelKind != nil ||
-		isLabelled && (n.hasOperations() || n.renewalInterval != 0 || n.isListed)
+	return len(n.labelInputs) > 0 || n.isListed && p.LabelKind != nil || n.findReopenedRoster() != nil ||
+		n.hasLabels() && (n.hasOperations() || n.renewalInterval != 0 || n.isListed)
 }
 
 // keepsLabels reports whether rows with labelsByID change no label of n, whose roster is loaded.
@@ -98,7 +114,7 @@ func (p *planner) planLabels(neighborhoods []*neighborhood) (notes []labelNote, 
 			return nil, err
 		}
 		if len(members) > 0 {
-			changes[n] = enrollmentpb.DiffLabels(labels, n.latest, members)
+			changes[n] = p.diffLabels(n, labels, members)
 		}
 		if note.summary != "" {
 			notes = append(notes, labelNote{note.summary, fmt.Sprintf("in %q, %s", n.id, note.detail)})
@@ -108,6 +124,28 @@ func (p *planner) planLabels(neighborhoods []*neighborhood) (notes []labelNote, 
 		n.waiting.Operations.Labels = change
 	}
 	return notes, nil
+}
+
+// diffLabels returns the change that gives members their labels, whether or not the waiting change of n is signed. The
+// center's roster lacks that change, so a label that undoes it would be no difference from that roster.
+func (p *planner) diffLabels(n *neighborhood, labels roster.Labels, members []roster.Member) *enrollmentpb.LabelChange {
+	waiting := n.waiting.Operations.Labels
+	if waiting == nil {
+		return enrollmentpb.DiffLabels(labels, n.latest, members)
+	}
+	if labels.DescribeChange(n.getLabels(), members) != "" {
+		n.waiting.UndoInterval = p.PlannedInterval
+	}
+	unchanged := n.latest.GetLabels()
+	if partition.Kind(waiting.Kind) != unchanged.Kind {
+		clear(unchanged.ByID)
+	}
+	for _, label := range waiting.Labels {
+		for _, id := range label.MeterIds {
+			delete(unchanged.ByID, id)
+		}
+	}
+	return enrollmentpb.ListLabelChanges(labels, unchanged, members)
 }
 
 // summarizeLabelNotes returns a warning for each summary.
@@ -186,6 +224,14 @@ func (n *neighborhood) findLabel(kind partition.Kind, id string) string {
 	if input.source != nil && input.source.getLabels().Kind == kind {
 		return input.source.getLabels().ByID[input.formerID]
 	}
+	for _, r := range slices.Backward(n.schedule) { // The meter may return from a retirement.
+		if r.Partition.Kind != kind {
+			continue
+		}
+		if slot := slices.IndexFunc(r.Members, func(member roster.Member) bool { return member.ID == id }); slot >= 0 {
+			return r.GetLabel(slot)
+		}
+	}
 	return ""
 }
 
@@ -193,8 +239,7 @@ func (n *neighborhood) isPolyphase(kind partition.Kind, id string) bool {
 	return kind == partition.Phase && n.labelInputs[id].Phase == inventory.Polyphase
 }
 
-// assignLabels returns a label for each of members, or none. It deals the meters without a single phase to the phases
-// in turn, which hides no imbalance, and puts those without a tariff class into the largest.
+// assignLabels returns a label for each of members, or none.
 func (n *neighborhood) assignLabels(
 	kind partition.Kind, members []roster.Member, spellings map[string]string,
 ) (labels roster.Labels, note labelNote) {
@@ -227,13 +272,7 @@ func (n *neighborhood) assignLabels(
 		return roster.Labels{}, labelNote{summaryUnknown, fmt.Sprintf("%d of %d meters have no %s, such as %q",
 			len(unknownIDs), len(members), kind, unknownIDs[0])}
 	}
-	names := slices.Sorted(maps.Keys(sizes))
-	if kind == partition.TariffClass {
-		names = []string{slices.MaxFunc(names, func(a, b string) int { return sizes[a] - sizes[b] })}
-	}
-	for index, id := range unassignedIDs {
-		labels.ByID[id] = names[(len(members)+index)%len(names)]
-	}
+	n.dealLabels(labels, sizes, unassignedIDs)
 	if err := labels.CheckSizes(members, nil); err != nil {
 		return roster.Labels{}, labelNote{summaryTooSmall, err.Error()}
 	}
@@ -242,6 +281,40 @@ func (n *neighborhood) assignLabels(
 			unknownIDs[0], kind, labels.ByID[unknownIDs[0]])}
 	}
 	return labels, note
+}
+
+// dealLabels adds the meters with ids to labels, whose sizes it updates. A meter with several phases takes the phase that
+// has the fewest such meters, which hides no imbalance. Any other takes a label that has lost a meter, because an export
+// shows a swap only as a removal and a join. Failing that, the phases take turns, and the largest tariff class takes all.
+func (n *neighborhood) dealLabels(labels roster.Labels, sizes map[string]int, ids []string) {
+	if len(ids) == 0 {
+		return
+	}
+	names, polyphaseCounts, lostCounts := slices.Sorted(maps.Keys(sizes)), map[string]int{}, map[string]int{}
+	for id, label := range labels.ByID {
+		if lostCounts[label]--; n.isPolyphase(labels.Kind, id) {
+			polyphaseCounts[label]++
+		}
+	}
+	for _, label := range n.getLabels().ByID {
+		lostCounts[label]++
+	}
+	for _, id := range ids {
+		turn := len(labels.ByID) % len(names)
+		label := slices.MaxFunc(slices.Concat(names[turn:], names[:turn]), func(a, b string) (order int) {
+			if n.isPolyphase(labels.Kind, id) {
+				order = polyphaseCounts[b] - polyphaseCounts[a]
+			}
+			if order = cmp.Or(order, max(lostCounts[a], 0)-max(lostCounts[b], 0)); labels.Kind == partition.Phase {
+				return order
+			}
+			return cmp.Or(order, sizes[a]-sizes[b], strings.Compare(b, a))
+		})
+		labels.ByID[id], sizes[label], lostCounts[label] = label, sizes[label]+1, lostCounts[label]-1
+		if n.isPolyphase(labels.Kind, id) {
+			polyphaseCounts[label]++
+		}
+	}
 }
 
 // checkSupport returns why the cluster or the firmware of members cannot have subtotals. A meter whose firmware lacks

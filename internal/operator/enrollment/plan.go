@@ -19,6 +19,7 @@ import (
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/operator/admin"
+	"fogsum.example/fogsum/internal/operator/inventory"
 	"fogsum.example/fogsum/internal/protocol/clusterversion"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/identity"
@@ -43,6 +44,8 @@ type Fleet struct {
 	ScanRosters func(ids []string, selection rpc.RosterSelection, visit func(roster.Schedule)) error
 	// Queue may have operations that Rosters has too.
 	Queue Queue
+	// PhaseNaming is that of the earlier files.
+	PhaseNaming inventory.PhaseNaming
 	// FetchEpochKeys returns the next epoch keys of the meters of some neighborhoods.
 	FetchEpochKeys func(neighborhoods []uint32) (map[keys.Public]identity.EpochKey, error)
 	// FetchCapabilities returns what the meters of a neighborhood have stated, by ID.
@@ -89,6 +92,8 @@ type Plan struct {
 	// Queue replaces that of the Fleet.
 	Queue    Queue
 	Warnings []string
+	// PhaseNaming is "" unless the plan's file is the first to show it.
+	PhaseNaming inventory.PhaseNaming
 }
 
 // WriteFile writes the proposal, with Placement attached, to path. It may be called once.
@@ -146,6 +151,8 @@ type neighborhood struct {
 	previousSize int
 	// labels is nil until getLabels.
 	labels *roster.Labels
+	// schedule has the center's current and scheduled rosters during the neighborhood's batch.
+	schedule roster.Schedule
 }
 
 // joiningMeter has the index that keeps a roster's slots in the order of the rows.
@@ -169,6 +176,14 @@ func (n *neighborhood) listMembers() []roster.Member {
 		return n.latest.ListRemainingMembers()
 	}
 	return n.getOperation().ApplyToMembers(n.latest.ListRemainingMembers())
+}
+
+// findReopenedRoster returns the last open roster of a neighborhood whose closure the operations undo, or nil.
+func (n *neighborhood) findReopenedRoster() *roster.Roster {
+	if n.latest == nil || !n.latest.IsClosing() || len(n.joining) == 0 {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(n.schedule), (*roster.Roster).IsClosing).GetLatest()
 }
 
 func (n *neighborhood) hasOperations() bool {
@@ -274,7 +289,9 @@ func (p *planner) loadMembers(
 	return cmp.Or(err, changedErr)
 }
 
-func (n *neighborhood) releaseMembers() { n.latest, n.labels = copyHeader(n.latest), nil }
+func (n *neighborhood) releaseMembers() {
+	n.latest, n.labels, n.schedule = copyHeader(n.latest), nil, nil
+}
 
 func (p *planner) addNeighborhood(id string, number uint32) *neighborhood {
 	n := &neighborhood{

@@ -4,6 +4,7 @@ package enrollment
 // each proposal. It never learns whether one was signed, and need not: an operation states a result.
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -13,13 +14,20 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"fogsum.example/fogsum/internal/operator/inventory"
+	"fogsum.example/fogsum/internal/platform/atomicfile"
 	"fogsum.example/fogsum/internal/platform/filelock"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
 
-const waitingFileName = "waiting"
+const (
+	// QueueName is the default directory of the queue, beside the operator's configuration file.
+	QueueName           = "queue"
+	waitingFileName     = "waiting"
+	phaseNamingFileName = "phase-naming"
+)
 
 // Queue has the waiting operations of each neighborhood that has any. Its methods leave it unchanged.
 type Queue []*enrollmentpb.WaitingChange
@@ -47,6 +55,25 @@ func (q Queue) WriteFile(directory string) error {
 	_, err := enrollmentpb.WriteFile(filepath.Join(directory, waitingFileName),
 		&enrollmentpb.WaitingChanges{Changes: q})
 	return err
+}
+
+// ReadPhaseNaming reads the naming in the queue's directory, which is "" if none is stored.
+func ReadPhaseNaming(directory string) (inventory.PhaseNaming, error) {
+	text, err := os.ReadFile(filepath.Join(directory, phaseNamingFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", nil
+	}
+	return inventory.PhaseNaming(bytes.ToUpper(bytes.TrimSpace(text))), err
+}
+
+// StorePhaseNaming stores p.PhaseNaming, unless that is "", in the queue's directory, which it creates if necessary.
+func (p *Plan) StorePhaseNaming(directory string) error {
+	if p.PhaseNaming == "" {
+		return nil
+	} else if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	return atomicfile.Write(filepath.Join(directory, phaseNamingFileName), []byte(p.PhaseNaming+"\n"), 0o644)
 }
 
 // RemoveApplied returns q without what rosters, the center's current and scheduled ones, have. An operation that
@@ -100,9 +127,12 @@ func removeApplied(waiting *enrollmentpb.WaitingChange, latest *roster.Roster) {
 		operations.LeavingIds = slices.DeleteFunc(operations.LeavingIds,
 			func(id string) bool { return members[id].ID == "" })
 	}
-	if operation, err := operations.ParseOperation(); err == nil && operations.Labels != nil {
+	if operation, err := operations.ParseOperation(); err == nil && operations.Labels != nil &&
+		latest.IssuedInterval >= waiting.UndoInterval {
 		labels, remaining := operations.ApplyLabels(latest), operation.ApplyToMembers(latest.ListRemainingMembers())
-		if operations.Labels = nil; len(remaining) > 0 {
+		// If the rule groups has ended the subtotals, the labels of a few meters cannot restore them.
+		isPartial := labels.Kind != latest.Partition.Kind && labels.CheckSizes(remaining, nil) != nil
+		if operations.Labels = nil; len(remaining) > 0 && !isPartial {
 			operations.Labels = enrollmentpb.DiffLabels(labels, latest, remaining)
 		}
 	}

@@ -16,6 +16,9 @@ const summaryNoReactive = "Neighborhoods that get their total without reactive e
 // planReactive withdraws the reactive energy of n, if n gets a roster and cannot have it.
 func (b *batch) planReactive(n *neighborhood) error {
 	operations := n.waiting.Operations
+	if reopened := n.findReopenedRoster(); reopened != nil && reopened.HasReactive && operations.Reactive == nil {
+		operations.Reactive = new(true)
+	}
 	if !n.isProposed() || !operations.AsksForReactive(n.latest) {
 		return nil
 	} else if len(n.listMembers()) == 0 {

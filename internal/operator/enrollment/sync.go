@@ -4,7 +4,7 @@ package enrollment
 // the queue.
 //
 // Invariant: a row that is set aside changes nothing, and causes no retirement. If its meter is unknown, it may be an
-// enrolled one with a mistyped ID, so its neighborhood retires no meter.
+// enrolled one with a mistyped ID, so its neighborhood retires no meter. If that is unknown too, none does.
 
 import (
 	"cmp"
@@ -38,8 +38,9 @@ type syncPlanner struct {
 	SyncResult
 	// isUnchanged holds, by index, for the rows that agree with the rosters and the queue.
 	isUnchanged []bool
-	// doubtfulRows maps a neighborhood's ID to a row that may stand for any of its meters.
-	doubtfulRows map[string]int
+	// doubtfulRows maps a neighborhood's ID to the problem of a row that may stand for any of its meters. The row under
+	// "" may stand for any meter.
+	doubtfulRows map[string]string
 	lostCounts   map[*neighborhood]int
 	// rowCounts is indexed by the name of a neighborhood, as the export has it.
 	rowCounts map[string]int
@@ -54,9 +55,13 @@ func PlanSync(
 	if err != nil {
 		return nil, SyncResult{}, err
 	}
+	// An ambiguous phase is ignored with a warning, because no row may fail the sync.
+	if base.fileNaming, err = export.NormalizeLabels(fleet.PhaseNaming, false); err != nil {
+		return nil, SyncResult{}, err
+	}
 	p := &syncPlanner{
 		changePlanner: base, isUnchanged: make([]bool, export.Count()),
-		doubtfulRows: map[string]int{}, lostCounts: map[*neighborhood]int{}, rowCounts: export.CountNeighborhoodRows(),
+		doubtfulRows: map[string]string{}, lostCounts: map[*neighborhood]int{}, rowCounts: export.CountNeighborhoodRows(),
 	}
 	p.applyDeferredRow = func(n *neighborhood, index int) {
 		row := export.Get(index)
@@ -73,12 +78,14 @@ func PlanSync(
 	for _, index := range p.indexKeyOwners() {
 		row := export.Get(index)
 		if err := p.applyRow(&row); err != nil {
-			p.Problems = append(p.Problems, fmt.Sprintf("%s row %d: %v", export.Path, row.RowNumber, err))
-			if p.meters[row.Meter].neighborhood == nil {
-				p.doubtfulRows[p.resolveName(row.Site.Neighborhood)] = row.RowNumber
-			}
+			p.setRowAside(&row, err)
 		}
 	}
+	for _, row := range export.MalformedRows {
+		p.Problems = append(p.Problems, row.Problem.Error())
+		p.recordDoubt(row.Problem.Error(), row.Cells...)
+	}
+	p.Problems = append(p.Problems, export.LabelConflicts...)
 	p.retireUnlisted()
 	if err := p.confirmLosses(); err != nil {
 		return nil, p.SyncResult, err
@@ -197,6 +204,34 @@ func (p *syncPlanner) applyRow(row *inventory.Change) error {
 	return p.addMeter(destination, member, row.RowNumber)
 }
 
+func (p *syncPlanner) setRowAside(row *inventory.Change, cause error) {
+	problem := fmt.Sprintf("%s row %d: %v", p.file.Path, row.RowNumber, cause)
+	p.Problems = append(p.Problems, problem)
+	owner, isTaken := p.meterByKey[row.Key]
+	isNew := row.Key != (keys.Public{}) && !isTaken
+	// A meter with an unknown key, in an unknown neighborhood, is no enrolled one.
+	if p.meters[row.Meter].neighborhood == nil &&
+		(!isNew || p.neighborhoods[p.resolveName(row.Site.Neighborhood)] != nil) {
+		p.recordDoubt(problem, row.Site.Neighborhood, owner)
+	}
+}
+
+// recordDoubt stops the retirements in each neighborhood that one of cells names, or whose meter it names. If there is
+// none, it stops all retirements.
+func (p *syncPlanner) recordDoubt(problem string, cells ...string) {
+	isLocated := false
+	for _, cell := range cells {
+		for _, n := range []*neighborhood{p.neighborhoods[p.resolveName(cell)], p.meters[cell].neighborhood} {
+			if n != nil {
+				p.doubtfulRows[n.id], isLocated = problem, true
+			}
+		}
+	}
+	if !isLocated {
+		p.doubtfulRows[""] = problem
+	}
+}
+
 func (p *syncPlanner) retireUnlisted() {
 	var unlistedIDs []string
 	for id, entry := range p.meters {
@@ -207,9 +242,9 @@ func (p *syncPlanner) retireUnlisted() {
 	slices.Sort(unlistedIDs)
 	for _, id := range unlistedIDs {
 		n := p.meters[id].neighborhood
-		if rowNumber, isDoubtful := p.doubtfulRows[n.id]; isDoubtful {
+		if problem := cmp.Or(p.doubtfulRows[n.id], p.doubtfulRows[""]); problem != "" {
 			p.Problems = append(p.Problems, fmt.Sprintf(
-				"meter %q has no row, but stays in neighborhood %q until row %d is corrected", id, n.id, rowNumber))
+				"meter %q has no row, but stays in neighborhood %q until this is corrected: %s", id, n.id, problem))
 			continue
 		}
 		p.recordRemoval(n, id)

@@ -22,6 +22,10 @@ type ChangeFile struct {
 	Path string
 	// LabelWarning describes the labels that are invalid, and is "" if there are none.
 	LabelWarning string
+	// LabelConflicts has a line for each row of an export that gives its meter a second tariff class.
+	LabelConflicts []string
+	// MalformedRows has the rows of an export that have no certain meter, and so are not among the others.
+	MalformedRows []MalformedRow
 
 	blocks []*block
 	count  int
@@ -32,6 +36,8 @@ type ChangeFile struct {
 	replaces  map[int]string
 	problems  map[int]error
 	laterRows map[int][]int
+	// hasTariffConflict holds for the first row of each meter in LabelConflicts.
+	hasTariffConflict map[int]bool
 	// index is a hash table with linear probing, of each meter's first row. A map would take 1 GB more for 24 million.
 	index []indexEntry
 	seed  maphash.Seed
@@ -123,6 +129,7 @@ func (f *ChangeFile) probeIndex(hash uint32, isMatch func(rowIndex int) bool) *i
 func (f *ChangeFile) Append(change Change) {
 	if f.count == 0 {
 		f.sharedIndexes, f.replaces = map[sharedValues]uint32{}, map[int]string{}
+		f.hasTariffConflict = map[int]bool{}
 		f.problems, f.laterRows, f.seed = map[int]error{}, map[int][]int{}, maphash.MakeSeed()
 	}
 	if f.count >= len(f.index)/4*3 {

@@ -49,7 +49,8 @@ type Change struct {
 }
 
 // ReadChanges reads a meters file. A row without a public key takes it from the
-// file at keysPath, which has the columns meter and public_key, and may be "".
+// file at keysPath, which has the columns meter and public_key, and may be "". The labels are as written
+// until ChangeFile.NormalizeLabels.
 func ReadChanges(path, keysPath string) (*ChangeFile, error) {
 	file, remark := &ChangeFile{Path: path}, ""
 	err := readParsedRows(path, changeFormat, parseChange, func(row table.Row, change Change) error {
@@ -70,7 +71,7 @@ func ReadChanges(path, keysPath string) (*ChangeFile, error) {
 			rowErrors.Add(fmt.Errorf("%s row %d: %w%s", path, change.RowNumber, change.Problem, remark))
 		}
 	}
-	if err := cmp.Or(rowErrors.Join(), file.normalizeLabels()); err != nil {
+	if err := rowErrors.Join(); err != nil {
 		return nil, err
 	}
 	return file, nil
@@ -172,8 +173,10 @@ func parseKey(row table.Row) (key keys.Public, err error) {
 
 // getID returns the value of column in one form for all that look the same: with
 // composed accents and single ordinary spaces.
-func getID(row table.Row, column string) string {
-	id := norm.NFC.String(row.Text(column))
+func getID(row table.Row, column string) string { return normalizeID(row.Text(column)) }
+
+func normalizeID(text string) string {
+	id := norm.NFC.String(text)
 	isSpace := func(character rune) bool {
 		return character == ' ' || character > unicode.MaxASCII && unicode.IsSpace(character)
 	}

@@ -3,16 +3,32 @@ package inventory
 import (
 	"cmp"
 	"fmt"
+	"strings"
 
 	"fogsum.example/fogsum/internal/platform/table"
 )
+
+// MalformedRow is a row whose cells cannot be assigned to the columns.
+type MalformedRow struct {
+	// Problem names the file and the row.
+	Problem error
+	// Cells is nil if they are unknown. The row may then stand for any meters.
+	Cells []string
+}
 
 // ReadExport reads a list of every meter in service, as ReadChanges does. A row needs no key, and an invalid one has a
 // Problem instead of failing the file. Equal rows count once.
 func ReadExport(path, keysPath string) (*ChangeFile, error) {
 	file := &ChangeFile{Path: path}
 	var headerErr error
-	err := readParsedRows(path, changeFormat, parseChange, func(row table.Row, change Change) error {
+	format := changeFormat
+	format.HandleMalformedRow = func(err error, cells []string) {
+		for index, cell := range cells {
+			cells[index] = normalizeID(cell)
+		}
+		file.MalformedRows = append(file.MalformedRows, MalformedRow{err, cells})
+	}
+	err := readParsedRows(path, format, parseChange, func(row table.Row, change Change) error {
 		switch {
 		case file.count > 0:
 		case row.Has("action") || row.Has("replaces"):
@@ -24,9 +40,11 @@ func ReadExport(path, keysPath string) (*ChangeFile, error) {
 		file.appendExported(change)
 		return nil
 	})
-	if err = cmp.Or(headerErr, file.checkPrecision(), err); err != nil {
+	if file.count == 0 && len(file.MalformedRows) > 0 {
+		return nil, file.MalformedRows[0].Problem
+	} else if err = cmp.Or(headerErr, file.checkPrecision(), err); err != nil {
 		return nil, err
-	} else if err := cmp.Or(file.joinKeys(keysPath), file.normalizeLabels()); err != nil {
+	} else if err := file.joinKeys(keysPath); err != nil {
 		return nil, err
 	}
 	return file, nil
@@ -41,7 +59,8 @@ func (f *ChangeFile) appendExported(change Change) {
 	}
 	first := f.Get(index)
 	if key := cmp.Or(first.Key, change.Key); first.Site == change.Site && cmp.Or(change.Key, key) == key {
-		first.Labels.mergeRepeated(change.Labels)
+		first.Labels.Phase = mergePhases(first.Labels.Phase, change.Labels.Phase)
+		first.Labels.TariffClass = f.mergeTariffClasses(index, first, change)
 		row := f.getRow(index)
 		row.key, row.sharedIndex = key, f.internValues(sharedValues{first.Action, first.Site, first.Labels})
 		if problem := cmp.Or(first.Problem, change.Problem); problem != nil {
@@ -54,4 +73,19 @@ func (f *ChangeFile) appendExported(change Change) {
 	}
 	f.problems[index], change.Problem = cmp.Or(first.Problem, describe(change.RowNumber)), describe(first.RowNumber)
 	f.Append(change)
+}
+
+// mergeTariffClasses returns the class of the meter of first, which has index, and also has the row later. Two classes
+// give none, whatever the order of the rows, so the meter keeps its label.
+func (f *ChangeFile) mergeTariffClasses(index int, first, later Change) string {
+	class := cmp.Or(first.Labels.TariffClass, later.Labels.TariffClass)
+	if other := later.Labels.TariffClass; other != "" && !strings.EqualFold(class, other) {
+		f.hasTariffConflict[index] = true
+		f.LabelConflicts = append(f.LabelConflicts, fmt.Sprintf("%s rows %d and %d: meter %q has tariff_class %.40q and "+
+			"%.40q, so both are ignored", f.Path, first.RowNumber, later.RowNumber, first.Meter, class, other))
+	}
+	if f.hasTariffConflict[index] {
+		return ""
+	}
+	return class
 }

@@ -55,13 +55,16 @@ var (
 		joinHeaders(slices.Concat(changeColumns, substationColumns)))
 	timingHeaders = compileHeaders(`(cutoff|deadline)(s|ms|seconds)?`)
 
-	changeFormat = table.Format{Columns: changeColumns, Ignored: ignoredHeaders, Explain: explainHeader}
-	keyFormat    = table.Format{
+	changeFormat = table.Format{
+		Columns: changeColumns, Ignored: ignoredHeaders, Explain: explainHeader, IsDatabaseExport: true,
+	}
+	keyFormat = table.Format{
 		Columns: []table.Column{meterColumn, keyColumn}, Ignored: ignoredHeaders, Explain: explainHeader,
+		IsDatabaseExport: true,
 	}
 	substationFormat = table.Format{
 		Columns: append(slices.Clone(substationColumns), makeOptional(meterColumn), actionColumn),
-		Ignored: ignoredHeaders, Explain: explainHeader,
+		Ignored: ignoredHeaders, Explain: explainHeader, IsDatabaseExport: true,
 	}
 )
 

@@ -1,8 +1,12 @@
 package inventory
 
 import (
+	"errors"
+	"slices"
 	"strings"
 	"testing"
+
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 )
 
 func TestPhaseSpellings(t *testing.T) {
@@ -24,8 +28,9 @@ func TestPhaseSpellings(t *testing.T) {
 		for _, text := range labels {
 			rowCounts[text]++
 		}
+		phases, _ := PhaseNaming("").selectPhases(rowCounts)
 		for index, text := range labels {
-			labels[index] = selectPhases(rowCounts)[text]
+			labels[index] = phases[text].label
 		}
 		if actual := strings.Join(labels, "|"); actual != expected {
 			t.Errorf("%s gives %s, expected %s", file, actual, expected)
@@ -34,7 +39,58 @@ func TestPhaseSpellings(t *testing.T) {
 }
 
 func TestColumnOfPhaseCountsGivesNoPhase(t *testing.T) {
-	if phases := selectPhases(map[string]int{"1": 400, "3": 100}); phases["1"] != "" || phases["3"] != Polyphase {
-		t.Errorf("phases are %q, expected none for 1, and several for 3", phases)
+	phases, naming := PhaseNaming("").selectPhases(map[string]int{"1": 400, "3": 100})
+	later, _ := naming.selectPhases(map[string]int{"3": 1})
+	if phases["1"].label != "" || phases["3"].label != Polyphase || later["3"].label != Polyphase {
+		t.Errorf("phases are %v and then %v, expected none for 1, and several for 3", phases, later)
+	}
+}
+
+// Each case is a sequence of files. In the labels of the last, "?" stands for an ambiguous cell.
+func TestPhaseLetterKeepsItsMeaningAcrossFiles(t *testing.T) {
+	for files, expected := range map[string]string{
+		"R|Y|B B": "C", "A|B|C B": "B", "R|W|B W": "B", "U|V|W W": "C", "R|S|T S|T": "B|C", "1|2|3 3": "C",
+		"L1|L2|L3 B": "?", "A B": "?", "B": "?", "W": "?", "3": "?", "S|T": "?|?",
+		"R|Y|B R|Y|B|A": "A|B|?|A", "R|Y|B A|B|C": "A|?|C", "R|Y|B A|C B": "C", "A|B|C|R|Y": "A|?|C|A|B",
+		"A|B|U": "A|B|", "A|B|C 1|3": "|",
+	} {
+		var naming PhaseNaming
+		var labels []string
+		for file := range strings.FieldsSeq(files) {
+			rowCounts := map[string]int{}
+			labels = strings.Split(file, "|")
+			for _, text := range labels {
+				rowCounts[text]++
+			}
+			phases, next := naming.selectPhases(rowCounts)
+			naming = next
+			for index, text := range labels {
+				if labels[index] = phases[text].label; errors.Is(phases[text].err, errAmbiguousPhase) {
+					labels[index] = "?"
+				}
+			}
+		}
+		if actual := strings.Join(labels, "|"); actual != expected {
+			t.Errorf("%s gives %s, expected %s", files, actual, expected)
+		}
+	}
+}
+
+func TestRepeatedRowsGiveOneLabelInAnyOrder(t *testing.T) {
+	for cells, expected := range map[string]Labels{
+		"L1,flat|L1,heat|L1,flat": {"A", ""}, "L1,|A,flat|x,FLAT": {"A", "flat"}, "L1,flat|L2,": {Polyphase, "flat"},
+	} {
+		rows := strings.Split(cells, "|")
+		for range 2 {
+			slices.Reverse(rows)
+			text := "meter,neighborhood,phase,tariff\nm,n," + strings.Join(rows, "\nm,n,")
+			file := schemetest.Must(ReadExport(writeCSV(t, text), ""))
+			schemetest.Must(file.NormalizeLabels("", true))
+			labels := file.Get(0).Labels
+			labels.TariffClass = strings.ToLower(labels.TariffClass)
+			if labels != expected || (len(file.LabelConflicts) > 0) != (expected.TariffClass == "") {
+				t.Errorf("%q give %v and the conflicts %q, expected %v", rows, labels, file.LabelConflicts, expected)
+			}
+		}
 	}
 }

@@ -23,8 +23,9 @@ var (
 	// alteredPattern matches scientific notation, a formula's error and a column that is too narrow.
 	alteredPattern = regexp.MustCompile(
 		`^(\d([.,]\d+)?[Ee]\+\d{1,3}|\d[.,]\d+[Ee]-\d{2,3}|#(N/A|NAME\?|(REF|VALUE|NUM|DIV/0)!|#+))$`)
-	decimalPattern = regexp.MustCompile(`^[+-]?\d+([.,]\d+)?([Ee]\d{1,2})?$`)
-	groupedPattern = regexp.MustCompile(`^\d{1,3}([,.' ]\d{3})+$`)
+	placeholderPattern = regexp.MustCompile(`^(NA|Null|(?i:none|nil|n/a|undefined|\(blank\))|[-?.]+)$`)
+	decimalPattern     = regexp.MustCompile(`^[+-]?\d+([.,]\d+)?([Ee]\d{1,2})?$`)
+	groupedPattern     = regexp.MustCompile(`^\d{1,3}([,.' ]\d{3})+$`)
 
 	// A spreadsheet reads the first layouts as a day and a month, and writes the second.
 	typedDateLayouts = []string{"1-2", "2-1", "1/2", "2/1", "2.1", "Jan2", "2Jan", "Jan 2", "Jan-2"}
@@ -37,6 +38,16 @@ func checkUnaltered(column, id string) error {
 	if strings.ContainsAny(id, "Ee#") && alteredPattern.MatchString(id) {
 		return fmt.Errorf("%s is %q, a value that a spreadsheet has rounded or replaced; %s",
 			column, id, spreadsheetRemedy)
+	}
+	return nil
+}
+
+// CheckNewID fails if id, which would become permanent, is a word that some programs write for an empty cell. An ID
+// that exists stays valid.
+func CheckNewID(column, id string) error {
+	if placeholderPattern.MatchString(id) {
+		return fmt.Errorf("%s is %q, which stands for an empty cell; export the missing value as empty, or choose "+
+			"another ID", column, id)
 	}
 	return nil
 }

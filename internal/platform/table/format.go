@@ -37,6 +37,12 @@ type Format struct {
 	// HandleLongRow, if not nil, receives the error for a row with more fields than
 	// the header or with a stray quote, or for another header above it, and reading continues.
 	HandleLongRow func(error)
+	// HandleMalformedRow, if not nil, receives the error for a row with more fields than the header, or with any
+	// misplaced quote, and reading continues. cells is nil if the row's extent or content is unknown.
+	HandleMalformedRow func(err error, cells []string)
+	// IsDatabaseExport reads a database's spellings of a missing value, such as NULL, as empty cells, and skips the
+	// rule below the header and the count below the last row that its client prints.
+	IsDatabaseExport bool
 	// HasStrictQuotes refuses a space before an opening quote, after which other readers split the field.
 	HasStrictQuotes bool
 }

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"bytes"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -15,8 +16,10 @@ import (
 var splitNumberPattern = regexp.MustCompile(
 	`(?m)^[+-]?((\d+|[1-9]\d{0,2}(\.\d{3})+)\n\d+|\d{1,3}\n\d{3}\.\d+)$`)
 
-func (s *source) readRows(text io.Reader, handleLongRow func(error), visit func(Row) error) error {
-	limiter := &rowLimiter{reader: text}
+var errRowTooLong = fmt.Errorf("the row exceeds %d bytes, or a quote is not closed", MaxRowSize)
+
+func (s *source) readRows(text io.Reader, f Format, visit func(Row) error) error {
+	limiter, handleLongRow := &rowLimiter{reader: text}, f.HandleLongRow
 	reader := s.newCSVReader(limiter, s.header.separator)
 	var headerFieldCount int
 	for row := (Row{source: s}); ; {
@@ -28,6 +31,10 @@ func (s *source) readRows(text io.Reader, handleLongRow func(error), visit func(
 			return nil
 		} else if errors.Is(err, csv.ErrBareQuote) && handleLongRow != nil {
 			handleLongRow(describeReadError(s.name, row.Number+1, err))
+			continue
+		} else if f.HandleMalformedRow != nil &&
+			(errors.Is(err, csv.ErrBareQuote) || errors.Is(err, csv.ErrQuote) || errors.Is(err, errRowTooLong)) {
+			f.HandleMalformedRow(describeReadError(s.name, row.Number+1, err), nil)
 			continue
 		} else if err != nil {
 			return describeReadError(s.name, row.Number+1, err)
@@ -48,19 +55,60 @@ func (s *source) readRows(text io.Reader, handleLongRow func(error), visit func(
 		}
 		row.fieldCount = len(fields)
 		row.MayBeTruncated = limiter.isUnterminated(reader.InputOffset()) && s.header.hasColumnFrom(len(fields)-1)
+		if err := row.checkJoinedRows(); err != nil && f.HandleMalformedRow == nil {
+			return err
+		} else if err != nil {
+			f.HandleMalformedRow(err, nil)
+			continue
+		}
+		if f.IsDatabaseExport {
+			if row.fields = removeDatabaseMarkup(row.fields); len(row.fields) == 0 {
+				continue
+			}
+		}
 		// A surplus field that is empty is a trailing separator, unless a number's comma can have added it.
 		if len(row.fields) > len(s.header.fields) || len(fields) > headerFieldCount && s.header.separator == ',' &&
 			splitNumberPattern.MatchString(strings.Join(row.fields, "\n")) {
 			err := row.Errorf("%d fields, but the header has %d; quote any value that contains %q",
 				len(fields), len(s.header.fields), s.header.separator)
-			if handleLongRow == nil {
+			switch {
+			case f.HandleMalformedRow != nil:
+				f.HandleMalformedRow(err, slices.Clone(row.fields))
+			case handleLongRow != nil:
+				handleLongRow(err)
+			default:
 				return err
 			}
-			handleLongRow(err)
 		} else if err := visit(row); err != nil {
 			return err
 		}
 	}
+}
+
+// checkJoinedRows fails if two stray quotes have made one cell of several rows. At least two of the lines of r then have
+// a field for each known column. A comma in free text does not count, because a space follows it.
+func (r Row) checkJoinedRows() error {
+	if !slices.ContainsFunc(r.fields, func(field string) bool { return strings.Contains(field, "\n") }) {
+		return nil
+	}
+	header, rowCount := r.source.header, 0
+	separator := string(header.separator)
+	hasSpaces := bytes.Contains(r.source.sample, []byte(header.fields[0]+separator+" "))
+	lines := strings.Split(strings.Join(r.fields, separator), "\n")
+	for _, line := range lines {
+		separatorCount := strings.Count(line, separator)
+		if !hasSpaces {
+			separatorCount -= strings.Count(line, separator+" ")
+		}
+		if separatorCount > 0 && !header.hasColumnFrom(separatorCount+1) {
+			rowCount++
+		}
+	}
+	if rowCount < 2 {
+		return nil
+	}
+	return r.Errorf("a quote here and one in row %d join these rows into one; remove both, or quote their cells",
+		r.Number+len(lines)-1)
 }
 
 // IgnoredCell is a cell of a column that the format ignores.
@@ -130,7 +178,7 @@ type rowLimiter struct {
 
 func (l *rowLimiter) Read(buffer []byte) (int, error) {
 	if l.remaining <= 0 {
-		return 0, fmt.Errorf("the row exceeds %d bytes, or a quote is not closed", MaxRowSize)
+		return 0, errRowTooLong
 	}
 	count, err := l.reader.Read(buffer)
 	if l.remaining -= count; count > 0 {

@@ -95,7 +95,7 @@ func (f Format) Read(name string, input io.Reader, visit func(Row) error) error 
 	}
 	file.knownHeaders = listKnownHeaders(f.Columns)
 	unknownIndexes := f.listUnknownIndexes(file.header)
-	return file.readRows(text, f.HandleLongRow, func(row Row) error {
+	return file.readRows(text, f, func(row Row) error {
 		if err := f.checkUnknownFields(row, unknownIndexes); err != nil {
 			return err
 		}
@@ -113,7 +113,7 @@ func inferConvention[T comparable](s *source, cache map[string]T, column string,
 	var unknown T
 	found := map[T]bool{}
 	// The caller's own pass reports a malformed row when it gets there.
-	_ = s.readRows(bytes.NewReader(s.sample), func(error) {}, func(row Row) error {
+	_ = s.readRows(bytes.NewReader(s.sample), Format{HandleLongRow: func(error) {}}, func(row Row) error {
 		if class := classify(row.Text(column)); class != unknown {
 			found[class], convention = true, class
 		}

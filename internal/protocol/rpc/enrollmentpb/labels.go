@@ -30,15 +30,21 @@ func (proposed *ProposedRoster) ApplyLabels(previous *roster.Roster) roster.Labe
 
 // DiffLabels returns the least change that gives members their labels after previous, or nil if none is needed.
 func DiffLabels(labels roster.Labels, previous *roster.Roster, members []roster.Member) *LabelChange {
-	former, idsByLabel := previous.GetLabels(), map[string][]string{}
+	former := previous.GetLabels()
+	if change := ListLabelChanges(labels, former, members); len(change.Labels) > 0 || former.Kind != labels.Kind {
+		return change
+	}
+	return nil
+}
+
+// ListLabelChanges returns a change with the label of each of members that has another in former, or none.
+func ListLabelChanges(labels, former roster.Labels, members []roster.Member) *LabelChange {
+	idsByLabel := map[string][]string{}
 	for _, member := range members {
 		label := labels.ByID[member.ID]
 		if label != "" && (former.Kind != labels.Kind || former.ByID[member.ID] != label) {
 			idsByLabel[label] = append(idsByLabel[label], member.ID)
 		}
-	}
-	if len(idsByLabel) == 0 && former.Kind == labels.Kind {
-		return nil
 	}
 	change := &LabelChange{Kind: uint32(labels.Kind)}
 	for _, label := range slices.Sorted(maps.Keys(idsByLabel)) {
