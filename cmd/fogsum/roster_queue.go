@@ -79,7 +79,11 @@ func newRosterWithdrawCommand() *cobra.Command {
 			return err
 		}
 		defer queue.Close()
-		remaining, err := queue.Withdraw(call.arguments)
+		topology, err := call.client.FetchTopology(call.Context())
+		if err != nil {
+			return err
+		}
+		remaining, err := queue.Withdraw(topology.ResolveNames(call.arguments))
 		if err != nil {
 			return err
 		}

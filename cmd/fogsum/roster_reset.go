@@ -43,7 +43,11 @@ an epoch, with every signed change, in each of those whose last roster the cente
 		addHorizonFlag(command)
 	addPlanner(command,
 		func(call operatorCall, fleet *enrollment.Fleet, options enrollment.Options) (*enrollment.Plan, error) {
-			options.SupersedesAll = *selectsAll
+			thinIDs, err := enrollment.ListThinCommittees(call.Context(), call.client, fleet)
+			if err != nil {
+				return nil, err
+			}
+			options.SupersedesAll, options.UrgentIDs = *selectsAll, thinIDs
 			return enrollment.PlanSupersede(fleet, call.arguments, getDueInterval(fleet), options)
 		}).keepsQueue = true
 	return command

@@ -22,6 +22,8 @@ type batch struct {
 	// changes omits those of changeByNumber that need no roster.
 	changes        []*change
 	changeByNumber map[uint32]*change
+	// destinations has the neighborhood of each joining meter.
+	destinations map[keys.Public]uint32
 }
 
 func (b *batch) checkCertificate() error {
@@ -106,10 +108,10 @@ func (c *change) isImpossibleOmission() bool {
 }
 
 func (b *batch) checkDestinations() error {
-	destinations := map[keys.Public]uint32{}
+	b.destinations = map[keys.Public]uint32{}
 	for _, c := range b.changes {
 		for _, member := range c.joining {
-			other, isTaken := destinations[member.Key]
+			other, isTaken := b.destinations[member.Key]
 			if current := c.getIdentity(member).GetCurrent(); current != nil && current.UntilInterval == 0 {
 				// An earlier batch may have enrolled it.
 				signing := b.getNeighborhood(current.Neighborhood).history.GetLastSigning()
@@ -122,7 +124,7 @@ func (b *batch) checkDestinations() error {
 				return fmt.Errorf("the key of meter %q would be in both neighborhood %q and %q",
 					member.ID, b.entries[index].NeighborhoodId, c.proposed.NeighborhoodId)
 			}
-			destinations[member.Key] = c.proposed.Neighborhood
+			b.destinations[member.Key] = c.proposed.Neighborhood
 		}
 	}
 	return nil

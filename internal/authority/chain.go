@@ -87,9 +87,7 @@ func (c *change) compareBase() error {
 	case c.previous != nil && c.previous.NeighborhoodID != p.NeighborhoodId:
 		return fmt.Errorf("neighborhood number %d has the ID %q", p.Neighborhood, c.previous.NeighborhoodID)
 	case p.BaseVersion > c.getPreviousVersion() && !r.isReset():
-		return fmt.Errorf("the center holds version %d, but this archive ends at version %d; use the latest copy "+
-			"of the authority's directory or, if a stolen key signed that version, run fogsum roster reset",
-			p.BaseVersion, c.getPreviousVersion())
+		return describeMissingVersion(p.BaseVersion, c.getPreviousVersion())
 	case r.proposal.Kind == enrollmentpb.RosterProposal_KIND_CHANGE && !isCurrent:
 		return enrollmentpb.ErrNotApplied
 	}
@@ -193,9 +191,9 @@ func (c *change) chooseStart() error {
 			"fogsum roster supersede with its name, which brings the scheduled one forward",
 			r.formatInterval(c.findLastChange(math.MaxUint32)))
 	}
-	// A renewal waits for a permitted draw, which the latest roster outlasts. It leaves no gap after that roster.
-	if c.proposed.RenewalInterval != 0 && c.center != nil && !c.isClosing() &&
-		(c.isSuperseding || !c.hasTooManyDraws()) {
+	isDue := c.proposed.RenewalInterval != 0 && c.center != nil && !c.isClosing()
+	// A renewal leaves no gap after the latest roster.
+	if c.waitsForDraw = isDue && !c.isSuperseding && c.canWaitForDraw(); isDue && !c.waitsForDraw {
 		c.renewalInterval = max(c.firstInterval, min(c.proposed.RenewalInterval, c.center.ExpiryInterval,
 			c.findFirstMissedStart(), r.addDuration(r.currentInterval, enrollmentpb.MaxLead)))
 	}

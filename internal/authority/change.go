@@ -47,6 +47,8 @@ type change struct {
 	// renewalInterval is the start of a routine epoch, or 0. If isRenewal, the change has nothing else.
 	firstInterval, renewalInterval uint32
 	isRenewal                      bool
+	// waitsForDraw means that the proposed renewal is left to a later proposal.
+	waitsForDraw bool
 	// linked has the other sides of its moves.
 	linked []*change
 

@@ -77,7 +77,7 @@ func (k *Check) ReviewProposal(
 	if len(unregistered) > 0 {
 		return nil, unregistered
 	}
-	return append(warnings, r.summary.listLabelWarnings()...), nil
+	return append(warnings, r.summary.listWarnings()...), nil
 }
 
 // loadView changes no file.

@@ -6,7 +6,9 @@ package authority
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
+	"time"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/protocol/deployment"
@@ -164,6 +166,49 @@ func (c *change) checkHolders() {
 	}
 }
 
+// checkScatteredHolders is checkHolders for the committees that the leaving meters had in their former neighborhoods.
+// Their holders may have moved into so many neighborhoods that none has inherited them.
+func (c *change) checkScatteredHolders() {
+	r, isSource := c.review, map[uint32]bool{}
+	for key := range c.isLeaving {
+		if meter := c.getIdentity(roster.Member{Key: key}); c.isLocal(meter.GetCurrent()) && meter.Former != nil {
+			isSource[meter.Former.Neighborhood] = true
+		}
+	}
+	for _, number := range slices.Sorted(maps.Keys(isSource)) {
+		source := r.getNeighborhood(number)
+		for _, committee := range source.history.GetCommittees() {
+			holders, erasure := roster.ParseKeys(committee.HolderKeys), r.findErasureInterval(committee.ExpiryInterval)
+			if c.violatesRule(RuleHolders) || c.firstInterval >= erasure || !slices.ContainsFunc(holders, c.isRetiring) {
+				continue
+			}
+			size, retired := int(getCommitteeSize(committee)), slices.DeleteFunc(holders, r.staysEnrolled)
+			if limit := roster.ComputeExposureLimit(size); len(retired) >= limit {
+				c.report(RuleHolders, "%d of the %d share holders of a committee of %q would be retired, expected under "+
+					"%d until %s", len(retired), size, source.schedule.GetLatest().NeighborhoodID, limit,
+					r.formatInterval(erasure))
+			}
+		}
+	}
+}
+
+func (c *change) isRetiring(key keys.Public) bool {
+	return c.isLeaving[key] && !c.review.staysEnrolled(key)
+}
+
+// staysEnrolled reports whether a neighborhood has the meter with key after b.
+func (b *batch) staysEnrolled(key keys.Public) bool {
+	if _, isJoining := b.destinations[key]; isJoining {
+		return true
+	}
+	current := b.findIdentity(key).GetCurrent()
+	if current == nil || current.UntilInterval != 0 {
+		return false
+	}
+	host := b.changeByNumber[current.Neighborhood]
+	return host == nil || !host.isLeaving[key]
+}
+
 // checkClosure stands in for the rules for peers and holders, which a closure breaks for every
 // home: a meter that never gets it keeps reporting, among meters that the operator has collected.
 func (c *change) checkClosure() {
@@ -209,6 +254,18 @@ func (c *change) findUninterruptedEnrollment(member roster.Member) *enrollmentpb
 // again gains nothing while every established meter has a seat.
 func (c *change) hasTooManyDraws() bool {
 	return len(c.history.Draws) >= maxDrawCount && len(c.members) > roster.MaxCommitteeSize
+}
+
+// findNextDraw returns the interval from which a change that hasTooManyDraws may draw again.
+func (c *change) findNextDraw() uint32 {
+	oldest := c.history.Draws[len(c.history.Draws)-maxDrawCount]
+	return c.review.deployment.Timing.IntervalAt(time.Unix(oldest.UnixTime, 0).Add(drawWindow)) + 1
+}
+
+// canWaitForDraw reports whether a renewal would violate RuleDraws, and the center's roster leaves time to sign it
+// once it does not.
+func (c *change) canWaitForDraw() bool {
+	return c.hasTooManyDraws() && c.review.addDuration(c.findNextDraw(), drawReserve) <= c.center.ExpiryInterval
 }
 
 // wouldThinCommittee reports whether an amendment would leave r with too few holders.

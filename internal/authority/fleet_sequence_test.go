@@ -160,6 +160,16 @@ func TestSupersededReturnStrandsNoMeter(t *testing.T) {
 	l.requireMembers("n0", 12, "n0-0")
 }
 
+// The manifest still lists the epoch that the meter has erased, before the renewal whose header it keeps.
+func TestRetiredMeterKeepsSyncingAfterItsErasure(t *testing.T) {
+	l := startLiveFleet(t, 1, 20)
+	l.applyRenewals()
+	l.applyPlan(l.planChanges("retire,n0-0"))
+	l.runFor(9 * day)
+	l.applyPlan(l.planChanges("add,n0-0,n0"))
+	l.runFor(day)
+}
+
 // mapNeighborhoods returns the neighborhood of each meter in the center's latest rosters.
 func (l *liveFleet) mapNeighborhoods() map[string]string {
 	idByMeter := map[string]string{}

@@ -84,7 +84,8 @@ func (a *Authority) Review(path string, decisions Decisions) (_ *Review, err err
 	})
 	steps := []func() error{r.checkEntries}
 	if !r.IsRepeated {
-		steps = append(steps, r.checkRoot, r.readCertificate, r.findStart, r.addMissedMoves, r.reviewBatches)
+		steps = append(steps, r.checkRoot, r.readCertificate, r.findStart, r.addMissedMoves, r.reviewBatches,
+			r.checkCenterVersions)
 	}
 	if err := runSteps(steps...); err != nil {
 		return nil, err

@@ -13,6 +13,8 @@ const (
 	minMeterCount = 50
 	maxDrawCount  = 3
 	drawWindow    = 30 * day
+	// drawReserve is how long a roster must outlast the next permitted draw, for its renewal to wait for that.
+	drawReserve = 10 * day
 	// peerWindow is how long a membership's meters stay each other's established peers.
 	peerWindow = 365 * day
 )
@@ -64,6 +66,7 @@ func (c *change) checkRules() {
 	c.checkPeers()
 	c.checkSize()
 	c.checkHolders()
+	c.checkScatteredHolders()
 	if c.epoch != nil && c.hasTooManyDraws() {
 		c.report(RuleDraws, "%d committee draws in %d days, expected at most %d",
 			len(c.history.Draws)+1, drawWindow/day, maxDrawCount)

@@ -20,12 +20,20 @@ const (
 	maxViolationCount = 5
 )
 
+// The reviewer must check each neighborhood of these notes, so their lines name all.
+const (
+	newNote      = "New neighborhoods, whose meters must be installed at homes"
+	advancedNote = "Neighborhoods whose scheduled change is brought forward"
+	labelNote    = "Neighborhoods with new or changed labels, none of which may have a fifth of idle meters"
+	reactiveNote = "Neighborhoods whose reactive energy begins, in which all meters must measure it"
+)
+
 // notes are legitimate at times, so they need a look and no exception.
 var notes = []struct {
 	text    string
 	applies func(*change) bool
 }{
-	{"New neighborhoods, whose meters must be installed at homes", func(c *change) bool {
+	{newNote, func(c *change) bool {
 		return c.previous == nil && !c.isClosing()
 	}},
 	{"Neighborhoods that gain a meter, whose other meters must still be at homes", func(c *change) bool {
@@ -33,7 +41,7 @@ var notes = []struct {
 	}},
 	{"Neighborhoods that close", (*change).isClosing},
 	{"Neighborhoods whose last signed roster is superseded", func(c *change) bool { return c.isSuperseding }},
-	{"Neighborhoods whose scheduled change is brought forward", func(c *change) bool {
+	{advancedNote, func(c *change) bool {
 		return c.isSuperseding && c.hasScheduledChange()
 	}},
 	{"Neighborhoods without valid epoch keys, which have no total until their next rotation", func(c *change) bool {
@@ -46,13 +54,13 @@ var notes = []struct {
 		id, limits := c.proposed.ApplySettings(c.previous)
 		return c.previous != nil && (id != c.previous.Scheme || limits != c.previous.Limits)
 	}},
-	{"Neighborhoods with new or changed labels, none of which may have a fifth of idle meters", func(c *change) bool {
+	{labelNote, func(c *change) bool {
 		return c.labels.Kind != partition.None && c.describeLabelChange() != ""
 	}},
 	{"Neighborhoods whose subtotals end", func(c *change) bool {
 		return c.labels.Kind == partition.None && c.describeLabelChange() != ""
 	}},
-	{"Neighborhoods whose reactive energy begins, in which all meters must measure it", (*change).startsReactive},
+	{reactiveNote, (*change).startsReactive},
 	{"Neighborhoods whose reactive energy ends", (*change).endsReactive},
 	{"Neighborhoods in which a meter keeps its ID and gets another key", (*change).hasRekeyedMeter},
 	{"Neighborhoods whose total one dropout withholds", func(c *change) bool {
@@ -78,6 +86,8 @@ type summary struct {
 	idsByNote     map[string][]string
 	violations    []Violation
 	labelProblems []string
+	// delayedRenewals describes each renewal that waits for a permitted draw.
+	delayedRenewals []string
 }
 
 func (s *summary) addBatch(b *batch) {
@@ -86,7 +96,12 @@ func (s *summary) addBatch(b *batch) {
 	}
 	s.proposedCount, s.changeCount = s.proposedCount+len(b.changeByNumber), s.changeCount+len(b.changes)
 	for _, number := range slices.Sorted(maps.Keys(b.changeByNumber)) {
-		if c := b.changeByNumber[number]; c.labelProblem != nil {
+		c := b.changeByNumber[number]
+		if c.waitsForDraw && c.epoch == nil {
+			s.delayedRenewals = append(s.delayedRenewals, fmt.Sprintf("that of %q must be signed between %s and %s",
+				c.proposed.NeighborhoodId, b.formatInterval(c.findNextDraw()), b.formatInterval(c.center.ExpiryInterval)))
+		}
+		if c.labelProblem != nil {
 			s.labelProblems = append(s.labelProblems,
 				fmt.Sprintf("in %q, %v", c.proposed.NeighborhoodId, c.labelProblem))
 		}
@@ -112,6 +127,16 @@ func (s *summary) addBatch(b *batch) {
 	}
 }
 
+// listWarnings returns a line for each kind of request that the proposal has, and the rosters lack.
+func (s *summary) listWarnings() []string {
+	warnings := s.listLabelWarnings()
+	if len(s.delayedRenewals) > 0 {
+		warnings = append(warnings, fmt.Sprintf("Neighborhoods whose renewal waits, under the rule draws: %d (%s)",
+			len(s.delayedRenewals), s.delayedRenewals[0]))
+	}
+	return warnings
+}
+
 // WriteSummary writes what changes and what needs a decision, in at most 25 lines
 // for a proposal of any size.
 func (r *Review) WriteSummary(output io.Writer) {
@@ -132,13 +157,14 @@ func (r *Review) WriteSummary(output io.Writer) {
 		fmt.Fprintf(output, "Neighborhoods for which the rosters that are already signed suffice: %d\n", count)
 	}
 	r.writeWarnings(output)
-	for _, warning := range s.listLabelWarnings() {
+	for _, warning := range s.listWarnings() {
 		fmt.Fprintln(output, warning)
 	}
 	for _, note := range notes {
 		ids := slices.Clone(s.idsByNote[note.text])
 		if count := len(ids); count > 0 {
-			if count > maxExampleCount {
+			if count > maxExampleCount &&
+				!slices.Contains([]string{newNote, advancedNote, labelNote, reactiveNote}, note.text) {
 				// The examples are the reviewer's spot checks, so the operator must not choose them.
 				rand.Shuffle(count, func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
 				ids = append(ids[:maxExampleCount], "...")

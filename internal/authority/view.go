@@ -109,6 +109,7 @@ func (v *view) storeChanges() error {
 	for _, number := range slices.Collect(maps.Keys(v.neighborhoods)) {
 		if latest := v.neighborhoods[number].schedule.GetLatest(); latest != nil {
 			v.source.NumberById[latest.NeighborhoodID], numbers = number, append(numbers, number)
+			v.source.recordVersion(number, uint32(latest.Version))
 		}
 	}
 	return cmp.Or(v.err, runInChunks(joined, v.source.setHome), runInParallel(numbers, func(number uint32) error {

@@ -15,7 +15,14 @@ func (s *Service) signRoute(
 	if err != nil {
 		return nil, nil, err
 	}
-	if serial := recipient.GetCenterKeySerial(); serial != route.KeySerial {
+	serial := recipient.GetCenterKeySerial()
+	if interval := state.Metadata.LatestInterval; group != recipient && recipient.FindClosure(interval) != nil {
+		// No roster names a later key to the meters of a closed neighborhood. One that returns trusts either the key of
+		// the closure or, with a newer deployment file, only later ones. It refuses a section with any other signature,
+		// so the keys take turns by interval.
+		serial += uint16(interval % uint32(max(s.config.Deployment.GetCenterKeys().Serial, serial)-serial+1))
+	}
+	if serial != route.KeySerial {
 		// The lower version makes the meter fetch the group's own route, even if the group
 		// has rotated to serial by then, which changes its mesh key.
 		route.KeySerial, route.Version = serial, route.Version-1

@@ -3,6 +3,7 @@ package service_test
 import (
 	"crypto/ed25519"
 	"testing"
+	"time"
 
 	"fogsum.example/fogsum/internal/center/centertest"
 	"fogsum.example/fogsum/internal/center/service"
@@ -12,6 +13,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/slotset"
 )
 
 // fetchKeyedRoute returns the route of a neighborhood, after checking that node gets its mesh key.
@@ -122,5 +124,34 @@ func TestRedirectVerifiesUnderEachCenterKey(t *testing.T) {
 		if err != nil || route.KeySerial != center.Serial || route.Version != current.Version {
 			t.Errorf("route %d is %+v with error %v, expected version %d", serial, route, err, current.Version)
 		}
+	}
+}
+
+func TestForwardRouteOfAClosedNeighborhoodIsSignedUnderEachLaterKey(t *testing.T) {
+	c := centertest.NewProvisionedCenter(centertest.NewSpec(0, 5), centertest.NewSpec(1, 20))
+	closure, merged, member := centertest.NewSpec(0, 0), centertest.NewSpec(1, 20), centertest.NewMember("n0-m0")
+	closure.Epoch, closure.Version, closure.FirstInterval = 2, 2, 105
+	merged.Epoch, merged.Version, merged.FirstInterval = 2, 2, 105
+	merged.Members = append(merged.Members, member)
+	schemetest.Must(c.CommitChange(&rpc.ApplyRequest{Rosters: [][]byte{c.SignRoster(closure), c.SignRoster(merged)}}))
+	c.LeadMesh(1, 1, 2, 3)
+	var freezes []*rpc.Freeze
+	var publishes []*rpc.Publish
+	for interval := range uint32(2) {
+		freeze, publish := c.BuildInterval(1, 1, 106+interval, slotset.NewFull(21))
+		freezes, publishes = append(freezes, freeze), append(publishes, publish)
+	}
+	rotateCenterKeys(c)
+	isUsed := map[uint16]bool{}
+	for index, freeze := range freezes {
+		c.SetClock(freeze.Interval, time.Minute)
+		centertest.RequireOK(c.RunOperation(1, 1, freeze))
+		centertest.RequireOK(c.RunOperation(1, 1, publishes[index]))
+		route := schemetest.Must(roster.ParseRoute(c.RunOperation(0, 0, &rpc.LocateMeter{MeterKey: member.Key[:]}).Route))
+		center := c.Deployment.ListCenterKeys()[route.KeySerial]
+		isUsed[route.KeySerial] = route.Verify(c.Deployment.ID, []ed25519.PublicKey{center.Signing[:]}) == nil
+	}
+	if !isUsed[0] || !isUsed[1] {
+		t.Errorf("the valid signatures by key serial are %v, expected those of 0 and 1", isUsed)
 	}
 }

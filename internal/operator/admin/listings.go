@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"fogsum.example/fogsum/internal/operator/provision"
@@ -100,7 +102,7 @@ func (c *Client) TabulateTokens(ctx context.Context) (*Table, error) {
 }
 
 // ExportRoutes writes each neighborhood's signed route to outputDirectory, in a
-// file named after its percent-encoded ID. It returns the number of files.
+// file named after its ID. It returns the number of files.
 func (c *Client) ExportRoutes(ctx context.Context, outputDirectory string) (int, error) {
 	neighborhoods, err := c.FetchRoutes(ctx)
 	if err != nil {
@@ -110,12 +112,26 @@ func (c *Client) ExportRoutes(ctx context.Context, outputDirectory string) (int,
 		return 0, err
 	}
 	for _, status := range neighborhoods {
-		path := filepath.Join(outputDirectory, url.PathEscape(status.Neighborhood.Id)+".route")
+		path := filepath.Join(outputDirectory, formatRouteName(status.Neighborhood.Id))
 		if err := atomicfile.Write(path, status.Route, 0o644); err != nil {
 			return 0, err
 		}
 	}
 	return len(neighborhoods), nil
+}
+
+// formatRouteName percent-encodes id. If a file system would refuse that name, it encodes only what it must, and
+// failing that keeps a prefix and a hash.
+func formatRouteName(id string) string {
+	const maxStemSize = 229 // The suffix and the temporary file add up to 26 bytes.
+	stem := url.PathEscape(id)
+	if len(stem) > maxStemSize {
+		stem = strings.NewReplacer("%", "%25", "/", "%2F").Replace(id)
+	}
+	if len(stem) > maxStemSize {
+		stem = fmt.Sprintf("%.100s-%.16x", url.PathEscape(id), sha256.Sum256([]byte(id)))
+	}
+	return stem + ".route"
 }
 
 // WriteScrapeTargets writes the metrics addresses of the nodes in directory, in

@@ -58,6 +58,7 @@ func (p *planner) buildPlan() (*Plan, error) {
 	plan := &Plan{
 		Proposal: p.newProposal(), Placement: &rpc.ApplyRequest{}, records: recordfile.NewStore(p.ScratchDirectory),
 	}
+	plan.Proposal.CenterVersions = p.listCenterVersions()
 	batches, fogByName := p.listBatches(), p.Topology.MapSubstations()
 	var group errgroup.Group
 	var hasFailed atomic.Bool
@@ -86,6 +87,15 @@ func (p *planner) newProposal() *enrollmentpb.RosterProposal {
 		Kind: p.kind, Deployment: yamlfile.Encode(p.Deployment), PlannedInterval: p.PlannedInterval,
 		EffectiveInterval: p.EffectiveInterval, ExpiryInterval: p.ExpiryInterval, IsRelative: p.IsRelative,
 	}
+}
+
+func (p *planner) listCenterVersions() (versions []*enrollmentpb.CenterVersion) {
+	for _, n := range p.listNeighborhoods(func(n *neighborhood) bool { return n.latest != nil }) {
+		versions = append(versions, &enrollmentpb.CenterVersion{
+			Neighborhood: n.number, Version: uint32(n.latest.Version), IsClosure: n.latest.IsClosing(),
+		})
+	}
+	return versions
 }
 
 func (p *planner) listBatches() (batches []*batch) {

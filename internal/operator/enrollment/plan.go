@@ -65,8 +65,9 @@ type Options struct {
 	IsRelative                                         bool
 	// ScratchDirectory, unless it is "", takes the proposed rosters in place of Plan.Proposal.
 	ScratchDirectory string
-	// SupersedesAll is for PlanSupersede.
+	// These are for PlanSupersede. UrgentIDs is as for PlanRenewal.
 	SupersedesAll bool
+	UrgentIDs     []string
 	// ReplicaCount is the size of a new neighborhood's replica group.
 	ReplicaCount int
 	// Scheme, MinIncluded and MaxMissingPermille replace the value of each rotated or new neighborhood
@@ -240,7 +241,8 @@ func newPlanner(fleet *Fleet, options Options) (*planner, error) {
 			n.waiting = waiting
 		}
 		n.waiting.Operations, n.waiting.BaseEpoch = waiting.Operations, waiting.BaseEpoch
-		n.waiting.UndoInterval, p.wasWaiting[n.id] = waiting.UndoInterval, true
+		n.waiting.UndoInterval, n.waiting.CenterSerial = waiting.UndoInterval, waiting.CenterSerial
+		p.wasWaiting[n.id] = true
 		for _, id := range operation.Leave {
 			n.isLeaving[id] = true
 		}

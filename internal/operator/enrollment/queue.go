@@ -83,9 +83,10 @@ func (q Queue) RemoveApplied(rosters []*roster.Roster) (remaining Queue) {
 	for _, waiting := range q {
 		waiting = proto.CloneOf(waiting)
 		operations := waiting.Operations
-		latest := schedules[operations.NeighborhoodId].GetLatest()
+		schedule := schedules[operations.NeighborhoodId]
+		latest := schedule.GetLatest()
 		if digest := latest.ComputeDigest(); latest != nil && !slices.Equal(digest, operations.BaseDigest) {
-			removeApplied(waiting, latest)
+			removeApplied(waiting, schedule)
 			operations.BaseDigest = digest
 		}
 		if operations.HasOperations() {
@@ -107,7 +108,7 @@ func (f *Fleet) refreshQueue() (remaining Queue, err error) {
 			changedIDs = append(changedIDs, id)
 		}
 	}
-	err = f.scanRosters(changedIDs, rpc.RosterSelection_ROSTER_SELECTION_LATEST, func(schedule roster.Schedule) {
+	err = f.scanRosters(changedIDs, rpc.RosterSelection_ROSTER_SELECTION_ALL, func(schedule roster.Schedule) {
 		id := schedule.GetLatest().NeighborhoodID
 		refreshed[id] = refreshed[id].RemoveApplied(schedule)
 	})
@@ -117,7 +118,8 @@ func (f *Fleet) refreshQueue() (remaining Queue, err error) {
 	return remaining, err
 }
 
-func removeApplied(waiting *enrollmentpb.WaitingChange, latest *roster.Roster) {
+func removeApplied(waiting *enrollmentpb.WaitingChange, schedule roster.Schedule) {
+	latest := schedule.GetLatest()
 	operations, members := waiting.Operations, roster.IndexByID(latest.ListRemainingMembers())
 	if latest.IssuedInterval >= waiting.UndoInterval {
 		operations.Joining = slices.DeleteFunc(operations.Joining, func(meter *enrollmentpb.ProposedMeter) bool {
@@ -136,15 +138,22 @@ func removeApplied(waiting *enrollmentpb.WaitingChange, latest *roster.Roster) {
 			operations.Labels = enrollmentpb.DiffLabels(labels, latest, remaining)
 		}
 	}
-	// A renewal that is scheduled beyond any notice is no rotation.
-	isScheduled := latest.IntervalLength > 0 &&
-		latest.FirstInterval > latest.IssuedInterval+uint32(enrollmentpb.MaxNotice/latest.IntervalLength)+1
-	if id, limits := operations.ApplySettings(latest); latest.IsClosing() ||
-		uint32(latest.Epoch) > waiting.BaseEpoch && !isScheduled && id == latest.Scheme && limits == latest.Limits &&
-			operations.ApplyReactive(latest) == latest.HasReactive {
+	if id, limits := operations.ApplySettings(latest); latest.IsClosing() || hasRotated(waiting, schedule) &&
+		id == latest.Scheme && limits == latest.Limits && operations.ApplyReactive(latest) == latest.HasReactive {
 		operations.Rotate, operations.Scheme, operations.Reactive = false, nil, nil
 		operations.MinIncluded, operations.MaxMissingPermille = nil, nil
 	}
+}
+
+// hasRotated reports whether an epoch of schedule is the rotation of waiting. The queue may not have been written since
+// it was applied, so renewals may have followed it, and the center may have dropped it.
+func hasRotated(waiting *enrollmentpb.WaitingChange, schedule roster.Schedule) bool {
+	return slices.ContainsFunc(schedule, func(r *roster.Roster) bool {
+		// A renewal that is scheduled beyond any notice is no rotation, until it has replaced all earlier epochs.
+		isScheduled := r != schedule[0] && r.IntervalLength > 0 &&
+			r.FirstInterval > r.IssuedInterval+uint32(enrollmentpb.MaxNotice/r.IntervalLength)+1
+		return uint32(r.Epoch) > waiting.BaseEpoch && !isScheduled && uint32(r.Center.Serial) >= waiting.CenterSerial
+	})
 }
 
 // findLinked returns ids, and the ID of each neighborhood that a chain of waiting moves connects with one of them.

@@ -43,6 +43,7 @@ func PlanRotation(fleet *Fleet, names []string, options Options) (*Plan, error) 
 	for _, n := range p.neighborhoods {
 		if n.isRequested || len(names) == 0 && p.canRotate(n.latest) {
 			n.waiting.Operations.Rotate, n.waiting.BaseEpoch = true, uint32(n.latest.Epoch)
+			n.waiting.CenterSerial = uint32(p.Deployment.GetCenterKeys().Serial)
 			p.applySettings(n)
 		}
 	}

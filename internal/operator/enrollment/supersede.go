@@ -12,7 +12,7 @@ func PlanSupersede(fleet *Fleet, names []string, dueInterval uint32, options Opt
 		return nil, err
 	}
 	p.kind = enrollmentpb.RosterProposal_KIND_SUPERSEDE
-	p.scheduleRenewals(nil, dueInterval)
+	p.scheduleRenewals(options.UrgentIDs, dueInterval)
 	p.nameNeighborhoods(names)
 	for _, n := range p.neighborhoods {
 		n.bringsForward, n.isNamed = n.isNamed, n.isNamed || options.SupersedesAll

@@ -95,7 +95,8 @@ func (r *Eraser) eraseEpoch(e *membership.Epoch, out *step.Output) error {
 		}
 	}
 	changes = append(changes, r.keyring.MakeUnusedLateKeyDeletions(e)...)
-	if e.HasSlot() {
+	hadKey := e.HasSlot()
+	if hadKey {
 		out.AddEvent(step.EventErased, e.Header.FirstInterval, nil)
 		changes = append(changes, r.keyring.MakeExpiryRecord())
 	}
@@ -105,7 +106,9 @@ func (r *Eraser) eraseEpoch(e *membership.Epoch, out *step.Output) error {
 	}
 	if syncer := r.rosters.GetSyncer(n); len(n.Epochs) == 0 {
 		changes = append(changes, r.directory.RemoveNeighborhood(n)...)
-	} else if needsHeader || syncer.IsRunning() { // The candidate of a running sync may hold the key of e.
+	} else if needsHeader || hadKey && syncer.IsRunning() {
+		// The candidate of a running sync may hold the key of e. Without a key, that sync may just have installed the
+		// header of e, and would do so again after each restart.
 		syncer.Restart()
 	}
 	return r.Store.Commit(changes...)

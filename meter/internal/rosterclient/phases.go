@@ -207,6 +207,11 @@ func (s *Syncer) handleRoutes(section []byte) error {
 		}
 		current.lacksRouteKey, current.lastEntry = true, nil
 		return nil
+	} else if err != nil && current.phase == phaseRoute && current.manifest.ForwardCount > 0 &&
+		!s.n.HasOpenEnrollment() {
+		// A closed neighborhood keeps its signing key after the revocation. The meter needs only its forward routes.
+		current.manifest.RouteVersion = 0
+		return nil
 	} else if err != nil {
 		return err
 	}
@@ -248,9 +253,11 @@ func (s *Syncer) followRoute(route *verifier.Route, batch []*verifier.Route) err
 	return nil
 }
 
-// hasLostKey reports whether the center lacks a late key that the meter uses in n, as after a restore.
+// hasLostKey reports whether the center lacks a late key that the meter uses in n, as after a restore. An entry
+// of a higher rank may be a reset that reuses the number of a forged epoch, so the meter verifies that first.
 func hasLostKey(n *membership.Neighborhood, entry rostersync.ManifestEntry) bool {
-	return entry.LacksKey && n.FindEpochByNumber(entry.Epoch).HasSlot()
+	held := n.FindEpochByNumber(entry.Epoch)
+	return entry.LacksKey && held.HasSlot() && entry.CertificateRank <= held.Header.CertificateRank
 }
 
 // startNextDownload selects the next phase from what remains of the manifest, or ends the session.

@@ -34,7 +34,8 @@ func New(directory *membership.Directory) *Acceptor {
 }
 
 // AcceptConfigured stores a route that has arrived outside the meter link, unless the meter has a newer one, or has
-// moved from that neighborhood to another.
+// moved from that neighborhood to another. A meter that has any route also ignores one under a revoked key, such as the
+// file of its first start.
 func (a *Acceptor) AcceptConfigured(encoded []byte) error {
 	route, err := a.directory.Verifier.ParseRoute(encoded)
 	if err != nil {
@@ -46,7 +47,10 @@ func (a *Acceptor) AcceptConfigured(encoded []byte) error {
 	if hasMoved || n != nil && !a.IsNewer(n, route) {
 		return nil
 	}
-	if err := a.verifyRoute(route, true); err != nil {
+	if err := a.verifyRoute(route, true); err != nil && len(a.directory.Neighborhoods) > 0 &&
+		a.Deployment.AreCenterKeysRevoked(route.KeySerial) {
+		return nil
+	} else if err != nil {
 		return fmt.Errorf("%w: check id and center_signing_key in the deployment file", err)
 	}
 	// The generation includes the route version. If it stayed, a route from outside the meter link would make every

@@ -33,6 +33,8 @@ type AuthorityArchive struct {
 	Log             []*AuthorityLogEntry `protobuf:"bytes,6,rep,name=log,proto3" json:"log,omitempty"`
 	// The number of each neighborhood that has a StoredNeighborhood.
 	NumberById map[string]uint32 `protobuf:"bytes,7,rep,name=number_by_id,json=numberById,proto3" json:"number_by_id,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// A lower bound of the last signed version of a neighborhood, which spares reading its record. It may be absent.
+	VersionByNumber map[uint32]uint32 `protobuf:"bytes,8,rep,name=version_by_number,json=versionByNumber,proto3" json:"version_by_number,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Before version 5, these have the content of every StoredNeighborhood, and the registry. The first signing empties them.
 	Rosters       [][]byte                        `protobuf:"bytes,2,rep,name=rosters,proto3" json:"rosters,omitempty"`
 	Identities    []*MeterIdentity                `protobuf:"bytes,4,rep,name=identities,proto3" json:"identities,omitempty"`
@@ -95,6 +97,13 @@ func (x *AuthorityArchive) GetLog() []*AuthorityLogEntry {
 func (x *AuthorityArchive) GetNumberById() map[string]uint32 {
 	if x != nil {
 		return x.NumberById
+	}
+	return nil
+}
+
+func (x *AuthorityArchive) GetVersionByNumber() map[uint32]uint32 {
+	if x != nil {
+		return x.VersionByNumber
 	}
 	return nil
 }
@@ -1065,7 +1074,7 @@ var File_enrollmentpb_archive_proto protoreflect.FileDescriptor
 
 const file_enrollmentpb_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x1aenrollmentpb/archive.proto\x12\tfogsum.v1\"\x97\x04\n" +
+	"\x1aenrollmentpb/archive.proto\x12\tfogsum.v1\"\xb9\x05\n" +
 	"\x10AuthorityArchive\x12\x1e\n" +
 	"\n" +
 	"deployment\x18\x01 \x01(\fR\n" +
@@ -1073,7 +1082,8 @@ const file_enrollmentpb_archive_proto_rawDesc = "" +
 	"\x10proposal_digests\x18\x03 \x03(\fR\x0fproposalDigests\x12.\n" +
 	"\x03log\x18\x06 \x03(\v2\x1c.fogsum.v1.AuthorityLogEntryR\x03log\x12M\n" +
 	"\fnumber_by_id\x18\a \x03(\v2+.fogsum.v1.AuthorityArchive.NumberByIdEntryR\n" +
-	"numberById\x12\x18\n" +
+	"numberById\x12\\\n" +
+	"\x11version_by_number\x18\b \x03(\v20.fogsum.v1.AuthorityArchive.VersionByNumberEntryR\x0fversionByNumber\x12\x18\n" +
 	"\arosters\x18\x02 \x03(\fR\arosters\x128\n" +
 	"\n" +
 	"identities\x18\x04 \x03(\v2\x18.fogsum.v1.MeterIdentityR\n" +
@@ -1081,6 +1091,9 @@ const file_enrollmentpb_archive_proto_rawDesc = "" +
 	"\thistories\x18\x05 \x03(\v2*.fogsum.v1.AuthorityArchive.HistoriesEntryR\thistories\x1a=\n" +
 	"\x0fNumberByIdEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aB\n" +
+	"\x14VersionByNumberEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a\\\n" +
 	"\x0eHistoriesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x124\n" +
@@ -1184,7 +1197,7 @@ func file_enrollmentpb_archive_proto_rawDescGZIP() []byte {
 	return file_enrollmentpb_archive_proto_rawDescData
 }
 
-var file_enrollmentpb_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_enrollmentpb_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_enrollmentpb_archive_proto_goTypes = []any{
 	(*AuthorityArchive)(nil),    // 0: fogsum.v1.AuthorityArchive
 	(*StoredNeighborhood)(nil),  // 1: fogsum.v1.StoredNeighborhood
@@ -1201,35 +1214,37 @@ var file_enrollmentpb_archive_proto_goTypes = []any{
 	(*Membership)(nil),          // 12: fogsum.v1.Membership
 	(*AuthorityLogEntry)(nil),   // 13: fogsum.v1.AuthorityLogEntry
 	nil,                         // 14: fogsum.v1.AuthorityArchive.NumberByIdEntry
-	nil,                         // 15: fogsum.v1.AuthorityArchive.HistoriesEntry
-	nil,                         // 16: fogsum.v1.NeighborhoodHistory.EpochStartsEntry
-	nil,                         // 17: fogsum.v1.NeighborhoodHistory.MovesEntry
+	nil,                         // 15: fogsum.v1.AuthorityArchive.VersionByNumberEntry
+	nil,                         // 16: fogsum.v1.AuthorityArchive.HistoriesEntry
+	nil,                         // 17: fogsum.v1.NeighborhoodHistory.EpochStartsEntry
+	nil,                         // 18: fogsum.v1.NeighborhoodHistory.MovesEntry
 }
 var file_enrollmentpb_archive_proto_depIdxs = []int32{
 	13, // 0: fogsum.v1.AuthorityArchive.log:type_name -> fogsum.v1.AuthorityLogEntry
 	14, // 1: fogsum.v1.AuthorityArchive.number_by_id:type_name -> fogsum.v1.AuthorityArchive.NumberByIdEntry
-	2,  // 2: fogsum.v1.AuthorityArchive.identities:type_name -> fogsum.v1.MeterIdentity
-	15, // 3: fogsum.v1.AuthorityArchive.histories:type_name -> fogsum.v1.AuthorityArchive.HistoriesEntry
-	5,  // 4: fogsum.v1.StoredNeighborhood.history:type_name -> fogsum.v1.NeighborhoodHistory
-	2,  // 5: fogsum.v1.StoredNeighborhood.identities:type_name -> fogsum.v1.MeterIdentity
-	3,  // 6: fogsum.v1.MeterIdentity.current:type_name -> fogsum.v1.MeterEnrollment
-	3,  // 7: fogsum.v1.MeterIdentity.former:type_name -> fogsum.v1.MeterEnrollment
-	4,  // 8: fogsum.v1.MeterEnrollment.retained_key:type_name -> fogsum.v1.RetainedKey
-	11, // 9: fogsum.v1.NeighborhoodHistory.draws:type_name -> fogsum.v1.CommitteeDraw
-	12, // 10: fogsum.v1.NeighborhoodHistory.memberships:type_name -> fogsum.v1.Membership
-	8,  // 11: fogsum.v1.NeighborhoodHistory.committees:type_name -> fogsum.v1.Committee
-	9,  // 12: fogsum.v1.NeighborhoodHistory.steps:type_name -> fogsum.v1.SigningStep
-	16, // 13: fogsum.v1.NeighborhoodHistory.epoch_starts:type_name -> fogsum.v1.NeighborhoodHistory.EpochStartsEntry
-	17, // 14: fogsum.v1.NeighborhoodHistory.moves:type_name -> fogsum.v1.NeighborhoodHistory.MovesEntry
-	7,  // 15: fogsum.v1.NeighborhoodHistory.last_signing:type_name -> fogsum.v1.Signing
-	10, // 16: fogsum.v1.SigningStep.links:type_name -> fogsum.v1.StepLink
-	5,  // 17: fogsum.v1.AuthorityArchive.HistoriesEntry.value:type_name -> fogsum.v1.NeighborhoodHistory
-	6,  // 18: fogsum.v1.NeighborhoodHistory.MovesEntry.value:type_name -> fogsum.v1.Move
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	15, // 2: fogsum.v1.AuthorityArchive.version_by_number:type_name -> fogsum.v1.AuthorityArchive.VersionByNumberEntry
+	2,  // 3: fogsum.v1.AuthorityArchive.identities:type_name -> fogsum.v1.MeterIdentity
+	16, // 4: fogsum.v1.AuthorityArchive.histories:type_name -> fogsum.v1.AuthorityArchive.HistoriesEntry
+	5,  // 5: fogsum.v1.StoredNeighborhood.history:type_name -> fogsum.v1.NeighborhoodHistory
+	2,  // 6: fogsum.v1.StoredNeighborhood.identities:type_name -> fogsum.v1.MeterIdentity
+	3,  // 7: fogsum.v1.MeterIdentity.current:type_name -> fogsum.v1.MeterEnrollment
+	3,  // 8: fogsum.v1.MeterIdentity.former:type_name -> fogsum.v1.MeterEnrollment
+	4,  // 9: fogsum.v1.MeterEnrollment.retained_key:type_name -> fogsum.v1.RetainedKey
+	11, // 10: fogsum.v1.NeighborhoodHistory.draws:type_name -> fogsum.v1.CommitteeDraw
+	12, // 11: fogsum.v1.NeighborhoodHistory.memberships:type_name -> fogsum.v1.Membership
+	8,  // 12: fogsum.v1.NeighborhoodHistory.committees:type_name -> fogsum.v1.Committee
+	9,  // 13: fogsum.v1.NeighborhoodHistory.steps:type_name -> fogsum.v1.SigningStep
+	17, // 14: fogsum.v1.NeighborhoodHistory.epoch_starts:type_name -> fogsum.v1.NeighborhoodHistory.EpochStartsEntry
+	18, // 15: fogsum.v1.NeighborhoodHistory.moves:type_name -> fogsum.v1.NeighborhoodHistory.MovesEntry
+	7,  // 16: fogsum.v1.NeighborhoodHistory.last_signing:type_name -> fogsum.v1.Signing
+	10, // 17: fogsum.v1.SigningStep.links:type_name -> fogsum.v1.StepLink
+	5,  // 18: fogsum.v1.AuthorityArchive.HistoriesEntry.value:type_name -> fogsum.v1.NeighborhoodHistory
+	6,  // 19: fogsum.v1.NeighborhoodHistory.MovesEntry.value:type_name -> fogsum.v1.Move
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_enrollmentpb_archive_proto_init() }
@@ -1243,7 +1258,7 @@ func file_enrollmentpb_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_enrollmentpb_archive_proto_rawDesc), len(file_enrollmentpb_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -98,9 +98,11 @@ type RosterProposal struct {
 	PlannedInterval uint32              `protobuf:"varint,9,opt,name=planned_interval,json=plannedInterval,proto3" json:"planned_interval,omitempty"`
 	Kind            RosterProposal_Kind `protobuf:"varint,12,opt,name=kind,proto3,enum=fogsum.v1.RosterProposal_Kind" json:"kind,omitempty"`
 	// The start is the signing plus the notice, even if effective_interval is still possible.
-	IsRelative    bool `protobuf:"varint,13,opt,name=is_relative,json=isRelative,proto3" json:"is_relative,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRelative bool `protobuf:"varint,13,opt,name=is_relative,json=isRelative,proto3" json:"is_relative,omitempty"`
+	// The center's latest roster of every neighborhood, so that an archive that lacks one signs nothing.
+	CenterVersions []*CenterVersion `protobuf:"bytes,14,rep,name=center_versions,json=centerVersions,proto3" json:"center_versions,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RosterProposal) Reset() {
@@ -189,6 +191,73 @@ func (x *RosterProposal) GetIsRelative() bool {
 	return false
 }
 
+func (x *RosterProposal) GetCenterVersions() []*CenterVersion {
+	if x != nil {
+		return x.CenterVersions
+	}
+	return nil
+}
+
+type CenterVersion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Neighborhood  uint32                 `protobuf:"varint,1,opt,name=neighborhood,proto3" json:"neighborhood,omitempty"`
+	Version       uint32                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	IsClosure     bool                   `protobuf:"varint,3,opt,name=is_closure,json=isClosure,proto3" json:"is_closure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CenterVersion) Reset() {
+	*x = CenterVersion{}
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CenterVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CenterVersion) ProtoMessage() {}
+
+func (x *CenterVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CenterVersion.ProtoReflect.Descriptor instead.
+func (*CenterVersion) Descriptor() ([]byte, []int) {
+	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *CenterVersion) GetNeighborhood() uint32 {
+	if x != nil {
+		return x.Neighborhood
+	}
+	return 0
+}
+
+func (x *CenterVersion) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *CenterVersion) GetIsClosure() bool {
+	if x != nil {
+		return x.IsClosure
+	}
+	return false
+}
+
 // ProposedRoster has the operations on one neighborhood. Removing every meter closes it.
 type ProposedRoster struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -224,7 +293,7 @@ type ProposedRoster struct {
 
 func (x *ProposedRoster) Reset() {
 	*x = ProposedRoster{}
-	mi := &file_enrollmentpb_enrollment_proto_msgTypes[1]
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -236,7 +305,7 @@ func (x *ProposedRoster) String() string {
 func (*ProposedRoster) ProtoMessage() {}
 
 func (x *ProposedRoster) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_enrollment_proto_msgTypes[1]
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -249,7 +318,7 @@ func (x *ProposedRoster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposedRoster.ProtoReflect.Descriptor instead.
 func (*ProposedRoster) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{1}
+	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ProposedRoster) GetNeighborhood() uint32 {
@@ -377,7 +446,7 @@ type LabelChange struct {
 
 func (x *LabelChange) Reset() {
 	*x = LabelChange{}
-	mi := &file_enrollmentpb_enrollment_proto_msgTypes[2]
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -389,7 +458,7 @@ func (x *LabelChange) String() string {
 func (*LabelChange) ProtoMessage() {}
 
 func (x *LabelChange) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_enrollment_proto_msgTypes[2]
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -402,7 +471,7 @@ func (x *LabelChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LabelChange.ProtoReflect.Descriptor instead.
 func (*LabelChange) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{2}
+	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LabelChange) GetKind() uint32 {
@@ -429,7 +498,7 @@ type ProposedMeter struct {
 
 func (x *ProposedMeter) Reset() {
 	*x = ProposedMeter{}
-	mi := &file_enrollmentpb_enrollment_proto_msgTypes[3]
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -441,7 +510,7 @@ func (x *ProposedMeter) String() string {
 func (*ProposedMeter) ProtoMessage() {}
 
 func (x *ProposedMeter) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_enrollment_proto_msgTypes[3]
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -454,7 +523,7 @@ func (x *ProposedMeter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposedMeter.ProtoReflect.Descriptor instead.
 func (*ProposedMeter) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{3}
+	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ProposedMeter) GetId() string {
@@ -482,7 +551,7 @@ type UploadedKey struct {
 
 func (x *UploadedKey) Reset() {
 	*x = UploadedKey{}
-	mi := &file_enrollmentpb_enrollment_proto_msgTypes[4]
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -494,7 +563,7 @@ func (x *UploadedKey) String() string {
 func (*UploadedKey) ProtoMessage() {}
 
 func (x *UploadedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_enrollment_proto_msgTypes[4]
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,7 +576,7 @@ func (x *UploadedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadedKey.ProtoReflect.Descriptor instead.
 func (*UploadedKey) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{4}
+	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *UploadedKey) GetMeterKey() []byte {
@@ -534,7 +603,7 @@ type WaitingChanges struct {
 
 func (x *WaitingChanges) Reset() {
 	*x = WaitingChanges{}
-	mi := &file_enrollmentpb_enrollment_proto_msgTypes[5]
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -546,7 +615,7 @@ func (x *WaitingChanges) String() string {
 func (*WaitingChanges) ProtoMessage() {}
 
 func (x *WaitingChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_enrollment_proto_msgTypes[5]
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -559,7 +628,7 @@ func (x *WaitingChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitingChanges.ProtoReflect.Descriptor instead.
 func (*WaitingChanges) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{5}
+	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WaitingChanges) GetChanges() []*WaitingChange {
@@ -580,14 +649,16 @@ type WaitingChange struct {
 	Substation   string `protobuf:"bytes,4,opt,name=substation,proto3" json:"substation,omitempty"`
 	ReplicaCount uint32 `protobuf:"varint,5,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	// The last interval in which an operation replaced a waiting one, or zero.
-	UndoInterval  uint32 `protobuf:"varint,6,opt,name=undo_interval,json=undoInterval,proto3" json:"undo_interval,omitempty"`
+	UndoInterval uint32 `protobuf:"varint,6,opt,name=undo_interval,json=undoInterval,proto3" json:"undo_interval,omitempty"`
+	// The serial of the center's keys when the rotation was requested.
+	CenterSerial  uint32 `protobuf:"varint,7,opt,name=center_serial,json=centerSerial,proto3" json:"center_serial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WaitingChange) Reset() {
 	*x = WaitingChange{}
-	mi := &file_enrollmentpb_enrollment_proto_msgTypes[6]
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -599,7 +670,7 @@ func (x *WaitingChange) String() string {
 func (*WaitingChange) ProtoMessage() {}
 
 func (x *WaitingChange) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_enrollment_proto_msgTypes[6]
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -612,7 +683,7 @@ func (x *WaitingChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitingChange.ProtoReflect.Descriptor instead.
 func (*WaitingChange) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{6}
+	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WaitingChange) GetOperations() *ProposedRoster {
@@ -657,6 +728,13 @@ func (x *WaitingChange) GetUndoInterval() uint32 {
 	return 0
 }
 
+func (x *WaitingChange) GetCenterSerial() uint32 {
+	if x != nil {
+		return x.CenterSerial
+	}
+	return 0
+}
+
 // SignedRosters is the authority's answer to a RosterProposal.
 type SignedRosters struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -675,7 +753,7 @@ type SignedRosters struct {
 
 func (x *SignedRosters) Reset() {
 	*x = SignedRosters{}
-	mi := &file_enrollmentpb_enrollment_proto_msgTypes[7]
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +765,7 @@ func (x *SignedRosters) String() string {
 func (*SignedRosters) ProtoMessage() {}
 
 func (x *SignedRosters) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_enrollment_proto_msgTypes[7]
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +778,7 @@ func (x *SignedRosters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedRosters.ProtoReflect.Descriptor instead.
 func (*SignedRosters) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{7}
+	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SignedRosters) GetRosters() []*SignedRoster {
@@ -759,7 +837,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_enrollmentpb_enrollment_proto_msgTypes[8]
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +849,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_enrollment_proto_msgTypes[8]
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +862,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{8}
+	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Split) GetNeighborhood() uint32 {
@@ -823,7 +901,7 @@ type SignedRoster struct {
 
 func (x *SignedRoster) Reset() {
 	*x = SignedRoster{}
-	mi := &file_enrollmentpb_enrollment_proto_msgTypes[9]
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +913,7 @@ func (x *SignedRoster) String() string {
 func (*SignedRoster) ProtoMessage() {}
 
 func (x *SignedRoster) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_enrollment_proto_msgTypes[9]
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +926,7 @@ func (x *SignedRoster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedRoster.ProtoReflect.Descriptor instead.
 func (*SignedRoster) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{9}
+	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SignedRoster) GetRoster() []byte {
@@ -889,7 +967,7 @@ type LabelChange_Label struct {
 
 func (x *LabelChange_Label) Reset() {
 	*x = LabelChange_Label{}
-	mi := &file_enrollmentpb_enrollment_proto_msgTypes[10]
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +979,7 @@ func (x *LabelChange_Label) String() string {
 func (*LabelChange_Label) ProtoMessage() {}
 
 func (x *LabelChange_Label) ProtoReflect() protoreflect.Message {
-	mi := &file_enrollmentpb_enrollment_proto_msgTypes[10]
+	mi := &file_enrollmentpb_enrollment_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +992,7 @@ func (x *LabelChange_Label) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LabelChange_Label.ProtoReflect.Descriptor instead.
 func (*LabelChange_Label) Descriptor() ([]byte, []int) {
-	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{2, 0}
+	return file_enrollmentpb_enrollment_proto_rawDescGZIP(), []int{3, 0}
 }
 
 func (x *LabelChange_Label) GetName() string {
@@ -935,7 +1013,7 @@ var File_enrollmentpb_enrollment_proto protoreflect.FileDescriptor
 
 const file_enrollmentpb_enrollment_proto_rawDesc = "" +
 	"\n" +
-	"\x1denrollmentpb/enrollment.proto\x12\tfogsum.v1\"\xcc\x03\n" +
+	"\x1denrollmentpb/enrollment.proto\x12\tfogsum.v1\"\x8f\x04\n" +
 	"\x0eRosterProposal\x12\x1e\n" +
 	"\n" +
 	"deployment\x18\x01 \x01(\fR\n" +
@@ -947,14 +1025,20 @@ const file_enrollmentpb_enrollment_proto_rawDesc = "" +
 	"\x10planned_interval\x18\t \x01(\rR\x0fplannedInterval\x122\n" +
 	"\x04kind\x18\f \x01(\x0e2\x1e.fogsum.v1.RosterProposal.KindR\x04kind\x12\x1f\n" +
 	"\vis_relative\x18\r \x01(\bR\n" +
-	"isRelative\"Q\n" +
+	"isRelative\x12A\n" +
+	"\x0fcenter_versions\x18\x0e \x03(\v2\x18.fogsum.v1.CenterVersionR\x0ecenterVersions\"Q\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vKIND_CHANGE\x10\x01\x12\x12\n" +
 	"\x0eKIND_SUPERSEDE\x10\x02\x12\x0e\n" +
 	"\n" +
 	"KIND_RESET\x10\x03J\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\n" +
-	"\x10\vJ\x04\b\v\x10\f\"\xd3\x05\n" +
+	"\x10\vJ\x04\b\v\x10\f\"l\n" +
+	"\rCenterVersion\x12\"\n" +
+	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\rR\aversion\x12\x1d\n" +
+	"\n" +
+	"is_closure\x18\x03 \x01(\bR\tisClosure\"\xd3\x05\n" +
 	"\x0eProposedRoster\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12'\n" +
 	"\x0fneighborhood_id\x18\x02 \x01(\tR\x0eneighborhoodId\x12!\n" +
@@ -993,7 +1077,7 @@ const file_enrollmentpb_enrollment_proto_rawDesc = "" +
 	"\n" +
 	"signed_key\x18\x02 \x01(\fR\tsignedKey\"D\n" +
 	"\x0eWaitingChanges\x122\n" +
-	"\achanges\x18\x01 \x03(\v2\x18.fogsum.v1.WaitingChangeR\achanges\"\xeb\x01\n" +
+	"\achanges\x18\x01 \x03(\v2\x18.fogsum.v1.WaitingChangeR\achanges\"\x90\x02\n" +
 	"\rWaitingChange\x129\n" +
 	"\n" +
 	"operations\x18\x01 \x01(\v2\x19.fogsum.v1.ProposedRosterR\n" +
@@ -1005,7 +1089,8 @@ const file_enrollmentpb_enrollment_proto_rawDesc = "" +
 	"substation\x18\x04 \x01(\tR\n" +
 	"substation\x12#\n" +
 	"\rreplica_count\x18\x05 \x01(\rR\freplicaCount\x12#\n" +
-	"\rundo_interval\x18\x06 \x01(\rR\fundoInterval\"\x82\x02\n" +
+	"\rundo_interval\x18\x06 \x01(\rR\fundoInterval\x12#\n" +
+	"\rcenter_serial\x18\a \x01(\rR\fcenterSerial\"\x82\x02\n" +
 	"\rSignedRosters\x121\n" +
 	"\arosters\x18\x01 \x03(\v2\x17.fogsum.v1.SignedRosterR\arosters\x12\x1b\n" +
 	"\tfog_nodes\x18\x02 \x03(\fR\bfogNodes\x12$\n" +
@@ -1036,37 +1121,39 @@ func file_enrollmentpb_enrollment_proto_rawDescGZIP() []byte {
 }
 
 var file_enrollmentpb_enrollment_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_enrollmentpb_enrollment_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_enrollmentpb_enrollment_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_enrollmentpb_enrollment_proto_goTypes = []any{
 	(RosterProposal_Kind)(0),  // 0: fogsum.v1.RosterProposal.Kind
 	(*RosterProposal)(nil),    // 1: fogsum.v1.RosterProposal
-	(*ProposedRoster)(nil),    // 2: fogsum.v1.ProposedRoster
-	(*LabelChange)(nil),       // 3: fogsum.v1.LabelChange
-	(*ProposedMeter)(nil),     // 4: fogsum.v1.ProposedMeter
-	(*UploadedKey)(nil),       // 5: fogsum.v1.UploadedKey
-	(*WaitingChanges)(nil),    // 6: fogsum.v1.WaitingChanges
-	(*WaitingChange)(nil),     // 7: fogsum.v1.WaitingChange
-	(*SignedRosters)(nil),     // 8: fogsum.v1.SignedRosters
-	(*Split)(nil),             // 9: fogsum.v1.Split
-	(*SignedRoster)(nil),      // 10: fogsum.v1.SignedRoster
-	(*LabelChange_Label)(nil), // 11: fogsum.v1.LabelChange.Label
+	(*CenterVersion)(nil),     // 2: fogsum.v1.CenterVersion
+	(*ProposedRoster)(nil),    // 3: fogsum.v1.ProposedRoster
+	(*LabelChange)(nil),       // 4: fogsum.v1.LabelChange
+	(*ProposedMeter)(nil),     // 5: fogsum.v1.ProposedMeter
+	(*UploadedKey)(nil),       // 6: fogsum.v1.UploadedKey
+	(*WaitingChanges)(nil),    // 7: fogsum.v1.WaitingChanges
+	(*WaitingChange)(nil),     // 8: fogsum.v1.WaitingChange
+	(*SignedRosters)(nil),     // 9: fogsum.v1.SignedRosters
+	(*Split)(nil),             // 10: fogsum.v1.Split
+	(*SignedRoster)(nil),      // 11: fogsum.v1.SignedRoster
+	(*LabelChange_Label)(nil), // 12: fogsum.v1.LabelChange.Label
 }
 var file_enrollmentpb_enrollment_proto_depIdxs = []int32{
-	2,  // 0: fogsum.v1.RosterProposal.rosters:type_name -> fogsum.v1.ProposedRoster
+	3,  // 0: fogsum.v1.RosterProposal.rosters:type_name -> fogsum.v1.ProposedRoster
 	0,  // 1: fogsum.v1.RosterProposal.kind:type_name -> fogsum.v1.RosterProposal.Kind
-	4,  // 2: fogsum.v1.ProposedRoster.joining:type_name -> fogsum.v1.ProposedMeter
-	5,  // 3: fogsum.v1.ProposedRoster.uploaded_keys:type_name -> fogsum.v1.UploadedKey
-	3,  // 4: fogsum.v1.ProposedRoster.labels:type_name -> fogsum.v1.LabelChange
-	11, // 5: fogsum.v1.LabelChange.labels:type_name -> fogsum.v1.LabelChange.Label
-	7,  // 6: fogsum.v1.WaitingChanges.changes:type_name -> fogsum.v1.WaitingChange
-	2,  // 7: fogsum.v1.WaitingChange.operations:type_name -> fogsum.v1.ProposedRoster
-	10, // 8: fogsum.v1.SignedRosters.rosters:type_name -> fogsum.v1.SignedRoster
-	9,  // 9: fogsum.v1.SignedRosters.splits:type_name -> fogsum.v1.Split
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	2,  // 2: fogsum.v1.RosterProposal.center_versions:type_name -> fogsum.v1.CenterVersion
+	5,  // 3: fogsum.v1.ProposedRoster.joining:type_name -> fogsum.v1.ProposedMeter
+	6,  // 4: fogsum.v1.ProposedRoster.uploaded_keys:type_name -> fogsum.v1.UploadedKey
+	4,  // 5: fogsum.v1.ProposedRoster.labels:type_name -> fogsum.v1.LabelChange
+	12, // 6: fogsum.v1.LabelChange.labels:type_name -> fogsum.v1.LabelChange.Label
+	8,  // 7: fogsum.v1.WaitingChanges.changes:type_name -> fogsum.v1.WaitingChange
+	3,  // 8: fogsum.v1.WaitingChange.operations:type_name -> fogsum.v1.ProposedRoster
+	11, // 9: fogsum.v1.SignedRosters.rosters:type_name -> fogsum.v1.SignedRoster
+	10, // 10: fogsum.v1.SignedRosters.splits:type_name -> fogsum.v1.Split
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_enrollmentpb_enrollment_proto_init() }
@@ -1074,14 +1161,14 @@ func file_enrollmentpb_enrollment_proto_init() {
 	if File_enrollmentpb_enrollment_proto != nil {
 		return
 	}
-	file_enrollmentpb_enrollment_proto_msgTypes[1].OneofWrappers = []any{}
+	file_enrollmentpb_enrollment_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_enrollmentpb_enrollment_proto_rawDesc), len(file_enrollmentpb_enrollment_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
