@@ -20,6 +20,7 @@ func TestKeylessSlotOfAResetTakesNoKeyOfTheForgedEpoch(t *testing.T) {
 	n.runIntervals(firstInterval, firstInterval+3)
 
 	n.issueSecondCertificate()
+	clear(g.offsets) // The stub stores them by the epoch's number.
 	reset.Members[0].EpochKey = keys.Public{}
 	g.serveRosters(first, g.signRoster(roster.New(reset, n.entropy)))
 	g.setRoute(0, 1, 2)

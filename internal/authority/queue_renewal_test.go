@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 
 	"fogsum.example/fogsum/internal/authority"
@@ -88,11 +87,10 @@ func TestHoldersThatAMergeHasScatteredStillCount(t *testing.T) {
 		f.applyChanges(repeatRow(60, fmt.Sprintf("add,d%d-%%d,d%[1]d,,f,s0", index))...)
 	}
 	f.applyProposal(f.proposeChanges(rows...), append(repeatRow(12, "move:d%d"), "closure:small")...)
-	limit := roster.ComputeExposureLimit(12)
-	retirements := repeatRow(limit, "retire,small-%d")
-	f.applyChanges(retirements[:1]...)
-	f.requireRefusal(f.proposeChanges(retirements[1:]...), slices.Delete(repeatRow(limit, "holders:d%d"), 0, 1)...)
-	f.applyChanges(retirements[1 : limit-1]...)
+	f.applyChanges("retire,small-0", "retire,small-1")
+	f.requireRefusal(f.proposeChanges("retire,small-2"), "holders:d2")
+	f.now = f.now.Add(53 * day)
+	f.applyChanges("retire,small-2")
 }
 
 func TestBackfillOfAClosureIsADraw(t *testing.T) {

@@ -16,7 +16,7 @@ func (s *Service) signRoute(
 		return nil, nil, err
 	}
 	serial := recipient.GetCenterKeySerial()
-	if interval := state.Metadata.LatestInterval; group != recipient && recipient.FindClosure(interval) != nil {
+	if interval := state.Metadata.LatestInterval; group != recipient && recipient.LimitToOpen(interval+1) <= interval {
 		// No roster names a later key to the meters of a closed neighborhood. One that returns trusts either the key of
 		// the closure or, with a newer deployment file, only later ones. It refuses a section with any other signature,
 		// so the keys take turns by interval.
