@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/text/unicode/norm"
 
 	"fogsum.example/fogsum/cmd/internal/cli"
 	"fogsum.example/fogsum/internal/operator/admin"
 	"fogsum.example/fogsum/internal/operator/inventory"
+	"fogsum.example/fogsum/internal/platform/table"
 )
 
 func init() {
@@ -80,8 +80,11 @@ ratings may use any name that it has had. Earlier totals and roll-ups keep the e
 		if err != nil {
 			return err
 		}
-		name, newName := norm.NFC.String(call.arguments[0]), norm.NFC.String(call.arguments[1])
+		name, newName := table.NormalizeID(call.arguments[0]), table.NormalizeID(call.arguments[1])
 		request, err := directory.PlanRename(name, newName)
+		if err != nil && name != call.arguments[0] { // An earlier release stored the spaces of a new name as typed.
+			request, err = directory.PlanRename(call.arguments[0], newName)
+		}
 		if err != nil {
 			return err
 		}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/text/unicode/norm"
 
 	"fogsum.example/fogsum/cmd/internal/cli"
 	"fogsum.example/fogsum/internal/center/site"
@@ -66,7 +65,7 @@ that it has had. Signatures keep covering its permanent ID, which is its first n
 			return err
 		}
 		defer queue.Close()
-		if err := queue.CheckNameUnused(norm.NFC.String(call.arguments[1])); err != nil {
+		if err := queue.CheckNameUnused(table.NormalizeID(call.arguments[1])); err != nil {
 			return err
 		}
 		return changeSite(call, &rpc.SiteChange{Name: call.arguments[1]}, nil)
@@ -105,7 +104,7 @@ func addSiteFlags(command *cobra.Command) func(operatorCall, *rpc.SiteChange, fu
 		"a `time` (UTC unless it has an offset) or a delay such as 48h (default: the start of the open interval)")
 	return func(call operatorCall, change *rpc.SiteChange, askConfirmation func(string) error) (err error) {
 		for _, name := range []*string{&change.Name, &change.Feeder, &change.Substation} {
-			*name = norm.NFC.String(*name)
+			*name = table.NormalizeID(*name)
 		}
 		if change.Name+change.Feeder+change.Substation == "" {
 			return errors.New("the new name is empty")

@@ -4,6 +4,7 @@ package authority
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -66,16 +67,21 @@ func (k *Check) ReviewProposal(
 	} else if err := b.buildRosters(r.proposal.Rosters); err != nil {
 		return nil, err
 	}
-	unregistered := enrollmentpb.NeighborhoodErrors{}
+	failures := enrollmentpb.NeighborhoodErrors{}
+	for _, c := range b.changeByNumber {
+		if c.labelProblem != nil && c.findLastOpenRoster().LabelCount == 0 {
+			failures[c.proposed.NeighborhoodId] = fmt.Errorf("%w: %w", enrollmentpb.ErrLabelsRefused, c.labelProblem)
+		}
+	}
 	r.summary.addBatch(b)
 	for _, violation := range r.summary.violations {
 		if violation.Rule == RuleRegistry {
-			unregistered[violation.NeighborhoodID] = errors.New(violation.Detail)
+			failures[violation.NeighborhoodID] = errors.New(violation.Detail)
 		}
 		warnings = append(warnings, "the authority signs this only with the exception "+violation.String())
 	}
-	if len(unregistered) > 0 {
-		return nil, unregistered
+	if len(failures) > 0 {
+		return nil, failures
 	}
 	return append(warnings, r.summary.listWarnings()...), nil
 }

@@ -3,8 +3,11 @@ package authority_test
 // A home keeps its label through swaps, undos and files of any size.
 
 import (
+	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -15,6 +18,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/partition"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 	"fogsum.example/fogsum/internal/protocol/wire"
+	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 // planLabelRows takes rows of action, meter, neighborhood, replaces and phase.
@@ -138,4 +142,51 @@ func TestUndoneMergeKeepsSubtotalsAndReactiveEnergy(t *testing.T) {
 	if !f.findRoster("n").HasReactive {
 		t.Error("the reactive energy has ended")
 	}
+}
+
+// endSubtotalsBySwaps leaves phase A with 99 established meters.
+func (f labelFixture) endSubtotalsBySwaps() {
+	f.enablePhases()
+	var swaps []string
+	for index := range 11 {
+		swaps = append(swaps, fmt.Sprintf("swap,new-%d,,m-%[1]d,", 3*index))
+	}
+	signed, _ := f.requireSignature(f.proposeLabelRows(swaps...))
+	f.applySigned(signed)
+	f.requireLabels(3, "none", nil)
+}
+
+func (f labelFixture) planExportOfSwappedMeters() *enrollment.Plan {
+	members := f.findRoster("n").ListRemainingMembers()
+	return f.planExport("phase", func(slot int) string {
+		_, number, _ := strings.Cut(members[slot].ID, "-")
+		return cyclePhases(schemetest.Must(strconv.Atoi(number)))
+	})
+}
+
+func TestLabelsThatTheRuleRefusesLeaveTheQueue(t *testing.T) {
+	f := newLabelFixture(t)
+	f.endSubtotalsBySwaps()
+	if queue := f.fleet.Queue.RemoveApplied(f.fleet.Rosters); len(queue) > 0 {
+		t.Errorf("the queue is %v, expected nothing", queue)
+	}
+	f.enableCheck(filepath.Join(f.authorityPath, "archive"))
+	plan := f.planExportOfSwappedMeters()
+	if f.requireText(plan.Warnings, "99 established meters"); len(plan.Queue)+plan.RosterCount > 0 {
+		t.Errorf("the plan has %d rosters and the queue %v, expected neither", plan.RosterCount, plan.Queue)
+	}
+}
+
+func TestRefusedLabelsLeaveTheQueueWithoutTheArchive(t *testing.T) {
+	f := newLabelFixture(t)
+	f.endSubtotalsBySwaps()
+	f.enableCheck("")
+	plan := f.planExportOfSwappedMeters()
+	f.applyProposal(plan.Proposal)
+	knownbug.Expect(t, "refused-labels-stay-queued", "stay in the queue", func() error {
+		if len(plan.Queue.RemoveApplied(f.fleet.Rosters)) > 0 {
+			return errors.New("the refused labels stay in the queue")
+		}
+		return nil
+	})
 }

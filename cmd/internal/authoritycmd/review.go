@@ -8,6 +8,7 @@ import (
 
 	"fogsum.example/fogsum/cmd/internal/cli"
 	"fogsum.example/fogsum/internal/authority"
+	"fogsum.example/fogsum/internal/platform/table"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
 )
 
@@ -25,7 +26,11 @@ func addReview(command *cobra.Command, showsDetails *bool, run func(*authority.R
 			if err != nil {
 				return err
 			}
+			exception.NeighborhoodID = table.NormalizeID(exception.NeighborhoodID)
 			decisions.Exceptions = append(decisions.Exceptions, exception)
+		}
+		for index, id := range decisions.OmittedIDs {
+			decisions.OmittedIDs[index] = table.NormalizeID(id)
 		}
 		if *showsDetails {
 			decisions.Details = command.OutOrStdout()

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"fogsum.example/fogsum/internal/center/site"
+	"fogsum.example/fogsum/internal/platform/table"
 )
 
 // filterParameters may be repeated, and select the union of what they name.
@@ -81,13 +82,17 @@ type nameFilter map[string]bool
 func newNameFilter(names []string) nameFilter {
 	filter := nameFilter{}
 	for _, name := range names {
-		filter[name] = false
+		filter[table.NormalizeID(name)] = false
 	}
 	return filter
 }
 
 // markMatch records that name exists, and reports whether it was requested.
 func (f nameFilter) markMatch(name string) bool {
+	if len(f) == 0 {
+		return false
+	}
+	name = table.NormalizeID(name)
 	_, isRequested := f[name]
 	if isRequested {
 		f[name] = true

@@ -7,10 +7,11 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/client"
+	"fogsum.example/fogsum/internal/platform/table"
 )
 
 func (s *server) serveMeter(c *call) error {
-	meterID := c.parameters.Get("id")
+	meterID := table.NormalizeID(c.parameters.Get("id"))
 	if meterID == "" {
 		return newParameterError("id is empty, expected the ID of a meter")
 	}

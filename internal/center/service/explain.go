@@ -177,6 +177,7 @@ func (s *Service) Explain(
 		explainSupply(record, response)
 		response.Detail += " " + s.describeProvisional(record)
 	}
+	s.explainRefusal(reader, group, record, r, response)
 	return response, explainReactive(reader, record, r, response)
 }
 

@@ -15,7 +15,7 @@ func TestEveryNameOfANeighborhoodResolves(t *testing.T) {
 		Neighborhood: &rpc.Neighborhood{Id: "elm"},
 		SiteChanges:  []*rpc.SiteChange{{Name: "elm"}, {FirstInterval: 5, Name: "Elm Park"}},
 	}}}
-	if ids := fmt.Sprint(topology.ResolveNames([]string{"Elm Park", "elm", "new"})); ids != "[elm elm new]" {
+	if ids := fmt.Sprint(topology.ResolveNames([]string{"Elm\u00a0 Park", "elm", "new"})); ids != "[elm elm new]" {
 		t.Errorf("IDs are %s, expected [elm elm new]", ids)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fogsum.example/fogsum/internal/center/site"
+	"fogsum.example/fogsum/internal/platform/table"
 	"fogsum.example/fogsum/internal/protocol/clusterversion"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
@@ -24,6 +25,9 @@ func (t Topology) FindNeighborhood(name string) (*rpc.NeighborhoodStatus, error)
 		}) {
 			return status, nil
 		}
+	}
+	if normalized := table.NormalizeID(name); normalized != name {
+		return t.FindNeighborhood(normalized)
 	}
 	return nil, fmt.Errorf("neighborhood %q does not exist", name)
 }

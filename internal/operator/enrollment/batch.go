@@ -169,6 +169,9 @@ func (b *batch) proposeRosters(fogByName map[string]uint32) error {
 			b.warnings = append(b.warnings, warnings...)
 			return err
 		}
+		if b.dropRefusedLabels(failures) {
+			continue
+		}
 		failedIDs := slices.Sorted(maps.Keys(failures))
 		for _, id := range failedIDs {
 			n, kind := b.planner.neighborhoods[id], "the waiting change"
@@ -186,6 +189,21 @@ func (b *batch) proposeRosters(fogByName map[string]uint32) error {
 			return b.describeRefusal(failures, isRefused)
 		}
 	}
+}
+
+// dropRefusedLabels takes the labels that failures refuse out of the queue, and reports whether there are any.
+func (b *batch) dropRefusedLabels(failures enrollmentpb.NeighborhoodErrors) (hasDropped bool) {
+	for _, n := range b.neighborhoods {
+		if err := failures[n.id]; errors.Is(err, enrollmentpb.ErrLabelsRefused) && n.waiting.Operations.Labels != nil {
+			n.waiting.Operations.Labels, hasDropped = nil, true
+			b.labelNotes = append(b.labelNotes,
+				labelNote{summaryNoneAfter + summaryTooSmall, fmt.Sprintf("in %q, %v", n.id, err)})
+		}
+	}
+	b.queue = slices.DeleteFunc(b.queue, func(waiting *enrollmentpb.WaitingChange) bool {
+		return !waiting.Operations.HasOperations()
+	})
+	return hasDropped
 }
 
 // describeRefusal names the remedy if a change of the neighborhoods in isRefused was waiting before the command.

@@ -20,6 +20,7 @@ import (
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/operator/admin"
 	"fogsum.example/fogsum/internal/operator/inventory"
+	"fogsum.example/fogsum/internal/platform/table"
 	"fogsum.example/fogsum/internal/protocol/clusterversion"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/identity"
@@ -337,7 +338,12 @@ func (p *planner) applySettings(n *neighborhood) {
 	}
 }
 
-func (p *planner) resolveName(name string) (id string) { return cmp.Or(p.idByName[name], name) }
+func (p *planner) resolveName(name string) (id string) {
+	if id := p.idByName[name]; id != "" {
+		return id
+	}
+	return cmp.Or(p.idByName[table.NormalizeID(name)], name)
+}
 
 func (p *planner) findEnrolled(name string) (*neighborhood, error) {
 	n := p.neighborhoods[p.resolveName(name)]

@@ -5,9 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"unicode"
-
-	"golang.org/x/text/unicode/norm"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/platform/table"
@@ -171,20 +168,7 @@ func parseKey(row table.Row) (key keys.Public, err error) {
 	return key, roster.ValidateKey(key)
 }
 
-// getID returns the value of column in one form for all that look the same: with
-// composed accents and single ordinary spaces.
-func getID(row table.Row, column string) string { return normalizeID(row.Text(column)) }
-
-func normalizeID(text string) string {
-	id := norm.NFC.String(text)
-	isSpace := func(character rune) bool {
-		return character == ' ' || character > unicode.MaxASCII && unicode.IsSpace(character)
-	}
-	if strings.ContainsFunc(id, isSpace) {
-		return strings.Join(strings.FieldsFunc(id, isSpace), " ")
-	}
-	return id
-}
+func getID(row table.Row, column string) string { return table.NormalizeID(row.Text(column)) }
 
 func checkID(column, id string) error {
 	if id == "" {

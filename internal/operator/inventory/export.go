@@ -24,7 +24,7 @@ func ReadExport(path, keysPath string) (*ChangeFile, error) {
 	format := changeFormat
 	format.HandleMalformedRow = func(err error, cells []string) {
 		for index, cell := range cells {
-			cells[index] = normalizeID(cell)
+			cells[index] = table.NormalizeID(cell)
 		}
 		file.MalformedRows = append(file.MalformedRows, MalformedRow{err, cells})
 	}

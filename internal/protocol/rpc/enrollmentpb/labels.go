@@ -1,6 +1,7 @@
 package enrollmentpb
 
 import (
+	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -57,3 +58,6 @@ func ListLabelChanges(labels, former roster.Labels, members []roster.Member) *La
 func (proposed *ProposedRoster) HasOperations() bool {
 	return len(proposed.Joining)+len(proposed.LeavingIds) > 0 || proposed.Rotate || proposed.Labels != nil
 }
+
+// ErrLabelsRefused is the planner's error for labels that would begin subtotals, and that the rule groups refuses.
+var ErrLabelsRefused = errors.New("the rule groups refuses its labels")
