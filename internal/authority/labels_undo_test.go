@@ -123,6 +123,19 @@ func TestInverseOfASignedLabelChangeWaits(t *testing.T) {
 	}
 }
 
+// The mistaken epoch replaces the only one that has the retired meter's label.
+func TestInverseOfASignedRetirementKeepsItsLabel(t *testing.T) {
+	f := newLabelFixture(t)
+	f.extraLead = day
+	f.enablePhases()
+	f.extraLead = 12 * time.Hour
+	mistaken, _ := f.requireSignature(f.proposeLabelRows("retire,m-3", "label,m-0,,,L2"))
+	f.proposeLabelRows("add,m-3,n", "label,m-0,,,L1")
+	f.applySigned(mistaken)
+	f.applyProposal(f.planRenewal(0).Proposal)
+	f.requireLabels(4, "phase A, B, C", map[string]string{"m-0": "A", "m-3": "A"})
+}
+
 func TestUndoneMergeKeepsSubtotalsAndReactiveEnergy(t *testing.T) {
 	f := newLabelFixture(t)
 	f.enablePhases()

@@ -127,20 +127,24 @@ func (p *planner) planLabels(neighborhoods []*neighborhood) (notes []labelNote, 
 }
 
 // diffLabels returns the change that gives members their labels, whether or not the waiting change of n is signed. The
-// center's roster lacks that change, so a label that undoes it would be no difference from that roster.
+// center's roster lacks that change, so a label that undoes it, or that of a meter whose retirement is undone, would be
+// no difference from that roster.
 func (p *planner) diffLabels(n *neighborhood, labels roster.Labels, members []roster.Member) *enrollmentpb.LabelChange {
 	waiting := n.waiting.Operations.Labels
-	if waiting == nil {
+	if waiting == nil && (len(n.joining) == 0 || labels.Kind == partition.None) {
 		return enrollmentpb.DiffLabels(labels, n.latest, members)
 	}
-	if labels.DescribeChange(n.getLabels(), members) != "" {
+	if waiting != nil && labels.DescribeChange(n.getLabels(), members) != "" {
 		n.waiting.UndoInterval = p.PlannedInterval
 	}
 	unchanged := n.latest.GetLabels()
-	if partition.Kind(waiting.Kind) != unchanged.Kind {
+	if n.getLabels().Kind != unchanged.Kind {
 		clear(unchanged.ByID)
 	}
-	for _, label := range waiting.Labels {
+	for id := range n.joining {
+		delete(unchanged.ByID, id)
+	}
+	for _, label := range waiting.GetLabels() {
 		for _, id := range label.MeterIds {
 			delete(unchanged.ByID, id)
 		}
