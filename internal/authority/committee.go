@@ -179,14 +179,15 @@ func (c *change) checkScatteredHolders() {
 		source := r.getNeighborhood(number)
 		for _, committee := range source.history.GetCommittees() {
 			holders, erasure := roster.ParseKeys(committee.HolderKeys), r.findErasureInterval(committee.ExpiryInterval)
-			if c.violatesRule(RuleHolders) || c.firstInterval >= erasure || !slices.ContainsFunc(holders, c.isRetiring) {
+			if c.violatesRule(RuleHolders) || c.firstInterval >= erasure ||
+				!slices.ContainsFunc(holders, c.isRetiring) {
 				continue
 			}
 			size, retired := int(getCommitteeSize(committee)), slices.DeleteFunc(holders, r.staysEnrolled)
 			if limit := roster.ComputeExposureLimit(size); len(retired) >= limit {
-				c.report(RuleHolders, "%d of the %d share holders of a committee of %q would be retired, expected under "+
-					"%d until %s", len(retired), size, source.schedule.GetLatest().NeighborhoodID, limit,
-					r.formatInterval(erasure))
+				c.report(RuleHolders, "%d of the %d share holders of a committee of %q would be retired, "+
+					"expected under %d until %s", len(retired), size, source.schedule.GetLatest().NeighborhoodID,
+					limit, r.formatInterval(erasure))
 			}
 		}
 	}

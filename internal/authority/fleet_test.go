@@ -77,7 +77,9 @@ func newLiveFleet(t *testing.T, seed uint64) *liveFleet {
 // addMeter manufactures the meter that fixture.planChanges enrolls for the row "add,ID".
 func (l *liveFleet) addMeter(id string) {
 	key := deriveKey("add", id)
-	m := &liveMeter{id: id, key: key.Public(), storage: meter.NewMemoryStorage(), linkKeys: map[uint32]*keys.Symmetric{}}
+	m := &liveMeter{
+		id: id, key: key.Public(), storage: meter.NewMemoryStorage(), linkKeys: map[uint32]*keys.Symmetric{},
+	}
 	schemetest.Must(meter.GenerateIdentity(m.storage, l.fleet.Deployment.Root.ComputeID(),
 		bytes.NewReader(slices.Concat(key.Bytes(), deriveKey(m.key).Bytes()))))
 	l.meters = append(l.meters, m)
@@ -208,11 +210,13 @@ func (l *liveFleet) getTime(m *liveMeter) meter.Time {
 func (l *liveFleet) runMeter(m *liveMeter, end time.Time, out *meter.Output) {
 	for {
 		l.requireSuccess(m.Tick(l.getTime(m), out))
-		for index := 0; index < len(out.Datagrams); index++ {
-			if index > maxExchangeCount {
-				l.Fatalf("meter %s has sent %d datagrams without a pause", m.id, index)
+		for count := 0; len(out.Datagrams) > 0; count++ {
+			if count > maxExchangeCount {
+				l.Fatalf("meter %s has sent %d datagrams without a pause", m.id, count)
 			}
-			l.replyToDatagram(m, out.Datagrams[index], out)
+			datagram := out.Datagrams[0]
+			out.Datagrams = out.Datagrams[1:]
+			l.replyToDatagram(m, datagram, out)
 		}
 		for _, event := range out.Events {
 			if event.Kind == meter.EventRefused {
@@ -284,7 +288,8 @@ func (l *liveFleet) requireTotals() {
 		l.requireSuccess(m.Record(l.getTime(m), meter.Reading{Interval: interval, Duration: timing.Interval}, out))
 		l.runMeter(m, end, out)
 		l.requireSuccess(m.CheckInvariants())
-		if r := l.findEnrollment(m, interval); r != nil && m.includedInterval != interval && !l.placeholderSeeds[r.Seed] {
+		if r := l.findEnrollment(m, interval); r != nil && m.includedInterval != interval &&
+			!l.placeholderSeeds[r.Seed] {
 			l.Fatalf("epoch %d of %s lacks meter %s in interval %d; its last refusal is %v",
 				r.Epoch, r.NeighborhoodID, m.id, interval, m.lastRefusal)
 		}

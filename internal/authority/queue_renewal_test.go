@@ -74,7 +74,8 @@ func TestArchiveThatLacksAnyAppliedRosterSignsNothing(t *testing.T) {
 func TestSummaryNamesEveryNewNeighborhood(t *testing.T) {
 	t.Parallel()
 	f := newEmptyFixture(t)
-	_, diff := f.requireSignature(f.proposeChanges(repeatRow(5, "add,m%d,n%[1]d,,f,s0")...), repeatRow(5, "size:n%d")...)
+	_, diff := f.requireSignature(f.proposeChanges(repeatRow(5, "add,m%d,n%[1]d,,f,s0")...),
+		repeatRow(5, "size:n%d")...)
 	f.requireText(diff, `installed at homes: 5 ("n0", "n1", "n2", "n3", "n4")`)
 }
 

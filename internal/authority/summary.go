@@ -99,7 +99,8 @@ func (s *summary) addBatch(b *batch) {
 		c := b.changeByNumber[number]
 		if c.waitsForDraw && c.epoch == nil {
 			s.delayedRenewals = append(s.delayedRenewals, fmt.Sprintf("that of %q must be signed between %s and %s",
-				c.proposed.NeighborhoodId, b.formatInterval(c.findNextDraw()), b.formatInterval(c.center.ExpiryInterval)))
+				c.proposed.NeighborhoodId, b.formatInterval(c.findNextDraw()),
+				b.formatInterval(c.center.ExpiryInterval)))
 		}
 		if c.labelProblem != nil {
 			s.labelProblems = append(s.labelProblems,

@@ -15,7 +15,7 @@ func (a *archive) recordVersion(number, version uint32) {
 	a.VersionByNumber[number] = version
 }
 
-// checkCenterVersions fails if the center holds a roster that the archive lacks, in a neighborhood outside the proposal.
+// checkCenterVersions fails if the center holds a roster that the archive lacks, outside the proposal.
 func (r *Review) checkCenterVersions() error {
 	if r.isReset() {
 		return nil

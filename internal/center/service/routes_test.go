@@ -147,7 +147,8 @@ func TestForwardRouteOfAClosedNeighborhoodIsSignedUnderEachLaterKey(t *testing.T
 		c.SetClock(freeze.Interval, time.Minute)
 		centertest.RequireOK(c.RunOperation(1, 1, freeze))
 		centertest.RequireOK(c.RunOperation(1, 1, publishes[index]))
-		route := schemetest.Must(roster.ParseRoute(c.RunOperation(0, 0, &rpc.LocateMeter{MeterKey: member.Key[:]}).Route))
+		result := c.RunOperation(0, 0, &rpc.LocateMeter{MeterKey: member.Key[:]})
+		route := schemetest.Must(roster.ParseRoute(result.Route))
 		center := c.Deployment.ListCenterKeys()[route.KeySerial]
 		isUsed[route.KeySerial] = route.Verify(c.Deployment.ID, []ed25519.PublicKey{center.Signing[:]}) == nil
 	}

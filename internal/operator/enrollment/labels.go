@@ -287,9 +287,10 @@ func (n *neighborhood) assignLabels(
 	return labels, note
 }
 
-// dealLabels adds the meters with ids to labels, whose sizes it updates. A meter with several phases takes the phase that
-// has the fewest such meters, which hides no imbalance. Any other takes a label that has lost a meter, because an export
-// shows a swap only as a removal and a join. Failing that, the phases take turns, and the largest tariff class takes all.
+// dealLabels adds the meters with ids to labels, whose sizes it updates. A meter with several phases takes the phase
+// that has the fewest such meters, which hides no imbalance. Any other takes a label that has lost a meter, because an
+// export shows a swap only as a removal and a join. Failing that, the phases take turns, and the largest tariff class
+// takes all.
 func (n *neighborhood) dealLabels(labels roster.Labels, sizes map[string]int, ids []string) {
 	if len(ids) == 0 {
 		return

@@ -61,7 +61,8 @@ func PlanSync(
 	}
 	p := &syncPlanner{
 		changePlanner: base, isUnchanged: make([]bool, export.Count()),
-		doubtfulRows: map[string]string{}, lostCounts: map[*neighborhood]int{}, rowCounts: export.CountNeighborhoodRows(),
+		doubtfulRows: map[string]string{}, lostCounts: map[*neighborhood]int{},
+		rowCounts: export.CountNeighborhoodRows(),
 	}
 	p.applyDeferredRow = func(n *neighborhood, index int) {
 		row := export.Get(index)

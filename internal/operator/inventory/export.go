@@ -81,8 +81,9 @@ func (f *ChangeFile) mergeTariffClasses(index int, first, later Change) string {
 	class := cmp.Or(first.Labels.TariffClass, later.Labels.TariffClass)
 	if other := later.Labels.TariffClass; other != "" && !strings.EqualFold(class, other) {
 		f.hasTariffConflict[index] = true
-		f.LabelConflicts = append(f.LabelConflicts, fmt.Sprintf("%s rows %d and %d: meter %q has tariff_class %.40q and "+
-			"%.40q, so both are ignored", f.Path, first.RowNumber, later.RowNumber, first.Meter, class, other))
+		f.LabelConflicts = append(f.LabelConflicts, fmt.Sprintf("%s rows %d and %d: meter %q has tariff_class "+
+			"%.40q and %.40q, so both are ignored", f.Path, first.RowNumber, later.RowNumber, first.Meter,
+			class, other))
 	}
 	if f.hasTariffConflict[index] {
 		return ""

@@ -85,7 +85,7 @@ func (s *source) readRows(text io.Reader, f Format, visit func(Row) error) error
 	}
 }
 
-// checkJoinedRows fails if two stray quotes have made one cell of several rows. At least two of the lines of r then have
+// checkJoinedRows fails if two stray quotes have made one cell of several rows. At least two lines of r then have
 // a field for each known column. A comma in free text does not count, because a space follows it.
 func (r Row) checkJoinedRows() error {
 	if !slices.ContainsFunc(r.fields, func(field string) bool { return strings.Contains(field, "\n") }) {
