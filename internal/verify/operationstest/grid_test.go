@@ -115,7 +115,7 @@ func TestRenewalCanBeAmendedAndAMergeUndone(test *testing.T) {
 	t.checkGridTotals(
 		membershipChange{"swap.proposal", map[string][]string{"elm": listMeters("elm", 41, 7)}},
 		membershipChange{"second-merge.proposal", map[string][]string{
-			"yew": nil, "ash": append(listMeters("ash", 10), listMeters("yew", 10)...),
+			"oak": nil, "yew": append(listMeters("oak", 10), listMeters("yew", 10)...),
 		}},
 		membershipChange{"undo.proposal", nil}, membershipChange{"merge.proposal", nil})
 }

@@ -12,9 +12,11 @@ until fogsum roster change undo.csv --from 18s --output undo.proposal; do sleep 
 sign_and_apply undo.proposal --except={move,peers,size,holders}:{oak,ash}
 
 fogsum roster renew --from 1h --output renewal.proposal
-sign_and_apply renewal.proposal
-fogsum neighborhood merge yew --into ash --from 30s --output second-merge.proposal
-sign_and_apply second-merge.proposal --except={move,peers,holders}:ash --except closure:yew
+sign_and_apply renewal.proposal --omit oak
+# The keys of a renewal serve no other neighborhood, because meters that have installed it would refuse that.
+if fogsum neighborhood merge yew --into oak --from 30s --output refused.proposal; then exit 1; fi
+fogsum neighborhood merge oak --into yew --from 30s --output second-merge.proposal
+sign_and_apply second-merge.proposal --except={move,peers,holders}:yew --except closure:oak
 fogsum-trial keygen elm-41 >keys.csv
 fogsum authority register authority keys.csv --manufacturer trial
 printf '%s\n' action,meter,replaces swap,elm-41,elm-7 >swap.csv
