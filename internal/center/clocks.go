@@ -33,6 +33,10 @@ func (s *clockServer) ReadClocks(
 	}
 	response := s.clock.ReadClocks()
 	response.LatestClusterVersion, response.HasKeys = uint32(clusterversion.Latest), s.keys.hasKeys.Load()
+	response.ServiceState = &rpc.ServiceState{
+		MayServe:  s.getState().CountFogNodes() > 0 && s.checkNotDrill() == nil && s.checkNotSuperseded() == nil,
+		HasLeader: s.raft.Status().HasLeader,
+	}
 	response.Storage = s.service.GetStorage(s.config.Node)
 	response.Measurements, response.MeasurementRevision = s.service.ListMeasurements(request.MeasurementRevision)
 	response.ClockNotices, response.ClockNoticeRevision = s.service.ListClockNotices(request.ClockNoticeRevision)
