@@ -70,7 +70,7 @@ func newBackupListCommand() *cobra.Command {
 		Short: "List an archive's snapshots, operator changes and last entry, with their log indexes",
 		Long: `List an archive's snapshots, operator changes and last entry, with their log indexes, which
 "fogsum center restore --until" takes. It reads the directory, and needs no center.
-A listed change may have been rejected. The exit status is 1 if the latest log is damaged.`,
+A listed change may have been rejected. The exit status is 1 if damage would fail a restore.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return restore.WriteListing(command.OutOrStdout(), arguments[0])

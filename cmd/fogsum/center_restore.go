@@ -8,6 +8,8 @@ import (
 	"os"
 	"os/user"
 	"path/filepath"
+	"regexp"
+	"strconv"
 	"strings"
 	"time"
 
@@ -59,8 +61,8 @@ Every API token is revoked, unless you pass --keep-tokens.`,
 	addresses := flags.StringSlice("centers", nil, "[SITE=]HOST[:PORT] of each node of the new center")
 	stoppedText := flags.String("stopped-at", "", "a `time` (UTC unless stated) after which the previous center "+
 		"had no quorum; required for a backup file, and by default that of an archive's last entry")
-	flags.Uint64Var(&options.UntilIndex, "until", 0, "undo the changes after this log `index`, other than rosters, "+
-		"new definitions and outcomes; see fogsum backup list")
+	untilText := flags.String("until", "", "undo the changes after this `[GENERATION:]INDEX` of fogsum backup list, "+
+		"other than rosters, new neighborhoods and outcomes")
 	flags.Uint64Var(&options.AfterHistory, "after-history", 0,
 		"the `history` of an earlier restore that the source does not know, as an error message names it")
 	flags.BoolVar(&options.KeepsTokens, "keep-tokens", false,
@@ -70,7 +72,7 @@ Every API token is revoked, unless you pass --keep-tokens.`,
 	flags.StringArrayVar(&options.SegmentParents, "segments", nil, "an old data `directory`, archive or backup "+
 		"directory whose segments/ may have totals that the source lacks; repeat it for each")
 	rosterPaths := flags.StringArray("rosters", nil,
-		"a signed `file` that was applied after a backup file; repeat it for each, in the order of their application")
+		"a signed `file` that the source lacks; repeat it for each, in the order of their application")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if options.SignedFiles, err = readSignedFiles(*rosterPaths); err != nil {
 			return err
@@ -80,8 +82,10 @@ Every API token is revoked, unless you pass --keep-tokens.`,
 				return fmt.Errorf("--stopped-at: %w", err)
 			}
 		}
-		if flags.Changed("until") && options.UntilIndex == 0 {
-			return errors.New("--until is 0, expected a log index from fogsum backup list")
+		if flags.Changed("until") {
+			if options.UntilGeneration, options.UntilIndex, err = parseUntil(*untilText); err != nil {
+				return err
+			}
 		}
 		options.User = describeLocalUser()
 		var result *restore.Result
@@ -103,6 +107,20 @@ Every API token is revoked, unless you pass --keep-tokens.`,
 		return err
 	}
 	return command
+}
+
+var untilPattern = regexp.MustCompile(`^(?:([1-9]\d{0,5}):)?(\d+)$`)
+
+// parseUntil returns the generation 0 if text has none.
+func parseUntil(text string) (generation int, index uint64, err error) {
+	if match := untilPattern.FindStringSubmatch(text); match != nil {
+		generation, _ = strconv.Atoi(match[1]) // It is empty or valid.
+		index, err = strconv.ParseUint(match[2], 10, 64)
+	}
+	if index == 0 || err != nil {
+		return 0, 0, fmt.Errorf("--until is %s, expected a log index from fogsum backup list, or GENERATION:INDEX", text)
+	}
+	return generation, index, nil
 }
 
 // describeLocalUser returns user@host. A part that the system does not state is empty.

@@ -2,6 +2,7 @@
 // It needs none of the center's secrets, and interprets no command. docs/restore.md has the layout:
 //
 //	archive.yaml                 the center that the archive follows
+//	end                          the last entry that it has reported
 //	restores.yaml                the highest history that a restore from this directory has used
 //	NUMBER-CLUSTER/              a generation: the life of the center between two restores
 //	NUMBER-CLUSTER/INDEX.backup  a snapshot that includes the entries up to INDEX
@@ -74,7 +75,9 @@ type Catalog struct {
 	// Generations ascend by Number.
 	Generations []*Generation
 	state       stateFile
-	path        string
+	// end is read before the files are listed, so that a running archive has at least that entry.
+	end  Position
+	path string
 }
 
 // ReadCatalog lists the archive at path, which may be running.
@@ -85,6 +88,10 @@ func ReadCatalog(path string) (*Catalog, error) {
 	}
 	if err := yamlfile.CheckVersion(c.state.FormatVersion, formatVersion); err != nil {
 		return nil, fmt.Errorf("%s: %w", filepath.Join(path, stateName), err)
+	}
+	var err error
+	if c.end, err = readEnd(path); err != nil {
+		return nil, err
 	}
 	entries, err := os.ReadDir(path)
 	for _, entry := range entries {

@@ -290,9 +290,9 @@ func (s *store) appendBatch(batch *rpc.LogBatch) (err error) {
 		t.recordCommand(command)
 	}
 	if t.writer.size >= maxLogFileBytes {
-		return t.closeWriter()
+		err = t.closeWriter()
 	}
-	return nil
+	return errors.Join(err, s.recordEnd())
 }
 
 func insertSorted(indexes []uint64, index uint64) []uint64 {
@@ -339,7 +339,7 @@ func (s *store) addSnapshot(
 	s.manifests[g.GetSnapshotPath(summary.Index)] = manifest{Manifest: listed}
 	g.SnapshotIndexes = insertSorted(g.SnapshotIndexes, summary.Index)
 	t.snapshotIndex, t.snapshotTime, t.logBytes = summary.Index, time.Now(), 0
-	return summary.Index, s.catalog.deleteExpired(snapshotCount)
+	return summary.Index, errors.Join(s.recordEnd(), s.catalog.deleteExpired(snapshotCount))
 }
 
 // checkLineage fails unless next, a snapshot of cluster, follows the latest one of that cluster. After a gap in the

@@ -134,12 +134,20 @@ func ReadBackupAddresses(source io.Reader) (addresses []string, err error) {
 // After any error, the node cannot be
 // opened with part of the backup, and Restore can be repeated.
 func Restore(config Config, source io.Reader, mark func(tx Transaction, index uint64) error) error {
+	return RestoreAbove(config, source, 0, mark)
+}
+
+// RestoreAbove is Restore for a cluster whose log must also start well above usedIndex.
+func RestoreAbove(
+	config Config, source io.Reader, usedIndex uint64, mark func(tx Transaction, index uint64) error,
+) error {
 	return initializeDatabase(config, func(d *database) error {
 		tables, original, err := d.stageStream(source)
 		if err != nil {
 			return err
 		}
-		checkpoint := core.NewInitialCheckpoint(rand.Uint64()|1, original.Index+restoreIndexGap, config.Peers)
+		firstIndex := max(original.Index, usedIndex) + restoreIndexGap
+		checkpoint := core.NewInitialCheckpoint(rand.Uint64()|1, firstIndex, config.Peers)
 		// The restore is incomplete until the membership is committed, after the writes of mark.
 		if err := tables.install(&rpc.RaftCheckpoint{
 			Index: checkpoint.Index, Term: checkpoint.Term,

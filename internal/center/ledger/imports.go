@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"fogsum.example/fogsum/internal/center/site"
+	"fogsum.example/fogsum/internal/protocol/clusterversion"
+	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
@@ -68,6 +70,9 @@ func (i outcomeImport) importOutcome(item *ledgerpb.ImportedOutcome) error {
 		return err
 	}
 	i.importDiagnosis(group, item)
+	if record.Status == outcome.Published && i.HasVersion(clusterversion.V6) {
+		group.raisePassed(item.Interval) // Self-repair moves only the replicas of a mesh that has reported.
+	}
 	if group.State.IsSettled(item.Interval) {
 		group.HeldCount--
 	}

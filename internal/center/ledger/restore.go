@@ -9,7 +9,6 @@ package ledger
 //   - No token of the backup is valid, because any may have been revoked since, unless the operator knows better.
 
 import (
-	"cmp"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -93,8 +92,8 @@ type Restoration struct {
 	// LaterChanges are those that the previous center accepted after the restored state, in order. Restore
 	// takes their rosters and their new definitions, because meters never return to an earlier roster.
 	LaterChanges []*rpc.ApplyRequest
-	// Later is the state after LaterChanges, or nil if that is unknown.
-	Later *State
+	// LaterStates has the last state of each center that has accepted LaterChanges, if they are known.
+	LaterStates []*State
 	// AwaitsChanges means that calls of AddRestoredChange follow, and then one of ExpireRestored.
 	AwaitsChanges bool
 	// HasEveryChange means that the state has the rosters and routes that the meters hold.
@@ -113,7 +112,10 @@ func (l *Ledger) Restore(tx keyvalue.Transaction, restoration Restoration) (*Res
 		return nil, err
 	}
 	return l.runUpdate(tx, func(u *update) error {
-		version := max(u.GetVersion(), cmp.Or(restoration.Later, u.State).GetVersion()) // No finalization is undone.
+		version := u.GetVersion()
+		for _, later := range restoration.LaterStates { // A finalization cannot be undone.
+			version = max(version, later.GetVersion())
+		}
 		if err := (migration{u}).convertRecords(uint32(version)); err != nil {
 			return err
 		}
@@ -189,14 +191,8 @@ func (u *update) finishRestore(restoration Restoration) error {
 	u.Metadata.IsRestorePending, u.Metadata.StoppedBefore = true, heldBefore
 	u.Metadata.HasUndoneChanges = u.Metadata.HasUndoneChanges && restoration.HasEveryChange
 	u.holdIntervals(heldBefore) // A reset in a later change would withhold the frozen totals.
-	var fogNodes []*rpc.FogNode // A new mesh can have the replicas of any earlier change.
-	for _, change := range restoration.LaterChanges {
-		fogNodes = append(fogNodes, change.FogNodes...)
-		if err := u.restoreChange(&rpc.ApplyRequest{
-			FogNodes: fogNodes, Meshes: change.Meshes, Neighborhoods: change.Neighborhoods, Rosters: change.Rosters,
-		}, restoration.Later); err != nil {
-			return err
-		}
+	if err := u.restoreLaterChanges(restoration); err != nil {
+		return err
 	}
 	if !restoration.AwaitsChanges {
 		u.holdStoppedIntervals()

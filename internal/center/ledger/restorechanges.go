@@ -4,12 +4,16 @@ package ledger
 // they need. Invariant: no such roster is judged by the time or the cluster version of the restore.
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
@@ -24,8 +28,82 @@ func selectAdditions(change *rpc.ApplyRequest) *rpc.ApplyRequest {
 	return additions
 }
 
-// restoreChange stores what the previous center accepted at some time after the backup. later is as in Restoration.
-func (u *update) restoreChange(change *rpc.ApplyRequest, later *State) error {
+// restoreLaterChanges takes the rosters and the new neighborhoods of restoration.LaterChanges. Any other definition
+// is undone, unless such a neighborhood needs it.
+func (u *update) restoreLaterChanges(restoration Restoration) error {
+	restored, meshes := u.clone(), map[uint32]*rpc.Mesh{}
+	for _, later := range restoration.LaterStates { // A move creates a mesh that no change defines.
+		for number, mesh := range later.Meshes() {
+			meshes[number] = mesh.Definition
+		}
+	}
+	var fogNodes []*rpc.FogNode // A new mesh can have the replicas of any earlier change.
+	for _, change := range restoration.LaterChanges {
+		fogNodes = append(fogNodes, change.FogNodes...)
+	}
+	for _, change := range restoration.LaterChanges {
+		for _, definition := range change.Meshes {
+			meshes[definition.Number] = definition
+		}
+		kept := &rpc.ApplyRequest{FogNodes: fogNodes, Neighborhoods: change.Neighborhoods, Rosters: change.Rosters}
+		for _, neighborhood := range change.Neighborhoods {
+			definition := meshes[neighborhood.Mesh]
+			if definition == nil || u.GetGroup(neighborhood.Number) != nil || restored.GetMesh(neighborhood.Mesh) != nil {
+				continue
+			}
+			definition = u.renumberMesh(definition)
+			if neighborhood.Mesh = definition.Number; u.GetMesh(definition.Number) != nil {
+				continue
+			}
+			addition := u.selectMissing(&rpc.ApplyRequest{FogNodes: fogNodes, Meshes: []*rpc.Mesh{definition}})
+			if err := errors.Join(applyEach(addition.FogNodes, u.putFogNode), u.putMesh(definition)); err != nil {
+				return err
+			}
+		}
+		if err := u.restoreChange(kept, restoration.LaterStates); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// renumberMesh returns a copy of definition with the number of the mesh of that name, or else an unused one. The
+// numbers differ from the previous center's once a mesh is undone.
+func (s *State) renumberMesh(definition *rpc.Mesh) *rpc.Mesh {
+	definition = proto.CloneOf(definition)
+	definition.Name = cmp.Or(definition.Name, fmt.Sprintf("mesh-%d", definition.Number))
+	definition.ExpectedPrevious = nil
+	if number := s.findNamedMesh(definition.Name); number != 0 {
+		definition.Number = number
+	} else if lastNumber, _, _ := s.meshes.Max(); s.GetMesh(definition.Number) != nil {
+		definition.Number = lastNumber + 1
+	}
+	return definition
+}
+
+// HasStoredRoster reports whether the ledger has stored r for neighborhood, whatever has replaced it since.
+func (s *State) HasStoredRoster(reader keyvalue.Reader, neighborhood uint32, r *RosterSummary) (bool, error) {
+	if group := s.GetGroup(neighborhood); group != nil && len(group.Rosters) > 0 {
+		// A reset may reuse the version of r.
+		if latest := group.GetLatestRoster(); bytes.Equal(latest.Signature, r.Signature) ||
+			latest.Certificate.GetRank() > r.Certificate.GetRank() {
+			return true, nil
+		}
+	}
+	signature, _, err := reader.Get(makeKey(prefixSignature, neighborhood, uint32(r.Version)))
+	return bytes.Equal(signature, r.Signature), err
+}
+
+// FindFirstImportable returns an interval below which g gets no further outcome, unless its hold was dismissed.
+func (g *Group) FindFirstImportable() uint32 {
+	if g.HeldCount > 0 {
+		return min(g.HeldFrom, g.State.SettledBefore)
+	}
+	return g.State.SettledBefore
+}
+
+// restoreChange stores what the previous center accepted after the backup. later is Restoration.LaterStates.
+func (u *update) restoreChange(change *rpc.ApplyRequest, later []*State) error {
 	if err := u.applyChange(u.selectMissing(change), findEarliestRestoredChange); err != nil {
 		return err
 	}
@@ -44,7 +122,7 @@ func findEarliestRestoredChange(group *Group) uint32 {
 	return group.findFirstUnusedInterval()
 }
 
-func (u *update) restoreRoster(next, following *roster.Roster, later *State) error {
+func (u *update) restoreRoster(next, following *roster.Roster, later []*State) error {
 	if err := errors.Join(segmentUpdate{u}.unsealForRestore(next), u.releaseAbandoned(next)); err != nil {
 		return err
 	}
@@ -64,13 +142,15 @@ func (u *update) restoreRoster(next, following *roster.Roster, later *State) err
 
 // findAcceptanceTime returns a time at which next revokes or ends a closure as it did at the previous center. Without
 // later, that is the time of its signature, because a closure that the restore adds wrongly would hide totals.
-func (u *update) findAcceptanceTime(next *roster.Roster, later *State) time.Time {
-	if later == nil || later.GetGroup(next.Neighborhood) == nil {
+func (u *update) findAcceptanceTime(next *roster.Roster, later []*State) time.Time {
+	if len(later) == 0 {
 		return u.timing.StartTime(next.IssuedInterval)
 	}
-	if slices.ContainsFunc(later.GetGroup(next.Neighborhood).Closures,
-		func(closure *ledgerpb.Closure) bool { return closure.Until == next.FirstInterval }) {
-		return u.timing.StartTime(next.FirstInterval)
+	for _, state := range later {
+		if group := state.GetGroup(next.Neighborhood); group != nil && slices.ContainsFunc(group.Closures,
+			func(closure *ledgerpb.Closure) bool { return closure.Until == next.FirstInterval }) {
+			return u.timing.StartTime(next.FirstInterval)
+		}
 	}
 	return u.timing.StartTime(0)
 }

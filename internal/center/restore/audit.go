@@ -58,10 +58,15 @@ func (r *Replica) recordRestore(options Options, restoration ledger.Restoration,
 	}
 	addValue(options.sourcePath != "", "source", options.sourcePath)
 	addValue(options.UntilIndex != 0, "until", strconv.FormatUint(options.UntilIndex, 10))
+	addValue(options.UntilGeneration != 0, "until_generation", strconv.Itoa(options.UntilGeneration))
+	addValue(options.AfterHistory != 0, "after_history", strconv.FormatUint(options.AfterHistory, 10))
 	addValue(options.KeepsTokens, "keep_tokens", "true")
 	addValue(options.IsDrill, "drill", "true")
 	for _, file := range options.SignedFiles {
 		addValue(true, "rosters", file.Path)
+	}
+	for _, parent := range options.SegmentParents {
+		addValue(true, "segments", parent)
 	}
 	for _, token := range result.RevokedTokens {
 		addValue(true, "revoked_token_names", token.Name)

@@ -138,3 +138,43 @@ func TestRestoredResetTreatsAClosureAsThePreviousCenterDid(t *testing.T) {
 		}
 	}
 }
+
+func TestUntilUndoesAMeshUnlessANewNeighborhoodIsOnIt(t *testing.T) {
+	for _, hasNewNeighborhood := range []bool{false, true} {
+		f := newFixture(centertest.NewProvisionedCenter(centertest.NewSpec(0, 5)))
+		// Each move creates a mesh, and the second one is then changed.
+		for _, node := range []uint32{2, 3} {
+			schemetest.Must(f.CommitChange(&rpc.ApplyRequest{
+				Neighborhoods: []*rpc.Neighborhood{centertest.NewNeighborhood(0, node, node+1, node+2)},
+			}))
+		}
+		change := f.BuildReplicaChange(0, 3, 4, 0)
+		change.Meshes[0].ExpectedPrevious = f.GetMesh(0).Definition
+		schemetest.Must(f.CommitChange(change))
+		expected := []string{"fog0"}
+		if hasNewNeighborhood {
+			first, second := centertest.NewNeighborhood(1, 1, 2, 3), centertest.NewNeighborhood(2)
+			second.Mesh, expected = f.GetGroup(0).Mesh, append(expected, "fog1", "fog3")
+			schemetest.Must(f.CommitChange(&rpc.ApplyRequest{Neighborhoods: []*rpc.Neighborhood{first, second}}))
+		}
+		restored, result := f.restoreCenter(restore.Options{UntilIndex: f.snapshotIndex}, f.Now)
+		var meshCount int
+		for range result.State.Meshes() {
+			meshCount++
+		}
+		for number, name := range expected {
+			if actual := restored.GetMesh(uint32(number)).Definition.Name; actual != name || meshCount != len(expected) {
+				t.Errorf("neighborhood %d is on %q among %d meshes, expected %v", number, actual, meshCount, expected)
+			}
+		}
+	}
+}
+
+func TestImportedTotalShowsThatItsMetersHaveReported(t *testing.T) {
+	f := newFixture(centertest.NewProvisionedCenter(centertest.NewSpec(0, 5)))
+	f.publishInterval(100, schemetest.NewSlotRange(0, 5))
+	restored := schemetest.Must(f.restoreSnapshot())
+	if f.returnCopy(t, restored, 100); restored.GetGroup(0).PassedBefore != f.GetGroup(0).PassedBefore {
+		t.Errorf("PassedBefore is %d, expected %d", restored.GetGroup(0).PassedBefore, f.GetGroup(0).PassedBefore)
+	}
+}

@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"strings"
@@ -14,26 +15,40 @@ import (
 )
 
 // WriteListing describes the archive at path: its snapshots, its operator changes and its last entries. It
-// reads every entry, and returns an error if a restore without Options.UntilIndex would fail for a lack of one.
+// reads all of them, and returns an error if a restore without Options.UntilIndex would fail for a lack of one.
 func WriteListing(output io.Writer, path string) (lastErr error) {
 	catalog, err := archive.ReadCatalog(path)
 	if err != nil {
 		return err
 	}
+	var last *archive.Generation
 	for _, g := range catalog.Generations {
 		fmt.Fprintf(output, "Generation %d\n", g.Number)
 		for position, index := range g.SnapshotIndexes {
 			fmt.Fprintf(output, "  %d  snapshot\n", index)
+			snapshotErr := g.VerifySnapshot(index)
+			if snapshotErr != nil {
+				fmt.Fprintf(output, "  %v\n", snapshotErr)
+			}
 			var untilIndex uint64
 			if position+1 < len(g.SnapshotIndexes) {
 				untilIndex = g.SnapshotIndexes[position+1]
 			}
-			if lastErr = writeEntries(output, g, index, untilIndex); lastErr != nil {
-				fmt.Fprintf(output, "  %v\n", lastErr)
+			logErr := writeEntries(output, g, index, untilIndex)
+			if logErr != nil {
+				fmt.Fprintf(output, "  %v\n", logErr)
 			}
+			// A restore starts from the last valid snapshot of the last generation.
+			if snapshotErr == nil || position == 0 {
+				lastErr = snapshotErr
+			}
+			lastErr, last = cmp.Or(lastErr, logErr), g
 		}
 	}
-	return lastErr
+	if last == nil || lastErr != nil {
+		return lastErr
+	}
+	return catalog.CheckEnd(archive.Position{Generation: last.Number, Index: last.FindLastIndex()})
 }
 
 // writeEntries describes the entries after afterIndex, up to untilIndex unless that is 0.

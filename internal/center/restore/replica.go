@@ -5,17 +5,17 @@
 //	replay   The archived entries that follow it are applied, up to Options.UntilIndex.
 //	restore  The ledger gets a new history, and holds every interval that the previous center may have settled.
 //	salvage  The later rosters, outcomes and audit records are added, which cannot be undone: with Options.UntilIndex
-//	         those of the rest of the archive, and after a backup file the rosters of Options.SignedFiles. Then come
+//	         those of the rest of the archive, and the rosters of Options.SignedFiles. Then come
 //	         the records of any segment that the restored ledger does not list.
 //
 // The ledger is then in ledger.PhaseRestored, and the running center takes it through the other phases.
 package restore
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"iter"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -35,6 +35,8 @@ type Options struct {
 	Stopped time.Time
 	// UntilIndex is the last entry to replay, or 0 for all.
 	UntilIndex uint64
+	// UntilGeneration is that of UntilIndex, or 0 if only one generation has such an entry.
+	UntilGeneration int
 	// AfterHistory is a history that the new one must exceed, for a source that does not know of that restore.
 	AfterHistory uint64
 	KeepsTokens  bool
@@ -43,7 +45,7 @@ type Options struct {
 	// Previous is the configuration of a node of the previous center. Unless it is nil or this is a drill, the
 	// restore and the first start fail while that center is in service.
 	Previous *config.Center
-	// SignedFiles are those that were applied after a backup file, in order.
+	// SignedFiles are those that were applied after the source's last entry, in order.
 	SignedFiles []SignedFile
 	// SegmentParents are further directories whose segments/ may have outcomes that the source lacks.
 	SegmentParents []string
@@ -82,7 +84,11 @@ type Replica struct {
 	// Changes has the additions of each accepted change of an operator, if KeepsChanges is set.
 	Changes      []*rpc.ApplyRequest
 	KeepsChanges bool
+	// earlier has the last states of the generations before this one, which it may not continue.
+	earlier []*Replica
 }
+
+func (r *Replica) getState() *ledger.State { return r.service.Ledger().GetState() }
 
 // LoadReplica returns the ledger of the snapshot in tx, which includes the entries up to index.
 func LoadReplica(config service.Config, tx keyvalue.Transaction, index uint64, segments Segments) (*Replica, error) {
@@ -148,7 +154,7 @@ func parseCommand(entry archive.Entry) *ledgerpb.Command {
 // the previous center may have been far ahead, and a restore abandons the intervals that expired before its stop.
 func (r *Replica) findStopTime() time.Time {
 	timing := r.service.Signer().Deployment.Timing
-	closeTime := timing.CloseTime(r.service.Ledger().GetState().Metadata.LatestInterval)
+	closeTime := timing.CloseTime(r.getState().Metadata.LatestInterval)
 	return closeTime.Add(min(max(r.lastTime.Sub(closeTime), 0), timing.Interval))
 }
 
@@ -164,26 +170,34 @@ func (r *Replica) Finish(options Options, later *Replica, issueHistory HistoryIs
 		Stopped: options.Stopped, Now: now, LaterChanges: latest.Changes, KeepsTokens: options.KeepsTokens,
 		IsDrill:        options.IsDrill,
 		AwaitsChanges:  len(options.SignedFiles) > 0,
-		HasEveryChange: issueHistory != nil && later == nil,
-		HasArchive:     issueHistory != nil && latest.service.Ledger().GetState().Metadata.Recovery.GetHasArchive(),
+		HasEveryChange: issueHistory != nil && later == nil && len(options.SignedFiles) == 0,
+		HasArchive:     issueHistory != nil && latest.getState().Metadata.Recovery.GetHasArchive(),
 	}
-	if later != nil {
-		restoration.Later = later.service.Ledger().GetState()
-	}
-	if options.Stopped.IsZero() {
-		if restoration.Stopped = latest.findStopTime(); restoration.Stopped.After(now) {
-			restoration.Now = restoration.Stopped // The clock of this machine is behind.
+	// Each of these is the last known state of a generation.
+	lastStates := append(slices.Clone(latest.earlier), latest)
+	for _, last := range lastStates {
+		if later != nil {
+			restoration.LaterStates = append(restoration.LaterStates, last.getState())
+		}
+		if stopped := last.findStopTime(); options.Stopped.IsZero() && stopped.After(restoration.Stopped) {
+			restoration.Stopped = stopped
 		}
 	}
-	findNext := func(previous uint64) uint64 {
-		return latest.service.Ledger().GetState().FindNextHistory(max(previous, options.AfterHistory), now)
+	if options.Stopped.IsZero() && restoration.Stopped.After(now) {
+		restoration.Now = restoration.Stopped // The clock of this machine is behind.
+	}
+	findNext := func(previous uint64) (next uint64) {
+		for _, last := range lastStates {
+			next = max(next, last.getState().FindNextHistory(max(previous, options.AfterHistory), now))
+		}
+		return next
 	}
 	warnings, err := r.importSegments()
 	if err != nil {
 		return nil, err
 	}
 	result := &Result{LastIndex: r.lastIndex, LastTime: r.lastTime, Warnings: warnings}
-	before := r.service.Ledger().GetState()
+	before := r.getState()
 	if restoration.History = findNext(0); issueHistory != nil && !options.IsDrill {
 		if restoration.History, err = issueHistory(findNext); err != nil {
 			return nil, err
@@ -193,8 +207,11 @@ func (r *Replica) Finish(options Options, later *Replica, issueHistory HistoryIs
 		return nil, err
 	} else if restoration.AwaitsChanges {
 		err = r.addSignedFiles(options.SignedFiles, result, now)
-	} else if later != nil {
-		err = r.salvageOutcomes(before, later, result)
+	}
+	for _, last := range lastStates {
+		if err == nil && later != nil {
+			err = r.salvageOutcomes(before, last, result)
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -203,7 +220,7 @@ func (r *Replica) Finish(options Options, later *Replica, issueHistory HistoryIs
 	} else if err := r.recordRestore(options, restoration, result); err != nil {
 		return nil, err
 	}
-	if result.State = r.service.Ledger().GetState(); later != nil || result.SalvagedCount > 0 {
+	if result.State = r.getState(); later != nil || result.SalvagedCount > 0 {
 		result.Count = 0
 		for _, group := range result.State.Groups() {
 			result.Count += int(group.CountHeld())
@@ -217,13 +234,13 @@ func (r *Replica) Finish(options Options, later *Replica, issueHistory HistoryIs
 }
 
 func (r *Replica) salvageOutcomes(before *ledger.State, later *Replica, result *Result) error {
-	if err := checkRosters(r.service.Ledger().GetState(), later.service.Ledger().GetState()); err != nil {
+	if err := r.checkRosters(later.getState()); err != nil {
 		return err
 	} else if err := r.salvageAudit(before.GetAuditHead(), later, result); err != nil {
 		return err
 	}
 	salvaged, err := r.service.SalvageOutcomes(r.tx, before, later.service, later.tx)
-	if result.SalvagedCount = salvaged.NewCount; len(salvaged.Failures) > 0 {
+	if result.SalvagedCount += salvaged.NewCount; len(salvaged.Failures) > 0 {
 		result.Warnings = append(result.Warnings, fmt.Sprintf(
 			"%d later outcomes are invalid, and stay held; the first: %v",
 			len(salvaged.Failures), salvaged.Failures[0]))
@@ -248,14 +265,18 @@ func (r *Replica) addSignedFiles(files []SignedFile, result *Result, now time.Ti
 	return err
 }
 
-// checkRosters fails unless restored has the latest rosters of later. Meters would report under no other.
-func checkRosters(restored, later *ledger.State) error {
+// checkRosters fails unless r has the latest rosters of later, or their successors. Meters would report under no other.
+func (r *Replica) checkRosters(later *ledger.State) error {
 	for number, group := range later.Groups() {
-		expected, kept := group.GetLatestRoster(), restored.GetGroup(number)
-		if expected != nil && (kept == nil || kept.GetLatestRoster() == nil ||
-			!bytes.Equal(kept.GetLatestRoster().Signature, expected.Signature)) {
-			return fmt.Errorf("the archive's log lacks the change that applied roster version %d of neighborhood %q, "+
-				"so --until must not precede the snapshot that has it", expected.Version, group.Id)
+		expected := group.GetLatestRoster()
+		if expected == nil {
+			continue
+		} else if isStored, err := r.getState().HasStoredRoster(r.tx, number, expected); err != nil {
+			return err
+		} else if !isStored {
+			return fmt.Errorf("the archive's log lacks the change that applied roster version %d of neighborhood %q: "+
+				"pass its file with --rosters, or an --until that does not precede the snapshot that has it",
+				expected.Version, group.Id)
 		}
 	}
 	return nil

@@ -16,14 +16,7 @@ import (
 	"fogsum.example/fogsum/internal/center/service"
 	"fogsum.example/fogsum/internal/platform/config"
 	"fogsum.example/fogsum/internal/platform/host"
-	"fogsum.example/fogsum/internal/protocol/rpc"
 )
-
-// scratchName is the subdirectory of the data directory in which a restore with UntilIndex replays the whole log.
-const scratchName = "restore-scratch"
-
-// errScratchUsed discards the scratch database.
-var errScratchUsed = errors.New("the scratch database is no longer needed")
 
 // source is a snapshot, and the entries that follow it.
 type source struct {
@@ -38,20 +31,9 @@ func newArchiveSource(catalog *archive.Catalog, g *archive.Generation, index uin
 	return source{snapshotPath: g.GetSnapshotPath(index), snapshotIndex: index, generation: g, catalog: catalog}
 }
 
-// findNext returns the first valid snapshot after lastIndex of the generation of s, or in a later generation.
-func (s source) findNext(lastIndex uint64) (next source, found bool, damage error) {
-	for _, g := range s.catalog.Generations[slices.Index(s.catalog.Generations, s.generation):] {
-		for _, index := range g.SnapshotIndexes {
-			if g == s.generation && index <= lastIndex {
-				continue
-			} else if err := g.VerifySnapshot(index); err != nil {
-				damage = errors.Join(damage, err)
-				continue
-			}
-			return newArchiveSource(s.catalog, g, index), true, nil
-		}
-	}
-	return source{}, false, damage
+// checkEnd fails if the archive has reported a later entry than replica has applied.
+func (s source) checkEnd(replica *Replica) error {
+	return s.catalog.CheckEnd(archive.Position{Generation: s.generation.Number, Index: replica.lastIndex})
 }
 
 type job struct {
@@ -60,6 +42,8 @@ type job struct {
 	options Options
 	// previous is empty unless the restored node must check it at its first start.
 	previous previousCenter
+	// usedIndex is the highest log index in an archive. The new log starts above it, so that an index names one entry.
+	usedIndex uint64
 }
 
 // Run initializes the data directory of one node of a new center from sourcePath, which is an archive
@@ -83,8 +67,6 @@ func Run(c *config.Center, h host.Host, sourcePath string, options Options) (*Re
 		return nil, fmt.Errorf("--after-history is %d, expected at most %d", options.AfterHistory, ledger.MaxHistory)
 	case options.KeepsTokens && (options.UntilIndex != 0 || !isArchive):
 		return nil, errors.New("--keep-tokens needs a whole archive, because no other source has every revocation")
-	case isArchive && len(options.SignedFiles) > 0:
-		return nil, errors.New("--rosters is for a backup file; an archive has every roster")
 	case !isArchive && options.UntilIndex != 0:
 		return nil, errors.New("--until needs an archive directory, and the source is a backup")
 	case !isArchive && options.Stopped.IsZero():
@@ -111,93 +93,55 @@ func (j job) restoreArchive(path string) (*Result, error) {
 	} else if err := catalog.CheckDeployment(j.config.Deployment.ID); err != nil {
 		return nil, err
 	}
-	isUsable := func(index uint64) bool { return j.options.UntilIndex == 0 || index <= j.options.UntilIndex }
-	var warnings []string
-	for _, g := range slices.Backward(catalog.Generations) {
-		if !slices.ContainsFunc(g.SnapshotIndexes, isUsable) {
-			if j.options.UntilIndex == 0 {
-				warnings = append(warnings, fmt.Sprintf("generation %d has no snapshot, so nothing of it is restored",
-					g.Number))
-			}
+	g, warnings, err := selectGeneration(catalog, archive.Position{
+		Generation: j.options.UntilGeneration, Index: j.options.UntilIndex,
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, other := range catalog.Generations {
+		j.usedIndex = max(j.usedIndex, other.FindLastIndex())
+	}
+	var failures error
+	for _, index := range slices.Backward(g.SnapshotIndexes) {
+		if j.options.UntilIndex != 0 && index > j.options.UntilIndex {
 			continue
 		}
-		var failures error
-		for _, index := range slices.Backward(g.SnapshotIndexes) {
-			if !isUsable(index) {
-				continue
-			}
-			result, err := j.restoreSource(newArchiveSource(catalog, g, index))
-			if err == nil {
-				result.Warnings = append(warnings, result.Warnings...)
-				return result, nil
-			}
-			if failures = errors.Join(failures, err); !errors.Is(err, consensus.ErrInvalidBackup) {
-				break
-			}
-			warnings = append(warnings, fmt.Sprintf("used an earlier snapshot, because of %v", err))
+		result, err := j.restoreSource(newArchiveSource(catalog, g, index))
+		if err == nil {
+			result.Warnings = append(warnings, result.Warnings...)
+			return result, nil
 		}
-		return nil, failures
+		if failures = errors.Join(failures, err); g.VerifySnapshot(index) == nil {
+			return nil, failures
+		}
+		warnings = append(warnings, fmt.Sprintf("used an earlier snapshot, because of %v", err))
 	}
-	if j.options.UntilIndex != 0 {
-		return nil, fmt.Errorf("the archive has no snapshot up to entry %d: see fogsum backup list",
-			j.options.UntilIndex)
+	for _, earlier := range slices.Backward(catalog.Generations[:slices.Index(catalog.Generations, g)]) {
+		if len(earlier.SnapshotIndexes) > 0 {
+			return nil, fmt.Errorf("%w; --until %d:%d restores the previous generation, without the changes since",
+				failures, earlier.Number, earlier.FindLastIndex())
+		}
 	}
-	return nil, errors.New("the archive has no snapshot yet")
+	return nil, failures
 }
 
 func (j job) restoreSource(s source) (result *Result, err error) {
 	err = j.loadSnapshot(s, j.config.DataDirectory, func(replica *Replica) (err error) {
 		if err := j.previous.store(j.config.DataDirectory); err != nil {
 			return err
-		} else if s.catalog == nil {
+		}
+		if s.catalog == nil {
 			result, err = replica.Finish(j.options, nil, nil, j.host.Now())
 		} else if err = replica.Replay(s.generation.ReadLog(s.snapshotIndex), j.options.UntilIndex); err != nil {
 			return err
-		} else if j.options.UntilIndex == 0 {
-			result, err = replica.Finish(j.options, nil, s.catalog.IssueHistory, j.host.Now())
-		} else {
+		} else if j.options.UntilIndex != 0 {
 			result, err = j.finishWithSalvage(s, replica)
+		} else if err = s.checkEnd(replica); err == nil {
+			result, err = replica.Finish(j.options, nil, s.catalog.IssueHistory, j.host.Now())
 		}
 		return err
 	})
-	return result, err
-}
-
-// finishWithSalvage replays the rest of the archive in a scratch database. Where the log ends or is
-// damaged, it continues from the next snapshot, also one of a later generation.
-func (j job) finishWithSalvage(s source, replica *Replica) (result *Result, err error) {
-	scratchPath := filepath.Join(j.config.DataDirectory, scratchName)
-	var changes []*rpc.ApplyRequest
-	for skippedIndex, hasNext := j.options.UntilIndex, true; hasNext && err == nil; skippedIndex = 0 {
-		err = j.loadSnapshot(s, scratchPath, func(later *Replica) error {
-			if skippedIndex != 0 {
-				if err := later.Replay(s.generation.ReadLog(s.snapshotIndex), skippedIndex); err != nil {
-					return err
-				}
-			}
-			later.Changes, later.KeepsChanges = changes, true
-			replayErr := later.Replay(s.generation.ReadLog(later.lastIndex), 0)
-			var next source
-			var damage error
-			if next, hasNext, damage = s.findNext(later.lastIndex); hasNext {
-				s, changes = next, later.Changes
-				return errScratchUsed
-			}
-			var err error
-			if result, err = replica.Finish(j.options, later, s.catalog.IssueHistory, j.host.Now()); err != nil {
-				return err
-			} else if damage = errors.Join(errors.Unwrap(replayErr), damage); damage != nil {
-				result.Warnings = append(result.Warnings, fmt.Sprintf("the rosters and outcomes after entry %d are "+
-					"unreadable, so only fog nodes can return those outcomes: %v",
-					later.lastIndex, damage))
-			}
-			return errScratchUsed
-		})
-		if errors.Is(err, errScratchUsed) {
-			err = nil
-		}
-		err = errors.Join(err, j.host.FS.RemoveAll(scratchPath))
-	}
 	return result, err
 }
 
@@ -211,11 +155,12 @@ func (j job) loadSnapshot(s source, directory string, update func(*Replica) erro
 	segments := Segments{Store: segment.NewStore(j.host.FS, directory), Import: file.ImportSegment}
 	segments.Unlisted = append([]*segment.Store{segments.Store}, file.Stores...)
 	for _, parent := range j.options.SegmentParents {
-		segments.Unlisted = append(segments.Unlisted, segment.NewStore(j.host.FS, parent))
+		store := segment.NewStore(j.host.FS, parent)
+		segments.Unlisted, segments.Fallbacks = append(segments.Unlisted, store), append(segments.Fallbacks, store.CopyTo)
 	}
 	c := j.config
 	nodeConfig := consensus.Config{Node: c.Node, Directory: directory, Peers: c.Peers, Host: j.host}
-	err = consensus.Restore(nodeConfig, file.Snapshot, func(tx consensus.Transaction, _ uint64) error {
+	err = consensus.RestoreAbove(nodeConfig, file.Snapshot, j.usedIndex, func(tx consensus.Transaction, _ uint64) error {
 		serviceConfig := service.Config{Deployment: c.Deployment, Secrets: c.Secrets}
 		replica, err := LoadReplica(serviceConfig, tx, s.snapshotIndex, segments)
 		if err != nil {

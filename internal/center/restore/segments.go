@@ -18,6 +18,8 @@ type Segments struct {
 	Store *segment.Store
 	// Import gives target a segment of the archive or the backup.
 	Import func(digest segment.Digest, target *segment.Store) error
+	// Fallbacks are tried for a segment that Import cannot supply.
+	Fallbacks []segment.Source
 	// Unlisted has the stores that may have segments which the restored ledger does not list.
 	Unlisted []*segment.Store
 }
@@ -26,7 +28,11 @@ func (s Segments) importMissing(digest segment.Digest) error {
 	if s.Store.HasIntact(digest) {
 		return nil
 	}
-	return s.Import(digest, s.Store)
+	err := s.Import(digest, s.Store)
+	if err != nil && s.Store.Fetch(digest, s.Fallbacks, segment.Unpaced) == nil {
+		return nil
+	}
+	return err
 }
 
 // OpenSegment implements ledger.SegmentOpener.

@@ -3,8 +3,10 @@ package service_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"fogsum.example/fogsum/internal/center/centertest"
+	"fogsum.example/fogsum/internal/center/ledger"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/rpc"
@@ -28,5 +30,20 @@ func TestNodeWithoutTheRotatedKeysRefusesTheRosterAndStops(t *testing.T) {
 		if err == nil || !strings.Contains(err.Error(), "lacks the center's keys of serial 1") {
 			t.Errorf("%s: error is %v, expected it to name the missing keys", step, err)
 		}
+	}
+}
+
+// A restore has lost the roster with the new keys.
+func TestNoTotalIsSignedWithARevokedKey(t *testing.T) {
+	c := centertest.NewProvisionedCenter(centertest.NewSpec(0, 5))
+	c.LeadMesh(0, 0)
+	c.SetClock(100, time.Minute)
+	freeze, publish := c.BuildInterval(0, 0, 100, schemetest.NewSlotRange(0, 5))
+	centertest.RequireOK(c.RunOperation(0, 0, freeze))
+	rotateCenterKeys(c)
+	c.Deployment.PreviousCenterKeys[0].RevokedAt = c.Deployment.Timing.StartTime(99)
+	centertest.RequireOK(c.RunOperation(0, 0, publish))
+	if err := schemetest.Must(ledger.ReadRecord(c.Store, 0, 100)).Verify(c.Deployment, "n0"); err != nil {
+		t.Error(err)
 	}
 }

@@ -222,7 +222,11 @@ func (s *Service) decryptFrozen(
 			record.FaultyHolders = append(record.FaultyHolders, holder)
 		}
 	}
-	s.signer.SelectKey(group.GetCenterKeySerial()).Sign(&record.Outcome, group.Id, k.selectIDs(record.Slots))
+	signer := s.signer
+	if serial := group.GetCenterKeySerial(); !s.config.Deployment.AreCenterKeysRevoked(serial) {
+		signer = signer.SelectKey(serial) // A restore may lack the rosters that preceded a revocation.
+	}
+	signer.Sign(&record.Outcome, group.Id, k.selectIDs(record.Slots))
 	settle.Record = record.Encode()
 	return nil
 }

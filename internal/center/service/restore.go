@@ -54,9 +54,14 @@ func (s *Service) SalvageOutcomes(
 	for number, group := range state.Groups() {
 		first := group.FirstInterval
 		if earlier := before.GetGroup(number); earlier != nil {
-			first = max(first, earlier.State.SettledBefore)
+			first = max(first, earlier.FindFirstImportable())
 		}
 		for interval := first; group.HasIntervals() && interval <= state.Metadata.LatestInterval; interval++ {
+			if exists, err := ledger.HasOutcome(tx, number, interval); err != nil {
+				return result, err
+			} else if exists {
+				continue
+			}
 			item, err := readImportedOutcome(laterReader, state, group, interval)
 			var verified VerifiedOutcome
 			if errors.Is(err, errNoOutcome) {
