@@ -118,7 +118,8 @@ func TestEachClassGetsItsShareWhileTheSpareWorkerIsBusy(t *testing.T) {
 				}
 				duration := startLoop(callers, pool, class, 100, time.Millisecond)
 				if callers.Wait(); *duration > expected+20*time.Millisecond {
-					t.Errorf("100ms of class %s took %v beside class %s, expected %v", class, *duration, flooding, expected)
+					t.Errorf("100ms of class %s took %v beside class %s, expected %v",
+						class, *duration, flooding, expected)
 				}
 			})
 		}

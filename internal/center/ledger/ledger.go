@@ -139,7 +139,9 @@ func (l *Ledger) Apply(tx keyvalue.Transaction, index uint64, entry []byte) (any
 }
 
 func (l *Ledger) newUpdate(tx keyvalue.Transaction) *update {
-	return &update{State: l.applied.clone(), tx: tx, signer: l.signer, timing: l.signer.Deployment.Timing}
+	return &update{
+		State: l.applied.clone(), original: l.applied, tx: tx, signer: l.signer, timing: l.signer.Deployment.Timing,
+	}
 }
 
 // runUpdate keeps the effects of run, unless it fails.

@@ -170,6 +170,7 @@ func (u *update) storeMesh(mesh *ledgerpb.Mesh) {
 	if substitutes := rpc.SubtractNodes(replicas, u.listKeyedReplicas(mesh.Definition)); len(substitutes) > 0 {
 		mesh.KeyHolders = mergeSorted(mesh.KeyHolders, substitutes)
 	}
+	u.recordFormerMeshKey(mesh)
 	changesRoutes := u.hooks.prepareMesh != nil && u.hooks.prepareMesh(previous, mesh)
 	if proto.Equal(previous, mesh) {
 		return

@@ -1,9 +1,12 @@
 package ledger
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/protocol/clusterversion"
@@ -26,11 +29,11 @@ func (s *State) BuildRoute(group *Group, centerKey *keys.Private) (*roster.Route
 	if route.Replicas, err = s.listEndpoints(mesh.Definition.Replicas); err != nil {
 		return nil, nil, err
 	}
-	home, err := s.listEndpoints(s.SelectFogNodes(s.listKeyedReplicas(mesh.Definition)))
+	context, err := s.buildMeshKeyContext(mesh)
 	if err != nil {
 		return nil, nil, err
 	}
-	meshKey, err := deriveMeshKey(centerKey, mesh, home)
+	meshKey, err := deriveMeshKey(centerKey, context)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -58,9 +61,13 @@ func (s *State) listKeyedReplicas(mesh *rpc.Mesh) []uint32 {
 	return mesh.GetReplicas()
 }
 
-// deriveMeshKey returns a key that is a function of the set of replicas and of mesh.KeyGeneration, so only
-// a member of that set or one of mesh.KeyHolders has ever received it.
-func deriveMeshKey(centerKey *keys.Private, mesh *ledgerpb.Mesh, replicas []roster.Endpoint) (*keys.Private, error) {
+// buildMeshKeyContext makes the key a function of the set of replicas and of mesh.KeyGeneration, so only
+// a member of that set or one of mesh.KeyHolders has received it while it was current.
+func (s *State) buildMeshKeyContext(mesh *ledgerpb.Mesh) ([]byte, error) {
+	replicas, err := s.listEndpoints(s.SelectFogNodes(s.listKeyedReplicas(mesh.Definition)))
+	if err != nil {
+		return nil, err
+	}
 	context := binary.BigEndian.AppendUint32(nil, mesh.Definition.Number)
 	for _, replica := range slices.SortedFunc(slices.Values(replicas), func(a, b roster.Endpoint) int {
 		return cmp.Compare(a.Node, b.Node)
@@ -70,5 +77,40 @@ func deriveMeshKey(centerKey *keys.Private, mesh *ledgerpb.Mesh, replicas []rost
 	if mesh.KeyGeneration > 0 { // Generation 0 has the key of cluster version 4.
 		context = binary.BigEndian.AppendUint32(context, mesh.KeyGeneration)
 	}
+	return context, nil
+}
+
+func deriveMeshKey(centerKey *keys.Private, context []byte) (*keys.Private, error) {
 	return keys.NewPrivate(keys.Secret(centerKey.Bytes()).DeriveBytes(meshKeyLabel, context, keys.Size))
+}
+
+// DeriveFormerMeshKey returns the key of the mesh of group before its last change, or nil, and the time of that change.
+// centerKey is as for BuildRoute, so no key from before a rotation of the center's keys is returned.
+func (s *State) DeriveFormerMeshKey(
+	group *Group, centerKey *keys.Private,
+) (_ *keys.Private, changedUnixMs int64, _ error) {
+	mesh := s.GetMesh(group.Mesh)
+	if len(mesh.FormerKeyContext) == 0 {
+		return nil, 0, nil
+	}
+	key, err := deriveMeshKey(centerKey, mesh.FormerKeyContext)
+	return key, mesh.KeyChangedUnixMs, err
+}
+
+// recordFormerMeshKey sets the former key of mesh, which the command stores. The meters use that key until they have
+// the new route, and a replica that restarts or joins meanwhile has no other source of it.
+func (u *update) recordFormerMeshKey(mesh *ledgerpb.Mesh) {
+	original := u.original.GetMesh(mesh.Definition.Number)
+	if original == nil || !u.HasVersion(clusterversion.V6) {
+		return
+	}
+	mesh.FormerKeyContext, mesh.KeyChangedUnixMs = original.FormerKeyContext, original.KeyChangedUnixMs
+	if proto.Equal(original.Definition, mesh.Definition) && original.KeyGeneration == mesh.KeyGeneration {
+		return
+	}
+	former, formerErr := u.original.buildMeshKeyContext(original)
+	current, currentErr := u.buildMeshKeyContext(mesh)
+	if formerErr == nil && currentErr == nil && !bytes.Equal(former, current) {
+		mesh.FormerKeyContext, mesh.KeyChangedUnixMs = former, u.now.UnixMilli()
+	}
 }

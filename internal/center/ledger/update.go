@@ -26,9 +26,11 @@ var errUnknownCommand = Rejectf("command has no known kind")
 // do not see the command's own writes.
 type update struct {
 	*State
-	tx     keyvalue.Transaction
-	signer outcome.Signer
-	timing deployment.Timing
+	// original is the state before the command.
+	original *State
+	tx       keyvalue.Transaction
+	signer   outcome.Signer
+	timing   deployment.Timing
 	// now is the center's time at the proposer, and metersTime that of the meters, or zero.
 	now, metersTime time.Time
 	// recordsFormerReplicas is that of the command's Upload.

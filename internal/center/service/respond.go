@@ -213,6 +213,12 @@ func (s *Service) buildConfig(
 	if config.EarlierKeyRoutes, err = s.signRedirects(state, group, group.GetCenterKeySerial()); err != nil {
 		return nil, err
 	}
+	centerKey := s.getSecrets(group.GetCenterKeySerial()).Agreement
+	if formerKey, changedUnixMs, err := state.DeriveFormerMeshKey(group, centerKey); err != nil {
+		return nil, err
+	} else if formerKey != nil {
+		config.FormerMeshPrivateKey, config.MeshKeyChangedUnixMs = formerKey.Bytes(), changedUnixMs
+	}
 	if config.AddressBackups, err = ledger.ReadAddressBackups(reader, group.Number); err != nil {
 		return nil, err
 	}

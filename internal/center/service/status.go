@@ -98,9 +98,7 @@ func (s *Service) GetStatus(
 	}
 	b.checkFeeders(recentRecords)
 	for number, group := range state.Groups() {
-		// A closed neighborhood needs no attention once all its intervals have outcomes.
-		closing := group.GetClosingInterval()
-		if closing != 0 && group.CountUnsettled(closing) == 0 && !group.HasOpenHold() {
+		if isFinished(group) {
 			continue
 		}
 		b.response.NeighborhoodCount++

@@ -87,6 +87,7 @@ func (n *Neighborhood) applyConfig(encoded *rpc.NeighborhoodConfig) {
 	if n.Config != nil {
 		config.Inherit(n.Config, n.Host.Timer.Now)
 	}
+	config.AdoptFormerMeshKey(encoded, n.Host.Center.GetOrigin())
 	n.Config = config
 	n.Records.Reserve(len(config.GetLatestEpoch().Roster.Members))
 	n.restoreAddresses(encoded.AddressBackups)

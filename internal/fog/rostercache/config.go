@@ -109,6 +109,14 @@ func (c *Config) Inherit(previous *Config, now time.Duration) {
 	}
 }
 
+// AdoptFormerMeshKey takes the former mesh key from encoded, unless c has inherited one. encoded has none before
+// cluster version 6. origin is the center's time at the monotonic time 0.
+func (c *Config) AdoptFormerMeshKey(encoded *rpc.NeighborhoodConfig, origin time.Time) {
+	if key, err := keys.NewPrivate(encoded.FormerMeshPrivateKey); err == nil && c.formerMeshKey == nil {
+		c.formerMeshKey, c.meshKeyChangedAt = key, time.UnixMilli(encoded.MeshKeyChangedUnixMs).Sub(origin)
+	}
+}
+
 // ReplaceCapabilities adopts the result of rpc.GetCapabilities, unless that is nil or of another version.
 func (c *Config) ReplaceCapabilities(encoded *rpc.NeighborhoodConfig) {
 	if encoded.GetVersion() == c.Version && len(encoded.GetEpochs()) == len(c.Epochs) {

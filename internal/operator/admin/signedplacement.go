@@ -45,7 +45,8 @@ func (t Topology) AddNeighborhoods(
 		n.Replicas, added = t.listSuccessors(request, placement, planned.Replicas), append(added, n)
 		if count := min(len(planned.Replicas), len(t.FogNodes)); len(n.Replicas) < count &&
 			t.findFogNode(n.Replicas[0]) != nil {
-			unplaced = append(unplaced, Unplaced{Neighborhood: n, MeterCount: meterCounts[n.Number], ReplicaCount: count})
+			unplaced = append(unplaced,
+				Unplaced{Neighborhood: n, MeterCount: meterCounts[n.Number], ReplicaCount: count})
 		}
 	}
 	if err := t.fillReplicas(unplaced); err != nil {

@@ -21,7 +21,8 @@ func TestNewNeighborhoodKeepsItsReplicaCountAfterNodesHaveBeenRemoved(t *testing
 		topology.Meshes = nil
 		err := topology.AddNeighborhoods(request, placement, []*rpc.Neighborhood{{Replicas: test.planned}}, nil)
 		if err != nil || !slices.Equal(request.Neighborhoods[0].Replicas, test.expected) {
-			t.Errorf("%s: the request is %v with the error %v, expected the replicas %v", name, request, err, test.expected)
+			t.Errorf("%s: the request is %v with the error %v, expected the replicas %v",
+				name, request, err, test.expected)
 		}
 	}
 }

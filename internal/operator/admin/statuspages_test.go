@@ -49,13 +49,15 @@ func TestStatusHasFindingsThatExceedOneMessage(t *testing.T) {
 	go func() { _ = server.Serve(listener) }()
 	defer server.Stop()
 	client := NewClient(&config.Operator{
-		TLS: pkitest.IssueFiles(t, ca, pki.Identity{Role: pki.RoleOperator}), Centers: []string{listener.Addr().String()},
+		TLS:     pkitest.IssueFiles(t, ca, pki.Identity{Role: pki.RoleOperator}),
+		Centers: []string{listener.Addr().String()},
 	}, time.Minute)
 	defer client.Close()
 
 	status, err := client.FetchStatus(t.Context(), findingCount)
 	if err != nil || len(status.Findings) != findingCount || status.NextFindingPage != nil {
-		t.Fatalf("the status has %d findings and the error %v, expected %d", len(status.GetFindings()), err, findingCount)
+		t.Fatalf("the status has %d findings and the error %v, expected %d",
+			len(status.GetFindings()), err, findingCount)
 	}
 	for index, finding := range status.Findings {
 		if finding.NeighborhoodId != strconv.Itoa(index) {

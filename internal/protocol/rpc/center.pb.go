@@ -2407,8 +2407,11 @@ type NeighborhoodConfig struct {
 	RendezvousNodes []byte `protobuf:"bytes,110,opt,name=rendezvous_nodes,json=rendezvousNodes,proto3" json:"rendezvous_nodes,omitempty"`
 	// The concatenation of the route under each earlier key of the center, oldest first.
 	EarlierKeyRoutes []byte `protobuf:"bytes,160,opt,name=earlier_key_routes,json=earlierKeyRoutes,proto3" json:"earlier_key_routes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Empty, or the mesh_private_key that a change of the replicas has replaced at the center's time that follows.
+	FormerMeshPrivateKey []byte `protobuf:"bytes,161,opt,name=former_mesh_private_key,json=formerMeshPrivateKey,proto3" json:"former_mesh_private_key,omitempty"`
+	MeshKeyChangedUnixMs int64  `protobuf:"varint,162,opt,name=mesh_key_changed_unix_ms,json=meshKeyChangedUnixMs,proto3" json:"mesh_key_changed_unix_ms,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *NeighborhoodConfig) Reset() {
@@ -2488,6 +2491,20 @@ func (x *NeighborhoodConfig) GetEarlierKeyRoutes() []byte {
 		return x.EarlierKeyRoutes
 	}
 	return nil
+}
+
+func (x *NeighborhoodConfig) GetFormerMeshPrivateKey() []byte {
+	if x != nil {
+		return x.FormerMeshPrivateKey
+	}
+	return nil
+}
+
+func (x *NeighborhoodConfig) GetMeshKeyChangedUnixMs() int64 {
+	if x != nil {
+		return x.MeshKeyChangedUnixMs
+	}
+	return 0
 }
 
 type EpochConfig struct {
@@ -2899,7 +2916,7 @@ const file_center_proto_rawDesc = "" +
 	"\x0esettled_before\x18\a \x01(\rR\rsettledBefore\x12\x18\n" +
 	"\asettled\x18\b \x03(\rR\asettled\x12\x16\n" +
 	"\x06frozen\x18\t \x03(\rR\x06frozen\x122\n" +
-	"\tdiagnoses\x18\x14 \x03(\v2\x14.fogsum.v1.DiagnosisR\tdiagnosesJ\x04\b\x02\x10\a\"\xbb\x02\n" +
+	"\tdiagnoses\x18\x14 \x03(\v2\x14.fogsum.v1.DiagnosisR\tdiagnosesJ\x04\b\x02\x10\a\"\xac\x03\n" +
 	"\x12NeighborhoodConfig\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05route\x18\x02 \x01(\fR\x05route\x12.\n" +
@@ -2907,7 +2924,9 @@ const file_center_proto_rawDesc = "" +
 	"\x10mesh_private_key\x18\x04 \x01(\fR\x0emeshPrivateKey\x12A\n" +
 	"\x0faddress_backups\x18( \x03(\v2\x18.fogsum.v1.AddressBackupR\x0eaddressBackups\x12)\n" +
 	"\x10rendezvous_nodes\x18n \x01(\fR\x0frendezvousNodes\x12-\n" +
-	"\x12earlier_key_routes\x18\xa0\x01 \x01(\fR\x10earlierKeyRoutes\"\x87\x01\n" +
+	"\x12earlier_key_routes\x18\xa0\x01 \x01(\fR\x10earlierKeyRoutes\x126\n" +
+	"\x17former_mesh_private_key\x18\xa1\x01 \x01(\fR\x14formerMeshPrivateKey\x127\n" +
+	"\x18mesh_key_changed_unix_ms\x18\xa2\x01 \x01(\x03R\x14meshKeyChangedUnixMs\"\x87\x01\n" +
 	"\vEpochConfig\x12\x16\n" +
 	"\x06roster\x18\x01 \x01(\fR\x06roster\x12\x16\n" +
 	"\x06grants\x18\x02 \x01(\fR\x06grants\x12$\n" +

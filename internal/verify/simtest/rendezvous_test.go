@@ -143,7 +143,8 @@ func TestScheduledEpochDoesNotDelayTheFirstList(t *testing.T) {
 func TestMeterReplacesRendezvousNodesThatHaveFailed(t *testing.T) {
 	runFromFirstInterval(t, 12, func(s *simulation) {
 		s.advanceIntervals(2)
-		for _, node := range s.history.state.ListRendezvousNodes(s.findMesh(0).Definition, func(uint32) bool { return true }) {
+		isLive := func(uint32) bool { return true }
+		for _, node := range s.history.state.ListRendezvousNodes(s.findMesh(0).Definition, isLive) {
 			s.fogs[node].crashFor(never / 2)
 		}
 		s.advanceIntervals(2 * uint32(s.Timing.ScalePeriod(25*time.Hour)/s.Timing.Interval))
@@ -186,4 +187,20 @@ func TestReplicaWhoseDiskHangsIsReplaced(t *testing.T) {
 			})
 		})
 	}
+}
+
+// With the intervals of a trial, this jitter makes the link count as full.
+func TestMeshBehindANATWithJitterOutlastsAnEarlyLossOfItsReplicas(t *testing.T) {
+	runForSeeds(t, "nat", 30, func(t *testing.T, plan Plan) {
+		plan.Timing = deployment.Timing{
+			Interval: 4 * time.Second, Cutoff: 1500 * time.Millisecond, Deadline: 3500 * time.Millisecond,
+		}
+		plan.FogCount, plan.MeshCount, plan.MeterCounts = 6, 1, []int{6}
+		plan.Mesh.NATTimeout = time.Second
+		plan.Radio = Link{BaseDelay: -30 * time.Millisecond, MaxDelay: 130 * time.Millisecond}
+		runEpochScript(t, plan, func(s *simulation) {
+			s.advanceIntervals(1)
+			s.loseEveryReplica(25)
+		})
+	})
 }

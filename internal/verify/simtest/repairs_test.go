@@ -258,7 +258,12 @@ func TestMovesOnARelayedMeshDelayNoTotal(t *testing.T) {
 }
 
 // A drain changes that key, so the replicas that stay accept the former one until the meters have the route.
-func TestDrainOnARelayedMeshDelaysNoTotal(t *testing.T) {
+func TestDrainOnARelayedMeshDelaysNoTotal(t *testing.T) { runDrainOnARelayedMesh(t, false) }
+
+// The center supplies the former key to replicas that have lost their memory.
+func TestRestartsAfterADrainOnARelayedMeshDelayNoTotal(t *testing.T) { runDrainOnARelayedMesh(t, true) }
+
+func runDrainOnARelayedMesh(t *testing.T, hasRestarts bool) {
 	runForSeeds(t, "relays", 1, func(t *testing.T, seeded Plan) {
 		plan := multihopLink.newPlan(seeded.Seed, 6, 500, 500)
 		useRelays(&plan)
@@ -273,6 +278,10 @@ func TestDrainOnARelayedMeshDelaysNoTotal(t *testing.T) {
 				s.recordChange(request)
 			})
 		})
+		for node := 1; hasRestarts && node <= 2; node++ {
+			startTime := s.getCloseTime(firstInterval+1) + s.Timing.Interval/2 + time.Duration(node)*time.Minute
+			s.scheduleAt(startTime, func() { s.fogs[node].crashFor(time.Second) })
+		}
 		requireNoViolation(t, s)
 		if replicas := s.findMesh(0).Definition.Replicas; slices.Contains(replicas, 0) {
 			t.Errorf("the replicas are %v, expected no fog0", replicas)

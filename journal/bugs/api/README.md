@@ -19,3 +19,4 @@
 | [metrics-meter-ids](metrics-meter-ids.md) | The metrics port named quarantined meters |
 | [remedy-blames-congested-meters](remedy-blames-congested-meters.md) | On a congested link, the remedy was to retire healthy meters |
 | [stalled-client-blocks-all-queries](stalled-client-blocks-all-queries.md) | Two stalled clients blocked every query of a node for 60 s |
+| [findings-stall-other-queries](findings-stall-other-queries.md) | A few requests for `/v1/findings` stalled every other query |

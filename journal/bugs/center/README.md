@@ -31,3 +31,14 @@
 | [upgrade-v1-dead-primary](upgrade-v1-dead-primary.md) | The upgrade from format 1 cut off a neighborhood whose primary was dead |
 | [upgrade-v1-neighborhood-never-rotates](upgrade-v1-neighborhood-never-rotates.md) | After the upgrade from format 1, a neighborhood with dark meters never got its new epoch |
 | [wait-trusts-old-segment-report](wait-trusts-old-segment-report.md) | `status --wait` returned while an erased center node lacked most segments |
+| [slow-disk-prevents-election](slow-disk-prevents-election.md) | One slow disk in a bare quorum kept the center from electing a leader |
+| [handshakes-starve-totals](handshakes-starve-totals.md) | While TLS handshakes were queued, totals got no worker |
+| [ready-node-cannot-reach-leader](ready-node-cannot-reach-leader.md) | A center node that could not send to its peers stayed ready |
+| [stale-directory-stops-center](stale-directory-stops-center.md) | `node replace` in an outdated deployment directory stopped the center |
+| [refused-fog-node-counts-as-live](refused-fog-node-counts-as-live.md) | A fog node that could not work counted as live |
+| [replacement-shrinks-planned-mesh](replacement-shrinks-planned-mesh.md) | A fog node that was replaced between planning and `roster apply` was left out of a new mesh |
+| [status-limit-exceeds-message](status-limit-exceeds-message.md) | In a wide outage, `status` failed with "no center node answers" |
+| [closed-mesh-blocks-restart](closed-mesh-blocks-restart.md) | A mesh whose neighborhoods were closed blocked `node restart` |
+| [status-misstates-repair-pause](status-misstates-repair-pause.md) | `status` reported a pause of repairs that did not exist |
+| [replace-adds-no-node](replace-adds-no-node.md) | `node replace` of a center node succeeded without adding one |
+| [stale-directory-overwrites-fog-node](stale-directory-overwrites-fog-node.md) | `node add` from an outdated deployment directory overwrote a running fog node |

@@ -69,3 +69,4 @@
 | [unfetched-readings-after-faults](unfetched-readings-after-faults.md) | Meters dropped true readings while their clocks and the center's were wrong |
 | [unnoticed-address-change](unnoticed-address-change.md) | A meter with an unnoticed new address was left out of a final total |
 | [window-ignores-longer-round-trip](window-ignores-longer-round-trip.md) | A backlog drained ten times slower after the backhaul's round trip had grown |
+| [new-term-restarts-route-wait](new-term-restarts-route-wait.md) | After a repair, a new leader delayed a total by half an interval |

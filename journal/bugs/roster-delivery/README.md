@@ -42,3 +42,10 @@
 | [stalled-download-never-restarts](stalled-download-never-restarts.md) | A meter that went dark in a download never found its move |
 | [sync-livelock](sync-livelock.md) | A new leader's sync never ended if a follower held over 2 MiB of settled reports |
 | [unused-late-key-never-erased](unused-late-key-never-erased.md) | The late key of an epoch that was never installed was never erased |
+| [fog-first-upgrade-omits-rendezvous](fog-first-upgrade-omits-rendezvous.md) | After an upgrade that began with the fog nodes, no meter got rendezvous nodes |
+| [key-rotation-strands-repaired-mesh](key-rotation-strands-repaired-mesh.md) | A rotation of the center's keys stranded a mesh that had lost its replicas |
+| [rendezvous-nodes-never-started](rendezvous-nodes-never-started.md) | Fog nodes that had never started were preferred as rendezvous nodes |
+| [rendezvous-list-names-failed-nodes](rendezvous-list-names-failed-nodes.md) | Meters got their own failed replicas as rendezvous nodes |
+| [scheduled-epoch-delays-rendezvous-list](scheduled-epoch-delays-rendezvous-list.md) | A scheduled epoch, or a full link, kept a meter from its first rendezvous list for a day |
+| [restart-after-drain-forgets-mesh-key](restart-after-drain-forgets-mesh-key.md) | A replica that restarted after a drain forgot the former mesh key |
+| [replicas-without-center-keep-meters](replicas-without-center-keep-meters.md) | Replicas that lack the center keep their meters (open) |

@@ -65,11 +65,13 @@ func (c *Client) storeNodes(n *membership.Neighborhood, version listVersion, can
 // rendezvous nodes as substitutes, and the meter would otherwise know only those until its next download.
 func (c *Client) followRoute(n *membership.Neighborhood) error {
 	previous := c.route
-	if c.route = n.Route.Route; previous == nil || previous == c.route || previous.Neighborhood != c.route.Neighborhood {
+	c.route = n.Route.Route
+	if previous == nil || previous == c.route || previous.Neighborhood != c.route.Neighborhood {
 		return nil
 	}
 	nodes := c.listStoredNodes(n)
-	if !slices.ContainsFunc(nodes, func(listed roster.Endpoint) bool { return hasNode(c.route.Replicas, listed.Node) }) {
+	isReplica := func(listed roster.Endpoint) bool { return hasNode(c.route.Replicas, listed.Node) }
+	if !slices.ContainsFunc(nodes, isReplica) {
 		return nil
 	}
 	return c.storeNodes(n, listVersion{}, append(nodes, previous.Replicas...))

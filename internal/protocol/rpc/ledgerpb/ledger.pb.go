@@ -1585,9 +1585,12 @@ type Mesh struct {
 	// An input of the mesh key. It increases when one of key_holders is removed from the deployment.
 	KeyGeneration uint32 `protobuf:"varint,111,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"`
 	// Ascending: the nodes that have been substitutes, and so have received a mesh key, in this generation.
-	KeyHolders    []uint32 `protobuf:"varint,112,rep,packed,name=key_holders,json=keyHolders,proto3" json:"key_holders,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeyHolders []uint32 `protobuf:"varint,112,rep,packed,name=key_holders,json=keyHolders,proto3" json:"key_holders,omitempty"`
+	// From cluster version 6 on: the public input of the mesh key before its last change, and the time of that change.
+	FormerKeyContext []byte `protobuf:"bytes,160,opt,name=former_key_context,json=formerKeyContext,proto3" json:"former_key_context,omitempty"`
+	KeyChangedUnixMs int64  `protobuf:"varint,161,opt,name=key_changed_unix_ms,json=keyChangedUnixMs,proto3" json:"key_changed_unix_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Mesh) Reset() {
@@ -1667,6 +1670,20 @@ func (x *Mesh) GetKeyHolders() []uint32 {
 		return x.KeyHolders
 	}
 	return nil
+}
+
+func (x *Mesh) GetFormerKeyContext() []byte {
+	if x != nil {
+		return x.FormerKeyContext
+	}
+	return nil
+}
+
+func (x *Mesh) GetKeyChangedUnixMs() int64 {
+	if x != nil {
+		return x.KeyChangedUnixMs
+	}
+	return 0
 }
 
 type Group struct {
@@ -2536,7 +2553,7 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x12registration_nonce\x18\x06 \x01(\x06R\x11registrationNonce\x12.\n" +
 	"\x13format2_signing_key\x18\a \x01(\fR\x11format2SigningKey\x12\x18\n" +
 	"\aversion\x18\b \x01(\tR\aversion\x12B\n" +
-	"\x1erepair_suspended_until_unix_ms\x18n \x01(\x03R\x1arepairSuspendedUntilUnixMs\"\xb8\x02\n" +
+	"\x1erepair_suspended_until_unix_ms\x18n \x01(\x03R\x1arepairSuspendedUntilUnixMs\"\x97\x03\n" +
 	"\x04Mesh\x12/\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x0f.fogsum.v1.MeshR\n" +
@@ -2547,7 +2564,9 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x05moves\x18n \x03(\v2\x1d.fogsum.ledger.v1.ReplicaMoveR\x05moves\x12%\n" +
 	"\x0ekey_generation\x18o \x01(\rR\rkeyGeneration\x12\x1f\n" +
 	"\vkey_holders\x18p \x03(\rR\n" +
-	"keyHolders\"\x84\n" +
+	"keyHolders\x12-\n" +
+	"\x12former_key_context\x18\xa0\x01 \x01(\fR\x10formerKeyContext\x12.\n" +
+	"\x13key_changed_unix_ms\x18\xa1\x01 \x01(\x03R\x10keyChangedUnixMs\"\x84\n" +
 	"\n" +
 	"\x05Group\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x0e\n" +
