@@ -390,3 +390,29 @@ func TestWaitingReadingsOfEarlierFirmwareKeepItsVerdict(t *testing.T) {
 		t.Errorf("events are %v, expected an ack of %d and the drop of the interval before", d.events, last)
 	}
 }
+
+// The source numbers the readings by a clock of its own. The meter syncs before it has an anchor, or at a restart.
+func TestFastWallClockConfirmsNoFutureRoster(t *testing.T) {
+	const rotated = firstInterval + 5
+	for _, hasRestart := range []bool{false, true} {
+		n := newNetwork(t)
+		g, d := n.addGroup(scheme.ElGamal, n.addDevices(1)), n.devices[0]
+		d.skew = 4 * time.Hour
+		d.startMeter()
+		if n.runFor(n.timing.Interval / 2); hasRestart {
+			d.startMeter()
+			n.runFor(n.timing.Interval)
+		}
+		d.isDark = true
+		g.rotateEpoch(scheme.ElGamal, rotated, n.devices)
+		n.runUntil(rotated, time.Second)
+		reading := d.makeReading(rotated)
+		reading.ClosedAt = d.getTime().Monotonic
+		d.checkError(d.recordReading(reading))
+		d.isDark = false
+		if n.runFor(2 * n.timing.Interval); len(g.reports) != 1 || len(d.listEvents(meter.EventDropped)) > 0 {
+			t.Errorf("with hasRestart %t there are %d reports and the events %v, expected one report",
+				hasRestart, len(g.reports), d.events)
+		}
+	}
+}

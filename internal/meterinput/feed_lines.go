@@ -31,6 +31,7 @@ var (
 // lineFeeder passes the lines of one input to a feeder.
 type lineFeeder struct {
 	*feeder
+	input  *timedInput
 	reader *bufio.Reader
 	// idleAt is a time at which the input had no line. A line may have waited since then, during a pause.
 	idleAt time.Time
@@ -38,12 +39,28 @@ type lineFeeder struct {
 	filter cumulativeFilter
 }
 
+// timedInput bounds the age of its data. A read that leaves room in its buffer has emptied the input.
+type timedInput struct {
+	reader io.Reader
+	// writtenAfter precedes the data of the last Read, and emptiedAfter that of the next.
+	writtenAfter, emptiedAfter time.Time
+}
+
+func (t *timedInput) Read(buffer []byte) (int, error) {
+	startedAt := time.Now()
+	size, err := t.reader.Read(buffer)
+	if t.writtenAfter = t.emptiedAfter; size < len(buffer) {
+		t.emptiedAfter = startedAt
+	}
+	return size, err
+}
+
 // feedLines records one reading per line of input, until its end. It continues after a bad line.
 func (f *feeder) feedLines(ctx context.Context, input io.Reader) error {
 	l := &lineFeeder{
-		feeder: f, reader: bufio.NewReaderSize(input, maxLineSize), idleAt: time.Now(),
-		filter: cumulativeFilter{feeder: f},
+		feeder: f, input: &timedInput{reader: input}, idleAt: time.Now(), filter: cumulativeFilter{feeder: f},
 	}
+	l.reader = bufio.NewReaderSize(l.input, maxLineSize)
 	for lineNumber := 1; ; lineNumber++ {
 		position := fmt.Sprint("line ", lineNumber)
 		line, err := l.readLine(ctx)
@@ -148,6 +165,9 @@ func (l *lineFeeder) readLine(ctx context.Context) (string, error) {
 		startedAt := time.Now()
 		select {
 		case err := <-result:
+			if l.input.writtenAfter.After(l.idleAt) {
+				l.idleAt = l.input.writtenAfter
+			}
 			return strings.TrimSpace(strings.TrimPrefix(line, "\ufeff")), err
 		case <-ctx.Done():
 			return "", ctx.Err()

@@ -164,18 +164,19 @@ func (p *p1Feeder) feedStream(ctx context.Context, input io.Reader) error {
 }
 
 func (p *p1Feeder) readTelegrams(ctx context.Context, input io.Reader, results chan<- p1Result) {
-	for reader := dsmr.NewReader(input, p.location); ; {
+	var stamper telegramStamper
+	for reader, isLast := dsmr.NewReader(input, p.location), false; !isLast; {
 		telegram, err := reader.ReadTelegram()
 		if errors.Is(err, errInputEnded) {
 			continue
 		}
-		select {
-		case results <- p1Result{telegram, p.readClocks(), err}:
-		case <-ctx.Done():
-			return
-		}
-		if err != nil && !errors.Is(err, dsmr.ErrInvalid) {
-			return
+		isLast = err != nil && !errors.Is(err, dsmr.ErrInvalid)
+		for _, result := range stamper.addResult(p1Result{telegram, p.readClocks(), err}, isLast) {
+			select {
+			case results <- result:
+			case <-ctx.Done():
+				return
+			}
 		}
 	}
 }

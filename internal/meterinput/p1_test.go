@@ -132,6 +132,26 @@ func TestTelegrams(t *testing.T) {
 	}
 }
 
+// The process is paused from minute 10 to 40, and the telegrams of that time then arrive at once.
+func TestTelegramsThatWaitDuringAPauseGiveReadings(t *testing.T) {
+	for _, period := range []time.Duration{time.Second, 10 * time.Second} {
+		for isComplete, expected := range map[bool]string{true: "0:1800 1:1800 2:1800 3:1800", false: "3:1800"} {
+			events := slices.DeleteFunc(makeP1Events(period), func(e p1Event) bool {
+				return !isComplete && e.isBetween(35, 36)
+			})
+			for index := range events {
+				if events[index].isBetween(10, 40) {
+					events[index].elapsed = 40*time.Minute + time.Duration(index)*time.Microsecond
+				}
+			}
+			if readings, refusals := feedEvents(t, events); readings != expected {
+				t.Errorf("period %s: readings are %q with refusals %q, expected %q",
+					period, readings, refusals, expected)
+			}
+		}
+	}
+}
+
 func feedEvents(t *testing.T, events []p1Event) (readings string, refusals []error) {
 	t.Helper()
 	return feedEventsTo(t, Process{}, events)

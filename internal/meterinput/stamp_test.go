@@ -168,6 +168,27 @@ func TestWaitForInputIsNoStall(t *testing.T) {
 	})
 }
 
+func TestFrequentBlankLinesAreNoStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		startedAt, client := time.Now(), &fakeRecorder{}
+		input, source := io.Pipe()
+		go func() {
+			for ; time.Since(startedAt) < 2*timing.Interval; time.Sleep(idleCheckPeriod / 2) {
+				fmt.Fprintln(source)
+			}
+			// The first label is one interval late.
+			fmt.Fprint(source, formatRows("", "6,900,0", "7,900,0")+"\n")
+			_ = source.Close()
+		}()
+		readClocks := func() meter.Time { return makeClocks(time.Since(startedAt)) }
+		refusals, err := feedInput(t, Process{Input: input, ReadClocks: readClocks}, client)
+		if client.formatReadings() != "1:7" {
+			t.Errorf("readings are %q with refusals %v and error %v, expected only the timely one",
+				client.formatReadings(), refusals, err)
+		}
+	})
+}
+
 func TestTelegramsGiveTheirClockAndIgnoreTheSystemClock(t *testing.T) {
 	stream, client, events := &dsmrtest.Stream{}, &fakeRecorder{}, makeP1Events(10*time.Second)
 	for _, event := range events {

@@ -47,8 +47,8 @@ func (u *update) applyChangeWithNotice(change *rpc.ApplyRequest) error {
 		return earliest
 	})
 	if rejection := AsRejection(err); rejection != nil && isMetersTimeUsed {
-		rejection.Message += fmt.Sprintf("; the notice counts from the meters' clocks, which are %s ahead of the center's",
-			u.metersTime.Sub(u.now).Round(time.Second))
+		rejection.Message += fmt.Sprintf("; the notice counts from the meters' clocks, which are %s ahead of the "+
+			"center's", u.metersTime.Sub(u.now).Round(time.Second))
 	}
 	return err
 }

@@ -2,7 +2,9 @@ package simtest
 
 import (
 	"context"
+	"flag"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +13,26 @@ import (
 	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/ledgerpb"
 )
+
+var clockChangeSeedCount = flag.Uint64("clock-change-seeds", 24, "number of seeds of TestWrongClockChangeSeeds")
+
+// drawWrongClockChangePlan combines roster changes with steps of the servers' clocks, and with lost links.
+func drawWrongClockChangePlan(seed uint64) Plan {
+	plan, random := NewFaultFreePlan(seed), rand.New(rand.NewPCG(seed, 2))
+	plan.drawTopology(random)
+	plan.drawClockSteps(random)
+	plan.drawChanges(random)
+	plan.MaxServerClockStep = drawElement(random, 10*plan.Timing.Interval, maxClockStep)
+	plan.Faults, plan.EpisodeCount = append(plan.Faults, FogPartition), plan.EpisodeCount+3
+	return plan
+}
+
+func TestWrongClockChangeSeeds(t *testing.T) {
+	counts := runSeeds(t, *clockChangeSeedCount, drawWrongClockChangePlan)
+	if counts["seeds"] >= 20 && counts["change/"+string(RotateEpoch)]+counts["change/rejected"] == 0 {
+		t.Error("no rotation was submitted")
+	}
+}
 
 func (s *simulation) stepCenterClocks(step time.Duration) {
 	for _, c := range s.centers {

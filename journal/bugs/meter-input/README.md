@@ -6,6 +6,7 @@
 | [bad-line-ends-meter](bad-line-ends-meter.md) | A line such as `null,null,null,null` ended the meter |
 | [bad-run-at-file-boundary](bad-run-at-file-boundary.md) | A bad run at the boundary of two register files gave wrong readings |
 | [bad-run-at-file-start](bad-run-at-file-start.md) | A bad run in the first rows of a register file gave wrong readings |
+| [blank-lines-accept-wrong-label](blank-lines-accept-wrong-label.md) | Frequent blank lines made the meter take its whole run for a pause |
 | [clock-step-in-pause-gives-wrong-total](clock-step-in-pause-gives-wrong-total.md) | A wrong label passed the gate after a pause of the meter process |
 | [dst-week-refused](dst-week-refused.md) | A file in local time was refused in the week in which summer time ends |
 | [duplicate-row-in-repeated-hour](duplicate-row-in-repeated-hour.md) | A duplicated last row of the repeated hour counted in both passes |
@@ -43,6 +44,7 @@
 | [p1-reactive-single-tariff-wrong-total](p1-reactive-single-tariff-wrong-total.md) | One tariff register was taken for all reactive export |
 | [p1-replacement](p1-replacement.md) | A new meter with an idle tariff gave no readings |
 | [p1-starting-interval-reported](p1-starting-interval-reported.md) | A `--p1` meter reported the interval in which it started |
+| [paused-p1-reader-loses-readings](paused-p1-reader-loses-readings.md) | A pause of a P1 reader cost the readings of that time |
 | [price-column-read-as-energy](price-column-read-as-energy.md) | `Export (€/kWh)` was read as energy |
 | [reading-in-duration-error](reading-in-duration-error.md) | A reading in the wrong field appeared in an event |
 | [reading-in-refused-event](reading-in-refused-event.md) | A `refused` event printed a reading |

@@ -9,4 +9,5 @@
 | [reading-survives-erasure](reading-survives-erasure.md) | The last reading of a register source outlived its erasure |
 | [refused-keygen-changes-owner](refused-keygen-changes-owner.md) | A refused `meter keygen` by root made the state unreadable |
 | [restart-erases-bundles](restart-erases-bundles.md) | A restart of all relays after the burst erased the bundles |
+| [resumed-meter-denies-its-reading](resumed-meter-denies-its-reading.md) | A meter that resumed from a pause said that it had no reading, and was left out |
 | [torn-meter-sector](torn-meter-sector.md) | A torn sector cost a meter its identity (K16) |

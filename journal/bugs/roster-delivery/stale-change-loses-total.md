@@ -26,7 +26,7 @@ A value that only rises was my first draft. A center that is 30 days fast for a 
 So an exchange lowers it only if its proposer read the value *before* its clock, which `Prepare` therefore reads itself.
 
 **Cost.** At each close, the polls that arrive within one commit become log entries: about 60 with 12,000 fog nodes and a commit of 50 ms (computed). A center node that has lost its quorum fails the first poll of an interval.
-Before `upgrade finalize` the race remains, as in the release. A majority of clocks that steps back during an outage of the center still looks like a correction.
+Before `upgrade finalize` the race remains, as in the release. A majority of clocks that steps back looks like a correction, which [slow-clock-accepts-past-roster](../clocks/slow-clock-accepts-past-roster.md) covers.
 
 **Tests.** `TestChangeWithAnOutdatedTimeLosesNoTotal` in `internal/verify/simtest` scripts the delayed entry, because the seed stopped showing the bug after an unrelated change. It was an expected failure before the fix.
 `ledger/notice_test.go` has the rules of the value.

@@ -139,7 +139,7 @@ func assembleComponents(config Config) *Machine {
 	m.Rosters = rosterclient.New(rosterclient.Components{
 		Device: d, Directory: m.Directory, Outbox: m.Outbox, Link: m.Link, Transmitter: m.Transmitter, Holder: m.Holder,
 		Keyring: m.Keyring, Installer: install.New(m.Directory, m.Keyring, m.Outbox, m.Holder), Routes: m.Routes,
-		Hook: config.Hook,
+		Gate: m.Gate, Hook: config.Hook,
 	})
 	m.Anchors, m.Eraser = anchor.New(m.Gate, m.Rosters), retention.New(m.History, m.Gate, m.Rosters)
 	m.Supply = supply.New(m.Directory, m.History, m.Gate, m.Link)
@@ -187,6 +187,7 @@ func (m *Machine) performDueWork(now step.Time, out *step.Output) error {
 	if err := m.Eraser.EraseExpired(now, out); err != nil {
 		return err
 	}
+	m.Rosters.LimitConfirmations()
 	if err := m.Intake.EncryptWaitingReadings(now, out); err != nil {
 		return err
 	}

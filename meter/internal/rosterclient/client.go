@@ -16,6 +16,7 @@ import (
 	"fogsum.example/fogsum/internal/protocol/rostersync"
 	"fogsum.example/fogsum/internal/protocol/wire"
 	"fogsum.example/fogsum/meter/internal/device"
+	"fogsum.example/fogsum/meter/internal/gate"
 	"fogsum.example/fogsum/meter/internal/holder"
 	"fogsum.example/fogsum/meter/internal/install"
 	"fogsum.example/fogsum/meter/internal/keyring"
@@ -31,6 +32,7 @@ import (
 type Components struct {
 	*device.Device
 	Directory   *membership.Directory
+	Gate        *gate.Gate
 	Outbox      *outbox.Outbox
 	Link        *link.Link
 	Transmitter *transmit.Transmitter
@@ -235,6 +237,13 @@ func (c *Client) HandleClockStep(now step.Time) {
 	intervalCount := uint32(min((stepBack-1)/timing.Interval+1, math.MaxUint32))
 	for s := range c.iterateSyncers {
 		s.lowerHorizons(intervalCount)
+	}
+}
+
+// LimitConfirmations applies an anchor that has arrived after a manifest.
+func (c *Client) LimitConfirmations() {
+	for s := range c.iterateSyncers {
+		s.limitConfirmation()
 	}
 }
 

@@ -82,7 +82,8 @@ func (s *Syncer) isUnrevoked(e *membership.Epoch, interval uint32, generation ui
 // of interval, so it confirms no more than a contact at that time did.
 func (s *Syncer) observeGeneration(now step.Time, interval uint32, generation uint8) {
 	n, current, horizon := s.n, s.session, s.client.getContactHorizon(now)
-	provenHorizon, known := min(horizon, interval+contactLead), n.Generation
+	// The reply to an announcement or a poll has the interval that the wall clock has named.
+	provenHorizon, known := s.limitByAnchor(now, min(horizon, interval+contactLead)), n.Generation
 	if s.hasManifest() {
 		known = current.manifest.Generation
 	}
@@ -90,6 +91,11 @@ func (s *Syncer) observeGeneration(now step.Time, interval uint32, generation ui
 	if current != nil && current.activity == paused && !isUnconfirmed {
 		current.activity = awaitingTimer
 		current.delayStart(now, s.Timers.DrawJitter(max(s.Link.GetFallbackSpread(), s.Link.GetRetryTimeout())))
+	}
+	if generation == known && s.Gate.HasAnchor() {
+		s.provenThrough = max(s.provenThrough, provenHorizon)
+	} else if generation == known {
+		s.unlimitedAt = new(now)
 	}
 	switch {
 	case isUnconfirmed:
@@ -119,7 +125,32 @@ func (s *Syncer) confirmFromManifest() {
 		s.n.ConfirmedThrough = s.session.manifestHorizon
 	case s.n.FindEpochByNumber(epochs[0].Epoch) == nil:
 		s.n.ConfirmedThrough = min(s.session.manifestHorizon, max(epochs[0].FirstInterval, 1)-1)
+	default:
+		return
 	}
+	s.unlimitedAt = new(s.session.requestedAt)
+	s.limitConfirmation()
+}
+
+// limitConfirmation applies limitByAnchor to the last confirmation, once there is an anchor.
+func (s *Syncer) limitConfirmation() {
+	if s.unlimitedAt != nil && s.Gate.HasAnchor() {
+		limit := max(s.limitByAnchor(*s.unlimitedAt, s.n.ConfirmedThrough), s.provenThrough)
+		s.n.ConfirmedThrough, s.unlimitedAt = min(s.n.ConfirmedThrough, limit), nil
+	}
+}
+
+// limitByAnchor lowers the horizon of a contact to that by the center's time, if the wall clock was ahead of it. Such a
+// clock holds no reading back if the source has its own.
+func (s *Syncer) limitByAnchor(contact step.Time, horizon uint32) uint32 {
+	if timing := s.Deployment.Timing; s.Gate.HasAnchor() {
+		// The fog's horizon allows for a quarter of an interval.
+		centerTime := s.Gate.EstimateCenterTime(contact.Monotonic)
+		if contact.Wall.Sub(centerTime) > timing.Interval/4 {
+			return min(horizon, timing.IntervalAt(centerTime)+1)
+		}
+	}
+	return horizon
 }
 
 // lowerHorizons follows a step of the wall clock back by intervalCount.

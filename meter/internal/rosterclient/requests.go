@@ -193,7 +193,7 @@ func (s *Syncer) prepareAttempt(now step.Time) {
 		if current.requestHorizon != 0 {
 			current.enter(phaseManifest, s.newDownloadWithNonce(rostersync.SectionManifest))
 		}
-		current.requestHorizon = s.client.getContactHorizon(now)
+		current.requestHorizon, current.requestedAt = s.client.getContactHorizon(now), now
 	}
 	if current.activity != progressing {
 		current.download.HandleTimeout()

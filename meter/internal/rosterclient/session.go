@@ -81,6 +81,8 @@ type session struct {
 	// requestHorizon is the contact horizon at the first request with the manifest's nonce, or 0 before that.
 	// The reply may be that old.
 	requestHorizon uint32
+	// requestedAt is the time of that request.
+	requestedAt step.Time
 	// manifest is nil until it has arrived. Each of its parts is cleared once it is done.
 	manifest *rostersync.Manifest
 	// manifestHorizon is the highest interval for which the manifest is complete.

@@ -21,6 +21,10 @@ type Syncer struct {
 	session *session
 	// syncedThrough is n.ConfirmedThrough as of the last complete sync, which includes the forward route.
 	syncedThrough uint32
+	// provenThrough is the highest interval that a contact has confirmed without relying on the wall clock.
+	provenThrough uint32
+	// unlimitedAt is the time of the contact that has set n.ConfirmedThrough, until an anchor has checked that.
+	unlimitedAt *step.Time
 	// resetCheckInterval is the last interval that scheduleResetCheck has handled.
 	resetCheckInterval uint32
 	withheld           withheldManifests
