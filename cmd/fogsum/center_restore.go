@@ -118,7 +118,8 @@ func parseUntil(text string) (generation int, index uint64, err error) {
 		index, err = strconv.ParseUint(match[2], 10, 64)
 	}
 	if index == 0 || err != nil {
-		return 0, 0, fmt.Errorf("--until is %s, expected a log index from fogsum backup list, or GENERATION:INDEX", text)
+		return 0, 0, fmt.Errorf("--until is %s, expected a log index from fogsum backup list, or GENERATION:INDEX",
+			text)
 	}
 	return generation, index, nil
 }

@@ -116,8 +116,8 @@ func TestArchiveWithoutItsEndIsRefusedUntilTheOperatorAcceptsIt(t *testing.T) {
 	schemetest.Must(0, os.Truncate(logPath, 0))
 	lastIndex := schemetest.Must(archive.ReadCatalog(directory)).Generations[0].FindLastIndex()
 	_, err := c.tryRestore(directory, restore.Options{})
-	if !errors.Is(err, archive.ErrIncompleteLog) || !strings.HasSuffix(err.Error(), fmt.Sprint("--until 1:", lastIndex)) ||
-		restore.WriteListing(io.Discard, directory) == nil {
+	if !errors.Is(err, archive.ErrIncompleteLog) || restore.WriteListing(io.Discard, directory) == nil ||
+		!strings.HasSuffix(err.Error(), fmt.Sprint("--until 1:", lastIndex)) {
 		t.Fatalf("the restore returned %v, expected it and the listing to report the missing end", err)
 	}
 	result := schemetest.Must(c.tryRestore(directory, restore.Options{
@@ -136,7 +136,8 @@ func TestRestoreThatFailsAfterItsReplayLeavesNoNode(t *testing.T) {
 	schemetest.Must(c.writeBackup(file))
 	c.destroyCenter()
 	now := c.newHost().Now()
-	if _, err := restore.Run(c.configs[0], c.newHost(), file, restore.Options{Stopped: now.AddDate(1, 0, 0)}); err == nil {
+	future := restore.Options{Stopped: now.AddDate(1, 0, 0)}
+	if _, err := restore.Run(c.configs[0], c.newHost(), file, future); err == nil {
 		t.Fatal("a stop in the future was accepted")
 	}
 	schemetest.Must(restore.Run(c.configs[0], c.newHost(), file, restore.Options{Stopped: now}))

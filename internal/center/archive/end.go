@@ -62,9 +62,9 @@ func (c *Catalog) CheckEnd(last Position) error {
 	if c.end.Generation < last.Generation || c.end.Generation == last.Generation && c.end.Index <= last.Index {
 		return nil
 	}
-	return fmt.Errorf("%w: it had entry %d of generation %d, and now ends at entry %d of generation %d; copy it again, "+
-		"or restore what remains with --until %d:%d", ErrIncompleteLog, c.end.Index, c.end.Generation, last.Index,
-		last.Generation, last.Generation, last.Index)
+	return fmt.Errorf("%w: it had entry %d of generation %d, and now ends at entry %d of generation %d; copy it "+
+		"again, or restore what remains with --until %d:%d", ErrIncompleteLog, c.end.Index, c.end.Generation,
+		last.Index, last.Generation, last.Generation, last.Index)
 }
 
 // FindLastIndex returns the highest index that g has, whatever gaps precede it.

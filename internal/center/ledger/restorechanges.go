@@ -48,7 +48,8 @@ func (u *update) restoreLaterChanges(restoration Restoration) error {
 		kept := &rpc.ApplyRequest{FogNodes: fogNodes, Neighborhoods: change.Neighborhoods, Rosters: change.Rosters}
 		for _, neighborhood := range change.Neighborhoods {
 			definition := meshes[neighborhood.Mesh]
-			if definition == nil || u.GetGroup(neighborhood.Number) != nil || restored.GetMesh(neighborhood.Mesh) != nil {
+			if definition == nil || u.GetGroup(neighborhood.Number) != nil ||
+				restored.GetMesh(neighborhood.Mesh) != nil {
 				continue
 			}
 			definition = u.renumberMesh(definition)

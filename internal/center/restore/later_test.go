@@ -83,8 +83,8 @@ func TestRestoreUndoesNoFinalization(t *testing.T) {
 		t.Fatal(err)
 	}
 	// The file shows no later version, and fog nodes may not support one.
-	if group, version := fromBackup.GetGroup(0), fromBackup.Ledger().GetState().GetVersion(); !group.AwaitsFirstLeader ||
-		!group.GetLatestRoster().HasReactive || version != clusterversion.V5 {
+	group, version := fromBackup.GetGroup(0), fromBackup.Ledger().GetState().GetVersion()
+	if !group.AwaitsFirstLeader || !group.GetLatestRoster().HasReactive || version != clusterversion.V5 {
 		t.Errorf("the group is %v under version %d, expected the roster and a hold under version 5", group, version)
 	}
 	fromArchive, result := f.restoreCenter(restore.Options{UntilIndex: f.snapshotIndex}, f.Now)
@@ -163,7 +163,8 @@ func TestUntilUndoesAMeshUnlessANewNeighborhoodIsOnIt(t *testing.T) {
 			meshCount++
 		}
 		for number, name := range expected {
-			if actual := restored.GetMesh(uint32(number)).Definition.Name; actual != name || meshCount != len(expected) {
+			actual := restored.GetMesh(uint32(number)).Definition.Name
+			if actual != name || meshCount != len(expected) {
 				t.Errorf("neighborhood %d is on %q among %d meshes, expected %v", number, actual, meshCount, expected)
 			}
 		}

@@ -156,18 +156,20 @@ func (j job) loadSnapshot(s source, directory string, update func(*Replica) erro
 	segments.Unlisted = append([]*segment.Store{segments.Store}, file.Stores...)
 	for _, parent := range j.options.SegmentParents {
 		store := segment.NewStore(j.host.FS, parent)
-		segments.Unlisted, segments.Fallbacks = append(segments.Unlisted, store), append(segments.Fallbacks, store.CopyTo)
+		segments.Unlisted = append(segments.Unlisted, store)
+		segments.Fallbacks = append(segments.Fallbacks, store.CopyTo)
 	}
 	c := j.config
 	nodeConfig := consensus.Config{Node: c.Node, Directory: directory, Peers: c.Peers, Host: j.host}
-	err = consensus.RestoreAbove(nodeConfig, file.Snapshot, j.usedIndex, func(tx consensus.Transaction, _ uint64) error {
+	mark := func(tx consensus.Transaction, _ uint64) error {
 		serviceConfig := service.Config{Deployment: c.Deployment, Secrets: c.Secrets}
 		replica, err := LoadReplica(serviceConfig, tx, s.snapshotIndex, segments)
 		if err != nil {
 			return err
 		}
 		return update(replica)
-	})
+	}
+	err = consensus.RestoreAbove(nodeConfig, file.Snapshot, j.usedIndex, mark)
 	if errors.Is(err, consensus.ErrInvalidBackup) && s.catalog != nil {
 		return fmt.Errorf("%s: %w", s.snapshotPath, err)
 	}
