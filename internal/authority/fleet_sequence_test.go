@@ -257,6 +257,10 @@ func (l *liveFleet) runRandomStep(step int, former map[string]string) map[string
 		l.Log("new certificate")
 		l.requireSuccess(l.installCertificate(l.requestCertificate(nil), "root-1", "root-2"))
 	}
+	if l.random.IntN(10) == 0 {
+		l.Log("new keys of the center")
+		l.replaceCenterKeys()
+	}
 	before := l.mapNeighborhoods()
 	plan, err := l.planRandomRows(step, former)
 	if l.random.IntN(3) == 0 { // The meters install earlier rosters while the authority has the proposal.

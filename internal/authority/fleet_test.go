@@ -4,6 +4,7 @@ package authority_test
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -14,9 +15,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fogsum.example/fogsum/internal/center/centertest"
+	"fogsum.example/fogsum/internal/center/service"
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemes"
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
+	"fogsum.example/fogsum/internal/platform/config"
+	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/identity"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rostersync"
@@ -53,13 +57,15 @@ type servedNeighborhood struct {
 type liveMeter struct {
 	// Meter is nil until a roster at the center lists it, and while it has no power.
 	*meter.Meter
-	id       string
-	key      keys.Public
-	storage  meter.Storage
-	route    []byte
-	linkKeys map[uint32]*keys.Symmetric
-	now      time.Time
-	isDark   bool
+	id      string
+	key     keys.Public
+	storage meter.Storage
+	route   []byte
+	// deployment is the file of the meter's first start, or a later one.
+	deployment *meter.Deployment
+	linkKeys   map[uint32]*keys.Symmetric
+	now        time.Time
+	isDark     bool
 	// includedInterval is the last interval for which the fog has accepted a report.
 	includedInterval uint32
 	lastRefusal      error
@@ -85,6 +91,23 @@ func (l *liveFleet) addMeter(id string) {
 	l.meters = append(l.meters, m)
 }
 
+// replaceCenterKeys restarts the center with new keys.
+func (l *liveFleet) replaceCenterKeys() {
+	d, previous, secrets := new(*l.fleet.Deployment), l.fleet.Deployment.GetCenterKeys(), l.center.Secrets
+	secrets.Previous = append(slices.Clone(secrets.Previous), config.CenterSecrets{
+		Agreement: secrets.Agreement, Signing: secrets.Signing, Paillier: secrets.Paillier,
+	})
+	secrets.Agreement = deriveKey("agreement", previous.Serial)
+	secrets.Signing = ed25519.NewKeyFromSeed(deriveKey("signing", previous.Serial).Bytes())
+	d.PreviousCenterKeys = append(slices.Clone(d.PreviousCenterKeys), deployment.PreviousCenterKeys{
+		SigningKey: previous.Signing, AgreementKey: previous.Agreement, PaillierKey: d.CenterPaillierKey,
+	})
+	d.CenterAgreementKey, d.CenterSigningKey = secrets.Agreement.Public(), []byte(secrets.Signing[ed25519.SeedSize:])
+	l.fleet.Deployment, l.center.Deployment, l.center.Secrets = d, d, secrets
+	l.center.Service = service.New(service.Config{Deployment: d, Secrets: secrets})
+	l.requireSuccess(l.center.Ledger().Reload(l.center.Store))
+}
+
 func (l *liveFleet) fetchEpochKeys(neighborhoods []uint32) (map[keys.Public]identity.EpochKey, error) {
 	uploaded := map[keys.Public]identity.EpochKey{}
 	for _, number := range neighborhoods {
@@ -104,15 +127,15 @@ func (l *liveFleet) runOperation(number uint32, kind proto.Message) *rpc.Result 
 
 func (l *liveFleet) getServed(number uint32) *servedNeighborhood {
 	if l.served[number] == nil {
-		config := centertest.RequireOK(l.runOperation(number, &rpc.GetConfig{})).Config
-		served := &servedNeighborhood{route: config.Route, isLocated: map[*liveMeter]bool{}}
+		stored := centertest.RequireOK(l.runOperation(number, &rpc.GetConfig{})).Config
+		served := &servedNeighborhood{route: stored.Route, isLocated: map[*liveMeter]bool{}}
 		var epochs []rostersync.Epoch
-		for _, epoch := range config.Epochs {
+		for _, epoch := range stored.Epochs {
 			r := schemetest.Must(roster.Parse(epoch.Roster))
 			served.schedule = append(served.schedule, r)
 			epochs = append(epochs, rostersync.Epoch{Roster: r, Grants: epoch.Grants, NextKeySlots: epoch.NextKeySlots})
 		}
-		served.Server = schemetest.Must(rostersync.NewServer(l.fleet.Deployment, config.Route, epochs))
+		served.Server = schemetest.Must(rostersync.NewServer(l.fleet.Deployment, stored.Route, epochs))
 		l.served[number] = served
 	}
 	return l.served[number]
@@ -257,9 +280,11 @@ func (l *liveFleet) startMeter(m *liveMeter) {
 	if m.isDark {
 		m.Meter = nil
 	} else if m.Meter == nil && route != nil {
-		m.route, m.now = route, l.now
+		if m.route, m.now = route, l.now; m.deployment == nil || l.random.IntN(2) == 0 {
+			m.deployment = l.fleet.Deployment
+		}
 		m.Meter = schemetest.Must(meter.New(meter.Config{
-			Deployment: l.fleet.Deployment, Route: route, Storage: m.storage, Random: l.entropy, Cache: l.cache,
+			Deployment: m.deployment, Route: route, Storage: m.storage, Random: l.entropy, Cache: l.cache,
 			Timeline: meter.Timeline{ID: 1},
 		}))
 	}
