@@ -297,7 +297,7 @@ func TestMergeWaitsForKeysAfterARenewalButNotAfterARotation(t *testing.T) {
 	f.darkIDs, f.now = nil, f.now.Add(40*day)
 	f.applyProposal(f.proposeRotation("third", "large"))
 	scheduled := f.findRoster("third")
-	f.darkIDs = allIDs
+	f.darkIDs, f.extraLead = allIDs, 0
 	f.requireText(f.applyProposal(f.proposeMerge("large", "third")), "without an epoch key: 0")
 	f.requireOneNeighborhood("third-1", "large")
 	f.requireInheritedCommittee(scheduled)

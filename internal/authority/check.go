@@ -115,6 +115,11 @@ func (k *Check) loadView(
 		}
 	}
 	v := derived.loadView(&archive{AuthorityArchive: head, store: recordfile.NewStore("")}, timing)
+	for _, r := range rosters { // A change waits for a rotation too, although that changes no member.
+		if !enrollmentpb.IsScheduled(r) {
+			derived.Histories[r.Neighborhood].LastChangeInterval = r.FirstInterval
+		}
+	}
 	for _, meter := range derived.Identities { // Only the archive has the keys of retired meters.
 		if meter.Current.GetUntilInterval() != 0 {
 			meter.Current.RetainedKey = &enrollmentpb.RetainedKey{Key: meter.Key, OriginInterval: unspent}

@@ -150,8 +150,7 @@ func removeApplied(waiting *enrollmentpb.WaitingChange, schedule roster.Schedule
 func hasRotated(waiting *enrollmentpb.WaitingChange, schedule roster.Schedule) bool {
 	return slices.ContainsFunc(schedule, func(r *roster.Roster) bool {
 		// A renewal that is scheduled beyond any notice is no rotation, until it has replaced all earlier epochs.
-		isScheduled := r != schedule[0] && r.IntervalLength > 0 &&
-			r.FirstInterval > r.IssuedInterval+uint32(enrollmentpb.MaxNotice/r.IntervalLength)+1
+		isScheduled := r != schedule[0] && enrollmentpb.IsScheduled(r)
 		return uint32(r.Epoch) > waiting.BaseEpoch && !isScheduled && uint32(r.Center.Serial) >= waiting.CenterSerial
 	})
 }
