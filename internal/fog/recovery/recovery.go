@@ -50,7 +50,7 @@ type Session struct {
 	isRejected bool
 	// isSearched means that search has seen the present responses and wrong holders.
 	isSearched bool
-	// isUnanimous means that attempt contradicts no holder that is still trusted.
+	// isUnanimous means that attempt contradicts no holder that is still trusted, and needs no confirmation.
 	isUnanimous bool
 }
 
@@ -88,7 +88,8 @@ func (s *Session) search() *Attempt {
 		located, err := s.config.Epoch.FindFaultyHolders(s.config.Interval, s.config.Aggregate, responses)
 		s.isRejected = s.isRejected || err != nil
 		if correct := removeResponses(responses, located); err == nil && len(correct) >= requiredCount {
-			s.isUnanimous = len(correct) >= s.requiredCount &&
+			// One spare response gives one linear check, in which equal errors of two holders can cancel.
+			s.isUnanimous = len(correct) >= s.requiredCount && len(correct) != s.config.Threshold+1 &&
 				!slices.ContainsFunc(located, func(index int) bool { return !s.findHolder(index).isWrong })
 			return s.unmask(correct, listHolders(removeResponses(s.responses, listHolders(correct))))
 		}

@@ -136,6 +136,9 @@ func (s *Session) ReplaceResponse(repeated scheme.Response) {
 		if response.Holder == repeated.Holder && !bytes.Equal(response.Value, repeated.Value) {
 			s.responses[position].Value, s.isSearched = slices.Clone(repeated.Value), false
 			s.replacedHolders = append(s.replacedHolders, repeated.Holder)
+			if s.isUnanimous = false; s.attempt != nil && s.attempt.Conclusive {
+				s.attempt = nil
+			}
 		}
 	}
 }
