@@ -37,7 +37,7 @@ var remedies = map[outcome.Reason]string{
 		"reach the center.",
 	outcome.ReasonRecovering: "If the deadline has passed, check the meter link of the fog nodes, and the meters " +
 		"of the committee.",
-	outcome.ReasonUntested:   "The total is published by itself once the tests have ended. On a slow link they take minutes.",
+	outcome.ReasonUntested:   "The total is published once the tests have ended, which takes minutes on a slow link.",
 	outcome.ReasonNoLeader:   "Start a replica, and check that it reaches the center.",
 	outcome.ReasonNoMajority: "Start or reconnect the absent replicas, or replace them (fogsum node replace).",
 	outcome.ReasonNoRoster: "Propose a roster (fogsum roster renew), have the enrollment authority sign " +

@@ -125,9 +125,11 @@ func (a *Sender) getPollDelay(m served.Meter, ack wire.Ack) (delay time.Duration
 	}
 	for alias := range m.IterateActiveAliases {
 		isHolder := slices.Contains(alias.Epoch.Roster.Committee, alias.Slot)
-		if a.quarantine.NeedsPolls(alias) || isHolder && isEarly {
+		testDelay := a.quarantine.GetPollDelay(alias)
+		if testDelay == a.mesh.Timing.KeepalivePeriod() || isHolder && isEarly {
 			return a.mesh.Timing.KeepalivePeriod()
 		}
+		delay = selectEarlierDelay(delay, testDelay)
 		if delay = selectEarlierDelay(delay, alias.GetState().GetDrainDelay()); isHolder {
 			delay = selectEarlierDelay(delay, alias.GetState().GetHolderDelay())
 		}

@@ -44,7 +44,7 @@ type Config struct {
 	HasNAT bool
 	// IsSettled reports whether the total of interval has a final outcome.
 	IsSettled func(interval uint32) bool
-	// PollTimeout is the time without a new subject or verdict after which NeedsPolls is false.
+	// PollTimeout is the time without a new subject, reply or verdict after which NeedsPolls is false.
 	PollTimeout time.Duration
 	// RetryDelay separates the passes for one report.
 	RetryDelay time.Duration
@@ -75,7 +75,7 @@ type Session struct {
 	verdicts map[uint32]verdicts
 	failures map[uint32]*failure
 	revision int
-	// progressedAt is the time of the last new subject or verdict, unless hasProgressed shows a later one.
+	// progressedAt is the time of the last new subject, reply or verdict, unless hasProgressed shows a later one.
 	progressedAt  time.Duration
 	hasProgressed bool
 	// partialPassAt is the earliest time of a pass that leaves out unreachable meters.
@@ -92,9 +92,11 @@ type Session struct {
 	// testedOffsets holds, by slot, those that replace stale ones.
 	testedOffsets map[int][]byte
 
-	isPassRunning, isConfirming bool
-	exchanges                   []*exchange
-	checks                      []*Check
+	// pass is nil between two passes.
+	pass         *pass
+	isConfirming bool
+	exchanges    []*exchange
+	checks       []*Check
 }
 
 // NewSession continues from record, and does not modify it.
@@ -163,6 +165,29 @@ func (s *Session) GetWakeTime() time.Duration {
 
 // IsActive reports whether the session waits for a meter or for the center.
 func (s *Session) IsActive() bool { return len(s.exchanges) > 0 || len(s.checks) > 0 }
+
+// GetPassSize returns the number of meters with which the running pass has started, or 0.
+func (s *Session) GetPassSize() int {
+	if s.pass == nil {
+		return 0
+	}
+	return s.pass.meterCount
+}
+
+// NeedsHolders reports whether a question for the committee is open, or is the next step.
+func (s *Session) NeedsHolders() bool {
+	p := s.pass
+	if s.isConfirming || p == nil || p.meterCount <= len(s.config.Committee) {
+		return true
+	}
+	return p.openings != nil && len(p.openings.due) <= p.meterCount/4
+}
+
+// HasOpened reports whether the running pass has the range proof of the meter in slot, and has cleared few meters yet.
+func (s *Session) HasOpened(slot int) bool {
+	p := s.pass
+	return p != nil && p.untested[slot] != nil && p.untested[slot].opened != nil && len(p.untested) > p.meterCount/2
+}
 
 // quarantineMeter adds slot to reason, which is a set of the record, unless it is quarantined.
 func (s *Session) quarantineMeter(slot int, reason *[]byte) {

@@ -109,7 +109,7 @@ func (s *Session) SendNext(canSend func(slot int) bool, send func(Request) (expi
 	if s.SendConfirmation(canSend, send) {
 		return true
 	}
-	if !s.isPassRunning {
+	if s.pass == nil {
 		s.startDuePass(canSend)
 	}
 	// The newest goes first: it is short, and an older one may be for all meters.
@@ -156,6 +156,7 @@ func (s *Session) addReply(requestType wire.Type, id uint32, slot int, payload [
 			continue
 		}
 		delete(e.unanswered, slot)
+		s.hasProgressed = true
 		e.due = slices.DeleteFunc(e.due, func(due int) bool { return due == slot })
 		e.inFlight = slices.DeleteFunc(e.inFlight, func(request sentRequest) bool { return request.slot == slot })
 		if len(payload) == asked.payloadSize {

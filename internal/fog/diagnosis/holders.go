@@ -33,14 +33,7 @@ func (s *Session) countEnoughHolders(holders slotset.Set) int {
 	return holders.Count() - (holders.Count()-s.config.Threshold)/3
 }
 
-func (s *Session) countReachable(slots slotset.Set) (count int) {
-	for slot := range slots.All() {
-		if s.config.IsReachable(slot) {
-			count++
-		}
-	}
-	return count
-}
+func (s *Session) countReachable(slots slotset.Set) int { return s.ListReachable(slots).Count() }
 
 func (s *Session) countReachableHolders() int {
 	return s.countReachable(slotset.New(s.config.Committee...))

@@ -28,8 +28,10 @@ type pass struct {
 	untested map[int]*sample
 	// holders is the value of verifiedHolders at the start of the search.
 	holders slotset.Set
-	// reachableCount is the number of holders that were reachable at the start of the pass.
-	reachableCount int
+	// meterCount and reachableCount are the numbers of its meters, and of reachable holders, at the start of the pass.
+	meterCount, reachableCount int
+	// openings is nil until the commitments have been collected.
+	openings *exchange
 	// rounds holds the sets still to be tested, each with its group size.
 	rounds []wire.DiagnosisRequest
 }
@@ -60,8 +62,8 @@ func (s *Session) startDuePass(canSend func(slot int) bool) {
 
 func (s *Session) startPass(slots slotset.Set, interval uint32) {
 	p := &pass{Session: s, challenge: s.drawChallenge(interval), untested: map[int]*sample{}}
-	p.diagnostic, s.isPassRunning = s.config.Scheme.NewDiagnostic(p.challenge), true
-	p.reachableCount = s.countReachableHolders()
+	p.diagnostic, s.pass = s.config.Scheme.NewDiagnostic(p.challenge), p
+	p.meterCount, p.reachableCount = slots.Count(), s.countReachableHolders()
 	for slot := range slots.All() {
 		p.untested[slot] = &sample{subject: s.findSubject(slot, interval)}
 	}
@@ -121,8 +123,8 @@ func (p *pass) addCommitment(slot int, payload []byte) {
 
 func (p *pass) requestOpenings(commitments replies) {
 	maps.DeleteFunc(commitments, func(slot int, _ []byte) bool { return p.untested[slot] == nil })
-	e := p.newProofExchange(len(commitments), p.addOpening, p.startSearch)
-	p.startQuery(commitments.listSlots(), e, func(int) (wire.DiagnosisRequest, int) {
+	p.openings = p.newProofExchange(len(commitments), p.addOpening, p.startSearch)
+	p.startQuery(commitments.listSlots(), p.openings, func(int) (wire.DiagnosisRequest, int) {
 		return newRequest(wire.QueryOpening, p.challenge), p.countProofs() * rangeproof.OpeningSize
 	})
 }
@@ -336,7 +338,7 @@ func (p *pass) recordSilence(ignored *subject) {
 }
 
 func (p *pass) finishPass() {
-	p.isPassRunning = false
+	p.pass = nil
 	hasMoreHolders := p.countReachableHolders() > p.reachableCount
 	for slot, m := range p.untested {
 		switch {

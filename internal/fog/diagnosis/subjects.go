@@ -156,6 +156,38 @@ func (s *Session) IsTesting(slots slotset.Set, interval uint32) bool {
 	return false
 }
 
+// MayPass reports whether the report of one of slots for interval awaits a pass, and its meter is not dark.
+// Behind a NAT, a meter that has reported in one of the last two intervals may be reachable after its next report.
+func (s *Session) MayPass(slots slotset.Set, interval uint32) bool {
+	for slot := range slots.All() {
+		if s.findSubject(slot, interval).isScheduled() && (s.config.IsReachable(slot) ||
+			s.config.HasNAT && s.meters[slot].newestInterval+1 >= s.newestInterval) {
+			return true
+		}
+	}
+	return false
+}
+
+// ListReachable returns those of slots that a pass would include now.
+func (s *Session) ListReachable(slots slotset.Set) (reachable slotset.Set) {
+	for slot := range slots.All() {
+		if s.config.IsReachable(slot) {
+			reachable.Add(slot)
+		}
+	}
+	return reachable
+}
+
+// CountScheduled returns the number of meters with a report that awaits a pass.
+func (s *Session) CountScheduled() (count int) {
+	for slot := range s.subjectSlots.All() {
+		if s.HasScheduledTest(slot) {
+			count++
+		}
+	}
+	return count
+}
+
 // NeedsProof reports whether the meter in slot will be asked to prove its report in the failed total of interval.
 func (s *Session) NeedsProof(slot int, interval uint32) bool {
 	return s.failures[interval] != nil && s.findSubject(slot, interval).isScheduled()
@@ -172,6 +204,11 @@ func (s *Session) NeedsPolls(slot int) bool {
 		}
 		return s.IsActive()
 	}
+	return s.HasScheduledTest(slot)
+}
+
+// HasScheduledTest reports whether a report of the meter in slot awaits a pass.
+func (s *Session) HasScheduledTest(slot int) bool {
 	return slices.ContainsFunc(s.listSubjects(slot), (*subject).isScheduled)
 }
 

@@ -85,6 +85,26 @@ func (s *Session) ListSuspects(interval uint32) slotset.Set {
 	return slotset.Unite(s.record.Suspects, s.ListProbation(interval)).Subtract(s.verdicts[interval].passed)
 }
 
+// ListUnproven returns the meters of which one may have caused a failure that no test has explained yet.
+func (s *Session) ListUnproven() (unproven slotset.Set) {
+	for _, f := range s.failures {
+		if f.isUnexplained() {
+			unproven = slotset.Unite(unproven, f.unresolved)
+		}
+	}
+	return unproven.Intersect(s.record.Suspects)
+}
+
+// IsSearching reports whether a report of a failure that no test has explained yet awaits a pass.
+func (s *Session) IsSearching() bool {
+	for interval, f := range s.failures {
+		if f.isUnexplained() && s.IsTesting(s.ListReachable(f.unresolved), interval) {
+			return true
+		}
+	}
+	return false
+}
+
 // hasSharedFault reports whether several meters are faulty, so that untested ones may have the same fault.
 func (s *Session) hasSharedFault() bool {
 	return slotset.Unite(s.ListExcluded(), s.record.Probation, s.record.StaleOffsets).Count() > 1

@@ -11,12 +11,6 @@ func (q *Set) MayBeExcluded(m served.Meter, interval uint32) bool {
 	return d != nil && (d.IsReportExcluded(m.Slot, interval) || d.ListSuspects(interval).Contains(m.Slot))
 }
 
-// NeedsPolls reports whether m must keep its binding in a NAT open for a test.
-func (q *Set) NeedsPolls(m served.Meter) bool {
-	d := q.findDiagnosis(m.Neighborhood, m.Epoch)
-	return d != nil && d.NeedsPolls(m.Slot)
-}
-
 // DeferFinalAck reports whether m must keep its report of a late total for a test, because a meter proves no
 // acked report but its newest. Advance queues the ack once the test has ended.
 func (q *Set) DeferFinalAck(m served.Meter, interval uint32) bool {

@@ -12,14 +12,17 @@ import (
 )
 
 // SendRequests serves the diagnoses that a current total may wait for if isUrgent, and otherwise the others.
-// Those take minutes on a slow link, and must not delay the reports that a total needs, or the acks.
+// A deferred one is never urgent, because it would delay the reports and acks of all other neighborhoods.
 func (q *Set) SendRequests(isUrgent bool) {
 	var selected []*epochDiagnosis
 	for _, d := range q.diagnoses {
 		mayWait := func(t *total.Total) bool { return q.mesh.GetEpoch(t.Epoch) == d.epoch && t.MeetsFloor() }
-		if slices.ContainsFunc(q.mesh.Totals.GetCurrent(), mayWait) == isUrgent {
-			selected = append(selected, d)
+		isAwaited := slices.ContainsFunc(q.mesh.Totals.GetCurrent(), mayWait)
+		if isAwaited == isUrgent {
 			q.sendDiagnosisRequests(d, d.SendConfirmation) // No other neighborhood's pass may delay it.
+		}
+		if d.isDeferred && !isUrgent && !q.isLinkReserved() || !d.isDeferred && isAwaited == isUrgent {
+			selected = append(selected, d)
 		}
 	}
 	for _, d := range selected {
@@ -33,7 +36,10 @@ func (q *Set) sendDiagnosisRequests(
 ) {
 	canSend := func(slot int) bool {
 		state := d.epoch.GetMember(slot).GetState()
-		return state == nil || state.IsCutOff() || state.GetCollector().IsOpen()
+		if state == nil || state.IsCutOff() {
+			return !d.isPollExpected(slot)
+		}
+		return state.GetCollector().IsOpen()
 	}
 	send := func(request diagnosis.Request) (expiresAt time.Duration) {
 		m := d.epoch.GetMember(request.Slot)

@@ -4,6 +4,7 @@ package quarantine
 
 import (
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -41,6 +42,11 @@ type epochDiagnosis struct {
 	deferredAcks map[int]uint32
 	// retainedCount is the number of reports of a settled interval that were last submitted.
 	retainedCount int
+	// exchangeTime is the airtime of one requested report, or 0 if the link has room. subjectCount is the number of
+	// meters with a scheduled test, and isDeferred means that those tests would delay a collection.
+	exchangeTime time.Duration
+	subjectCount int
+	isDeferred   bool
 }
 
 // NewSet returns a set without diagnoses.
@@ -125,12 +131,13 @@ func (q *Set) startDiagnosis(s *served.Epoch, record *rpc.Diagnosis) *epochDiagn
 	}, record)
 	q.diagnoses, s.HasDiagnosis = append(q.diagnoses, d), true
 	d.submitStoredReports()
+	q.updateAirtime(d)
 	return d
 }
 
 func (d *epochDiagnosis) isReachable(slot int) bool {
 	state := d.epoch.GetMember(slot).GetState()
-	return state != nil && !state.IsCutOff()
+	return state != nil && !state.IsCutOff() || d.isPollExpected(slot)
 }
 
 // Advance does whatever is due in each diagnosis, without using airtime.
@@ -148,6 +155,7 @@ func (q *Set) advanceDiagnosis(d *epochDiagnosis) {
 		d.DiscardEndedProbation(d.state.SettledBefore)
 	}
 	d.submitRetainedReports()
+	q.updateAirtime(d)
 	d.Advance(q.mesh.Timer.Now)
 	for _, check := range d.ListChecks() {
 		operationKey := centerclient.Key{Kind: centerclient.CheckDiagnostic, Subject: uint32(check.ID)}

@@ -33,9 +33,19 @@ func (q *Set) IsRecorded(t *total.Total) bool {
 	return q.findDiagnosis(t.Neighborhood, t.Epoch).isRecorded()
 }
 
+// IsTestingOtherEpoch reports whether another epoch of the neighborhood of t is searching for the meter that has
+// spoiled a total. Its suspects are none in the epoch of t, but its probations apply there.
+func (q *Set) IsTestingOtherEpoch(t *total.Total) bool {
+	return slices.ContainsFunc(q.diagnoses, func(d *epochDiagnosis) bool {
+		return d.epoch.Neighborhood == t.Neighborhood && !d.epoch.Latest.IsVersionOf(t.Epoch) && d.IsSearching()
+	})
+}
+
 // SubmitEpochReports implements total.Quarantine.
 func (q *Set) SubmitEpochReports(t *total.Total) {
-	q.findDiagnosis(t.Neighborhood, t.Epoch).submitStoredReports()
+	d := q.findDiagnosis(t.Neighborhood, t.Epoch)
+	d.submitStoredReports()
+	q.updateAirtime(d)
 }
 
 // submitStoredReports submits the reports of the epoch's totals that are not suspended.

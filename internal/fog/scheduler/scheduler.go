@@ -39,7 +39,7 @@ const (
 	ClassCurrentShares
 	ClassBacklogShares
 	ClassStalledShares
-	// ClassUrgentDiagnosis is a diagnosis that a total waits for, and ClassDiagnosis any other.
+	// ClassUrgentDiagnosis is a short diagnosis that a total waits for, and ClassDiagnosis any other.
 	ClassUrgentDiagnosis
 	ClassDiagnosis
 )
@@ -76,12 +76,14 @@ var priorities = []struct {
 	{everyStep, []Class{ClassBacklogShares}},
 	// A backlog can fill the link for intervals. Meters without an ack for that long stop encrypting their readings.
 	{everyStep, []Class{ClassForwardedAcks, ClassBacklog, ClassAcks}},
+	// Late totals wait for a diagnosis, which neither the requests to absent meters may starve, nor it the syncs.
+	{alternateSteps, []Class{ClassDiagnosis}},
 	// Requests to absent meters fill the window for as long as those are absent. Before the acks, they would make the
 	// live meters retry unasked.
 	{everyStep, []Class{ClassStalledShares}},
 	{everyStep, []Class{ClassProbes}},
-	{everyStep, []Class{ClassDiagnosis}},
 	{everyStep, []Class{ClassSetup}},
+	{everyStep, []Class{ClassDiagnosis}},
 }
 
 // Producer sends the classes whose pending requests belong to a recovery or a diagnosis.

@@ -100,8 +100,11 @@ func TestClassesAreServedInTheOrderOfPriority(t *testing.T) {
 		h.step(t, 0)
 		expected := slices.Insert([]string{
 			"forwarded shares", "shares", "heads", "reports", "urgent diagnosis", "retries", "backlog shares",
-			"forwarded acks", "backlog", "ack", "stalled shares", "probes", "diagnosis", "setup",
+			"forwarded acks", "backlog", "ack", "stalled shares", "probes", "setup", "diagnosis",
 		}, test.urgentSetupIndex, "urgent setup")
+		if test.earlierStepCount == 0 {
+			expected = slices.Insert(expected, slices.Index(expected, "stalled shares"), "diagnosis")
+		}
 		if !slices.Equal(h.sent, expected) {
 			t.Errorf("%+v: the order is %q, expected %q", test, h.sent, expected)
 		}

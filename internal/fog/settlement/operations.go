@@ -17,7 +17,7 @@ func (s *Settler) applyResult(t *total.Total, result total.Result) {
 	}
 	switch result.Action {
 	case total.ActionCount:
-		s.proposeCount(t, result.Counted)
+		s.proposeCount(t, result.Counted, result.AwaitsTests)
 	case total.ActionFreeze:
 		s.proposeFreeze(t)
 	case total.ActionReadFrozenSet:
@@ -29,7 +29,7 @@ func (s *Settler) applyResult(t *total.Total, result total.Result) {
 }
 
 // proposeCount tells the center that the slots of reported have a report for t.
-func (s *Settler) proposeCount(t *total.Total, reported slotset.Set) {
+func (s *Settler) proposeCount(t *total.Total, reported slotset.Set, awaitsTests bool) {
 	if t.Neighborhood.CountOperations() >= maxBacklogTotals && s.mesh.Collection.IsBacklog(t.Interval) {
 		return
 	}
@@ -38,9 +38,12 @@ func (s *Settler) proposeCount(t *total.Total, reported slotset.Set) {
 		return &rpc.Operation{Kind: &rpc.Operation_Count{Count: &rpc.Count{
 			Fence: s.mesh.Term.Fence, Interval: t.Interval, Epoch: uint32(t.Epoch.Roster.Epoch), Reported: reported,
 			NoSupply: noSupply, TermStart: s.mesh.DescribeTermStart(t.Neighborhood, t.Interval),
+			AwaitsTests: awaitsTests,
 		}}}
 	}, func(result *rpc.Result) {
-		if result.Code == rpc.Code_CODE_OK {
+		if result.Code == rpc.Code_CODE_OK && awaitsTests {
+			t.HandleUntestedCount(reported.Count(), noSupply.Count())
+		} else if result.Code == rpc.Code_CODE_OK {
 			t.HandleCount(reported.Count(), noSupply.Count())
 		}
 	})

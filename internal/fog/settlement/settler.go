@@ -109,7 +109,10 @@ func (s *Settler) advanceAdmitted(t *total.Total) total.Result {
 			s.acks.Announce(s.mesh.GetEpoch(t.Epoch), t.Interval, t.GetReported())
 		}
 	}
-	result := t.Advance(total.Prerequisites{MergeAt: n.GetMergeTime(), HasCurrentConfig: n.HasCurrentConfig()})
+	result := t.Advance(total.Prerequisites{
+		MergeAt: n.GetMergeTime(), HasCurrentConfig: n.HasCurrentConfig(),
+		NeedsOtherDecryption: func() bool { return s.needsOtherDecryption(t) },
+	})
 	if refreshAt := n.StateReadAt + s.mesh.Timing.MaxBackoff(); isOverdue && refreshAt > s.mesh.Timer.Now {
 		result.WakeAt = min(result.WakeAt, refreshAt)
 	} else if isOverdue {

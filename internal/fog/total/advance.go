@@ -16,6 +16,9 @@ type Prerequisites struct {
 	MergeAt time.Duration
 	// HasCurrentConfig means that the total's roster is the center's latest.
 	HasCurrentConfig bool
+	// NeedsOtherDecryption, if not nil, reports whether another total may be about to reveal a faulty meter. A sealed
+	// total waits for that, unless it would miss its deadline.
+	NeedsOtherDecryption func() bool
 }
 
 // Action is an operation that the center should be sent. Advance repeats it until the caller has applied its result.
@@ -24,7 +27,7 @@ type Action uint8
 // The actions.
 const (
 	ActionNone Action = iota
-	// ActionCount sends Result.Counted. HandleCount follows.
+	// ActionCount sends Result.Counted. HandleCount follows, or HandleUntestedCount after Result.AwaitsTests.
 	ActionCount
 	// ActionFreeze proposes GetReported and GetAggregate. StartRecovery follows.
 	ActionFreeze
@@ -38,7 +41,9 @@ const (
 type Result struct {
 	Action  Action
 	Counted slotset.Set
-	Attempt *recovery.Attempt
+	// AwaitsTests means that the count withholds the total although it meets the floor.
+	AwaitsTests bool
+	Attempt     *recovery.Attempt
 	// SealReason is one for which Reason.IsSeal holds if this call has sealed the total.
 	SealReason Reason
 	// WakeAt is the next time at which Advance has new work although no input has changed, or wakeup.Never.
@@ -89,7 +94,7 @@ func (t *Total) advanceUnfrozen(p Prerequisites) (result Result) {
 	// With an outdated roster or diagnosis, a count or a proposal may include a meter that the center excludes.
 	isCurrent := p.HasCurrentConfig && t.Quarantine.IsCurrent(t)
 	if t.IsSealed() {
-		result = t.advanceProposal(isCurrent)
+		result = t.advanceProposal(isCurrent, p.NeedsOtherDecryption)
 	} else if isCurrent && t.IsCollecting() && t.needsCount() {
 		result = Result{Action: ActionCount, Counted: slices.Clone(t.reported)}
 	}
@@ -148,7 +153,7 @@ func (t *Total) advanceSeal() {
 			t.startFinalRound(finalRound{startedAt: o.Now})
 			t.Link.RequestFinalRound(o.IdleAt < o.LastSealAt) // A seal at o.LastSealAt needs no answer from the link.
 		case Seal:
-			t.timeline.sealReason = decision.Reason
+			t.timeline.sealReason, t.sealedAt = decision.Reason, o.Now
 			t.applyEvent(eventSealDecided)
 			return
 		case Wait:
@@ -159,13 +164,17 @@ func (t *Total) advanceSeal() {
 }
 
 // advanceProposal decides whether a sealed total is proposed, and with which reports.
-func (t *Total) advanceProposal(isCurrent bool) Result {
+func (t *Total) advanceProposal(isCurrent bool, needsOtherDecryption func() bool) Result {
 	var result Result
 	switch d := t.Quarantine.FindSession(t); {
 	case !isCurrent:
 		t.reason = ReasonConfig
 	case d != nil && t.awaitsTests(d):
-		t.reason, result = ReasonTests, t.countWithoutSuspects(d)
+		t.reason, result = ReasonTests, t.withholdForTests(d)
+	case needsOtherDecryption != nil && needsOtherDecryption() &&
+		(t.getTime() >= t.getDeadline() || t.waitUntil(t.GetLastSealTime())):
+		t.reason = ReasonOtherTotal
+		t.waitUntil(t.getTime() + t.Conditions.GetTimeout()) // No shared input shows that the other one has stalled.
 	default:
 		earlier, isDecided := t.selectEarlierSet()
 		if !isDecided {

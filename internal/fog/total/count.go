@@ -26,13 +26,21 @@ type count struct {
 	status                     countStatus
 	reportCount, noSupplyCount int
 	committedAt                time.Duration
+	// awaitsTests means that it withholds the total although it meets the floor.
+	awaitsTests bool
 }
 
 // HandleCount records that the center has committed a count of reportCount reports, with noSupplyCount
 // slots from ListNoSupply.
 func (t *Total) HandleCount(reportCount, noSupplyCount int) {
-	t.count = count{countCommitted, reportCount, noSupplyCount, t.getTime()}
+	t.count = count{countCommitted, reportCount, noSupplyCount, t.getTime(), false}
 	t.markDue()
+}
+
+// HandleUntestedCount is HandleCount for a count with Result.AwaitsTests.
+func (t *Total) HandleUntestedCount(reportCount, noSupplyCount int) {
+	t.HandleCount(reportCount, noSupplyCount)
+	t.count.awaitsTests = true
 }
 
 // ListNoSupply returns the slots that have stated a loss of supply. A report overrides a statement.
@@ -55,8 +63,8 @@ func (t *Total) isCountCurrent() bool {
 	return t.HasCount() && t.count.reportCount == t.reportedCount && t.count.noSupplyCount == t.ListNoSupply().Count()
 }
 
-func (t *Total) isCountBelowFloor() bool {
-	return t.HasCount() && t.count.reportCount < t.requiredCount
+func (t *Total) isCountWithholding() bool {
+	return t.HasCount() && (t.count.reportCount < t.requiredCount || t.count.awaitsTests)
 }
 
 // needsCount reports whether a count is due: because the total is below its floor, or because it no longer is and
@@ -65,7 +73,7 @@ func (t *Total) needsCount() bool {
 	if t.getTime() < t.getCountTime() {
 		return false
 	} else if t.MeetsFloor() {
-		return t.isCountBelowFloor() || t.count.status == countUnknown
+		return t.isCountWithholding() || t.count.status == countUnknown
 	}
 	return !t.isCountCurrent()
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"time"
 
+	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/fog/diagnosis"
 	"fogsum.example/fogsum/internal/fog/recovery"
 )
@@ -22,6 +23,17 @@ type failure struct {
 	verification *verification
 }
 
+// AwaitsDecryption reports whether the total has been proposed, and has neither an outcome nor a diagnosis.
+func (t *Total) AwaitsDecryption() bool {
+	return t.state >= Freezing && (t.recovery == nil || t.recovery.failure == nil)
+}
+
+// WasFrozenBefore reports whether this leader has known the total as frozen before the time at.
+func (t *Total) WasFrozenBefore(at time.Duration) bool { return t.IsFrozen() && t.frozenAt < at }
+
+// HasJustSealed reports whether GetLateTimeout has yet to pass since the seal, within which a live holder answers.
+func (t *Total) HasJustSealed() bool { return t.getTime() < t.sealedAt+GetLateTimeout(t.Timing) }
+
 // diagnoseFailure starts the diagnosis of a total that has failed to decrypt, and returns what to submit in place of
 // attempt. Either may be nil. A conclusive attempt makes the total undecodable, which is final.
 func (r *Recovery) diagnoseFailure(attempt *recovery.Attempt) *recovery.Attempt {
@@ -31,6 +43,9 @@ func (r *Recovery) diagnoseFailure(attempt *recovery.Attempt) *recovery.Attempt 
 		r.failure = &failure{}
 		d.HandleFailure(t.Interval, r.included, t.Epoch.Roster.Enrolled(t.Interval))
 		t.Quarantine.SubmitEpochReports(t)
+	}
+	if attempt != nil && attempt.Conclusive && r.awaitsConfirmation(d) {
+		return nil
 	}
 	if f := r.failure; r.IsExhausted() && !d.IsConfirming() {
 		if f.confirmAt > 0 && (d.HasFailedReport(t.Interval) || f.isAggregateWrong) {
@@ -47,6 +62,17 @@ func (r *Recovery) diagnoseFailure(attempt *recovery.Attempt) *recovery.Attempt 
 		return nil
 	}
 	return attempt
+}
+
+// awaitsConfirmation reports whether responses that agree are being confirmed, and starts that. Those of paillier are
+// integers, so they also agree if a defect adds the same error to each.
+func (r *Recovery) awaitsConfirmation(d *diagnosis.Session) bool {
+	if r.total.Epoch.Roster.Scheme != scheme.Paillier || d.HasFailedReport(r.total.Interval) {
+		return false
+	} else if r.failure.confirmAt == 0 && !d.IsConfirming() {
+		r.confirmResponses(d)
+	}
+	return d.IsConfirming()
 }
 
 // confirmResponses tests every included report, and asks the holders to repeat their responses. The time until the

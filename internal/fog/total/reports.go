@@ -56,7 +56,9 @@ func (t *Total) LoadStoredReports() {
 
 // ApplyQuarantine leaves out the reports of excluded. The next LoadStoredReports adds those of released meters.
 func (t *Total) ApplyQuarantine(excluded slotset.Set) {
-	t.RemoveReports(excluded)
+	if !t.IsFrozen() { // The meters of a frozen set are owed its outcome.
+		t.RemoveReports(excluded)
+	}
 	t.examinedCount = 0
 	t.markDue()
 }

@@ -47,7 +47,7 @@ func (t *Total) listAwaitedInputs(action Action) Input {
 	if t.IsCollecting() || t.reason == ReasonTests {
 		awaited |= InputLink
 	}
-	if action != ActionNone || !t.IsFrozen() && !t.Quarantine.IsCurrent(t) {
+	if action != ActionNone || t.reason == ReasonOtherTotal || !t.IsFrozen() && !t.Quarantine.IsCurrent(t) {
 		awaited |= InputCenter
 	}
 	if t.IsSealed() && t.Quarantine.FindSession(t) != nil {

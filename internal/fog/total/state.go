@@ -94,6 +94,7 @@ func (t *Total) applyEvent(e event) {
 	case Suspended: // A week of suspended totals would otherwise keep as many aggregates.
 		t.aggregate = nil
 	case Frozen:
+		t.frozenAt = t.getTime()
 		t.Link.PrepareShares()
 	default:
 	}

@@ -46,6 +46,8 @@ type Total struct {
 	reason     Reason
 	count      count
 	finalRound finalRound
+	// sealedAt and frozenAt are the times at which this leader has sealed the total, and learned of its freeze.
+	sealedAt, frozenAt time.Duration
 	// hasNeededSuspects means that the floor has depended on reports whose tests outlasted GetLastSealTime.
 	hasNeededSuspects bool
 	isDelayAnnounced  bool

@@ -39,6 +39,8 @@ func (pc *promiseChecker) checkDeadline(id totalID) {
 	switch {
 	case s.history.isSettled(id):
 		s.counts["deadlines_checked"]++
+	case s.history.withholdings[id] != nil && s.history.withholdings[id].record.Reason == outcome.ReasonUntested:
+		s.counts["withholding_deadlines_checked"]++
 	case s.canMeetFloor(id, func(m *meterNode, id totalID) bool { return pc.isHealthyWithReading(m, id, midpoint) }):
 		s.failf(Freshness, "at its deadline, %s", pc.describeLostTotal(id))
 	case s.history.withholdings[id] == nil && !s.recovery.isHeld(id):

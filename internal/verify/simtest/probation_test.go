@@ -3,13 +3,11 @@ package simtest
 // These tests check that a meter with an intermittent fault costs one total, whatever happens in between.
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"fogsum.example/fogsum/internal/protocol/wire"
-	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 func TestProbationFromALateTotalHoldsInTheNextEpoch(t *testing.T) {
@@ -87,26 +85,23 @@ func TestTotalThatNeedsSuspectsWaitsForTheirTests(t *testing.T) {
 	})
 }
 
-// The meter on probation joins only with a passed test, so the burst ends before delayTests loses the responses.
 func TestSuspectWithASlowTestJoinsItsTotal(t *testing.T) {
 	runFaultScript(t, 100, func(f *faultScript) {
 		f.delayTests(f.nonHolders[1:7])
+		f.expectOutcomeByDeadline(1)
 		f.runUntilClose(2)
 		f.expectPublished(0, 1)
-	}, func(p *Plan) { p.Burst = 15 * time.Second })
+	})
 }
 
-func TestSlowTestsLeaveOutAtMostTheMeterOnProbation(t *testing.T) {
-	runFaultScript(t, 100, func(f *faultScript) {
-		f.delayTests(f.nonHolders[1:7])
-		f.runUntilClose(2)
-		missingCount := 1
-		if id := (totalID{0, firstInterval + 1}); f.history.isSettled(id) &&
-			f.history.totals[id].record.Slots.Contains(f.nonHolders[0]) {
-			missingCount = 0
-		}
-		f.expectPublished(missingCount, 1)
-	})
+// expectOutcomeByDeadline runs until the deadline of offset, whose total must then read published or withheld.
+func (f *faultScript) expectOutcomeByDeadline(offset uint32) {
+	f.t.Helper()
+	id := totalID{0, firstInterval + offset}
+	if f.runUntil(f.getCloseTime(id.interval) + f.Timing.Deadline); !f.history.isSettled(id) &&
+		!f.isWithheldProvisionally(id) {
+		f.t.Errorf("total %d is pending at its deadline, expected published or withheld", offset)
+	}
 }
 
 func TestFaultThatSeveralMetersShareCostsOneTotalDespiteSlowTests(t *testing.T) {
@@ -115,8 +110,9 @@ func TestFaultThatSeveralMetersShareCostsOneTotalDespiteSlowTests(t *testing.T) 
 		f.corruptReports(f.nonHolders[7], true, 0, 1)
 		f.corruptReports(f.nonHolders[1], true, 1)
 		f.delayTests(f.nonHolders[1:7])
-		f.runUntil(f.getCloseTime(firstInterval+1) + f.Timing.Deadline)
-		f.expectPublished(8, 1)
+		f.expectOutcomeByDeadline(1)
+		f.runUntilClose(2)
+		f.expectPublished(3, 1)
 	})
 }
 
@@ -126,12 +122,8 @@ func TestSuspectWithASlowTestJoinsItsTotalAfterASharedFault(t *testing.T) {
 		f.corruptReports(f.nonHolders[0], true, 1)
 		f.corruptReports(f.nonHolders[7], true, 0, 1)
 		f.delayTests(f.nonHolders[1:7])
+		f.expectOutcomeByDeadline(1)
 		f.runUntilClose(2)
-		knownbug.Expect(f.t, "fog/untested-suspects-omitted", "has 91 meters", func() error {
-			if count := len(f.history.totals[totalID{0, firstInterval + 1}].meters); count != 97 {
-				return fmt.Errorf("total 1 has %d meters, expected 97", count)
-			}
-			return nil
-		})
+		f.expectPublished(2, 1)
 	})
 }

@@ -79,7 +79,7 @@ func (s *simulation) observeForwardedAcks(sender *process, entries []wire.Entry)
 
 // isForged reports whether a faulty relay has made entry, which may be nil, in the name of m. m may then pass it on.
 func (s *simulation) isForged(m *meterNode, entry []byte) bool {
-	if entry == nil || !s.hasFaultyParticipant() {
+	if entry == nil || !s.hasFaultyParticipant() || s.network.damagingMeter != nil {
 		return false
 	}
 	return !wire.Verify(entry, new(s.deriveRelayKey(m)))

@@ -249,16 +249,16 @@ func (r *scenarioRun) startSenderFault(fault *scheduledFault, m *meterNode) {
 }
 
 // damageDatagram applies action to the values of m in datagram, relayed or not.
-func (r *scenarioRun) damageDatagram(m *meterNode, datagram *meter.Datagram, action scenario.Action) {
-	damagedType, relayKey := wire.TypeShareResponse, r.deriveRelayKey(m)
+func (s *simulation) damageDatagram(m *meterNode, datagram *meter.Datagram, action scenario.Action) {
+	damagedType, relayKey := wire.TypeShareResponse, s.deriveRelayKey(m)
 	if action == scenario.CorruptReports {
 		damagedType = wire.TypeReport
 	}
-	damaged, isChanged := reports.DamageOwnValues(datagram.Data, damagedType, &relayKey, r.getPayloadSize)
+	damaged, isChanged := reports.DamageOwnValues(datagram.Data, damagedType, &relayKey, s.getPayloadSize)
 	if isChanged && datagram.IsLinkLocal {
 		datagram.Data = damaged
 	} else if isChanged {
-		datagram.Data = r.appendLinkTag(damaged, m, datagram.Node)
+		datagram.Data = s.appendLinkTag(damaged, m, datagram.Node)
 	}
 }
 

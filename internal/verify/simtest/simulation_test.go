@@ -65,6 +65,13 @@ func drawSeedPlan(seed uint64) Plan {
 
 // runSeeds runs the plans of count seeds from -seed on, and returns the sums of their counts.
 func runSeeds(t *testing.T, count uint64, drawPlan func(seed uint64) Plan) map[string]int {
+	return runSeedsWith(t, count, drawPlan, Run)
+}
+
+// runSeedsWith is runSeeds with run in place of Run.
+func runSeedsWith(
+	t *testing.T, count uint64, drawPlan func(seed uint64) Plan, run func(Plan, io.Writer) Result,
+) map[string]int {
 	if *isTraceEnabled {
 		count = 1
 	}
@@ -80,7 +87,7 @@ func runSeeds(t *testing.T, count uint64, drawPlan func(seed uint64) Plan) map[s
 				*isLossOnly && plan.LostFogCount == 0 {
 				return nil
 			}
-			result := Run(plan, getTraceOutput())
+			result := run(plan, getTraceOutput())
 			mutex.Lock()
 			defer mutex.Unlock()
 			counts["seeds"]++

@@ -50,7 +50,8 @@ func (pc *promiseChecker) checkProvisional(id totalID, record *ledger.Record) {
 	if s.history.totals[id] != nil {
 		s.failf(Finality, "%s is withheld provisionally after it was frozen or settled", id)
 	}
-	if meetsPrivacyFloor(len(reported), enrolledCount) {
+	awaitsTests := record.Reason == outcome.ReasonUntested && s.hasFaultyParticipant()
+	if meetsPrivacyFloor(len(reported), enrolledCount) != awaitsTests {
 		s.failf(JustifiedWithholding, "%s: withheld with %d of %d reports", id, len(reported), enrolledCount)
 	}
 	for _, m := range reported {
@@ -105,7 +106,7 @@ func (s *simulation) canMeetFloor(id totalID, isCounted func(*meterNode, totalID
 // canDeliver reports whether m keeps a reading for id that the fog can get now. No past
 // fault of a meter, a link or a server is an excuse, and neither is a receipt.
 func (s *simulation) canDeliver(m *meterNode, id totalID) bool {
-	return m.readings[id.interval] != nil && !m.isDark() && m.isRunning
+	return m.readings[id.interval] != nil && !m.isDark() && m.isRunning && m != s.network.damagingMeter
 }
 
 // describeLostTotal returns "" unless id is unsettled although its meters could deliver enough readings.

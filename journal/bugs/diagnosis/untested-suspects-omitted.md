@@ -10,7 +10,7 @@ The seal still waits for the others' tests until the last moment. An attacker ga
 
 **Cost.** If there is exactly one known faulty meter, a second was dark, and its test outlasts the seal, that one costs a total too.
 
-**Still open** after two or more faulty meters. With ten among 500, and 25 dark, one of the 25 is faulty 40% of the time. Without a verdict no choice is right:
+**It remained**, until the third attempt below, after two or more faulty meters. With ten among 500, and 25 dark, one of the 25 is faulty 40% of the time. Without a verdict no choice is right:
 
 | Choice | Result |
 | --- | --- |
@@ -20,7 +20,7 @@ The seal still waits for the others' tests until the last moment. An attacker ga
 
 [Faster tests](suspects-delay-second-total.md) did not end it on a full link: 7 of 16 second totals had 462 to 464 meters, where about 465 are healthy.
 
-**Test.** In `internal/verify/simtest`, `TestSuspectWithASlowTestJoinsItsTotal` has 93 of 99 meters without the fix. `TestSuspectWithASlowTestJoinsItsTotalAfterASharedFault` is expected to fail.
+**Test.** In `internal/verify/simtest`, `TestSuspectWithASlowTestJoinsItsTotal` has 93 of 99 meters without the fix. `TestSuspectWithASlowTestJoinsItsTotalAfterASharedFault` was expected to fail.
 `TestFaultThatSeveralMetersShareCostsOneTotalDespiteSlowTests` differs from it only in one ciphertext, and needs the opposite choice by the deadline.
 
 ## Second attempt: always wait
@@ -43,3 +43,14 @@ so no design has a verdict in time. What is left to gain is time. The tests take
 `TestSuspectWithASlowTestJoinsItsTotal` failed after an unrelated change of the random streams, and in 8 of 16 seeds before the changes to the seal too. It also expected the meter on probation, which needs a passed test.
 The script loses the holders' responses from 20 s after the close, and readings arrive over 30 s. In all 16 seeds that meter was included exactly if it had reported before then.
 The test now has a burst of 15 s and the same assertion. `TestSlowTestsLeaveOutAtMostTheMeterOnProbation` keeps the old workload, and requires every other live meter.
+
+## Third attempt: wait, and say so
+
+The model that compared the tests of two releases found that the shorter burst had hidden this bug for a meter on probation too. Both earlier attempts took it as given that a total which meets its floor cannot read `withheld`.
+From cluster version 6 on it can: a count with `awaits_tests` gives it the provisional reason `untested`. So a total waits for the tests of its implicated meters, has an outcome by its deadline, and lacks no healthy meter.
+A meter that ignores a pass before the deadline is still left out, so it cannot delay every total.
+
+**Cost.** Such a total is published after its deadline: by 6 to 17 s in the second attempt's runs. The API has a new reason. Before the finalization the total reads `pending`, or `dropout` if its floor needs the suspects.
+
+**Test.** `TestSuspectWithASlowTestJoinsItsTotal` has its burst of 30 s again, and its weaker twin is deleted. `TestSuspectWithASlowTestJoinsItsTotalAfterASharedFault` passes.
+`TestFaultThatSeveralMetersShareCostsOneTotalDespiteSlowTests` required that five healthy meters were left out at the deadline. It now requires an outcome by then, and a total that lacks only the three faulty ones.
