@@ -1,8 +1,12 @@
 package meterinput
 
 import (
+	"errors"
 	"fmt"
+	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"fogsum.example/fogsum/internal/verify/knownbug"
 	"fogsum.example/fogsum/meter"
@@ -22,4 +26,18 @@ func TestRegisterThatEqualsALoadIsRefused(t *testing.T) {
 			return nil
 		})
 	}
+}
+
+// A source whose clock steps ahead by one interval writes the same lines.
+func TestLinesAfterAGapInAPauseAreRecorded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		knownbug.Expect(t, "gap-in-pause-loses-lines", "skipped or repeated an interval", func() error {
+			startedAt, client := time.Now(), &stallingRecorder{stall: 2*timing.Interval + time.Minute}
+			refusals, err := feedInput(t, Process{
+				Input:      strings.NewReader(formatRows("", "7,900,0", "", "7,900,0") + "\n"),
+				ReadClocks: func() meter.Time { return makeClocks(timing.Interval + time.Since(startedAt)) },
+			}, client)
+			return errors.Join(append(refusals, err)...)
+		})
+	})
 }
