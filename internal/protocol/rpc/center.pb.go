@@ -559,8 +559,10 @@ type Assignment struct {
 	FormerNeighborhoods []*FormerNeighborhood `protobuf:"bytes,5,rep,name=former_neighborhoods,json=formerNeighborhoods,proto3" json:"former_neighborhoods,omitempty"`
 	// The public keys that verify a ReplicaCertificate: the center's signing keys in the rosters of all these neighborhoods.
 	CertificateKeys [][]byte `protobuf:"bytes,6,rep,name=certificate_keys,json=certificateKeys,proto3" json:"certificate_keys,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The center was restored recently, and may not know of every neighborhood for which the node has given receipts.
+	KeepsUnassignedRecords bool `protobuf:"varint,7,opt,name=keeps_unassigned_records,json=keepsUnassignedRecords,proto3" json:"keeps_unassigned_records,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
@@ -633,6 +635,13 @@ func (x *Assignment) GetCertificateKeys() [][]byte {
 		return x.CertificateKeys
 	}
 	return nil
+}
+
+func (x *Assignment) GetKeepsUnassignedRecords() bool {
+	if x != nil {
+		return x.KeepsUnassignedRecords
+	}
+	return false
 }
 
 // FormerNeighborhood is one whose records a former replica keeps for the current ones.
@@ -2776,7 +2785,7 @@ const file_center_proto_rawDesc = "" +
 	"\fbootstrap_id\x18\xaa\x01 \x01(\x06R\vbootstrapId\":\n" +
 	"\x0eRendezvousList\x12\x12\n" +
 	"\x04mesh\x18\x01 \x01(\rR\x04mesh\x12\x14\n" +
-	"\x05nodes\x18\x02 \x01(\fR\x05nodes\"\xc2\x02\n" +
+	"\x05nodes\x18\x02 \x01(\fR\x05nodes\"\xfc\x02\n" +
 	"\n" +
 	"Assignment\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12E\n" +
@@ -2784,7 +2793,8 @@ const file_center_proto_rawDesc = "" +
 	"\x05peers\x18\x03 \x03(\v2\x12.fogsum.v1.FogPeerR\x05peers\x12,\n" +
 	"\x06meshes\x18\x04 \x03(\v2\x14.fogsum.v1.MeshStateR\x06meshes\x12P\n" +
 	"\x14former_neighborhoods\x18\x05 \x03(\v2\x1d.fogsum.v1.FormerNeighborhoodR\x13formerNeighborhoods\x12)\n" +
-	"\x10certificate_keys\x18\x06 \x03(\fR\x0fcertificateKeys\"{\n" +
+	"\x10certificate_keys\x18\x06 \x03(\fR\x0fcertificateKeys\x128\n" +
+	"\x18keeps_unassigned_records\x18\a \x01(\bR\x16keepsUnassignedRecords\"{\n" +
 	"\x12FormerNeighborhood\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12\x1a\n" +
 	"\breplicas\x18\x02 \x03(\rR\breplicas\x12%\n" +

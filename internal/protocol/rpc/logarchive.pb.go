@@ -345,8 +345,10 @@ type ArchiveProgress struct {
 	SnapshotUnixMs int64 `protobuf:"varint,4,opt,name=snapshot_unix_ms,json=snapshotUnixMs,proto3" json:"snapshot_unix_ms,omitempty"`
 	// The digest of the proposed segment, once the archive has synced and verified its file.
 	ProposedSegment []byte `protobuf:"bytes,5,opt,name=proposed_segment,json=proposedSegment,proto3" json:"proposed_segment,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The committed segments that the archive lacks or has found damaged, and has failed to fetch.
+	MissingSegmentCount uint32 `protobuf:"varint,6,opt,name=missing_segment_count,json=missingSegmentCount,proto3" json:"missing_segment_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ArchiveProgress) Reset() {
@@ -412,6 +414,13 @@ func (x *ArchiveProgress) GetProposedSegment() []byte {
 		return x.ProposedSegment
 	}
 	return nil
+}
+
+func (x *ArchiveProgress) GetMissingSegmentCount() uint32 {
+	if x != nil {
+		return x.MissingSegmentCount
+	}
+	return 0
 }
 
 type ReportProgressResponse struct {
@@ -486,13 +495,14 @@ const file_logarchive_proto_rawDesc = "" +
 	"\x13ListSegmentsRequest\"P\n" +
 	"\x14ListSegmentsResponse\x12\x1c\n" +
 	"\tcommitted\x18\x01 \x03(\fR\tcommitted\x12\x1a\n" +
-	"\bproposed\x18\x02 \x01(\fR\bproposed\"\xb0\x01\n" +
+	"\bproposed\x18\x02 \x01(\fR\bproposed\"\xe4\x01\n" +
 	"\x0fArchiveProgress\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\x04R\ahistory\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12(\n" +
 	"\x10snapshot_unix_ms\x18\x04 \x01(\x03R\x0esnapshotUnixMs\x12)\n" +
-	"\x10proposed_segment\x18\x05 \x01(\fR\x0fproposedSegment\"G\n" +
+	"\x10proposed_segment\x18\x05 \x01(\fR\x0fproposedSegment\x122\n" +
+	"\x15missing_segment_count\x18\x06 \x01(\rR\x13missingSegmentCount\"G\n" +
 	"\x16ReportProgressResponse\x12-\n" +
 	"\x12requested_segments\x18\x01 \x03(\fR\x11requestedSegmentsB-Z+fogsum.example/fogsum/internal/protocol/rpcb\x06proto3"
 

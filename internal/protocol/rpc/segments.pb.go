@@ -286,8 +286,10 @@ func (x *StorageStatus) GetUnlistedSegmentCount() uint32 {
 }
 
 type ReadSegmentRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Digest        []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Digest []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The caller merges damaged copies, so the node also sends a file that has failed a read.
+	AcceptsDamage bool `protobuf:"varint,2,opt,name=accepts_damage,json=acceptsDamage,proto3" json:"accepts_damage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -327,6 +329,13 @@ func (x *ReadSegmentRequest) GetDigest() []byte {
 		return x.Digest
 	}
 	return nil
+}
+
+func (x *ReadSegmentRequest) GetAcceptsDamage() bool {
+	if x != nil {
+		return x.AcceptsDamage
+	}
+	return false
 }
 
 // The concatenated chunks are a segment's file.
@@ -447,9 +456,10 @@ const file_segments_proto_rawDesc = "" +
 	"\x19unavailable_segment_count\x18\a \x01(\rR\x17unavailableSegmentCount\x12\x1d\n" +
 	"\n" +
 	"is_current\x18\b \x01(\bR\tisCurrent\x124\n" +
-	"\x16unlisted_segment_count\x18\t \x01(\rR\x14unlistedSegmentCount\",\n" +
+	"\x16unlisted_segment_count\x18\t \x01(\rR\x14unlistedSegmentCount\"S\n" +
 	"\x12ReadSegmentRequest\x12\x16\n" +
-	"\x06digest\x18\x01 \x01(\fR\x06digest\":\n" +
+	"\x06digest\x18\x01 \x01(\fR\x06digest\x12%\n" +
+	"\x0eaccepts_damage\x18\x02 \x01(\bR\racceptsDamage\":\n" +
 	"\fSegmentChunk\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"\x16\n" +
