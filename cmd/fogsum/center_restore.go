@@ -96,10 +96,16 @@ Every API token is revoked, unless you pass --keep-tokens.`,
 			}
 			return nil
 		}
+		path := cmp.Or(*configPath, defaultCenterConfigPath)
 		if flags.Changed("centers") {
-			err = relocateCenter(command, cmp.Or(*configPath, os.Getenv(configVariable)), *addresses, restoreNode)
+			path = cmp.Or(*configPath, os.Getenv(configVariable))
+		}
+		if options.RemovedOperators, err = provision.ListRetiredOperators(path); err != nil {
+			return err
+		} else if flags.Changed("centers") {
+			err = relocateCenter(command, path, *addresses, restoreNode)
 		} else {
-			err = restoreInPlace(command, cmp.Or(*configPath, defaultCenterConfigPath), restoreNode)
+			err = restoreInPlace(command, path, restoreNode)
 		}
 		if err == nil {
 			printRestoreResult(command, result)

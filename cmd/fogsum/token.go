@@ -31,6 +31,9 @@ func newTokenCreateCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if err := call.completeRemovals(); err != nil { // A restore that can lose a removal also revokes every token.
+			return err
+		}
 		token, err := call.client.CreateToken(call.Context(), call.arguments[0], *scopes, validity)
 		return call.confirmf(err, "%s", token)
 	})

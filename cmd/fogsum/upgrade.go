@@ -31,7 +31,9 @@ refused while a center node does not answer, or a center or fog node runs an ear
 Afterwards no center or fog node can return to an earlier release. Meters are not affected.`,
 		Args: cobra.NoArgs,
 	}, func(call operatorCall) error {
-		return call.confirmf(call.client.FinalizeUpgrade(call.Context()), "The cluster is at version %d.",
-			clusterversion.Latest)
+		if err := call.client.FinalizeUpgrade(call.Context()); err != nil {
+			return err
+		}
+		return call.confirmf(call.completeRemovals(), "The cluster is at version %d.", clusterversion.Latest)
 	})
 }

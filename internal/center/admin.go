@@ -41,7 +41,8 @@ type adminServer struct {
 // serveOperator checks the caller's role, brings the local ledger up to date and
 // calls handle. It returns a gRPC status.
 func (s *adminServer) serveOperator(ctx context.Context, handle func() error) error {
-	if _, err := transport.RequireRole(ctx, pki.RoleOperator); err != nil {
+	operator, err := transport.RequireRole(ctx, pki.RoleOperator)
+	if err != nil {
 		return err
 	}
 	if err := s.checkCurrent(); err != nil {
@@ -49,6 +50,9 @@ func (s *adminServer) serveOperator(ctx context.Context, handle func() error) er
 	}
 	if err := s.raft.ReadBarrier(ctx); err != nil {
 		return s.convertError(err)
+	}
+	if err := s.checkOperator(operator); err != nil {
+		return err
 	}
 	return s.convertError(handle())
 }
@@ -58,6 +62,7 @@ func (s *adminServer) GetRevision(ctx context.Context, _ *rpc.GetRevisionRequest
 	return response, s.serveOperator(ctx, func() error {
 		response.ChangeCount, response.MembershipIndex = s.getState().Metadata.ChangeCount, s.raft.GetMembershipIndex()
 		response.ClusterVersion = uint32(s.getState().GetVersion())
+		response.RemovedOperators = s.getState().Metadata.RemovedOperators
 		return nil
 	})
 }
@@ -109,9 +114,15 @@ func (s *adminServer) applyChange(ctx context.Context, change *rpc.ApplyRequest)
 			return ledger.Rejectf("standby: %v", err)
 		}
 	}
-	// This first wait keeps an archive that is down from leaving the change applied and unconfirmed.
-	if err := s.awaitArchive(ctx); err != nil {
+	if err := s.selectNewRemovals(change); err != nil {
 		return err
+	}
+	// This first wait keeps an archive that is down from leaving the change applied and unconfirmed. An operator's
+	// access must end even so.
+	if len(change.RemovedOperators) == 0 {
+		if err := s.awaitArchive(ctx); err != nil {
+			return err
+		}
 	}
 	if proto.Equal(change, &rpc.ApplyRequest{ExpectedChangeCount: change.ExpectedChangeCount}) {
 		return nil // The caller has found its change already applied, and needs only that wait.

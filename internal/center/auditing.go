@@ -99,6 +99,8 @@ var nodeServices = []string{
 type operatorCall struct {
 	audit.Event
 	class auditClass
+	// operator is the number in the caller's certificate.
+	operator uint32
 	// request is the latest message received.
 	request proto.Message
 	// isInChange is set while the records travel in the change itself.
@@ -122,11 +124,13 @@ func newAuditor() *auditor {
 func startCall(ctx context.Context, fullMethod string) *operatorCall {
 	if service, _, _ := strings.Cut(fullMethod[1:], "/"); slices.Contains(nodeServices, service) {
 		return nil
-	} else if _, err := transport.RequireRole(ctx, pki.RoleOperator); err != nil {
+	}
+	operator, err := transport.RequireRole(ctx, pki.RoleOperator)
+	if err != nil {
 		return nil
 	}
 	method, certificate := auditedMethods[fullMethod], transport.GetCallerCertificate(ctx)
-	call := &operatorCall{class: method.class, Event: audit.Event{
+	call := &operatorCall{class: method.class, operator: operator, Event: audit.Event{
 		Actor: pki.DescribeSubject(certificate), Certificate: pki.ComputeFingerprint(certificate),
 		Action: cmp.Or(method.action, fullMethod),
 	}}
@@ -142,11 +146,15 @@ func (a *auditor) interceptUnary(
 	call := startCall(ctx, info.FullMethod)
 	if call == nil {
 		return handle(ctx, request)
+	} else if err := a.node.admitOperator(ctx, call.operator, info.FullMethod); err != nil {
+		return nil, err
 	} else if err := a.recordRequest(ctx, call, request.(proto.Message)); err != nil {
 		return nil, err
 	}
 	response, err := handle(context.WithValue(ctx, operatorCallKey{}, call), request)
-	if call.class == auditStatus && err == nil {
+	if refusal := a.node.checkOperator(call.operator); refusal != nil {
+		return nil, refusal
+	} else if call.class == auditStatus && err == nil {
 		a.recordStatus(ctx, call, response.(*rpc.GetStatusResponse))
 	} else if call.class == auditEveryCall && status.Code(err) == codes.InvalidArgument {
 		event := a.node.describeCall(ctx, call, call.request)
@@ -162,6 +170,8 @@ func (a *auditor) interceptStream(
 	call := startCall(stream.Context(), info.FullMethod)
 	if call == nil {
 		return handle(server, stream)
+	} else if err := a.node.admitOperator(stream.Context(), call.operator, info.FullMethod); err != nil {
+		return err
 	}
 	return handle(server, &auditedStream{stream, context.WithValue(stream.Context(), operatorCallKey{}, call), a, call})
 }
@@ -176,8 +186,17 @@ type auditedStream struct {
 
 func (s *auditedStream) Context() context.Context { return s.ctx }
 
+func (s *auditedStream) SendMsg(message any) error {
+	if err := s.auditor.node.checkOperator(s.call.operator); err != nil {
+		return err
+	}
+	return s.ServerStream.SendMsg(message)
+}
+
 func (s *auditedStream) RecvMsg(message any) error {
 	if err := s.ServerStream.RecvMsg(message); err != nil {
+		return err
+	} else if err := s.auditor.node.checkOperator(s.call.operator); err != nil {
 		return err
 	}
 	return s.auditor.recordRequest(s.ServerStream.Context(), s.call, message.(proto.Message))
@@ -263,10 +282,13 @@ func (n *node) describeCall(ctx context.Context, call *operatorCall, request pro
 	return event
 }
 
-// attachRecords gives command the records of the operator's call that proposes it, if there is one. The parts of a
-// change and the rosters that it unseals have no effect of their own.
+// attachRecords gives command the operator and the records of the call that proposes it, if there is one. The parts of
+// a change and the rosters that it unseals have no effect of their own.
 func (n *node) attachRecords(ctx context.Context, command *ledgerpb.Command) {
 	call, isOperator := ctx.Value(operatorCallKey{}).(*operatorCall)
+	if isOperator && n.getState().HasVersion(clusterversion.V6) {
+		command.Operator = &call.operator
+	}
 	if !isOperator || call.isInChange || command.GetSegment().GetUnsealRoster() != nil {
 		return
 	} else if n.getState().GetVersion() >= clusterversion.V5 || command.GetFinalize() != nil {

@@ -32,6 +32,12 @@ var (
 // FormatValue returns name=text. Any text that could pass for more values, or control a terminal, is quoted.
 func FormatValue(name, text string) string { return name + "=" + quoteText(text) }
 
+// IsTokenCreation reports whether value is that of a change which creates the token name.
+func IsTokenCreation(value, name string) bool {
+	rest, isToken := strings.CutPrefix(value, "tokens={")
+	return isToken && strings.HasPrefix(strings.TrimSuffix(rest, "}")+" ", FormatValue("name", name)+" ")
+}
+
 func quoteText(text string) string {
 	if len(text) <= maxTextLength && plainText.MatchString(text) {
 		return text

@@ -101,6 +101,8 @@ type Restoration struct {
 	// HasArchive is false if the archive may be lost, so that changes must not wait for it until it reports.
 	HasArchive  bool
 	KeepsTokens bool
+	// RemovedOperators are removed besides those of the restored state and of LaterStates.
+	RemovedOperators []uint32
 	// IsDrill is as in rpc.Recovery.
 	IsDrill bool
 }
@@ -198,6 +200,10 @@ func (u *update) finishRestore(restoration Restoration) error {
 		u.holdStoppedIntervals()
 	}
 	segmentUpdate{u}.withdrawProposal() // The nodes that have confirmed it are gone.
+	u.removeOperators(restoration.RemovedOperators)
+	for _, later := range restoration.LaterStates {
+		u.removeOperators(later.Metadata.RemovedOperators)
+	}
 	if !restoration.KeepsTokens {
 		u.result.RevokedTokens, u.Tokens = u.Tokens, nil
 		u.deleteKey(tokensKey)

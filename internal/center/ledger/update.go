@@ -70,6 +70,9 @@ func (u *update) applyEntry(entry []byte) error {
 	if err := u.setTime(command); err != nil {
 		return err
 	}
+	if err := u.checkProposer(command); err != nil {
+		return err
+	}
 	if command.GetAudit() == nil { // A read must not start the time in which fog nodes return their copies.
 		u.activateRestore()
 	}
@@ -120,6 +123,9 @@ func (u *update) applyCommand(command *ledgerpb.Command) error {
 			return err
 		} else if err := (segmentUpdate{u}).changeHistoryPolicy(change.HistoryPolicy); err != nil {
 			return err
+		}
+		if u.HasVersion(clusterversion.V6) {
+			u.removeOperators(change.RemovedOperators)
 		}
 		return u.applyChangeWithNotice(change)
 	case *ledgerpb.Command_Expire:

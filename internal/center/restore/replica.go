@@ -40,6 +40,8 @@ type Options struct {
 	// AfterHistory is a history that the new one must exceed, for a source that does not know of that restore.
 	AfterHistory uint64
 	KeepsTokens  bool
+	// RemovedOperators are the numbers of operators whose removal the source may lack.
+	RemovedOperators []uint32
 	// IsDrill makes a center that serves no fog node and no archive, and leaves the source unchanged.
 	IsDrill bool
 	// Previous is the configuration of a node of the previous center. Unless it is nil or this is a drill, the
@@ -168,7 +170,7 @@ func (r *Replica) Finish(options Options, later *Replica, issueHistory HistoryIs
 	latest := cmp.Or(later, r)
 	restoration := ledger.Restoration{
 		Stopped: options.Stopped, Now: now, LaterChanges: latest.Changes, KeepsTokens: options.KeepsTokens,
-		IsDrill:        options.IsDrill,
+		IsDrill: options.IsDrill, RemovedOperators: options.RemovedOperators,
 		AwaitsChanges:  len(options.SignedFiles) > 0,
 		HasEveryChange: issueHistory != nil && later == nil && len(options.SignedFiles) == 0,
 		HasArchive:     issueHistory != nil && latest.getState().Metadata.Recovery.GetHasArchive(),

@@ -3,7 +3,10 @@ package provision
 import (
 	"cmp"
 	"crypto/x509"
+	"errors"
 	"fmt"
+	"io/fs"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -34,11 +37,13 @@ func (d *Directory) ListOperators() (operators []Operator, err error) {
 	return operators, err
 }
 
-// findOperator ignores the case of name, so that no two operators are told apart by that alone.
+// findOperator returns the last operator with name as its name or identity. It ignores case, so that no two operators
+// are told apart by that alone.
 func (d *Directory) findOperator(name string) (identity pki.Identity, exists bool, err error) {
 	operators, err := d.ListOperators()
-	for _, operator := range operators {
-		if name != "" && strings.EqualFold(pki.GetName(operator.Certificate), name) {
+	for _, operator := range slices.Backward(operators) {
+		if name != "" && strings.EqualFold(pki.GetName(operator.Certificate), name) ||
+			name == operator.Identity.String() {
 			return operator.Identity, true, nil
 		}
 	}
@@ -76,13 +81,37 @@ func (d *Directory) createOperator(number uint32, name string) error {
 		config.OperatorFile{CommonFile: commonFile, Centers: d.listCenterAddresses(), APIURLs: d.listAPIURLs()})
 }
 
-// RemoveOperator retires a named operator, so that no later certificate authority issues a certificate to it.
-func (d *Directory) RemoveOperator(name string) error {
-	return d.runUpdate(func() error {
-		identity, exists, err := d.findOperator(name)
+// RetireOperator moves the subdirectory of an operator out of use, so that no later certificate authority issues a
+// certificate to it. name is also its identity, as in "operator-0". It returns the operator of that name who was
+// retired last, so a repetition succeeds. caller is the operator who runs it, and cannot be retired.
+func (d *Directory) RetireOperator(name string, caller pki.Identity) (identity pki.Identity, err error) {
+	err = d.runUpdate(func() (err error) {
+		var exists bool
+		if identity, exists, err = d.findOperator(name); !exists && err == nil {
+			identity, exists, err = (&Directory{Path: filepath.Join(d.Path, retiredName)}).findOperator(name)
+		}
 		if !exists {
 			return cmp.Or(err, fmt.Errorf("no operator has the name %q", name))
+		} else if identity == caller {
+			return fmt.Errorf("%s cannot remove itself: pass the --config of another operator", identity)
 		}
 		return d.retireIdentity(identity)
 	})
+	return identity, err
+}
+
+// ListRetiredOperators returns the numbers of those in the deployment directory that has configPath, which is the
+// configuration file of a node or an operator. It returns none if that file was installed elsewhere, or the
+// caller may not read the directory.
+func ListRetiredOperators(configPath string) (numbers []uint32, err error) {
+	identities, err := listIdentities(filepath.Join(filepath.Dir(configPath), "..", retiredName))
+	if errors.Is(err, fs.ErrPermission) { // The caller has only its own subdirectory.
+		return nil, nil
+	}
+	for _, identity := range identities {
+		if identity.Role == pki.RoleOperator {
+			numbers = append(numbers, identity.Node)
+		}
+	}
+	return numbers, err
 }

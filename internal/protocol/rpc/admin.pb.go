@@ -111,6 +111,8 @@ type ApplyRequest struct {
 	AuditRecords []*AuditRecord `protobuf:"bytes,101,rep,name=audit_records,json=auditRecords,proto3" json:"audit_records,omitempty"`
 	// Needs cluster version 5.
 	RepairSuspension *RepairSuspension `protobuf:"bytes,110,opt,name=repair_suspension,json=repairSuspension,proto3" json:"repair_suspension,omitempty"`
+	// The numbers of operators whose certificates the center refuses from now on. Needs cluster version 6.
+	RemovedOperators []uint32 `protobuf:"varint,210,rep,packed,name=removed_operators,json=removedOperators,proto3" json:"removed_operators,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -260,6 +262,13 @@ func (x *ApplyRequest) GetAuditRecords() []*AuditRecord {
 func (x *ApplyRequest) GetRepairSuspension() *RepairSuspension {
 	if x != nil {
 		return x.RepairSuspension
+	}
+	return nil
+}
+
+func (x *ApplyRequest) GetRemovedOperators() []uint32 {
+	if x != nil {
+		return x.RemovedOperators
 	}
 	return nil
 }
@@ -473,8 +482,10 @@ type GetRevisionResponse struct {
 	MembershipIndex uint64 `protobuf:"varint,2,opt,name=membership_index,json=membershipIndex,proto3" json:"membership_index,omitempty"`
 	// See package clusterversion.
 	ClusterVersion uint32 `protobuf:"varint,10,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Those of every ApplyRequest, ascending.
+	RemovedOperators []uint32 `protobuf:"varint,210,rep,packed,name=removed_operators,json=removedOperators,proto3" json:"removed_operators,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetRevisionResponse) Reset() {
@@ -526,6 +537,13 @@ func (x *GetRevisionResponse) GetClusterVersion() uint32 {
 		return x.ClusterVersion
 	}
 	return 0
+}
+
+func (x *GetRevisionResponse) GetRemovedOperators() []uint32 {
+	if x != nil {
+		return x.RemovedOperators
+	}
+	return nil
 }
 
 // SiteChange sets a neighborhood's name, feeder or substation from an interval on.
@@ -3537,7 +3555,7 @@ var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
 	"\n" +
-	"\vadmin.proto\x12\tfogsum.v1\x1a\vaudit.proto\x1a\fcenter.proto\x1a\rfeeders.proto\x1a\x0esegments.proto\"\xba\a\n" +
+	"\vadmin.proto\x12\tfogsum.v1\x1a\vaudit.proto\x1a\fcenter.proto\x1a\rfeeders.proto\x1a\x0esegments.proto\"\xe8\a\n" +
 	"\fApplyRequest\x12/\n" +
 	"\tfog_nodes\x18\x01 \x03(\v2\x12.fogsum.v1.FogNodeR\bfogNodes\x12=\n" +
 	"\rneighborhoods\x18\x02 \x03(\v2\x17.fogsum.v1.NeighborhoodR\rneighborhoods\x12\x18\n" +
@@ -3556,7 +3574,8 @@ const file_admin_proto_rawDesc = "" +
 	"\astandby\x18G \x01(\v2\x16.fogsum.v1.AddressListR\astandby\x12?\n" +
 	"\x0ehistory_policy\x18d \x01(\v2\x18.fogsum.v1.HistoryPolicyR\rhistoryPolicy\x12;\n" +
 	"\raudit_records\x18e \x03(\v2\x16.fogsum.v1.AuditRecordR\fauditRecords\x12H\n" +
-	"\x11repair_suspension\x18n \x01(\v2\x1b.fogsum.v1.RepairSuspensionR\x10repairSuspensionB\x18\n" +
+	"\x11repair_suspension\x18n \x01(\v2\x1b.fogsum.v1.RepairSuspensionR\x10repairSuspension\x12,\n" +
+	"\x11removed_operators\x18\xd2\x01 \x03(\rR\x10removedOperatorsB\x18\n" +
 	"\x16_expected_change_countB\x0e\n" +
 	"\f_has_archiveJ\x04\b\x04\x10\x05\"I\n" +
 	"\x10RepairSuspension\x12\x14\n" +
@@ -3570,12 +3589,13 @@ const file_admin_proto_rawDesc = "" +
 	"hasArchive\x12+\n" +
 	"\x11standby_addresses\x18\x02 \x03(\tR\x10standbyAddresses\x12\x19\n" +
 	"\bis_drill\x18\x03 \x01(\bR\aisDrill\"\x14\n" +
-	"\x12GetRevisionRequest\"\x8c\x01\n" +
+	"\x12GetRevisionRequest\"\xba\x01\n" +
 	"\x13GetRevisionResponse\x12!\n" +
 	"\fchange_count\x18\x01 \x01(\x04R\vchangeCount\x12)\n" +
 	"\x10membership_index\x18\x02 \x01(\x04R\x0fmembershipIndex\x12'\n" +
 	"\x0fcluster_version\x18\n" +
-	" \x01(\rR\x0eclusterVersion\"\xc8\x01\n" +
+	" \x01(\rR\x0eclusterVersion\x12,\n" +
+	"\x11removed_operators\x18\xd2\x01 \x03(\rR\x10removedOperators\"\xc8\x01\n" +
 	"\n" +
 	"SiteChange\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12%\n" +

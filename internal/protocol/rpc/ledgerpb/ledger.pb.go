@@ -51,7 +51,9 @@ type Command struct {
 	BootstrapId uint64 `protobuf:"fixed64,170,opt,name=bootstrap_id,json=bootstrapId,proto3" json:"bootstrap_id,omitempty"`
 	// In a change, and in an exchange with a rewound_interval: the meters' time at the proposer, or 0 if that is unknown.
 	// It needs cluster version 6.
-	MetersUnixMs  int64 `protobuf:"varint,180,opt,name=meters_unix_ms,json=metersUnixMs,proto3" json:"meters_unix_ms,omitempty"`
+	MetersUnixMs int64 `protobuf:"varint,180,opt,name=meters_unix_ms,json=metersUnixMs,proto3" json:"meters_unix_ms,omitempty"`
+	// The number of the operator whose call proposes the command. It needs cluster version 6.
+	Operator      *uint32 `protobuf:"varint,210,opt,name=operator,proto3,oneof" json:"operator,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -212,6 +214,13 @@ func (x *Command) GetBootstrapId() uint64 {
 func (x *Command) GetMetersUnixMs() int64 {
 	if x != nil {
 		return x.MetersUnixMs
+	}
+	return 0
+}
+
+func (x *Command) GetOperator() uint32 {
+	if x != nil && x.Operator != nil {
+		return *x.Operator
 	}
 	return 0
 }
@@ -1267,6 +1276,8 @@ type Metadata struct {
 	// The latest restore has undone changes, so an imported site applies only to its own interval. False before
 	// cluster version 6.
 	HasUndoneChanges bool `protobuf:"varint,171,opt,name=has_undone_changes,json=hasUndoneChanges,proto3" json:"has_undone_changes,omitempty"`
+	// Ascending. Before cluster version 6, only a restore adds one.
+	RemovedOperators []uint32 `protobuf:"varint,210,rep,packed,name=removed_operators,json=removedOperators,proto3" json:"removed_operators,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1460,6 +1471,13 @@ func (x *Metadata) GetHasUndoneChanges() bool {
 		return x.HasUndoneChanges
 	}
 	return false
+}
+
+func (x *Metadata) GetRemovedOperators() []uint32 {
+	if x != nil {
+		return x.RemovedOperators
+	}
+	return nil
 }
 
 type FogNode struct {
@@ -2427,7 +2445,7 @@ var File_ledgerpb_ledger_proto protoreflect.FileDescriptor
 
 const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x15ledgerpb/ledger.proto\x12\x10fogsum.ledger.v1\x1a\vaudit.proto\x1a\vadmin.proto\x1a\fcenter.proto\x1a\x0fdiagnosis.proto\x1a\x17ledgerpb/segments.proto\x1a\x16ledgerpb/upgrade.proto\x1a\x0eversions.proto\"\x94\x06\n" +
+	"\x15ledgerpb/ledger.proto\x12\x10fogsum.ledger.v1\x1a\vaudit.proto\x1a\vadmin.proto\x1a\fcenter.proto\x1a\x0fdiagnosis.proto\x1a\x17ledgerpb/segments.proto\x1a\x16ledgerpb/upgrade.proto\x1a\x0eversions.proto\"\xc3\x06\n" +
 	"\aCommand\x12\x1e\n" +
 	"\vnow_unix_ms\x18\x01 \x01(\x03R\tnowUnixMs\x128\n" +
 	"\bexchange\x18\x02 \x01(\v2\x1a.fogsum.ledger.v1.ExchangeH\x00R\bexchange\x120\n" +
@@ -2444,8 +2462,10 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x06timing\x18\t \x01(\v2\x18.fogsum.ledger.v1.TimingR\x06timing\x12;\n" +
 	"\raudit_records\x18f \x03(\v2\x16.fogsum.v1.AuditRecordR\fauditRecords\x12\"\n" +
 	"\fbootstrap_id\x18\xaa\x01 \x01(\x06R\vbootstrapId\x12%\n" +
-	"\x0emeters_unix_ms\x18\xb4\x01 \x01(\x03R\fmetersUnixMsB\x06\n" +
-	"\x04kindJ\x04\b\x05\x10\x06\"\a\n" +
+	"\x0emeters_unix_ms\x18\xb4\x01 \x01(\x03R\fmetersUnixMs\x12 \n" +
+	"\boperator\x18\xd2\x01 \x01(\rH\x01R\boperator\x88\x01\x01B\x06\n" +
+	"\x04kindB\v\n" +
+	"\t_operatorJ\x04\b\x05\x10\x06\"\a\n" +
 	"\x05Audit\"l\n" +
 	"\n" +
 	"AuditState\x12\x1a\n" +
@@ -2516,7 +2536,7 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
 	"substation\x18\x06 \x01(\tR\n" +
 	"substation\x122\n" +
-	"\tdiagnosis\x18\a \x01(\v2\x14.fogsum.v1.DiagnosisR\tdiagnosis\"\x9b\b\n" +
+	"\tdiagnosis\x18\a \x01(\v2\x14.fogsum.v1.DiagnosisR\tdiagnosis\"\xc9\b\n" +
 	"\bMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\x04R\ahistory\x12'\n" +
@@ -2541,7 +2561,8 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x06timing\x18\x14 \x01(\v2\x18.fogsum.ledger.v1.TimingR\x06timing\x12.\n" +
 	"\x13center_signing_keys\x18\x15 \x03(\fR\x11centerSigningKeys\x12\"\n" +
 	"\fbootstrap_id\x18\xaa\x01 \x01(\x06R\vbootstrapId\x12-\n" +
-	"\x12has_undone_changes\x18\xab\x01 \x01(\bR\x10hasUndoneChanges\"\xa9\x03\n" +
+	"\x12has_undone_changes\x18\xab\x01 \x01(\bR\x10hasUndoneChanges\x12,\n" +
+	"\x11removed_operators\x18\xd2\x01 \x03(\rR\x10removedOperators\"\xa9\x03\n" +
 	"\aFogNode\x122\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x12.fogsum.v1.FogNodeR\n" +

@@ -56,6 +56,23 @@ fogsum audit >audit.txt
 expect_lines 1 'operator-1:alice +change +revoked_token_names=trial$'
 expect_lines 1 'local:.* +restore .*source=archive'
 
+fogsum backup forget-archive
+cp -r deployment/operator-1 alice
+fogsum token create by-alice --config alice/config.yaml
+fogsum token create by-first --config deployment/operator-0/config.yaml
 # manual: export FOGSUM_CONFIG
 [[ $(fogsum operator list) != *alice* ]]
+expect_failure 'operator-1 has been removed' token list --config alice/config.yaml
+expect_failure 'operator-1 has been removed' status --config alice/config.yaml
+[[ $(fogsum token list) != *by-alice* && $(fogsum token list) == *by-first* ]]
+fogsum operator remove alice
+expect_failure 'cannot remove itself' operator remove operator-0
+
+echo '# A restore from an earlier backup keeps the removal.'
+fogsum-trial stop center-{0..2}
+rm -r deployment/center-{0..2}/data
+fogsum center restore center.backup --config deployment/center-0/config.yaml --stopped-at "$(date -u +%FT%TZ)"
+fogsum-trial start center-{0..2}
+fogsum token list
+expect_failure 'operator-1 has been removed' token list --config alice/config.yaml
 fogsum-trial stop
