@@ -43,6 +43,9 @@ type archiveTracker struct {
 	sampleIndex              uint64
 	// proposedSegment is from the latest report that has one.
 	proposedSegment []byte
+	// missingSegmentCount is from the latest report that has any, at missingTime. Several archives may report.
+	missingSegmentCount uint32
+	missingTime         time.Time
 }
 
 func newArchiveTracker() *archiveTracker {
@@ -61,12 +64,25 @@ func (t *archiveTracker) recordReport(index, appliedIndex uint64) {
 	t.index, t.reported = index, make(chan struct{})
 }
 
-func (t *archiveTracker) recordProposedSegment(digest []byte) {
+func (t *archiveTracker) recordSegments(progress *rpc.ArchiveProgress) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if len(digest) > 0 {
-		t.proposedSegment = digest
+	if len(progress.ProposedSegment) > 0 {
+		t.proposedSegment = progress.ProposedSegment
 	}
+	if progress.MissingSegmentCount > 0 {
+		t.missingSegmentCount, t.missingTime = progress.MissingSegmentCount, time.Now()
+	}
+}
+
+// countMissingSegments returns the number of segments that a running archive lacks.
+func (t *archiveTracker) countMissingSegments() uint32 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if time.Since(t.missingTime) > archiveTimeout {
+		return 0
+	}
+	return t.missingSegmentCount
 }
 
 func (t *archiveTracker) getProposedSegment() []byte {
@@ -215,7 +231,7 @@ func (s *archiveServer) ReportProgress(
 		}
 	case progress.Index > 0:
 		s.archive.recordReport(progress.Index, raftStatus.Applied)
-		s.archive.recordProposedSegment(progress.ProposedSegment)
+		s.archive.recordSegments(progress)
 		s.metrics.lastSnapshotTime.Set(float64(progress.SnapshotUnixMs / 1000))
 		if raftStatus.IsLeader && state.HasVersion(clusterversion.V5) && !state.Metadata.Recovery.GetHasArchive() {
 			return &rpc.ReportProgressResponse{}, s.admin.serveOperator(ctx,

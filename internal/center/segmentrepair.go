@@ -139,7 +139,7 @@ func (s *segmentService) fetchSegments(ctx context.Context, missing []segment.Di
 	if len(missing) == 0 {
 		return nil
 	}
-	var peers []segment.Source
+	var peers, mergeSources []segment.Source
 	for _, member := range s.raft.Status().Members {
 		if member.Node != s.config.Node && member.Connected {
 			identity := pki.Identity{Role: pki.RoleCenter, Node: member.Node}
@@ -149,13 +149,14 @@ func (s *segmentService) fetchSegments(ctx context.Context, missing []segment.Di
 			}
 			defer connection.Close()
 			peers = slices.Insert(peers, rand.IntN(len(peers)+1), segment.NewRemoteSource(ctx, connection))
+			mergeSources = append(mergeSources, segment.NewMergeSource(ctx, connection))
 		}
 	}
 	fetchedCount := 0
 	for _, digest := range missing {
 		if ctx.Err() != nil {
 			return nil
-		} else if err := s.segments.Fetch(digest, peers, s.newWritePace(ctx)); err != nil {
+		} else if err := s.segments.FetchOrMerge(digest, peers, mergeSources, s.newWritePace(ctx)); err != nil {
 			s.repair.recordFailure(digest)
 			lastErr = err
 		} else {
@@ -203,7 +204,7 @@ func (s *segmentServer) ReadSegment(
 	digest, err := segment.ParseDigest(request.Digest)
 	if err != nil {
 		return status.Error(codes.InvalidArgument, err.Error())
-	} else if !s.segments.HasIntact(digest) {
+	} else if !s.segments.HasIntact(digest) && (!request.AcceptsDamage || !s.segments.IsDamaged(digest)) {
 		return status.Errorf(codes.NotFound, "center-%d has no intact copy of segment %s", s.config.Node, digest)
 	}
 	file, err := s.segments.OpenFile(digest)

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"fogsum.example/fogsum/client"
 	"fogsum.example/fogsum/internal/center/backup"
 	"fogsum.example/fogsum/internal/center/centertest"
@@ -51,6 +53,35 @@ func TestSegmentThatIsDamagedEverywhereIsNamedAndCopiedToOneNode(t *testing.T) {
 	schemetest.Must(0, atomicfile.Write(path, original, 0o600))
 	c.waitForSegments(2, 0, 1, 2)
 	c.checkAnswers(expected, 0, 1, 2)
+}
+
+func TestCopiesWithDamageInDifferentBlocksAreMerged(t *testing.T) {
+	c, expected := newSealedCluster(t)
+	name := filepath.Base(listSegmentFiles(c.configs[0].DataDirectory)[0])
+	c.stopNodes()
+	for node, nodeConfig := range c.configs {
+		path := filepath.Join(nodeConfig.DataDirectory, segment.DirectoryName, name)
+		content := schemetest.Must(os.ReadFile(path))
+		// These are in a block of records, in that of the table's properties, and in the footer.
+		content[[]int{100, len(content) - 200, len(content) - 12}[node]] ^= 1
+		schemetest.Must(0, atomicfile.Write(path, content, 0o600))
+	}
+	c.startNodes(0, 1, 2)
+	for _, nodeConfig := range c.configs {
+		store, digest := segment.NewStore(vfs.Default, nodeConfig.DataDirectory), schemetest.Must(hex.DecodeString(name))
+		c.waitForStatus(0, func(*rpc.GetStatusResponse) bool {
+			return store.Verify(segment.Digest(digest), segment.Unpaced) == nil
+		})
+	}
+	c.waitForSegments(2, 0, 1, 2)
+	c.checkAnswers(expected, 0, 1, 2)
+}
+
+func TestArchiveThatLacksASegmentIsAFinding(t *testing.T) {
+	c, _ := newSealedCluster(t)
+	c.damageEverywhere(filepath.Base(listSegmentFiles(c.configs[0].DataDirectory)[0]))
+	defer c.startArchive(t.TempDir())()
+	c.waitForStatus(0, func(s *rpc.GetStatusResponse) bool { return s.FindingCounts["archive_incomplete"] == 1 })
 }
 
 func TestRestoreDoesNotSkipALaterIncompleteBackup(t *testing.T) {

@@ -40,6 +40,7 @@ func newStatusRunner(n *node) *statusRunner {
 		status, err := n.service.GetStatus(n.getReader(), math.MaxUint32, n.now())
 		if index, lag := n.archive.getStatus(); err == nil {
 			service.AddArchiveFinding(status, index > 0 && lag < archiveTimeout)
+			service.AddIncompleteArchiveFinding(status, n.archive.countMissingSegments())
 		}
 		return status, err
 	}}

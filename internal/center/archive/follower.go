@@ -76,6 +76,8 @@ type follower struct {
 	proposedSegment atomic.Pointer[segment.Digest]
 	// hasNewDamage is set if a segment has failed a read since the last repair began.
 	hasNewDamage atomic.Bool
+	// missingSegmentCount is the number of the center's segments that the last repair has left missing or damaged.
+	missingSegmentCount atomic.Uint32
 
 	mutex       sync.Mutex
 	connections map[string]connection
@@ -323,7 +325,9 @@ func (f *follower) reportProgress(ctx context.Context) error {
 		} else if err := f.store.checkFiles(); err != nil {
 			return err
 		}
-		progress := &rpc.ArchiveProgress{Cluster: t.generation.Cluster, History: state.History}
+		progress := &rpc.ArchiveProgress{
+			Cluster: t.generation.Cluster, History: state.History, MissingSegmentCount: f.missingSegmentCount.Load(),
+		}
 		// Without a source, the center may have another log under the same indexes, as after a second bootstrap.
 		source, configured := f.getAddresses()
 		if source != "" && t.getRestorableIndex() > 0 {

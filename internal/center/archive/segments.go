@@ -76,13 +76,14 @@ type manifest struct {
 func (f *follower) fetchSegments(ctx context.Context, digests []segment.Digest) error {
 	state, _ := f.store.getState()
 	source, configured := f.getAddresses()
-	var sources []segment.Source
+	var sources, mergeSources []segment.Source
 	for _, address := range listUnique([]string{source}, state.Members, configured) {
 		conn, err := f.dialNode(address)
 		if err != nil {
 			return err
 		}
 		sources = append(sources, segment.NewRemoteSource(ctx, conn.ClientConn))
+		mergeSources = append(mergeSources, segment.NewMergeSource(ctx, conn.ClientConn))
 	}
 	failures := map[segment.Digest]bool{}
 	var lossErr, otherErr error
@@ -92,7 +93,8 @@ func (f *follower) fetchSegments(ctx context.Context, digests []segment.Digest) 
 		} else if failures[digest] || f.store.segments.HasIntact(digest) {
 			continue
 		}
-		if err := f.store.segments.Fetch(digest, sources, segment.Unpaced); errors.Is(err, segment.ErrLost) {
+		err := f.store.segments.FetchOrMerge(digest, sources, mergeSources, segment.Unpaced)
+		if errors.Is(err, segment.ErrLost) {
 			failures[digest], lossErr = true, cmp.Or(lossErr, err)
 		} else if err != nil {
 			failures[digest], otherErr = true, cmp.Or(otherErr, err)
@@ -166,6 +168,9 @@ func (f *follower) repairSegments(ctx context.Context, hasNewSnapshot bool) (has
 	kept, latest, listErr := f.store.listKeptSegments()
 	kept = slices.Concat(committed, kept)
 	err := errors.Join(centerErr, proposalErr, f.fetchSegments(ctx, kept))
+	if centerErr == nil {
+		f.missingSegmentCount.Store(uint32(len(slices.DeleteFunc(slices.Clone(committed), f.store.segments.HasIntact))))
+	}
 	if hasNewSnapshot && centerErr == nil && listErr == nil {
 		unlistedCount, deleteErr := latest.DeleteRedundant(f.store.segments, append(kept, proposed...))
 		if err = errors.Join(err, deleteErr); unlistedCount > 0 {

@@ -102,16 +102,27 @@ type table struct {
 	wrapError func(error) error
 }
 
-// openTable closes file if it fails, as it does for a file that was written with another digest than expected.
-func openTable(file vfs.File, expected Digest, wrapError func(error) error) (*table, error) {
-	t := &table{wrapError: wrapError}
+// newReader converts a panic to an error. The footer has no checksum, and Pebble panics if that states a later format.
+func newReader(file sstable.ReadableFile) (_ *sstable.Reader, err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("invalid footer: %v", cause)
+		}
+	}()
 	readable, err := sstable.NewSimpleReadable(file)
-	if err == nil {
-		t.reader, err = sstable.NewReader(context.Background(), readable, sstable.ReaderOptions{})
+	if err != nil {
+		return nil, err
 	}
+	return sstable.NewReader(context.Background(), readable, sstable.ReaderOptions{})
+}
+
+// openTable closes file if it fails, as it does for a file that was written with another digest than expected.
+func openTable(file sstable.ReadableFile, expected Digest, wrapError func(error) error) (*table, error) {
+	reader, err := newReader(file)
 	if err != nil {
 		return nil, wrapError(errors.Join(err, file.Close()))
 	}
+	t := &table{reader: reader, wrapError: wrapError}
 	// Pebble puts the collector's number before the value.
 	if !strings.HasSuffix(t.reader.UserProperties[digestProperty], string(expected[:])) {
 		err = errors.New("it has the content of another file")

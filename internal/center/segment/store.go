@@ -16,6 +16,7 @@ import (
 	"io/fs"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -39,7 +40,8 @@ var (
 type Store struct {
 	fs           vfs.FS
 	parent, path string
-	// damaged has a key for each Digest whose file has failed a read since it was written.
+	// damaged has a key for each Digest whose file has failed a read since it was written. The value is an
+	// *atomic.Uint64, the number of times that FetchOrMerge has found no intact copy.
 	damaged sync.Map
 }
 
@@ -87,7 +89,7 @@ func (s *Store) openTable(digest Digest) (*table, error) {
 		return nil, err
 	}
 	return openTable(file, digest, func(err error) error {
-		s.damaged.Store(digest, true)
+		s.damaged.LoadOrStore(digest, new(atomic.Uint64))
 		return describeDamage(digest, err)
 	})
 }
@@ -123,14 +125,16 @@ func (s *Store) Verify(digest Digest, pace PaceFunc) error {
 
 // Write stores the records that build adds as a segment.
 func (s *Store) Write(build func(AddFunc) error, pace PaceFunc) (Digest, error) {
-	return s.addFile(pace, func(file vfs.File) (Digest, error) {
-		return writeTable(file, func(add AddFunc) error {
-			return build(func(key, value []byte) error {
-				if err := pace(len(key) + len(value)); err != nil {
-					return err
-				}
-				return add(key, value)
-			})
+	return s.addFile(pace, func(file vfs.File) (Digest, error) { return writePacedTable(file, build, pace) })
+}
+
+func writePacedTable(file vfs.File, build func(AddFunc) error, pace PaceFunc) (Digest, error) {
+	return writeTable(file, func(add AddFunc) error {
+		return build(func(key, value []byte) error {
+			if err := pace(len(key) + len(value)); err != nil {
+				return err
+			}
+			return add(key, value)
 		})
 	})
 }
@@ -138,15 +142,18 @@ func (s *Store) Write(build func(AddFunc) error, pace PaceFunc) (Digest, error) 
 // Receive stores the file that download writes, if that is the segment digest.
 func (s *Store) Receive(digest Digest, download func(io.Writer) error, pace PaceFunc) error {
 	_, err := s.addFile(pace, func(file vfs.File) (Digest, error) {
-		err := download(writerFunc(func(data []byte) (int, error) {
-			if err := pace(len(data)); err != nil {
-				return 0, err
-			}
-			return file.Write(data)
-		}))
-		return digest, errors.Join(err, file.Sync(), file.Close())
+		return digest, errors.Join(download(newPacedWriter(file, pace)), file.Sync(), file.Close())
 	})
 	return err
+}
+
+func newPacedWriter(output io.Writer, pace PaceFunc) io.Writer {
+	return writerFunc(func(data []byte) (int, error) {
+		if err := pace(len(data)); err != nil {
+			return 0, err
+		}
+		return output.Write(data)
+	})
 }
 
 // CopyTo is the Source for s.
@@ -176,8 +183,7 @@ func (s *Store) addFile(pace PaceFunc, write func(vfs.File) (Digest, error)) (di
 	if err := s.createDirectory(); err != nil {
 		return digest, err
 	}
-	path := s.fs.PathJoin(s.path, rand.Text()+partialSuffix)
-	file, err := s.fs.Create(path, vfs.WriteCategoryUnspecified)
+	path, file, err := s.createPartial()
 	if err != nil {
 		return digest, err
 	}
@@ -186,7 +192,7 @@ func (s *Store) addFile(pace PaceFunc, write func(vfs.File) (Digest, error)) (di
 			_ = s.fs.Remove(path) // DeletePartial takes what remains.
 		}
 	}()
-	if digest, err = write(vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: syncBytes})); err != nil {
+	if digest, err = write(file); err != nil {
 		return digest, err
 	}
 	if file, err = s.fs.Open(path); err != nil {
@@ -202,6 +208,15 @@ func (s *Store) addFile(pace PaceFunc, write func(vfs.File) (Digest, error)) (di
 	}
 	s.damaged.Delete(digest)
 	return digest, s.syncDirectory(s.path)
+}
+
+func (s *Store) createPartial() (path string, _ vfs.File, _ error) {
+	path = s.fs.PathJoin(s.path, rand.Text()+partialSuffix)
+	file, err := s.fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return "", nil, err
+	}
+	return path, vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: syncBytes}), nil
 }
 
 func (s *Store) createDirectory() error {

@@ -15,7 +15,10 @@ import (
 	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 )
 
-const recordCount = 150
+const (
+	recordCount = 150
+	footerBytes = 53
+)
 
 func makeRecord(index int) (key, value []byte) {
 	value = make([]byte, 60)
@@ -93,6 +96,10 @@ func TestNoDamageGivesAWrongRecord(t *testing.T) {
 			check(damaged)
 			check(content[:offset])
 		}
+	}
+	// The footer has no checksum.
+	for bit := range 8 * footerBytes {
+		check(flipBit(content, len(content)-1-bit/8, bit%8))
 	}
 	if detectedCount < 600 {
 		t.Errorf("%d damaged files were detected, expected nearly all", detectedCount)

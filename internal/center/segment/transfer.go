@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"fogsum.example/fogsum/internal/protocol/rpc"
 	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
 )
 
@@ -29,12 +30,22 @@ type Source func(digest Digest, output io.Writer) error
 
 // NewRemoteSource returns the Source for a center node.
 func NewRemoteSource(ctx context.Context, connection *grpc.ClientConn) Source {
+	return newRemoteSource(ctx, connection, false)
+}
+
+// NewMergeSource is NewRemoteSource for FetchOrMerge: it also supplies a file that the node knows to be damaged.
+func NewMergeSource(ctx context.Context, connection *grpc.ClientConn) Source {
+	return newRemoteSource(ctx, connection, true)
+}
+
+func newRemoteSource(ctx context.Context, connection *grpc.ClientConn, acceptsDamage bool) Source {
 	return func(digest Digest, output io.Writer) error {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		watchdog := time.AfterFunc(transferTimeout, cancel)
 		defer watchdog.Stop()
-		if err := rpcgrpc.DownloadSegment(ctx, rpcgrpc.NewSegmentsClient(connection), digest[:],
+		request := &rpc.ReadSegmentRequest{Digest: digest[:], AcceptsDamage: acceptsDamage}
+		if err := rpcgrpc.DownloadSegment(ctx, rpcgrpc.NewSegmentsClient(connection), request,
 			writerFunc(func(data []byte) (int, error) {
 				watchdog.Stop()
 				defer watchdog.Reset(transferTimeout)

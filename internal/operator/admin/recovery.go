@@ -63,6 +63,8 @@ const maxArchiveLag = 10 * time.Second
 func writeRecovery(output io.Writer, status *rpc.GetStatusResponse) {
 	description := "none, so a restore would lose the changes since the last backup (fogsum center archive)"
 	switch lag := (time.Duration(status.ArchiveLagMs) * time.Millisecond).Round(time.Second); {
+	case status.ArchivedIndex > 0 && lag <= maxArchiveLag && status.FindingCounts["archive_incomplete"] > 0:
+		description = fmt.Sprintf("INCOMPLETE: it lacks segments, at log entry %d", status.ArchivedIndex)
 	case status.ArchivedIndex > 0 && lag <= maxArchiveLag:
 		description = fmt.Sprintf("current, at log entry %d", status.ArchivedIndex)
 	case status.ArchivedIndex > 0 && (status.Recovery == nil || status.Recovery.HasArchive): // It is not forgotten.
