@@ -126,9 +126,12 @@ type ExchangeRequest struct {
 	// That of the center which the node has used, if any. A center of another bootstrap refuses the request.
 	BootstrapId *uint64 `protobuf:"fixed64,170,opt,name=bootstrap_id,json=bootstrapId,proto3,oneof" json:"bootstrap_id,omitempty"`
 	// The median of the meters' clocks in a mesh that the node leads, or the latest of several, or 0.
-	MetersUnixMs  int64 `protobuf:"varint,180,opt,name=meters_unix_ms,json=metersUnixMs,proto3" json:"meters_unix_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MetersUnixMs int64 `protobuf:"varint,180,opt,name=meters_unix_ms,json=metersUnixMs,proto3" json:"meters_unix_ms,omitempty"`
+	// In a registration: the latest certificate for each neighborhood whose records the node has. A restored center may
+	// not know that the node was a replica.
+	ReplicaCertificates []*ReplicaCertificate `protobuf:"bytes,190,rep,name=replica_certificates,json=replicaCertificates,proto3" json:"replica_certificates,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ExchangeRequest) Reset() {
@@ -292,6 +295,13 @@ func (x *ExchangeRequest) GetMetersUnixMs() int64 {
 		return x.MetersUnixMs
 	}
 	return 0
+}
+
+func (x *ExchangeRequest) GetReplicaCertificates() []*ReplicaCertificate {
+	if x != nil {
+		return x.ReplicaCertificates
+	}
+	return nil
 }
 
 type ExchangeResponse struct {
@@ -2735,7 +2745,7 @@ var File_center_proto protoreflect.FileDescriptor
 const file_center_proto_rawDesc = "" +
 	"\n" +
 	"\fcenter.proto\x12\tfogsum.v1\x1a\x11clocknotice.proto\x1a\x0fdiagnosis.proto\x1a\x10leadership.proto\x1a\n" +
-	"link.proto\x1a\x13outcomecopies.proto\x1a\x0eversions.proto\"\x9b\a\n" +
+	"link.proto\x1a\x13outcomecopies.proto\x1a\x0eversions.proto\"\xee\a\n" +
 	"\x0fExchangeRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12-\n" +
 	"\x12assignment_version\x18\x02 \x01(\x04R\x11assignmentVersion\x124\n" +
@@ -2758,7 +2768,8 @@ const file_center_proto_rawDesc = "" +
 	"\x11rendezvous_meshes\x18\xa0\x01 \x03(\rR\x10rendezvousMeshes\x12)\n" +
 	"\x10has_stalled_disk\x18\xa1\x01 \x01(\bR\x0ehasStalledDisk\x12'\n" +
 	"\fbootstrap_id\x18\xaa\x01 \x01(\x06H\x00R\vbootstrapId\x88\x01\x01\x12%\n" +
-	"\x0emeters_unix_ms\x18\xb4\x01 \x01(\x03R\fmetersUnixMsB\x0f\n" +
+	"\x0emeters_unix_ms\x18\xb4\x01 \x01(\x03R\fmetersUnixMs\x12Q\n" +
+	"\x14replica_certificates\x18\xbe\x01 \x03(\v2\x1d.fogsum.v1.ReplicaCertificateR\x13replicaCertificatesB\x0f\n" +
 	"\r_bootstrap_idJ\x04\b\x05\x10\x06\"\xb8\x06\n" +
 	"\x10ExchangeResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12+\n" +
@@ -3031,52 +3042,53 @@ var file_center_proto_depIdxs = []int32{
 	35, // 4: fogsum.v1.ExchangeRequest.returned_copies:type_name -> fogsum.v1.OutcomeCopies
 	36, // 5: fogsum.v1.ExchangeRequest.copy_inventory:type_name -> fogsum.v1.CopyInventory
 	37, // 6: fogsum.v1.ExchangeRequest.leader_reports:type_name -> fogsum.v1.LeaderReport
-	4,  // 7: fogsum.v1.ExchangeResponse.assignment:type_name -> fogsum.v1.Assignment
-	25, // 8: fogsum.v1.ExchangeResponse.results:type_name -> fogsum.v1.Result
-	38, // 9: fogsum.v1.ExchangeResponse.copy_page:type_name -> fogsum.v1.CopyPage
-	39, // 10: fogsum.v1.ExchangeResponse.held_range:type_name -> fogsum.v1.HeldRange
-	35, // 11: fogsum.v1.ExchangeResponse.missing_copies:type_name -> fogsum.v1.OutcomeCopies
-	40, // 12: fogsum.v1.ExchangeResponse.leader_evidence:type_name -> fogsum.v1.LeaderEvidence
-	3,  // 13: fogsum.v1.ExchangeResponse.rendezvous_lists:type_name -> fogsum.v1.RendezvousList
-	10, // 14: fogsum.v1.Assignment.neighborhoods:type_name -> fogsum.v1.AssignedNeighborhood
-	11, // 15: fogsum.v1.Assignment.peers:type_name -> fogsum.v1.FogPeer
-	9,  // 16: fogsum.v1.Assignment.meshes:type_name -> fogsum.v1.MeshState
-	5,  // 17: fogsum.v1.Assignment.former_neighborhoods:type_name -> fogsum.v1.FormerNeighborhood
-	8,  // 18: fogsum.v1.Mesh.radio:type_name -> fogsum.v1.Radio
-	7,  // 19: fogsum.v1.Mesh.expected_previous:type_name -> fogsum.v1.Mesh
-	7,  // 20: fogsum.v1.MeshState.mesh:type_name -> fogsum.v1.Mesh
-	26, // 21: fogsum.v1.MeshState.members:type_name -> fogsum.v1.Member
-	6,  // 22: fogsum.v1.AssignedNeighborhood.certificate:type_name -> fogsum.v1.ReplicaCertificate
-	14, // 23: fogsum.v1.Operation.get_state:type_name -> fogsum.v1.GetState
-	15, // 24: fogsum.v1.Operation.get_config:type_name -> fogsum.v1.GetConfig
-	17, // 25: fogsum.v1.Operation.get_frozen:type_name -> fogsum.v1.GetFrozen
-	21, // 26: fogsum.v1.Operation.freeze:type_name -> fogsum.v1.Freeze
-	23, // 27: fogsum.v1.Operation.publish:type_name -> fogsum.v1.Publish
-	22, // 28: fogsum.v1.Operation.count:type_name -> fogsum.v1.Count
-	18, // 29: fogsum.v1.Operation.store_epoch_key:type_name -> fogsum.v1.StoreEpochKey
-	19, // 30: fogsum.v1.Operation.store_addresses:type_name -> fogsum.v1.AddressBackup
-	41, // 31: fogsum.v1.Operation.store_capabilities:type_name -> fogsum.v1.StoreCapabilities
-	16, // 32: fogsum.v1.Operation.get_capabilities:type_name -> fogsum.v1.GetCapabilities
-	20, // 33: fogsum.v1.Operation.locate_meter:type_name -> fogsum.v1.LocateMeter
-	13, // 34: fogsum.v1.Operation.lead:type_name -> fogsum.v1.Lead
-	42, // 35: fogsum.v1.Operation.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
-	43, // 36: fogsum.v1.Operation.check_diagnostic:type_name -> fogsum.v1.CheckDiagnostic
-	26, // 37: fogsum.v1.Lead.members:type_name -> fogsum.v1.Member
-	31, // 38: fogsum.v1.Freeze.term_start:type_name -> fogsum.v1.TermStart
-	31, // 39: fogsum.v1.Count.term_start:type_name -> fogsum.v1.TermStart
-	24, // 40: fogsum.v1.Publish.unconfirmed_reports:type_name -> fogsum.v1.SuppliedReports
-	0,  // 41: fogsum.v1.Result.code:type_name -> fogsum.v1.Code
-	27, // 42: fogsum.v1.Result.state:type_name -> fogsum.v1.GroupState
-	28, // 43: fogsum.v1.Result.config:type_name -> fogsum.v1.NeighborhoodConfig
-	30, // 44: fogsum.v1.Result.frozen:type_name -> fogsum.v1.Frozen
-	44, // 45: fogsum.v1.GroupState.diagnoses:type_name -> fogsum.v1.Diagnosis
-	29, // 46: fogsum.v1.NeighborhoodConfig.epochs:type_name -> fogsum.v1.EpochConfig
-	19, // 47: fogsum.v1.NeighborhoodConfig.address_backups:type_name -> fogsum.v1.AddressBackup
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	6,  // 7: fogsum.v1.ExchangeRequest.replica_certificates:type_name -> fogsum.v1.ReplicaCertificate
+	4,  // 8: fogsum.v1.ExchangeResponse.assignment:type_name -> fogsum.v1.Assignment
+	25, // 9: fogsum.v1.ExchangeResponse.results:type_name -> fogsum.v1.Result
+	38, // 10: fogsum.v1.ExchangeResponse.copy_page:type_name -> fogsum.v1.CopyPage
+	39, // 11: fogsum.v1.ExchangeResponse.held_range:type_name -> fogsum.v1.HeldRange
+	35, // 12: fogsum.v1.ExchangeResponse.missing_copies:type_name -> fogsum.v1.OutcomeCopies
+	40, // 13: fogsum.v1.ExchangeResponse.leader_evidence:type_name -> fogsum.v1.LeaderEvidence
+	3,  // 14: fogsum.v1.ExchangeResponse.rendezvous_lists:type_name -> fogsum.v1.RendezvousList
+	10, // 15: fogsum.v1.Assignment.neighborhoods:type_name -> fogsum.v1.AssignedNeighborhood
+	11, // 16: fogsum.v1.Assignment.peers:type_name -> fogsum.v1.FogPeer
+	9,  // 17: fogsum.v1.Assignment.meshes:type_name -> fogsum.v1.MeshState
+	5,  // 18: fogsum.v1.Assignment.former_neighborhoods:type_name -> fogsum.v1.FormerNeighborhood
+	8,  // 19: fogsum.v1.Mesh.radio:type_name -> fogsum.v1.Radio
+	7,  // 20: fogsum.v1.Mesh.expected_previous:type_name -> fogsum.v1.Mesh
+	7,  // 21: fogsum.v1.MeshState.mesh:type_name -> fogsum.v1.Mesh
+	26, // 22: fogsum.v1.MeshState.members:type_name -> fogsum.v1.Member
+	6,  // 23: fogsum.v1.AssignedNeighborhood.certificate:type_name -> fogsum.v1.ReplicaCertificate
+	14, // 24: fogsum.v1.Operation.get_state:type_name -> fogsum.v1.GetState
+	15, // 25: fogsum.v1.Operation.get_config:type_name -> fogsum.v1.GetConfig
+	17, // 26: fogsum.v1.Operation.get_frozen:type_name -> fogsum.v1.GetFrozen
+	21, // 27: fogsum.v1.Operation.freeze:type_name -> fogsum.v1.Freeze
+	23, // 28: fogsum.v1.Operation.publish:type_name -> fogsum.v1.Publish
+	22, // 29: fogsum.v1.Operation.count:type_name -> fogsum.v1.Count
+	18, // 30: fogsum.v1.Operation.store_epoch_key:type_name -> fogsum.v1.StoreEpochKey
+	19, // 31: fogsum.v1.Operation.store_addresses:type_name -> fogsum.v1.AddressBackup
+	41, // 32: fogsum.v1.Operation.store_capabilities:type_name -> fogsum.v1.StoreCapabilities
+	16, // 33: fogsum.v1.Operation.get_capabilities:type_name -> fogsum.v1.GetCapabilities
+	20, // 34: fogsum.v1.Operation.locate_meter:type_name -> fogsum.v1.LocateMeter
+	13, // 35: fogsum.v1.Operation.lead:type_name -> fogsum.v1.Lead
+	42, // 36: fogsum.v1.Operation.set_diagnosis:type_name -> fogsum.v1.SetDiagnosis
+	43, // 37: fogsum.v1.Operation.check_diagnostic:type_name -> fogsum.v1.CheckDiagnostic
+	26, // 38: fogsum.v1.Lead.members:type_name -> fogsum.v1.Member
+	31, // 39: fogsum.v1.Freeze.term_start:type_name -> fogsum.v1.TermStart
+	31, // 40: fogsum.v1.Count.term_start:type_name -> fogsum.v1.TermStart
+	24, // 41: fogsum.v1.Publish.unconfirmed_reports:type_name -> fogsum.v1.SuppliedReports
+	0,  // 42: fogsum.v1.Result.code:type_name -> fogsum.v1.Code
+	27, // 43: fogsum.v1.Result.state:type_name -> fogsum.v1.GroupState
+	28, // 44: fogsum.v1.Result.config:type_name -> fogsum.v1.NeighborhoodConfig
+	30, // 45: fogsum.v1.Result.frozen:type_name -> fogsum.v1.Frozen
+	44, // 46: fogsum.v1.GroupState.diagnoses:type_name -> fogsum.v1.Diagnosis
+	29, // 47: fogsum.v1.NeighborhoodConfig.epochs:type_name -> fogsum.v1.EpochConfig
+	19, // 48: fogsum.v1.NeighborhoodConfig.address_backups:type_name -> fogsum.v1.AddressBackup
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_center_proto_init() }

@@ -282,8 +282,10 @@ func (x *RepairDelays) GetFindings() []*Finding {
 type ServiceState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Its ledger has fog nodes, and is neither that of a drill nor superseded.
-	MayServe      bool `protobuf:"varint,1,opt,name=may_serve,json=mayServe,proto3" json:"may_serve,omitempty"`
-	HasLeader     bool `protobuf:"varint,2,opt,name=has_leader,json=hasLeader,proto3" json:"has_leader,omitempty"`
+	MayServe  bool `protobuf:"varint,1,opt,name=may_serve,json=mayServe,proto3" json:"may_serve,omitempty"`
+	HasLeader bool `protobuf:"varint,2,opt,name=has_leader,json=hasLeader,proto3" json:"has_leader,omitempty"`
+	// As in ExchangeResponse.
+	History       uint64 `protobuf:"varint,3,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -330,6 +332,13 @@ func (x *ServiceState) GetHasLeader() bool {
 		return x.HasLeader
 	}
 	return false
+}
+
+func (x *ServiceState) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
 }
 
 // ReadSecretsRequest asks for files of another center node's secret cache.
@@ -552,11 +561,12 @@ const file_clock_proto_rawDesc = "" +
 	"\rservice_state\x18\xaa\x01 \x01(\v2\x17.fogsum.v1.ServiceStateR\fserviceState\x12=\n" +
 	"\rrepair_delays\x18\xa0\x01 \x01(\v2\x17.fogsum.v1.RepairDelaysR\frepairDelays\">\n" +
 	"\fRepairDelays\x12.\n" +
-	"\bfindings\x18\x01 \x03(\v2\x12.fogsum.v1.FindingR\bfindings\"J\n" +
+	"\bfindings\x18\x01 \x03(\v2\x12.fogsum.v1.FindingR\bfindings\"d\n" +
 	"\fServiceState\x12\x1b\n" +
 	"\tmay_serve\x18\x01 \x01(\bR\bmayServe\x12\x1d\n" +
 	"\n" +
-	"has_leader\x18\x02 \x01(\bR\thasLeader\"A\n" +
+	"has_leader\x18\x02 \x01(\bR\thasLeader\x12\x18\n" +
+	"\ahistory\x18\x03 \x01(\x04R\ahistory\"A\n" +
 	"\x12ReadSecretsRequest\x12+\n" +
 	"\x05files\x18\x01 \x03(\v2\x15.fogsum.v1.SecretFileR\x05files\"Z\n" +
 	"\n" +

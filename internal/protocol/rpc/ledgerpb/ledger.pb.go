@@ -457,8 +457,11 @@ type Exchange struct {
 	Version           string                 `protobuf:"bytes,6,opt,name=version,proto3" json:"version,omitempty"`
 	// If not 0, Metadata.open_interval as the proposer read it before its clock, which was behind that interval.
 	RewoundInterval uint32 `protobuf:"varint,7,opt,name=rewound_interval,json=rewoundInterval,proto3" json:"rewound_interval,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// In a registration: those for which the proposer has verified a certificate of the node from before the restore.
+	// Needs cluster version 6.
+	FormerNeighborhoods []uint32 `protobuf:"varint,20,rep,packed,name=former_neighborhoods,json=formerNeighborhoods,proto3" json:"former_neighborhoods,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Exchange) Reset() {
@@ -538,6 +541,13 @@ func (x *Exchange) GetRewoundInterval() uint32 {
 		return x.RewoundInterval
 	}
 	return 0
+}
+
+func (x *Exchange) GetFormerNeighborhoods() []uint32 {
+	if x != nil {
+		return x.FormerNeighborhoods
+	}
+	return nil
 }
 
 type Write struct {
@@ -2477,7 +2487,7 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"intervalNs\x12\x1b\n" +
 	"\tcutoff_ns\x18\x02 \x01(\x03R\bcutoffNs\x12\x1f\n" +
 	"\vdeadline_ns\x18\x03 \x01(\x03R\n" +
-	"deadlineNs\"\x95\x02\n" +
+	"deadlineNs\"\xc8\x02\n" +
 	"\bExchange\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12/\n" +
@@ -2485,7 +2495,8 @@ const file_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x12registration_nonce\x18\x04 \x01(\x06R\x11registrationNonce\x12.\n" +
 	"\x13format2_signing_key\x18\x05 \x01(\fR\x11format2SigningKey\x12\x18\n" +
 	"\aversion\x18\x06 \x01(\tR\aversion\x12)\n" +
-	"\x10rewound_interval\x18\a \x01(\rR\x0frewoundInterval\"\xd4\x04\n" +
+	"\x10rewound_interval\x18\a \x01(\rR\x0frewoundInterval\x121\n" +
+	"\x14former_neighborhoods\x18\x14 \x03(\rR\x13formerNeighborhoods\"\xd4\x04\n" +
 	"\x05Write\x12\"\n" +
 	"\fneighborhood\x18\x01 \x01(\rR\fneighborhood\x12+\n" +
 	"\x06freeze\x18\x05 \x01(\v2\x11.fogsum.v1.FreezeH\x00R\x06freeze\x12O\n" +
