@@ -99,6 +99,11 @@ func (s *Session) AddReport(report Report) {
 			s.quarantineMeter(report.Slot, &s.record.Unresponsive)
 		}
 		s.removeSubjects(report.Slot, func(older *subject) bool { return !older.isRequired })
+		for _, older := range m.subjects { // The meter has returned, and a total may still wait for it.
+			if !s.IsExcluded(report.Slot) && !s.config.IsSettled(older.Interval) {
+				s.reschedule(older)
+			}
+		}
 		s.addSubject(report)
 	}
 	if f := s.failures[report.Interval]; f != nil && f.included.Contains(report.Slot) {

@@ -141,7 +141,8 @@ func (s *Session) ListExcludedReports(interval uint32) slotset.Set {
 	return slotset.Unite(v.failed, s.ListExcluded().Subtract(v.passed))
 }
 
-// GetRevision returns a number that changes when a verdict changes the result of IsReportExcluded.
+// GetRevision returns a number that changes when a verdict changes the result of IsReportExcluded, or clears the
+// report of a meter on probation.
 func (s *Session) GetRevision() int { return s.revision }
 
 // DiscardSettled frees what only settled totals needed. A meter's newest report can still release it, and the
@@ -183,7 +184,7 @@ func (s *Session) recordFailedTest(report Report) {
 // recordPassedTest records that report has passed with offsets.
 func (s *Session) recordPassedTest(report Report, offsets []byte) {
 	r, slot, m := s.record, report.Slot, s.meters[report.Slot]
-	if s.IsExcluded(slot) {
+	if s.IsExcluded(slot) || s.ListProbation(report.Interval).Contains(slot) {
 		s.revision++
 	}
 	if !bytes.Equal(offsets, s.SelectOffsets(slot, report.Offsets)) {

@@ -187,7 +187,7 @@ func (t *Total) advanceProposal(isCurrent bool, needsOtherDecryption func() bool
 		} else if d != nil {
 			t.removeSuspects(d)
 		}
-		if t.state == Freezing { // A malformed report that the removal has revealed may have cost the floor.
+		if t.state == Freezing { // The removal may have cost the floor.
 			result.Action = ActionFreeze
 		}
 		return result

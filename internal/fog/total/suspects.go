@@ -69,15 +69,13 @@ func (t *Total) withholdForTests(d *diagnosis.Session) Result {
 }
 
 // removeSuspects leaves out the implicated reports. If the floor needs some of them, it leaves out only those of
-// meters on probation.
+// meters on probation, even if t then has to wait for other reports.
 func (t *Total) removeSuspects(d *diagnosis.Session) {
 	suspects := d.ListImplicated(t.Interval)
 	if !t.meetsFloorWithout(suspects) {
 		suspects = suspects.Intersect(d.ListProbation(t.Interval))
 	}
-	if t.meetsFloorWithout(suspects) {
-		t.RemoveReports(suspects)
-	}
+	t.RemoveReports(suspects)
 }
 
 // selectOffsets returns the offsets with which report joins a total, if it does. d may be nil.

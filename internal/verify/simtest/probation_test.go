@@ -54,6 +54,30 @@ func TestNewLeaderKnowsWhoHasNotProvenItsReportInAFailedTotal(t *testing.T) {
 	}, useNAT)
 }
 
+func TestTotalThatNeedsADarkMeterOnProbationWaitsForItOrForOthers(t *testing.T) {
+	for name, test := range map[string]struct {
+		corruptOffsets []uint32
+		// The meter on probation returns before the close of ownEnd, and nine others before that of othersEnd.
+		ownEnd, othersEnd uint32
+		missingCount      int
+	}{"others return": {[]uint32{0, 2}, 100, 4, 1}, "it returns": {[]uint32{0}, 4, 100, 9}} {
+		t.Run(name, func(t *testing.T) {
+			runFaultScript(t, 100, func(f *faultScript) {
+				f.corruptReports(f.nonHolders[0], true, test.corruptOffsets...)
+				f.disconnectSlots(f.nonHolders[1:10], 2, test.othersEnd)
+				m := f.meters[f.nonHolders[0]]
+				for m.readings[firstInterval+2] == nil || m.readings[firstInterval+2].arrivedAt == 0 {
+					f.runUntil(f.now + 10*time.Millisecond)
+				}
+				f.applyFault(MeterDark, &m.process, f.getCloseTime(firstInterval+test.ownEnd)-time.Minute-f.now)
+				f.expectOutcomeByDeadline(2)
+				f.runUntilClose(6)
+				f.expectPublished(test.missingCount, 2)
+			})
+		})
+	}
+}
+
 // delayTests has a failure in total 0 while suspects are dark. Their tests for total 1 then last until after its
 // deadline, because the responses of the holders are lost.
 func (f *faultScript) delayTests(suspects []int) {
