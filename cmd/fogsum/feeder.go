@@ -69,21 +69,26 @@ The rows of a feeder replace its stored ratings from the earliest of them on.`,
 }
 
 func newFeederRenameCommand() *cobra.Command {
-	return addOperatorFlags(&cobra.Command{
+	command := &cobra.Command{
 		Use:   "rename FEEDER NAME",
 		Short: "Give a feeder another name from the next interval on",
 		Long: `Give a feeder another name from the next interval on. It keeps its ratings, and a file of
 ratings may use any name that it has had. Earlier totals and roll-ups keep the earlier name.`,
 		Args: cobra.ExactArgs(2),
-	}, func(call operatorCall) error {
+	}
+	confirm := cli.AddConfirmation(command)
+	return addOperatorFlags(command, func(call operatorCall) error {
 		directory, err := admin.FetchFeederDirectory(call.Context(), call.client)
 		if err != nil {
 			return err
 		}
 		name, newName := table.NormalizeID(call.arguments[0]), table.NormalizeID(call.arguments[1])
-		request, err := directory.PlanRename(name, newName)
+		request, question, err := directory.PlanRename(name, newName)
 		if err != nil && name != call.arguments[0] { // An earlier release stored the spaces of a new name as typed.
-			request, err = directory.PlanRename(call.arguments[0], newName)
+			request, question, err = directory.PlanRename(call.arguments[0], newName)
+		}
+		if question != "" {
+			err = confirm(question)
 		}
 		if err != nil {
 			return err

@@ -34,6 +34,10 @@ func (s *apiStore) ReadThresholds(neighborhood, firstInterval uint32) (deploymen
 	return s.service.ReadThresholds(s.getReader(), neighborhood, firstInterval)
 }
 
+func (s *apiStore) GetDeadline(neighborhood uint32) time.Duration {
+	return s.service.GetDeadline(neighborhood)
+}
+
 func (s *apiStore) ListCollectors() []*rpc.CollectorStatus {
 	return s.service.ListCollectors(s.getReader(), s.now())
 }

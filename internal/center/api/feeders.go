@@ -23,10 +23,14 @@ func (s *server) serveFeeders(c *call) error {
 	if err != nil {
 		return err
 	}
+	feeders, isSingleInterval := s.Store.GetFeeders(), !c.parameters.Has("from")
+	var dueEnds map[string]uint32
 	if !c.parameters.Has("to") { // Until its deadline, an interval is incomplete in normal operation.
-		selected.to = min(selected.to, s.timing.IntervalAt(s.Now().Add(-s.timing.Deadline)))
-		if !c.parameters.Has("from") {
-			selected.from = max(selected.to, 1) - 1
+		dueEnds = s.findDueEnds(selected.spans, feeders)
+		for _, end := range dueEnds {
+			if isSingleInterval {
+				selected.from = min(selected.from, max(end, 1)-1)
+			}
 		}
 	}
 	sums := newAccumulator(selected.spans, "feeder", calendar{s.timing, "interval", time.UTC})
@@ -36,7 +40,14 @@ func (s *server) serveFeeders(c *call) error {
 		return err
 	}
 	return sendPage(c, func(emit func(*client.FeederLoad) error) (string, error) {
-		ranking := newFeederRanking(s.timing, s.Store.GetFeeders(), sums.groups)
+		ranking := newFeederRanking(s.timing, feeders, sums.groups)
+		for _, f := range ranking.feeders {
+			if end, exists := dueEnds[f.name]; exists {
+				if f.to = end; isSingleInterval {
+					f.from = max(end, 1) - 1
+				}
+			}
+		}
 		if err := scan.visitWindows(ranking.addWindow); err != nil {
 			return "", err
 		}
@@ -47,6 +58,21 @@ func (s *server) serveFeeders(c *call) error {
 		}
 		return "", nil
 	})
+}
+
+// findDueEnds returns, by the current name of each feeder, the first interval in which the deadline of one of its
+// neighborhoods has not passed.
+func (s *server) findDueEnds(spans []span, feeders site.Feeders) map[string]uint32 {
+	now, dueEnds := s.Now(), map[string]uint32{}
+	for _, selected := range spans {
+		name := feeders.GetCurrentName(selected.site.Feeder)
+		end := s.timing.IntervalAt(now.Add(-s.Store.GetDeadline(selected.neighborhood.Number)))
+		if end >= selected.to || selected.from > end {
+			end = s.timing.IntervalAt(now) // The feeder does not wait for a neighborhood that it lacks then.
+		}
+		dueEnds[name] = min(cmp.Or(dueEnds[name], end), end)
+	}
+	return dueEnds
 }
 
 // feederRanking finds the highest load of each feeder.
@@ -60,6 +86,8 @@ type rankedFeeder struct {
 	// name is the current one, and groups has an element for each name that a selected total has.
 	name   string
 	groups []*group
+	// Only the intervals from <= t < to count.
+	from, to uint32
 	// ratingWatts is that of the latest interval, and ratings has the later ones.
 	ratings     []*rpc.FeederRating
 	ratingWatts uint64
@@ -82,7 +110,7 @@ func newFeederRanking(timing deployment.Timing, feeders site.Feeders, groups []*
 		if name == "" {
 			continue
 		} else if byName[name] == nil {
-			byName[name] = &rankedFeeder{name: name, ratings: feeders[name].GetRatings()}
+			byName[name] = &rankedFeeder{name: name, to: math.MaxUint32, ratings: feeders[name].GetRatings()}
 			r.feeders = append(r.feeders, byName[name])
 		}
 		byName[name].groups = append(byName[name].groups, g)
@@ -93,7 +121,7 @@ func newFeederRanking(timing deployment.Timing, feeders site.Feeders, groups []*
 // addWindow takes the intervals from <= t < to of the groups' windows, in order of time.
 func (r *feederRanking) addWindow(from, to uint32) {
 	for _, f := range r.feeders {
-		for interval := from; interval < to; interval++ {
+		for interval := max(from, f.from); interval < min(to, f.to); interval++ {
 			f.addInterval(interval, int(interval-from), r.timing.Interval)
 		}
 	}

@@ -30,7 +30,9 @@ type span struct {
 // selectSpans returns the spans that the filter parameters name, or all spans if
 // there is no filter. They are in order of neighborhood, then of time. withAllSites
 // adds the other spans of their neighborhoods.
-func selectSpans(directory []Neighborhood, parameters url.Values, withAllSites bool) ([]span, error) {
+func selectSpans(
+	directory []Neighborhood, renamed site.Feeders, parameters url.Values, withAllSites bool,
+) ([]span, error) {
 	names, feeders := newNameFilter(parameters["neighborhood"]), newNameFilter(parameters["feeder"])
 	substations := newNameFilter(parameters["substation"])
 	hasFilter := slices.ContainsFunc(filterParameters, parameters.Has)
@@ -45,6 +47,9 @@ func selectSpans(directory []Neighborhood, parameters url.Values, withAllSites b
 		firstIndex := len(spans)
 		for _, s := range listSpans(neighborhood) {
 			hasFeeder, hasSubstation := feeders.markMatch(s.site.Feeder), substations.markMatch(s.site.Substation)
+			for _, name := range renamed[s.site.Feeder].GetNames() { // Every name selects the feeder's whole history.
+				hasFeeder = feeders.markMatch(name) || hasFeeder
+			}
 			s.isNamed = isNamed || hasFeeder || hasSubstation
 			if (s.isNamed || withAllSites) && neighborhood.FirstInterval != 0 && s.from < s.to {
 				s.index = len(spans)

@@ -13,6 +13,7 @@ import (
 	"fogsum.example/fogsum/client"
 	"fogsum.example/fogsum/internal/center/api/apitest"
 	"fogsum.example/fogsum/internal/center/site"
+	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
@@ -162,5 +163,32 @@ func TestTableListsTheFirstTwoGaps(t *testing.T) {
 	if first, hasMore := strings.CutSuffix(listed, "and more\n"); !hasMore || strings.Count(first, "; ") != 2 ||
 		!strings.Contains(exportGaps("csv"), `"`+first) {
 		t.Errorf("the table has the gaps %q, expected the first two of the CSV file", listed)
+	}
+}
+
+func TestEveryNameOfAFeederSelectsItsWholeHistory(t *testing.T) {
+	state := newFeederState()
+	for _, index := range []int{0, 1} {
+		state.Neighborhoods[index].Sites = append(state.Neighborhoods[index].Sites,
+			site.Site{FirstInterval: firstInterval + 1, Name: state.Neighborhoods[index].ID, Feeder: "east"})
+	}
+	state.Feeders = site.IndexFeeders([]*rpc.Feeder{{Names: []string{"f0", "east", "scheduled"}}})
+	cluster := apitest.StartCluster(t, 1, state)
+	for _, name := range []string{"f0", "east", "scheduled"} {
+		path := "/v1/rollups?group_by=feeder&period=interval&from=2027-01-04T00:00:00Z&feeder=" + name
+		checkResponse(t, cluster, apitest.Token, path, http.StatusOK, `"feeder":"f0"`)
+		checkResponse(t, cluster, apitest.Token, path, http.StatusOK, `"feeder":"east"`)
+	}
+}
+
+func TestFeederLoadWaitsForTheDeadlineOfItsOwnMeshes(t *testing.T) {
+	state, timing := newFeederState(), apitest.Timing
+	state.Now, timing.Deadline = timing.CloseTime(firstInterval+2).Add(3*time.Minute), 5*time.Minute
+	state.Timings = map[uint32]deployment.Timing{4: timing} // It is on f2, which lacks a total of the latest interval.
+	rows := strings.Join(formatFeederLoads(t, state, time.Time{}, time.Time{}), "\n")
+	for _, expected := range []string{"f2 normal 20% 20/100 kW 00:15", "f1 normal 60% 60/100 kW 00:30"} {
+		if !strings.Contains(rows, expected) {
+			t.Errorf("the loads are\n%s\nexpected %q", rows, expected)
+		}
 	}
 }

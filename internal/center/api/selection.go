@@ -31,7 +31,7 @@ func (s *server) getOpenInterval() uint32 {
 func (s *server) readSpans(c *call, withAllSites bool) (spans []span, earliestChange uint32, err error) {
 	// The head is read first, so that the directory has every site change up to its latest interval.
 	earliestChange = s.Store.GetFeedHead().LatestInterval + 1
-	spans, err = selectSpans(s.Store.ListNeighborhoods(), c.parameters, withAllSites)
+	spans, err = selectSpans(s.Store.ListNeighborhoods(), s.Store.GetFeeders(), c.parameters, withAllSites)
 	return spans, earliestChange, err
 }
 

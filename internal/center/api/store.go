@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"slices"
+	"time"
 
 	"fogsum.example/fogsum/internal/center/segment/summary"
 	"fogsum.example/fogsum/internal/center/site"
@@ -88,6 +89,8 @@ type Store interface {
 	ListCollectors() []*rpc.CollectorStatus
 	// FindMeter returns the state and history of a meter, or nil if it was never enrolled.
 	FindMeter(ctx context.Context, meterID string) (*rpc.FindMeterResponse, error)
+	// GetDeadline returns that of a neighborhood's mesh.
+	GetDeadline(neighborhood uint32) time.Duration
 	// ReadThresholds returns the current timing of a neighborhood's mesh, and the limits
 	// of its rosters for at least the intervals from firstInterval on.
 	ReadThresholds(neighborhood, firstInterval uint32) (deployment.Timing, []roster.DatedLimits, error)

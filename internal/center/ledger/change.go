@@ -38,6 +38,11 @@ func (u *update) applyChange(change *rpc.ApplyRequest, findEarliestChange func(*
 	if err := changeFeeders(u, change.FeederChanges); err != nil {
 		return err
 	}
+	if len(change.Neighborhoods)+len(change.SiteChanges)+len(change.FeederChanges) > 0 {
+		if err := changeFeeders(u, u.listRespelledFeeders()); err != nil {
+			return err
+		}
+	}
 	if err := u.putRosters(change.Rosters, func(next, following *roster.Roster) error {
 		return u.putRoster(next, following, findEarliestChange)
 	}); err != nil {
@@ -126,7 +131,7 @@ func (u *update) putNeighborhood(neighborhood *rpc.Neighborhood) error {
 		// The feeder may have been renamed since the roster was planned.
 		group.Feeder = u.Feeders.GetCurrentName(neighborhood.Feeder)
 	} else {
-		group.SiteChanges = u.ListSiteChanges(group) // The first substation outlives a change of mesh.
+		group.SiteChanges = u.listStoredChanges(group) // The first substation outlives a change of mesh.
 	}
 	u.placeGroup(group, neighborhood)
 	return nil

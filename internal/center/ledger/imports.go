@@ -93,6 +93,7 @@ func (i outcomeImport) importSite(group *Group, item *ledgerpb.ImportedOutcome) 
 		FirstInterval: current.FirstInterval, Name: cmp.Or(item.Name, current.Name),
 		Feeder: cmp.Or(item.Feeder, current.Feeder), Substation: cmp.Or(item.Substation, current.Substation),
 	}
+	exported.Feeder = i.Feeders.FindName(exported.Feeder, item.Interval)
 	if exported.Name != current.Name && i.isNameOfAnother(group, exported.Name) {
 		exported.Name = current.Name
 	}
@@ -106,7 +107,7 @@ func (i outcomeImport) importSite(group *Group, item *ledgerpb.ImportedOutcome) 
 		return nil
 	}
 	i.insertSiteChange(group, change)
-	changedHistory := site.BuildHistory(group.SiteChanges)
+	changedHistory := site.BuildHistory(i.ListSiteChanges(group))
 	endSite := func(interval uint32) {
 		i.insertSiteChange(group,
 			subtractSite(group, interval, *history.FindSite(interval), *changedHistory.FindSite(interval)))

@@ -35,6 +35,8 @@ func (u migration) convertRecords(format uint32) (err error) {
 			err = u.convertFormat2()
 		case 4:
 			err = u.convertFormat4()
+		case 5:
+			err = convertFormat5Feeders(u.update)
 		}
 	}
 	return err

@@ -18,8 +18,12 @@ import (
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
-// ListSiteChanges returns the argument of site.BuildHistory for group.
+// ListSiteChanges returns the argument of site.BuildHistory for group. It includes the renames of feeders.
 func (s *State) ListSiteChanges(group *Group) []*rpc.SiteChange {
+	return s.Feeders.ResolveNames(s.listStoredChanges(group), group.FirstInterval)
+}
+
+func (s *State) listStoredChanges(group *Group) []*rpc.SiteChange {
 	if len(group.SiteChanges) > 0 {
 		return group.SiteChanges
 	}
@@ -74,7 +78,7 @@ func (u *update) withdrawSiteChange(withdrawal *rpc.SiteWithdrawal) error {
 	if err := field.Validate(); err != nil {
 		return Rejectf("site_withdrawals: %v", err)
 	}
-	remaining, isFound := site.Withdraw(u.ListSiteChanges(group), field, withdrawal.FirstInterval)
+	remaining, isFound := site.Withdraw(u.listStoredChanges(group), field, withdrawal.FirstInterval)
 	if !isFound {
 		return nil
 	}
@@ -107,7 +111,7 @@ func validateSiteChange(group *Group, change *rpc.SiteChange) error {
 
 // insertSiteChange modifies group, which the caller stores.
 func (u *update) insertSiteChange(group *Group, change *rpc.SiteChange) {
-	group.SiteChanges = u.ListSiteChanges(group)
+	group.SiteChanges = u.listStoredChanges(group)
 	index, exists := slices.BinarySearchFunc(group.SiteChanges, change, func(a, b *rpc.SiteChange) int {
 		return cmp.Compare(a.FirstInterval, b.FirstInterval)
 	})

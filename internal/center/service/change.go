@@ -3,6 +3,7 @@ package service
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -36,6 +37,11 @@ func (s *Service) ApplyChange(
 	}
 	if len(change.FeederChanges) > 0 {
 		if err := s.ledger.GetState().RequireVersion(clusterversion.V5, "a feeder's rating or rename"); err != nil {
+			return 0, err
+		}
+	}
+	if slices.ContainsFunc(change.FeederChanges, func(c *rpc.FeederChange) bool { return c.RenameInterval != 0 }) {
+		if err := s.ledger.GetState().RequireVersion(clusterversion.V6, "a feeder's rename"); err != nil {
 			return 0, err
 		}
 	}

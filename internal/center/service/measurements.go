@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
@@ -83,6 +85,8 @@ func (s *Service) ListMeasurements(after uint64) (measurements []*rpc.LinkMeasur
 
 // put keeps, of two measurements of one interval, the one that was taken later.
 func (m *measurementStore) put(measurement *rpc.LinkMeasurement) {
+	measurement = proto.CloneOf(measurement) // The sender may be of a release that names single homes.
+	measurement.Collectors = rpc.MergeSmallCollectors(measurement.Collectors, (*rpc.CollectorMeasurement).Add)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	history := slices.Clone(m.byMesh[measurement.Mesh])

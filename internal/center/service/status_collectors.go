@@ -6,7 +6,6 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"fogsum.example/fogsum/internal/center/keyvalue"
@@ -25,7 +24,7 @@ const (
 )
 
 // ListCollectors returns the collectors that have a recent measurement, or a recent total that is late or
-// provisional, by mesh number and prefix.
+// withheld, by mesh number and prefix.
 func (s *Service) ListCollectors(reader keyvalue.Reader, now time.Time) (list []*rpc.CollectorStatus) {
 	state := s.ledger.GetState()
 	for _, mesh := range state.Meshes() {
@@ -34,7 +33,13 @@ func (s *Service) ListCollectors(reader keyvalue.Reader, now time.Time) (list []
 	return list
 }
 
-// describeCollectors sums up the latest recentIntervalCount intervals that were measured, late or provisional, among
+// GetDeadline returns that of a neighborhood's mesh.
+func (s *Service) GetDeadline(neighborhood uint32) time.Duration {
+	state := s.ledger.GetState()
+	return state.ApplyMeshTiming(state.GetGroup(neighborhood), s.config.Deployment.Timing).Deadline
+}
+
+// describeCollectors sums up the latest recentIntervalCount intervals that were measured, late or withheld, among
 // those whose deadline has not passed and the recentIntervalCount before them.
 func (s *Service) describeCollectors(
 	reader keyvalue.Reader, state *ledger.State, mesh *rpc.Mesh, now time.Time,
@@ -48,16 +53,14 @@ func (s *Service) describeCollectors(
 	}
 	for ; end+recentIntervalCount > dueEnd && end > 0 && intervalCount < recentIntervalCount; end-- {
 		result := meshInterval{interval: end - 1, deadlineMs: deadlineMs, isDue: end <= dueEnd}
-		result.isProvisional = slices.ContainsFunc(groups,
-			func(group *ledger.Group) bool { return group.IsProvisional(result.interval) })
-		result.findCompletionMs = sync.OnceValue(func() uint32 {
-			return findMeshCompletionMs(reader, groups, timing, result.interval, now)
-		})
-		measurement := result.selectMeasurement(history)
+		result.readTotals(reader, groups, timing, now)
+		measurement := result.selectMeasurement(history, func() int { return state.CountMeshMeters(mesh.Number) })
 		if measurement == nil {
 			continue
 		}
 		intervalCount++
+		// The totals decide. If the leader blames no collector for one that is late or withheld, it counts for all.
+		isUnexplained := result.isUnhealthy() && !slices.ContainsFunc(measurement.Collectors, lacksTotal)
 		for _, collector := range measurement.Collectors {
 			status := byPrefix[collector.Prefix]
 			if status == nil {
@@ -69,7 +72,7 @@ func (s *Service) describeCollectors(
 				}
 				list, byPrefix[collector.Prefix] = append(list, status), status
 			}
-			result.addTo(status, collector)
+			result.addTo(status, collector, isUnexplained || lacksTotal(collector))
 		}
 	}
 	slices.SortFunc(list, func(a, b *rpc.CollectorStatus) int { return strings.Compare(a.Prefix, b.Prefix) })
@@ -79,40 +82,63 @@ func (s *Service) describeCollectors(
 // meshInterval is what the ledger has of one interval of a mesh.
 type meshInterval struct {
 	interval, deadlineMs uint32
-	// isDue means that the deadline has passed, and isProvisional that a total is withheld provisionally.
-	isDue, isProvisional bool
-	findCompletionMs     func() uint32
+	// isDue means that the deadline has passed, and isWithheld that a total is withheld, finally or not.
+	isDue, isWithheld bool
+	// completionMs is the time from the close until the last total was published, or until now if one is pending or
+	// cannot be read.
+	completionMs uint32
 }
 
-// selectMeasurement returns the measurement of the interval, or nil if it has none and no total is late or provisional.
+func (m *meshInterval) readTotals(
+	reader keyvalue.Reader, groups []*ledger.Group, timing deployment.Timing, now time.Time,
+) {
+	closeUnixMs, longestMs := timing.CloseTime(m.interval).UnixMilli(), int64(0)
+	for _, group := range groups {
+		record, err := ledger.ReadRecord(reader, group.Number, m.interval)
+		switch {
+		case record != nil && record.Status == outcome.Published:
+			longestMs = max(longestMs, record.SettledUnixMs-closeUnixMs)
+		case record != nil || group.IsProvisional(m.interval):
+			m.isWithheld = true
+		case err != nil || group.CountUnsettled(m.interval+1) > group.CountUnsettled(m.interval):
+			longestMs = max(longestMs, now.UnixMilli()-closeUnixMs)
+		}
+	}
+	m.completionMs = uint32(min(longestMs, math.MaxUint32))
+}
+
+func (m *meshInterval) isUnhealthy() bool { return m.isWithheld || m.completionMs > m.deadlineMs }
+
+func lacksTotal(c *rpc.CollectorMeasurement) bool { return c.IsIncomplete || c.HasUnpublishedTotal }
+
+// selectMeasurement returns the measurement of the interval, or nil if it has none and no total is late or withheld.
 // A leader that is down or has heard no meter measures nothing. The result then has the collectors of the nearest
-// measurement without their figures, or one without a prefix.
-func (m *meshInterval) selectMeasurement(history []storedMeasurement) *rpc.LinkMeasurement {
+// measurement without their figures, or one without a prefix that has all meters.
+func (m *meshInterval) selectMeasurement(history []storedMeasurement, countMeters func() int) *rpc.LinkMeasurement {
 	index, isMeasured := findMeasurement(history, m.interval)
 	if isMeasured {
 		return history[index].LinkMeasurement
-	} else if !m.isDue || !m.isProvisional && (len(history) == 0 || m.findCompletionMs() <= m.deadlineMs) {
+	} else if !m.isDue || !m.isUnhealthy() {
 		return nil
 	}
-	known := []*rpc.CollectorMeasurement{{}}
-	if len(history) > 0 {
-		known = history[max(index-1, 0)].Collectors
-	}
 	substitute := &rpc.LinkMeasurement{Interval: m.interval}
-	for _, collector := range known {
-		substitute.Collectors = append(substitute.Collectors, &rpc.CollectorMeasurement{
-			Prefix: collector.Prefix, MeterCount: collector.MeterCount, HasUnpublishedTotal: true,
-		})
+	if len(history) == 0 {
+		substitute.Collectors = []*rpc.CollectorMeasurement{{MeterCount: uint32(countMeters())}}
+		return substitute
+	}
+	for _, collector := range history[max(index-1, 0)].Collectors {
+		substitute.Collectors = append(substitute.Collectors,
+			&rpc.CollectorMeasurement{Prefix: collector.Prefix, MeterCount: collector.MeterCount})
 	}
 	return substitute
 }
 
-// addTo adds the measurement of a collector to its status.
-func (m *meshInterval) addTo(status *rpc.CollectorStatus, measurement *rpc.CollectorMeasurement) {
+// addTo adds the measurement of a collector to its status. If followsTotals, that measurement ended before them.
+func (m *meshInterval) addTo(status *rpc.CollectorStatus, measurement *rpc.CollectorMeasurement, followsTotals bool) {
 	completionMs := measurement.CompletionMs
-	if measurement.IsIncomplete || measurement.HasUnpublishedTotal { // The measurement ends at the deadline.
-		completionMs = max(completionMs, m.findCompletionMs())
-		if m.isProvisional {
+	if followsTotals {
+		completionMs = max(completionMs, m.completionMs)
+		if m.isWithheld {
 			status.WithheldCount++
 		}
 	}
@@ -131,24 +157,6 @@ func (m *meshInterval) addTo(status *rpc.CollectorStatus, measurement *rpc.Colle
 	default:
 		status.State = rpc.CollectorOnTime
 	}
-}
-
-// findMeshCompletionMs returns the time from the close of interval until the last total of groups was
-// published, or until now if one is pending or cannot be read. It ignores a withheld total.
-func findMeshCompletionMs(
-	reader keyvalue.Reader, groups []*ledger.Group, timing deployment.Timing, interval uint32, now time.Time,
-) uint32 {
-	closeUnixMs, longestMs := timing.CloseTime(interval).UnixMilli(), int64(0)
-	for _, group := range groups {
-		record, err := ledger.ReadRecord(reader, group.Number, interval)
-		isPending := group.CountUnsettled(interval+1) > group.CountUnsettled(interval) && !group.IsProvisional(interval)
-		if err != nil || record == nil && isPending {
-			longestMs = max(longestMs, now.UnixMilli()-closeUnixMs)
-		} else if record != nil && record.Status == outcome.Published {
-			longestMs = max(longestMs, record.SettledUnixMs-closeUnixMs)
-		}
-	}
-	return uint32(min(longestMs, math.MaxUint32))
 }
 
 // describeCongestion returns the remedy for the missing meters of group in interval, if a collector of
@@ -190,7 +198,8 @@ func (b *statusBuilder) checkCollectors(reader keyvalue.Reader) {
 			reason = rpc.CollectorClose
 		}
 		isSlow := collector.LateCount > 0 || collector.ComputeDeadlineRatio() >= closeDeadlineRatio
-		if isSlow && !isReported[collector.Mesh] {
+		// Without a measurement, nothing shows that the link is the cause.
+		if isSlow && collector.Prefix != "" && !isReported[collector.Mesh] {
 			isReported[collector.Mesh] = true
 			b.appendFinding(&rpc.Finding{
 				Kind: "slow_mesh", Subject: "mesh " + collector.Mesh, Reason: reason,

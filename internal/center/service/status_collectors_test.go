@@ -3,6 +3,7 @@ package service_test
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -20,7 +21,7 @@ func newMeasurement(interval, completionMs uint32, isIncomplete bool) []*rpc.Lin
 			Prefix: "10.2.0.0/16", MeterCount: 9, ReportsPerSecond: 4,
 			CompletionMs: completionMs, IsIncomplete: isIncomplete,
 		},
-		{Prefix: "10.1.0.0/16", MeterCount: 1, CompletionMs: 900},
+		{Prefix: "10.1.0.0/16", MeterCount: 5, CompletionMs: 900},
 	}}}
 }
 
@@ -55,6 +56,8 @@ func TestStatusFlagsACollectorThatWasRecentlyCloseOrLate(t *testing.T) {
 		{120_001, false, late},
 	} {
 		interval := uint32(100 + index)
+		c.SetClock(interval, time.Second)
+		c.PublishInterval(0, 0, interval, schemetest.NewSlotRange(0, 10))
 		c.SetClock(interval, 3*time.Minute)
 		c.RecordMeasurements(0, newMeasurement(interval, step.completionMs, step.isIncomplete), c.Now)
 		if actual := describeSlowMeshes(c); actual != step.expected {
@@ -193,6 +196,75 @@ func TestMeshWithoutReportsStaysListedAndItsLateTotalCounts(t *testing.T) {
 		list = c.ListCollectors(c.Store, c.Now)
 		if name != "" && (list[0].State != "late" || list[0].CompletionMs != 300_000) {
 			t.Errorf("the collectors are %v, expected one that was late with 300 s", list)
+		}
+	}
+}
+
+func TestNoCollectorBelowThePrivacyFloorIsNamed(t *testing.T) {
+	for expected, meterCounts := range map[string][]uint32{
+		"[::/0 6]":                      {1, 1, 1, 1, 1, 1},
+		"[::/0 3]":                      {1, 2},
+		"[10.0.0.0/16 9 ::/0 5]":        {9, 4, 1},
+		"[10.0.0.0/16 9 10.2.0.0/16 6]": {9, 1, 5},
+	} {
+		c := newServingCenter(10)
+		c.PublishInterval(0, 0, 100, schemetest.NewSlotRange(0, 10))
+		measurement := &rpc.LinkMeasurement{Mesh: 1, Interval: 100}
+		for index, count := range meterCounts {
+			measurement.Collectors = append(measurement.Collectors,
+				&rpc.CollectorMeasurement{Prefix: fmt.Sprintf("10.%d.0.0/16", index), MeterCount: count})
+		}
+		c.RecordMeasurements(0, []*rpc.LinkMeasurement{measurement}, c.Now)
+		var actual []any
+		for _, status := range c.ListCollectors(c.Store, c.Now) {
+			actual = append(actual, status.Prefix, status.MeterCount)
+		}
+		if fmt.Sprint(actual) != expected {
+			t.Errorf("collectors of %v meters are listed as %v, expected %s", meterCounts, actual, expected)
+		}
+	}
+}
+
+// Each interval has a random measurement or none, as after a restart of the center or a change of the leader.
+func TestCollectorsAreNoHealthierThanTheTotalsOfTheirMesh(t *testing.T) {
+	for seed := range uint64(30) {
+		random, c := rand.New(rand.NewPCG(seed, 0)), newServingCenter(10)
+		var states []string
+		for interval := uint32(100); interval < 108; interval++ {
+			state := []string{"on_time", "on_time", "on_time", "withheld", "late"}[random.IntN(5)]
+			states = append(states, state)
+			c.SetClock(interval, time.Minute)
+			if state == "withheld" {
+				centertest.RequireOK(c.RunOperation(0, 0, &rpc.Count{
+					Fence: c.GetMesh(0).Fence, Interval: interval, Epoch: 1, Reported: schemetest.NewSlotRange(0, 7),
+				}))
+			} else if state == "on_time" || random.IntN(2) == 0 {
+				if state == "late" {
+					c.SetClock(interval, 150*time.Second)
+				}
+				c.PublishInterval(0, 0, interval, schemetest.NewSlotRange(0, 10))
+			}
+			c.SetClock(interval, 3*time.Minute)
+			if interval >= 100+uint32(seed%8) && random.IntN(3) > 0 {
+				measurements := newMeasurement(interval, 1000, false)
+				measurements[0].Collectors[0].HasUnpublishedTotal = random.IntN(2) == 0
+				c.RecordMeasurements(0, measurements, c.Now)
+			}
+			findWorst := func(states []string) string {
+				for _, state := range []string{"late", "withheld"} {
+					if slices.Contains(states, state) {
+						return state
+					}
+				}
+				return "on_time"
+			}
+			var listed []string
+			for _, status := range c.ListCollectors(c.Store, c.Now) {
+				listed = append(listed, status.State)
+			}
+			if recent := states[max(len(states)-4, 0):]; findWorst(listed) != findWorst(recent) {
+				t.Fatalf("seed %d: the collectors are %q after totals that were %q", seed, listed, recent)
+			}
 		}
 	}
 }

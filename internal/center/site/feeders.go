@@ -62,7 +62,7 @@ func (f Feeders) FindRating(name string, interval uint32) uint64 {
 	return 0
 }
 
-// ApplyChanges returns a copy of f with changes. A repetition of them has no effect.
+// ApplyChanges returns a copy of f with changes, but dates no name. A repetition of them has no effect.
 func (f Feeders) ApplyChanges(changes []*rpc.FeederChange) (Feeders, error) {
 	changed := Feeders{}
 	maps.Copy(changed, f)
@@ -71,7 +71,10 @@ func (f Feeders) ApplyChanges(changes []*rpc.FeederChange) (Feeders, error) {
 			return nil, fmt.Errorf("feeder %q: %w", change.Name, err)
 		}
 		previous := cmp.Or(changed[change.Name], &rpc.Feeder{Names: []string{change.Name}})
-		next := &rpc.Feeder{Names: previous.Names, Ratings: replaceRatings(previous.Ratings, change.Ratings)}
+		next := &rpc.Feeder{
+			Names: previous.Names, DatedNames: previous.DatedNames,
+			Ratings: replaceRatings(previous.Ratings, change.Ratings),
+		}
 		if change.NewName != "" {
 			isNewName := func(name string) bool { return name == change.NewName }
 			next.Names = append(slices.DeleteFunc(slices.Clone(next.Names), isNewName), change.NewName)

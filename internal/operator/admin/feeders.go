@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -25,9 +26,11 @@ type FeederDirectory struct {
 	openInterval  uint32
 	neighborhoods []*rpc.NeighborhoodStatus
 	feeders       site.Feeders
+	version       clusterversion.Version
 	// isKnown has each name that a neighborhood's site or a stored feeder has, and spellings each by its lower case.
-	isKnown   map[string]bool
-	spellings map[string][]string
+	// isUsed has the current name of each feeder that a neighborhood's site has.
+	isKnown, isUsed map[string]bool
+	spellings       map[string][]string
 }
 
 // FetchFeederDirectory reads the feeders from c's center.
@@ -41,7 +44,9 @@ func FetchFeederDirectory(ctx context.Context, c *Client) (*FeederDirectory, err
 		return nil, err
 	}
 	response, err := callUnary(ctx, c, rpcgrpc.AdminClient.ListFeeders, &rpc.ListFeedersRequest{})
-	return newFeederDirectory(c.Deployment.Timing, c.getOpenInterval(), neighborhoods, response.GetFeeders()), err
+	d := newFeederDirectory(c.Deployment.Timing, c.getOpenInterval(), neighborhoods, response.GetFeeders())
+	d.version = version
+	return d, err
 }
 
 // FetchFeeders returns the feeders that have a rating or a former name.
@@ -58,12 +63,12 @@ func newFeederDirectory(
 ) *FeederDirectory {
 	d := &FeederDirectory{
 		timing: timing, openInterval: openInterval, neighborhoods: neighborhoods, feeders: site.IndexFeeders(feeders),
-		isKnown: map[string]bool{}, spellings: map[string][]string{},
+		isKnown: map[string]bool{}, isUsed: map[string]bool{}, spellings: map[string][]string{},
 	}
 	names := slices.Collect(maps.Keys(d.feeders))
 	for _, status := range neighborhoods {
 		for _, change := range status.SiteChanges {
-			names = append(names, change.Feeder)
+			names, d.isUsed[d.feeders.GetCurrentName(change.Feeder)] = append(names, change.Feeder), true
 		}
 	}
 	for _, name := range names {
@@ -74,19 +79,26 @@ func newFeederDirectory(
 	return d
 }
 
-// findFeeder returns the current name of the feeder that has or had name, in any letter case, or "".
+// findFeeder returns the current name of the feeder that has or had name, in any letter case, or "". It prefers one
+// that a neighborhood has been on.
 func (d *FeederDirectory) findFeeder(name string) (string, error) {
-	if d.isKnown[name] {
-		return d.feeders.GetCurrentName(name), nil
-	}
-	var current string
+	var candidates []string
 	for _, spelling := range d.spellings[strings.ToLower(name)] {
-		if current != "" && current != d.feeders.GetCurrentName(spelling) {
-			return "", fmt.Errorf("feeder %q can mean %q or %q", name, current, spelling)
-		}
-		current = d.feeders.GetCurrentName(spelling)
+		candidates = append(candidates, d.feeders.GetCurrentName(spelling))
 	}
-	return current, nil
+	if slices.ContainsFunc(candidates, func(candidate string) bool { return d.isUsed[candidate] }) {
+		candidates = slices.DeleteFunc(candidates, func(candidate string) bool { return !d.isUsed[candidate] })
+	}
+	slices.Sort(candidates)
+	switch candidates = slices.Compact(candidates); {
+	case len(candidates) == 0:
+		return "", nil
+	case slices.Contains(candidates, d.feeders.GetCurrentName(name)):
+		return d.feeders.GetCurrentName(name), nil
+	case len(candidates) > 1:
+		return "", fmt.Errorf("feeder %q can mean %q or %q", name, candidates[0], candidates[1])
+	}
+	return candidates[0], nil
 }
 
 // ListRatings returns a row for each past, present and scheduled rating, and for each feeder without any.
@@ -135,12 +147,17 @@ func (d *FeederDirectory) PlanRatings(
 	changed, err := d.feeders.ApplyChanges(request.FeederChanges)
 	var unknown, overwritten []string
 	for _, change := range request.FeederChanges {
-		isLost := func(stored *rpc.FeederRating) bool {
-			return changed.FindRating(change.Name, stored.FirstInterval) != stored.Watts
+		// Two step functions differ, if at all, where one of them has a step.
+		stored := d.feeders[change.Name].GetRatings()
+		isAltered := func(rating *rpc.FeederRating) bool {
+			watts := d.feeders.FindRating(change.Name, rating.FirstInterval)
+			isStored := slices.Contains(stored, rating) || rating.FirstInterval < d.openInterval && watts > 0
+			return isStored && changed.FindRating(change.Name, rating.FirstInterval) != watts
 		}
-		if !d.isKnown[change.Name] {
+		if !d.isUsed[change.Name] {
 			unknown = append(unknown, change.Name)
-		} else if slices.ContainsFunc(d.feeders[change.Name].GetRatings(), isLost) {
+		}
+		if slices.ContainsFunc(slices.Concat(stored, change.Ratings), isAltered) {
 			overwritten = append(overwritten, change.Name)
 		}
 	}
@@ -160,10 +177,12 @@ func describeFeeders(title string, names []string) []string {
 func (d *FeederDirectory) groupRatings(path string, rows []inventory.Rating) (map[string][]inventory.Rating, error) {
 	var rowErrors inventory.ErrorList
 	rowsByFeeder, altered := map[string][]inventory.Rating{}, inventory.NewAlteredIDs(maps.Keys(d.isKnown))
+	newSpellings := map[string]string{}
 	for _, row := range rows {
 		name, err := d.findFeeder(row.Feeder)
-		if name == "" && err == nil {
-			name, err = row.Feeder, altered.CheckID("feeder", row.Feeder)
+		if key := strings.ToLower(row.Feeder); name == "" && err == nil {
+			newSpellings[key] = cmp.Or(newSpellings[key], row.Feeder)
+			name, err = newSpellings[key], altered.CheckID("feeder", row.Feeder)
 		}
 		if err != nil {
 			rowErrors.Add(fmt.Errorf("%s row %d: %w", path, row.RowNumber, err))
@@ -203,78 +222,79 @@ func (d *FeederDirectory) convertRatings(name string, rows []inventory.Rating) (
 	return ratings, nil
 }
 
-// PlanRename returns the change that gives a feeder newName from the next interval on, also in scheduled changes.
-func (d *FeederDirectory) PlanRename(name, newName string) (*rpc.ApplyRequest, error) {
+// PlanRename returns the change that gives a feeder newName from the next interval on. If neighborhoods of the feeder
+// have that name already, as after a restore that lacks the rename, it joins the two at once. It has a question
+// if both names have been in use at the same time.
+func (d *FeederDirectory) PlanRename(name, newName string) (_ *rpc.ApplyRequest, question string, _ error) {
 	current, err := d.findFeeder(name)
 	owner, ownerErr := d.findFeeder(newName)
+	if err := cmp.Or(d.version.Require(clusterversion.V6, "a feeder's rename"), err, ownerErr); err != nil {
+		return nil, "", err
+	}
+	change := &rpc.FeederChange{Name: current, NewName: newName, RenameInterval: d.openInterval + 1}
+	successionInterval := d.findSuccession(current, newName)
 	switch {
-	case err != nil || ownerErr != nil:
-		return nil, cmp.Or(err, ownerErr)
 	case newName == "":
-		return nil, fmt.Errorf("the new name of feeder %q is empty", name)
+		return nil, "", fmt.Errorf("the new name of feeder %q is empty", name)
 	case current == "":
-		return nil, fmt.Errorf("feeder %q does not exist", name)
+		return nil, "", fmt.Errorf("feeder %q does not exist", name)
+	case owner == newName && d.feeders[owner] == nil && successionInterval > 0:
+		if change.RenameInterval = 1; d.isUsedFrom(current, successionInterval) {
+			question = fmt.Sprintf("Only some neighborhoods have come from feeder %q to %q. This makes both one feeder "+
+				"for good, which is right only if a restore has lost its rename.", current, owner)
+		}
 	case owner != "" && owner != current:
-		return nil, fmt.Errorf("feeder %q has or had the name %q; to move neighborhoods to it, use "+
+		return nil, "", fmt.Errorf("feeder %q has or had the name %q; to move neighborhoods to it, use "+
 			"fogsum neighborhood update", owner, newName)
 	}
-	request := &rpc.ApplyRequest{FeederChanges: []*rpc.FeederChange{{Name: current, NewName: newName}}}
-	first := d.openInterval + 1
-	for _, status := range d.neighborhoods {
-		entries := []site.Entry{{
-			FirstInterval: first, Field: site.FieldFeeder,
-			Value: site.BuildHistory(status.SiteChanges).FindSite(first).Feeder,
-		}}
-		for _, entry := range append(entries, site.ListEntries(status.SiteChanges...)...) {
-			isOfFeeder := entry.Field == site.FieldFeeder && d.feeders.GetCurrentName(entry.Value) == current
-			if isOfFeeder && entry.FirstInterval >= first && entry.Value != newName {
-				request.SiteChanges = append(request.SiteChanges, &rpc.SiteChange{
-					Neighborhood: status.Neighborhood.Number, FirstInterval: entry.FirstInterval, Feeder: newName,
-				})
-			}
-		}
-	}
-	return request, nil
+	return &rpc.ApplyRequest{FeederChanges: []*rpc.FeederChange{change}}, question, nil
 }
 
-// PlanMove returns the entries that put a neighborhood on the feeder of change. A rename applies from the next
-// interval, so until then the neighborhood must take the name that the others have, or it would split their roll-ups.
-func (d *FeederDirectory) PlanMove(status *rpc.NeighborhoodStatus, change *rpc.SiteChange) []*rpc.SiteChange {
-	current, first := d.feeders.GetCurrentName(change.Feeder), cmp.Or(change.FirstInterval, d.openInterval)
-	changes := []*rpc.SiteChange{change}
-	change.Feeder = current
-	var histories []site.History
-	for _, other := range d.neighborhoods {
-		if len(d.feeders[current].GetNames()) > 1 {
-			histories = append(histories, site.BuildHistory(other.SiteChanges))
+// findSuccession returns the interval in which the feeder name got its first neighborhood, if that has happened and
+// the neighborhood came from the feeder previous. Otherwise it returns 0.
+func (d *FeederDirectory) findSuccession(previous, name string) uint32 {
+	firstInterval, isFromPrevious := uint32(math.MaxUint32), false
+	for _, status := range d.neighborhoods {
+		history := site.BuildHistory(status.SiteChanges)
+		index := slices.IndexFunc(history, func(s site.Site) bool { return s.Feeder == name })
+		if index == 0 {
+			return 0
+		} else if index < 0 || history[index].FirstInterval > firstInterval {
+			continue
+		} else if history[index].FirstInterval < firstInterval {
+			firstInterval, isFromPrevious = history[index].FirstInterval, false
 		}
+		isFromPrevious = isFromPrevious || d.feeders.GetCurrentName(history[index-1].Feeder) == previous
 	}
-	findName := func(interval uint32) string {
-		for _, history := range histories {
-			if name := history.FindSite(interval).Feeder; d.feeders.GetCurrentName(name) == current {
-				return name
-			}
-		}
-		return current
+	if !isFromPrevious || firstInterval > d.openInterval {
+		return 0
 	}
-	if first > d.openInterval || findName(first) == current {
-		return changes
+	return firstInterval
+}
+
+// isUsedFrom reports whether a neighborhood is on the feeder name in firstInterval or later.
+func (d *FeederDirectory) isUsedFrom(name string, firstInterval uint32) bool {
+	return slices.ContainsFunc(d.neighborhoods, func(status *rpc.NeighborhoodStatus) bool {
+		history := site.BuildHistory(status.SiteChanges)
+		return slices.ContainsFunc(history, func(s site.Site) bool {
+			return d.feeders.GetCurrentName(history.FindSite(max(s.FirstInterval, firstInterval)).Feeder) == name
+		})
+	})
+}
+
+// resolveMove returns the name by which a move to the feeder name is stored. It calls confirm before it creates a
+// feeder, because a mistyped name would split that feeder's totals.
+func (d *FeederDirectory) resolveMove(name string, confirm func(question string) error) (string, error) {
+	current, err := d.findFeeder(name)
+	switch {
+	case name == "" || err != nil:
+		return "", err
+	case current == "":
+		return name, confirm(fmt.Sprintf("No neighborhood has been on feeder %q, so this creates it.", name))
+	case current == d.feeders.GetCurrentName(name):
+		return current, nil
+	case !d.isUsed[current] && d.version >= clusterversion.V6 && strings.EqualFold(name, current):
+		return name, nil // The ledger gives the rated feeder this spelling.
 	}
-	change.FirstInterval, change.Feeder = first, findName(first)
-	for interval := first + 1; changes[len(changes)-1].Feeder != current; interval++ {
-		if slices.ContainsFunc(site.ListEntries(status.SiteChanges...), func(entry site.Entry) bool {
-			return entry.Field == site.FieldFeeder && entry.FirstInterval == interval
-		}) {
-			break // That entry ends the move.
-		}
-		name := findName(interval)
-		if interval > d.openInterval {
-			name = current
-		}
-		if name != changes[len(changes)-1].Feeder {
-			changes = append(changes,
-				&rpc.SiteChange{Neighborhood: change.Neighborhood, FirstInterval: interval, Feeder: name})
-		}
-	}
-	return changes
+	return "", fmt.Errorf("feeder %q differs from %q only in letter case", name, d.spellings[strings.ToLower(name)][0])
 }

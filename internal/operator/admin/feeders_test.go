@@ -1,12 +1,13 @@
 package admin
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
-	"fogsum.example/fogsum/internal/center/site"
 	"fogsum.example/fogsum/internal/operator/inventory"
+	"fogsum.example/fogsum/internal/protocol/clusterversion"
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
@@ -18,13 +19,19 @@ func newTestFeederDirectory() *FeederDirectory {
 		{{Feeder: "f0"}, {FirstInterval: 20, Feeder: "East"}},
 		{{Feeder: "East"}, {FirstInterval: 101, Feeder: "007"}, {FirstInterval: 300, Feeder: "East"}},
 		{{Feeder: "007"}},
+		{{Feeder: "007"}, {FirstInterval: 90, Feeder: "Restored"}},
+		{{Feeder: "Lost"}, {FirstInterval: 90, Feeder: "Found"}},
 	} {
 		neighborhoods = append(neighborhoods,
 			&rpc.NeighborhoodStatus{Neighborhood: &rpc.Neighborhood{Number: uint32(number)}, SiteChanges: changes})
 	}
-	return newFeederDirectory(deployment.DefaultTiming(), 100, neighborhoods, []*rpc.Feeder{{
+	d := newFeederDirectory(deployment.DefaultTiming(), 100, neighborhoods, []*rpc.Feeder{{
 		Names: []string{"f0", "East"}, Ratings: []*rpc.FeederRating{{Watts: 10}, {FirstInterval: 50, Watts: 20}},
+	}, {
+		Names: []string{"PLANNED"}, Ratings: []*rpc.FeederRating{{Watts: 10}},
 	}})
+	d.version = clusterversion.V6
+	return d
 }
 
 func TestRatingsPlanNamesWhatItReplaces(t *testing.T) {
@@ -39,6 +46,9 @@ func TestRatingsPlanNamesWhatItReplaces(t *testing.T) {
 		"East 0:10 50:20 []":               {dated("east", 20, 50), undated("f0", 10)},
 		"East 100:20 200:30 []":            {undated("East", 20), dated("East", 30, 200)},
 		"East 40:30 [Feeders with stored":  {dated("East", 30, 40)},
+		"East 70:30 [Feeders with stored":  {dated("East", 30, 70)},
+		"PLANNED 100:10 [Feeders that no":  {undated("planned", 10)},
+		"North 0:5 200:6 [":                {undated("North", 5), dated("NORTH", 6, 200)},
 		"West 0:5 [Feeders that no neighb": {undated("West", 5)},
 		"what a spreadsheet makes":         {undated("7", 5)},
 		"another rating for the same time": {dated("East", 1, 60), dated("f0", 2, 60)},
@@ -57,39 +67,41 @@ func TestRatingsPlanNamesWhatItReplaces(t *testing.T) {
 	}
 }
 
-func TestFeederRenameKeepsScheduledMoves(t *testing.T) {
+func TestFeederRenameChangesNoSite(t *testing.T) {
 	d := newTestFeederDirectory()
-	request, err := d.PlanRename("f0", "Ost")
-	actual := fmt.Sprint(site.ListEntries(request.GetSiteChanges()...))
-	if expected := "[{101 feeder Ost} {300 feeder Ost}]"; actual != expected || err != nil {
-		t.Errorf("the entries are %s with the error %v, expected %s", actual, err, expected)
-	}
-	for expectedError, names := range map[string][2]string{
-		"does not exist": {"West", "Ost"}, "has or had the name": {"007", "F0"}, "is empty": {"East", ""},
+	for expected, names := range map[string][2]string{
+		"East Ost 101 0 <nil>":                     {"f0", "Ost"},
+		"007 Restored 1 0 Only some neighborhoods": {"007", "Restored"},
+		"Lost Found 1 0 <nil>":                     {"Lost", "Found"},
+		`"Restored" has or had the name`:           {"East", "Restored"},
+		`"007" has or had the name`:                {"East", "007"},
+		`"East" has or had the name`:               {"007", "F0"},
+		"does not exist":                           {"West", "Ost"},
+		"is empty":                                 {"East", ""},
 	} {
-		if _, err := d.PlanRename(names[0], names[1]); !strings.Contains(fmt.Sprint(err), expectedError) {
-			t.Errorf("renaming %q gave the error %v, expected %q", names, err, expectedError)
+		request, question, err := d.PlanRename(names[0], names[1])
+		actual := fmt.Sprint(question, err)
+		for _, c := range request.GetFeederChanges() {
+			actual = fmt.Sprintf("%s %s %d %d %s", c.Name, c.NewName, c.RenameInterval, len(request.SiteChanges), actual)
 		}
+		if !strings.Contains(actual, expected) {
+			t.Errorf("renaming %q gave %q, expected %q", names, actual, expected)
+		}
+	}
+	d.version = clusterversion.V5
+	if _, _, err := d.PlanRename("f0", "Ost"); !strings.Contains(fmt.Sprint(err), "upgrade finalize") {
+		t.Errorf("at cluster version 5 the error is %v, expected the remedy", err)
 	}
 }
 
-func TestMoveTakesTheNameThatItsFeederHasInEachInterval(t *testing.T) {
-	for _, move := range []struct {
-		openInterval, firstInterval uint32
-		feeder, expected            string
-	}{
-		{19, 0, "East", "[{19 feeder f0} {20 feeder East}]"},
-		{19, 30, "f0", "[{30 feeder East}]"},
-		{21, 18, "f0", "[{18 feeder f0} {20 feeder East}]"},
-		{21, 0, "f0", "[{0 feeder East}]"},
-		{19, 0, "007", "[{0 feeder 007}]"},
+func TestMoveCreatesNoSecondSpellingOfAFeeder(t *testing.T) {
+	for name, expected := range map[string]string{
+		"f0": "East<nil>", "007": "007<nil>", "planned": "planned<nil>", "": "<nil>",
+		"F0": "only in letter case", "west": "this creates it",
 	} {
-		d := newTestFeederDirectory()
-		d.openInterval = move.openInterval
-		changes := d.PlanMove(d.neighborhoods[2],
-			&rpc.SiteChange{FirstInterval: move.firstInterval, Feeder: move.feeder})
-		if actual := fmt.Sprint(site.ListEntries(changes...)); actual != move.expected {
-			t.Errorf("the entries of %+v are %s", move, actual)
+		actual := fmt.Sprint(newTestFeederDirectory().resolveMove(name, errors.New))
+		if !strings.Contains(actual, expected) {
+			t.Errorf("a move to %q gave %q, expected %q", name, actual, expected)
 		}
 	}
 }

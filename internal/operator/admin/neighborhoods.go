@@ -32,19 +32,6 @@ func (t Topology) FindNeighborhood(name string) (*rpc.NeighborhoodStatus, error)
 	return nil, fmt.Errorf("neighborhood %q does not exist", name)
 }
 
-// findFeeder returns the past, present or scheduled feeder that equals name, or else
-// one that differs only in letter case, or else "".
-func (t Topology) findFeeder(name string) (feeder string) {
-	for _, status := range t.Neighborhoods {
-		for _, change := range status.SiteChanges {
-			if feeder != name && strings.EqualFold(change.Feeder, name) {
-				feeder = change.Feeder
-			}
-		}
-	}
-	return feeder
-}
-
 // checkNameUnused refuses a name that a neighborhood other than owner has had, in any letter case.
 func (t Topology) checkNameUnused(owner *rpc.NeighborhoodStatus, name string) error {
 	for _, status := range t.Neighborhoods {
@@ -105,8 +92,7 @@ func (c *Client) DescribeNeighborhood(ctx context.Context, name string) (*Descri
 }
 
 // ChangeSite applies change to the neighborhood with name, and moves it to the mesh of
-// a new substation at once. It calls confirm before it creates a feeder, because a
-// mistyped name would split that feeder's totals.
+// a new substation at once. It calls confirm before it creates a feeder.
 func (c *Client) ChangeSite(
 	ctx context.Context, name string, change *rpc.SiteChange, confirm func(question string) error,
 ) (warnings []string, err error) {
@@ -125,30 +111,23 @@ func (c *Client) ChangeSite(
 	if err != nil {
 		return nil, err
 	}
-	change.Feeder = feeders.GetCurrentName(change.Feeder)
-	switch known := topology.findFeeder(change.Feeder); known {
-	case change.Feeder:
-	case "":
-		err = confirm(fmt.Sprintf("No neighborhood has been on feeder %q, so this creates it.", change.Feeder))
-	default:
-		err = fmt.Errorf("feeder %q differs from %q only in letter case", change.Feeder, known)
+	directory := newFeederDirectory(c.Deployment.Timing, c.getOpenInterval(), topology.Neighborhoods, feeders.List())
+	if directory.version, err = c.GetClusterVersion(ctx); err != nil {
+		return nil, err
 	}
-	if err != nil {
+	if change.Feeder, err = directory.resolveMove(change.Feeder, confirm); err != nil {
 		return nil, err
 	}
 	n := proto.CloneOf(status.Neighborhood)
 	change.Neighborhood = n.Number
-	directory := newFeederDirectory(c.Deployment.Timing, c.getOpenInterval(), topology.Neighborhoods, feeders.List())
-	request := &rpc.ApplyRequest{SiteChanges: directory.PlanMove(status, change)}
+	request := &rpc.ApplyRequest{SiteChanges: []*rpc.SiteChange{change}}
 	if change.Substation != "" && change.Substation != topology.findMesh(n.Mesh).GetMesh().GetName() {
 		if warnings, err = c.moveNeighborhood(topology, status, n, change.Substation); err != nil {
 			return nil, err
 		}
 		request.Neighborhoods = []*rpc.Neighborhood{n}
 	}
-	if version, err := c.GetClusterVersion(ctx); err != nil {
-		return nil, err
-	} else if version < clusterversion.V5 {
+	if directory.version < clusterversion.V5 {
 		return warnings, c.applySiteChangeAtV4(ctx, name, request)
 	}
 	return warnings, c.Apply(ctx, request)
@@ -185,15 +164,15 @@ func (c *Client) WithdrawSiteChange(
 		if err != nil {
 			return nil, err
 		}
-		// Without the entry, the neighborhood would stay on a former name for good.
-		previous := site.BuildHistory(remaining).FindSite(firstInterval).Feeder
-		switch feeders.GetCurrentName(previous) {
-		case previous:
-		case site.BuildHistory(status.SiteChanges).FindSite(firstInterval).Feeder:
+		history := site.BuildHistory(status.SiteChanges)
+		previous := history.FindSite(max(firstInterval, 1) - 1).Feeder
+		if feeders.IsRename(history, firstInterval) {
 			return nil, fmt.Errorf("that change renames feeder %q; to undo it, use fogsum feeder rename", previous)
-		default:
-			return c.ChangeSite(ctx, name, &rpc.SiteChange{FirstInterval: firstInterval, Feeder: previous},
-				func(string) error { return nil })
+		} else if feeders.GetCurrentName(previous) != previous {
+			// An earlier version would leave the neighborhood on the former name for good.
+			if err := version.Require(clusterversion.V6, "a return to a renamed feeder"); err != nil {
+				return nil, err
+			}
 		}
 	}
 	withdrawn := site.BuildHistory(status.SiteChanges).FindSite(firstInterval).Substation

@@ -29,7 +29,9 @@ type Feeder struct {
 	// Every name that it has had. The last is the current one.
 	Names []string `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
 	// Ascending. Each differs from the one before it, and the first is not zero.
-	Ratings       []*FeederRating `protobuf:"bytes,2,rep,name=ratings,proto3" json:"ratings,omitempty"`
+	Ratings []*FeederRating `protobuf:"bytes,2,rep,name=ratings,proto3" json:"ratings,omitempty"`
+	// Ascending, from cluster version 6 on. Before the first, a site has the name that its own entry states.
+	DatedNames    []*FeederName `protobuf:"bytes,3,rep,name=dated_names,json=datedNames,proto3" json:"dated_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -78,6 +80,66 @@ func (x *Feeder) GetRatings() []*FeederRating {
 	return nil
 }
 
+func (x *Feeder) GetDatedNames() []*FeederName {
+	if x != nil {
+		return x.DatedNames
+	}
+	return nil
+}
+
+// FeederName is what the site of each neighborhood on a feeder calls that feeder, until its next name.
+type FeederName struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstInterval uint32                 `protobuf:"varint,1,opt,name=first_interval,json=firstInterval,proto3" json:"first_interval,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeederName) Reset() {
+	*x = FeederName{}
+	mi := &file_feeders_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeederName) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeederName) ProtoMessage() {}
+
+func (x *FeederName) ProtoReflect() protoreflect.Message {
+	mi := &file_feeders_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeederName.ProtoReflect.Descriptor instead.
+func (*FeederName) Descriptor() ([]byte, []int) {
+	return file_feeders_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *FeederName) GetFirstInterval() uint32 {
+	if x != nil {
+		return x.FirstInterval
+	}
+	return 0
+}
+
+func (x *FeederName) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 // FeederRating is the highest permitted mean power of an interval, in either direction, until the next rating.
 type FeederRating struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -91,7 +153,7 @@ type FeederRating struct {
 
 func (x *FeederRating) Reset() {
 	*x = FeederRating{}
-	mi := &file_feeders_proto_msgTypes[1]
+	mi := &file_feeders_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -103,7 +165,7 @@ func (x *FeederRating) String() string {
 func (*FeederRating) ProtoMessage() {}
 
 func (x *FeederRating) ProtoReflect() protoreflect.Message {
-	mi := &file_feeders_proto_msgTypes[1]
+	mi := &file_feeders_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -116,7 +178,7 @@ func (x *FeederRating) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeederRating.ProtoReflect.Descriptor instead.
 func (*FeederRating) Descriptor() ([]byte, []int) {
-	return file_feeders_proto_rawDescGZIP(), []int{1}
+	return file_feeders_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *FeederRating) GetFirstInterval() uint32 {
@@ -137,17 +199,19 @@ func (x *FeederRating) GetWatts() uint64 {
 type FeederChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// Unless it is empty, it becomes the current name. SiteChanges move the neighborhoods to it.
+	// Unless it is empty, it becomes the current name.
 	NewName string `protobuf:"bytes,2,opt,name=new_name,json=newName,proto3" json:"new_name,omitempty"`
 	// Ascending. They replace the stored ratings from the first one's interval on.
-	Ratings       []*FeederRating `protobuf:"bytes,3,rep,name=ratings,proto3" json:"ratings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Ratings []*FeederRating `protobuf:"bytes,3,rep,name=ratings,proto3" json:"ratings,omitempty"`
+	// Sites have new_name from this interval on, or from the first that follows every outcome. It needs cluster version 6.
+	RenameInterval uint32 `protobuf:"varint,4,opt,name=rename_interval,json=renameInterval,proto3" json:"rename_interval,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FeederChange) Reset() {
 	*x = FeederChange{}
-	mi := &file_feeders_proto_msgTypes[2]
+	mi := &file_feeders_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -159,7 +223,7 @@ func (x *FeederChange) String() string {
 func (*FeederChange) ProtoMessage() {}
 
 func (x *FeederChange) ProtoReflect() protoreflect.Message {
-	mi := &file_feeders_proto_msgTypes[2]
+	mi := &file_feeders_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -172,7 +236,7 @@ func (x *FeederChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeederChange.ProtoReflect.Descriptor instead.
 func (*FeederChange) Descriptor() ([]byte, []int) {
-	return file_feeders_proto_rawDescGZIP(), []int{2}
+	return file_feeders_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FeederChange) GetName() string {
@@ -196,6 +260,13 @@ func (x *FeederChange) GetRatings() []*FeederRating {
 	return nil
 }
 
+func (x *FeederChange) GetRenameInterval() uint32 {
+	if x != nil {
+		return x.RenameInterval
+	}
+	return 0
+}
+
 type ListFeedersRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -204,7 +275,7 @@ type ListFeedersRequest struct {
 
 func (x *ListFeedersRequest) Reset() {
 	*x = ListFeedersRequest{}
-	mi := &file_feeders_proto_msgTypes[3]
+	mi := &file_feeders_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -216,7 +287,7 @@ func (x *ListFeedersRequest) String() string {
 func (*ListFeedersRequest) ProtoMessage() {}
 
 func (x *ListFeedersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feeders_proto_msgTypes[3]
+	mi := &file_feeders_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -229,7 +300,7 @@ func (x *ListFeedersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFeedersRequest.ProtoReflect.Descriptor instead.
 func (*ListFeedersRequest) Descriptor() ([]byte, []int) {
-	return file_feeders_proto_rawDescGZIP(), []int{3}
+	return file_feeders_proto_rawDescGZIP(), []int{4}
 }
 
 type ListFeedersResponse struct {
@@ -242,7 +313,7 @@ type ListFeedersResponse struct {
 
 func (x *ListFeedersResponse) Reset() {
 	*x = ListFeedersResponse{}
-	mi := &file_feeders_proto_msgTypes[4]
+	mi := &file_feeders_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -254,7 +325,7 @@ func (x *ListFeedersResponse) String() string {
 func (*ListFeedersResponse) ProtoMessage() {}
 
 func (x *ListFeedersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_feeders_proto_msgTypes[4]
+	mi := &file_feeders_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -267,7 +338,7 @@ func (x *ListFeedersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFeedersResponse.ProtoReflect.Descriptor instead.
 func (*ListFeedersResponse) Descriptor() ([]byte, []int) {
-	return file_feeders_proto_rawDescGZIP(), []int{4}
+	return file_feeders_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListFeedersResponse) GetFeeders() []*Feeder {
@@ -281,17 +352,24 @@ var File_feeders_proto protoreflect.FileDescriptor
 
 const file_feeders_proto_rawDesc = "" +
 	"\n" +
-	"\rfeeders.proto\x12\tfogsum.v1\"Q\n" +
+	"\rfeeders.proto\x12\tfogsum.v1\"\x89\x01\n" +
 	"\x06Feeder\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x121\n" +
-	"\aratings\x18\x02 \x03(\v2\x17.fogsum.v1.FeederRatingR\aratings\"K\n" +
+	"\aratings\x18\x02 \x03(\v2\x17.fogsum.v1.FeederRatingR\aratings\x126\n" +
+	"\vdated_names\x18\x03 \x03(\v2\x15.fogsum.v1.FeederNameR\n" +
+	"datedNames\"G\n" +
+	"\n" +
+	"FeederName\x12%\n" +
+	"\x0efirst_interval\x18\x01 \x01(\rR\rfirstInterval\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"K\n" +
 	"\fFeederRating\x12%\n" +
 	"\x0efirst_interval\x18\x01 \x01(\rR\rfirstInterval\x12\x14\n" +
-	"\x05watts\x18\x02 \x01(\x04R\x05watts\"p\n" +
+	"\x05watts\x18\x02 \x01(\x04R\x05watts\"\x99\x01\n" +
 	"\fFeederChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\bnew_name\x18\x02 \x01(\tR\anewName\x121\n" +
-	"\aratings\x18\x03 \x03(\v2\x17.fogsum.v1.FeederRatingR\aratings\"\x14\n" +
+	"\aratings\x18\x03 \x03(\v2\x17.fogsum.v1.FeederRatingR\aratings\x12'\n" +
+	"\x0frename_interval\x18\x04 \x01(\rR\x0erenameInterval\"\x14\n" +
 	"\x12ListFeedersRequest\"B\n" +
 	"\x13ListFeedersResponse\x12+\n" +
 	"\afeeders\x18\x01 \x03(\v2\x11.fogsum.v1.FeederR\afeedersB-Z+fogsum.example/fogsum/internal/protocol/rpcb\x06proto3"
@@ -308,23 +386,25 @@ func file_feeders_proto_rawDescGZIP() []byte {
 	return file_feeders_proto_rawDescData
 }
 
-var file_feeders_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_feeders_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_feeders_proto_goTypes = []any{
 	(*Feeder)(nil),              // 0: fogsum.v1.Feeder
-	(*FeederRating)(nil),        // 1: fogsum.v1.FeederRating
-	(*FeederChange)(nil),        // 2: fogsum.v1.FeederChange
-	(*ListFeedersRequest)(nil),  // 3: fogsum.v1.ListFeedersRequest
-	(*ListFeedersResponse)(nil), // 4: fogsum.v1.ListFeedersResponse
+	(*FeederName)(nil),          // 1: fogsum.v1.FeederName
+	(*FeederRating)(nil),        // 2: fogsum.v1.FeederRating
+	(*FeederChange)(nil),        // 3: fogsum.v1.FeederChange
+	(*ListFeedersRequest)(nil),  // 4: fogsum.v1.ListFeedersRequest
+	(*ListFeedersResponse)(nil), // 5: fogsum.v1.ListFeedersResponse
 }
 var file_feeders_proto_depIdxs = []int32{
-	1, // 0: fogsum.v1.Feeder.ratings:type_name -> fogsum.v1.FeederRating
-	1, // 1: fogsum.v1.FeederChange.ratings:type_name -> fogsum.v1.FeederRating
-	0, // 2: fogsum.v1.ListFeedersResponse.feeders:type_name -> fogsum.v1.Feeder
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	2, // 0: fogsum.v1.Feeder.ratings:type_name -> fogsum.v1.FeederRating
+	1, // 1: fogsum.v1.Feeder.dated_names:type_name -> fogsum.v1.FeederName
+	2, // 2: fogsum.v1.FeederChange.ratings:type_name -> fogsum.v1.FeederRating
+	0, // 3: fogsum.v1.ListFeedersResponse.feeders:type_name -> fogsum.v1.Feeder
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_feeders_proto_init() }
@@ -338,7 +418,7 @@ func file_feeders_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_feeders_proto_rawDesc), len(file_feeders_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -3,6 +3,7 @@ package apitest
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"fogsum.example/fogsum/internal/protocol/deployment"
 	"fogsum.example/fogsum/internal/protocol/roster"
@@ -25,4 +26,9 @@ func (s *Store) ReadThresholds(neighborhood, _ uint32) (deployment.Timing, []ros
 	}
 	return cmp.Or(state.Timings[neighborhood], Timing),
 		append([]roster.DatedLimits{first}, state.LimitChanges[neighborhood]...), nil
+}
+
+// GetDeadline implements api.Store.
+func (s *Store) GetDeadline(neighborhood uint32) time.Duration {
+	return cmp.Or(s.GetState().Timings[neighborhood], Timing).Deadline
 }
