@@ -100,7 +100,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	}
 }
 
-func emitCollector(metrics chan<- prometheus.Metric, stats node.CollectorStats) {
+func emitCollector(metrics chan<- prometheus.Metric, stats *node.CollectorStats) {
 	emit := func(name, help string, value float64) {
 		description := prometheus.NewDesc("fogsum_fog_collector_"+name, help, []string{"mesh", "collector"}, nil)
 		metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, stats.Mesh, stats.Prefix)

@@ -180,7 +180,7 @@ paths:
     get:
       operationId: listFeederLoads
       summary: Each feeder's highest load against its rating, the most urgent first
-      description: Needs the scope `totals`. Without `to`, the range ends with the latest interval whose deadline has passed.
+      description: Needs the scope `totals`. Without `to`, a feeder's range ends with the latest interval whose deadline has passed on each of its meshes.
       parameters:
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
@@ -287,7 +287,7 @@ components:
     feeder:
       name: feeder
       in: query
-      description: Selects each neighborhood for the intervals in which it was on the feeder.
+      description: Selects each neighborhood for the intervals in which it was on the feeder, under any of the feeder's names.
       schema: {type: array, items: {type: string}}
     time_zone:
       name: time_zone
@@ -297,7 +297,7 @@ components:
     substation:
       name: substation
       in: query
-      description: Like feeder.
+      description: Selects each neighborhood for the intervals in which it was at the substation.
       schema: {type: array, items: {type: string}}
     from:
       name: from
@@ -529,11 +529,11 @@ components:
       required: [mesh, prefix, state, interval_start, meter_count, report_count, reports_per_second, limited, round_trip_ms, interval_count, late_count, withheld_count, completion_ms, deadline_ms]
       properties:
         mesh: {type: string}
-        prefix: {type: string, description: "The source prefix of its meters, or nat. Empty if no collector of the mesh is known."}
+        prefix: {type: string, description: "The source prefix of its meters, nat, or ::/0 for the prefixes with fewer than 5 meters each. Empty if no collector of the mesh is known."}
         state: {type: string, enum: [on_time, close, withheld, late], description: close begins at 80% of the deadline.}
         interval_start: {type: string, format: date-time, description: "The latest interval, which the next five fields describe."}
         meter_count: {type: integer}
-        report_count: {type: integer, description: The reports that arrived. Zero also if the interval was not measured.}
+        report_count: {type: integer, description: The reports of that interval which arrived. Zero also if the interval was not measured.}
         reports_per_second: {type: number, description: The highest rate at which they arrived.}
         limited: {type: boolean, description: The link was at its capacity. Otherwise that rate is only the demand.}
         round_trip_ms: {type: integer}

@@ -8,6 +8,8 @@ import (
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
+const maxCollectorCount = 32
+
 // Collector is the meters behind one border router, which share a congestion window.
 type Collector struct {
 	*scheduler.Link
@@ -21,6 +23,8 @@ type Collector struct {
 
 	mesh    *Mesh
 	gateway collectorGateway
+	// settledReportCount is the number of reports in the settled totals of the last closed interval.
+	settledReportCount int
 	// answeredAt is the time of the last answer, and lastReceivedAt that of the last datagram of any kind.
 	answeredAt, lastReceivedAt time.Duration
 	// lossyUntil is the end of the period that follows an answer for which liveness.Detector.ShowsLossyLink held.
@@ -39,4 +43,9 @@ func (m *Mesh) addCollector(prefix netip.Prefix, inherited *rpc.CollectorState) 
 		c.ExcuseStalls()
 	}
 	m.collectors = append(m.collectors, c)
+}
+
+// IsShared reports whether c also takes the meters of all prefixes that have no collector.
+func (c *Collector) IsShared() bool {
+	return len(c.mesh.collectors) == maxCollectorCount && c.mesh.collectors[maxCollectorCount-1] == c
 }

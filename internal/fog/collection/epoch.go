@@ -192,11 +192,14 @@ func (e *Epoch) Reschedule() {
 	}
 }
 
-// RecordCompletion notes that the total of interval has just been settled.
-func (e *Epoch) RecordCompletion(interval uint32) {
-	if interval == e.mesh.closedInterval {
+// RecordCompletion notes that t has just been settled.
+func (e *Epoch) RecordCompletion(t *TotalLink) {
+	if t.Interval == e.mesh.closedInterval {
 		for _, c := range e.collectors {
-			c.Completion = e.mesh.now - e.mesh.GetCloseTime(interval)
+			c.Completion = e.mesh.now - e.mesh.GetCloseTime(t.Interval)
+		}
+		for c := range t.iterateReportCollectors {
+			c.settledReportCount++
 		}
 	}
 }

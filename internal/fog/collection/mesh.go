@@ -101,7 +101,8 @@ func (m *Mesh) SetTime(now time.Duration, origin time.Time, centerTimeout time.D
 		return
 	}
 	for _, c := range m.collectors {
-		if c.Completion = 0; m.policy.NeedsBinding() && m.reportedAt > m.now-m.Timing.Interval {
+		c.Completion, c.settledReportCount = 0, 0
+		if m.policy.NeedsBinding() && m.reportedAt > m.now-m.Timing.Interval {
 			c.EndCollection(m.policy.GetSpread(c.getLoad()) > m.Timing.Burst())
 		}
 		c.sample, c.Throughput = treeSample{}, Throughput{}
@@ -218,7 +219,6 @@ func (m *Mesh) locateMeters() {
 // findCollector returns the collector of address. Meters beyond maxCollectorCount prefixes, as on a
 // cellular network that gives each its own, share the last one.
 func (m *Mesh) findCollector(address netip.Addr) *Collector {
-	const maxCollectorCount = 32
 	prefix := m.policy.GetCollectorPrefix(address)
 	for _, c := range m.collectors {
 		if c.Prefix == prefix {

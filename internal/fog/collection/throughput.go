@@ -2,9 +2,8 @@ package collection
 
 import "time"
 
-// Throughput counts the reports that a collector has carried, for operators. No decision of the fog depends on it.
+// Throughput measures the rate of the reports that a collector has carried. No decision of the fog depends on it.
 type Throughput struct {
-	ReportCount int
 	// PeakRate is in reports per second, over the busiest sample.
 	PeakRate float64
 
@@ -17,7 +16,6 @@ func (t *Throughput) addReport(now, samplePeriod time.Duration) {
 	if t.sampleCount == 0 || now-t.sampleStart >= samplePeriod {
 		t.sampleStart, t.sampleCount = now, 0
 	}
-	t.ReportCount++
 	t.sampleCount++
 	t.PeakRate = max(t.PeakRate, float64(t.sampleCount)/samplePeriod.Seconds())
 }
@@ -26,5 +24,33 @@ func (t *Throughput) addReport(now, samplePeriod time.Duration) {
 func (m *Mesh) countReport(meter *Meter) {
 	if meter.collector != nil {
 		meter.collector.Throughput.addReport(m.now, m.Timing.Burst()/3)
+	}
+}
+
+// CountReports returns the number of reports of interval behind each collector. Of the settled totals, it knows only
+// those of the last closed interval.
+func (m *Mesh) CountReports(interval uint32) map[*Collector]int {
+	counts := map[*Collector]int{}
+	for _, c := range m.collectors {
+		if interval == m.closedInterval {
+			counts[c] = c.settledReportCount
+		}
+	}
+	for _, e := range m.epochs {
+		if t := e.FindTotal(interval); t != nil {
+			for c := range t.iterateReportCollectors {
+				counts[c]++
+			}
+		}
+	}
+	return counts
+}
+
+// iterateReportCollectors yields a collector for each report of t.
+func (t *TotalLink) iterateReportCollectors(yield func(*Collector) bool) {
+	for slot := range t.GetReported().All() {
+		if c := t.epoch.meters[slot].collector; c != nil && !yield(c) {
+			return
+		}
 	}
 }

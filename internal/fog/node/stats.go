@@ -38,7 +38,7 @@ type Stats struct {
 	// ReportSize is the memory that Config.MaxReportSize bounds.
 	StoreSize, ReportSize int
 	// Collectors lists those of the meshes that this node leads.
-	Collectors []CollectorStats
+	Collectors []*CollectorStats
 }
 
 // CollectorStats is the state of one feedback loop.
@@ -71,12 +71,7 @@ func (n *Node) GetStats() Stats {
 				stats.Totals[state][reason]++
 			}
 			stats.MeterLinkDown = stats.MeterLinkDown || l.mesh.Collection.IsLinkDown()
-			for _, c := range l.mesh.Collection.ListCollectors() {
-				stats.Collectors = append(stats.Collectors, CollectorStats{
-					Mesh: m.State.Mesh.Name, CollectorMeasurement: served.DescribeCollector(c), Window: c.GetWindow(),
-					RoundTime: c.GetRoundTime(),
-				})
-			}
+			stats.Collectors = append(stats.Collectors, listCollectorStats(l.mesh)...)
 		}
 	}
 	for _, p := range n.host.Peers.All {
@@ -85,4 +80,20 @@ func (n *Node) GetStats() Stats {
 		}
 	}
 	return stats
+}
+
+func listCollectorStats(m *served.Mesh) (list []*CollectorStats) {
+	reportCounts := m.Collection.CountReports(m.OpenInterval - 1)
+	for _, c := range m.Collection.ListCollectors() {
+		if c.MeterCount > 0 {
+			list = append(list, &CollectorStats{
+				Mesh: m.State.Mesh.Name, CollectorMeasurement: served.DescribeCollector(c, reportCounts[c]),
+				Window: c.GetWindow(), RoundTime: c.GetRoundTime(),
+			})
+		}
+	}
+	return rpc.MergeSmallCollectors(list, func(sum, added *CollectorStats) {
+		sum.Add(added.CollectorMeasurement)
+		sum.Window, sum.RoundTime = sum.Window+added.Window, max(sum.RoundTime, added.RoundTime)
+	})
 }

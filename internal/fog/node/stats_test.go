@@ -4,8 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"fogsum.example/fogsum/internal/fog/centerclient"
 	"fogsum.example/fogsum/internal/fog/settlement"
 	"fogsum.example/fogsum/internal/fog/total"
+	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 func TestStatsNameWhatATotalWaitsForAndWhyItWasSealed(t *testing.T) {
@@ -37,5 +39,41 @@ func TestCollectorRateIsWhatItCarried(t *testing.T) {
 	if c := h.GetStats().Collectors[0]; c.ReportCount != meterCount-1 || c.IsLimited ||
 		c.ReportsPerSecond != float32(meterCount-1)/sampleSeconds {
 		t.Errorf("the collector has %v, expected %d reports in one sample of an idle link", c, meterCount-1)
+	}
+}
+
+// runUntilMeasured returns the collectors of the first measurement of interval that the center gets.
+func (h *harness) runUntilMeasured() (collectors []*rpc.CollectorMeasurement) {
+	h.queueExchange = func(exchange centerclient.Exchange) {
+		for _, measurement := range exchange.Request.Measurements {
+			if measurement.Interval == interval {
+				collectors = measurement.Collectors
+			}
+		}
+		h.answerExchange(h.Node, exchange)
+	}
+	h.runUntil(func() bool { return collectors != nil }, nil)
+	return collectors
+}
+
+func TestMeasurementHasTheReportsOfAWithheldTotal(t *testing.T) {
+	h := newHarness(t, meterCount, nil, func(h *harness) { h.replicaCount, h.state.SettledBefore = 1, interval-1 })
+	h.respond = h.answerSlotsBelow(meterCount - 4) // They also answer for the backlog, which does not count.
+	if c := h.runUntilMeasured(); len(c) != 1 || !c[0].HasUnpublishedTotal || c[0].ReportCount != meterCount-4 {
+		t.Errorf("the collectors are %v, expected one with an unpublished total and %d reports", c, meterCount-4)
+	}
+}
+
+func TestNeitherStatsNorMeasurementsNameThePrefixOfOneHome(t *testing.T) {
+	h := newHarness(t, meterCount, nil, func(h *harness) { h.replicaCount, h.secondCollectorSize = 1, 1 })
+	h.respond = h.answerSlotsBelow(meterCount - 4)
+	collectors := h.runUntilMeasured()
+	for _, stats := range h.GetStats().Collectors {
+		collectors = append(collectors, stats.CollectorMeasurement)
+	}
+	for _, c := range collectors {
+		if len(collectors) != 2 || c.Prefix != "192.0.0.0/16" || c.MeterCount != meterCount {
+			t.Fatalf("the collectors are %v, expected twice the larger one with all meters", collectors)
+		}
 	}
 }

@@ -77,7 +77,7 @@ func (q *Set) applyQuarantine(d *epochDiagnosis) {
 	excluded := d.ListExcluded()
 	if !bytes.Equal(excluded, d.excluded) {
 		d.epoch.Neighborhood.Logger.Warn("quarantine changed", "epoch", d.epoch.Latest.Roster.Epoch,
-			"slots", slices.Collect(excluded.All()))
+			"meter_count", excluded.Count())
 	} else if d.revision == d.GetRevision() {
 		return
 	}

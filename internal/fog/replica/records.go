@@ -16,7 +16,7 @@ func (n *Neighborhood) GetTable(key store.TableKey) *store.Table { return n.Reco
 func (n *Neighborhood) StoreRecord(record store.Record) bool {
 	isNew, err := n.Put(record)
 	if err != nil {
-		n.Logger.Error("cannot store a record", "slot", record.Slot, "error", err)
+		n.Logger.Error("cannot store a record", "error", err)
 	}
 	n.Host.ScheduleFlush(n.Host.Delays.Heartbeat)
 	return isNew

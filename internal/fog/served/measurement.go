@@ -30,14 +30,16 @@ func (r *MeasurementReporter) Report(m *Mesh) {
 	}
 	r.measuredInterval = interval
 	measurement := &rpc.LinkMeasurement{Mesh: m.Number, Interval: interval}
+	reportCounts := m.Collection.CountReports(interval)
 	for _, c := range m.Collection.ListCollectors() {
-		entry := DescribeCollector(c)
+		entry := DescribeCollector(c, reportCounts[c])
 		entry.IsIncomplete = slices.ContainsFunc(m.Totals.GetAll(), func(t *total.Total) bool {
 			return isOpen(t) && (m.GetEpoch(t.Epoch).FindTotal(t.Interval).IsBehind() || c.IsCongested()) &&
 				m.GetEpoch(t.Epoch).IsIn(c)
 		})
-		entry.HasUnpublishedTotal = slices.ContainsFunc(m.Totals.GetAll(),
-			func(t *total.Total) bool { return isOpen(t) && m.GetEpoch(t.Epoch).IsIn(c) })
+		// An epoch also has the totals that are suspended below their floor.
+		entry.HasUnpublishedTotal = slices.ContainsFunc(m.Epochs,
+			func(e *Epoch) bool { return e.FindTotal(interval) != nil && e.IsIn(c) })
 		if entry.IsIncomplete {
 			entry.CompletionMs = uint32((m.Timer.Now - m.Collection.GetCloseTime(interval)).Milliseconds())
 		}
@@ -46,19 +48,22 @@ func (r *MeasurementReporter) Report(m *Mesh) {
 		}
 	}
 	if len(measurement.Collectors) > 0 {
+		measurement.Collectors = rpc.MergeSmallCollectors(measurement.Collectors, (*rpc.CollectorMeasurement).Add)
 		m.Center.AddMeasurement(measurement)
 	}
 }
 
-// DescribeCollector returns what is known of the link behind c.
-func DescribeCollector(c *collection.Collector) *rpc.CollectorMeasurement {
+// DescribeCollector returns what is known of the link behind c. The result must pass rpc.MergeSmallCollectors.
+func DescribeCollector(c *collection.Collector, reportCount int) *rpc.CollectorMeasurement {
 	prefix := "nat"
-	if c.Prefix.IsValid() {
+	if c.IsShared() {
+		prefix = rpc.SharedCollectorPrefix
+	} else if c.Prefix.IsValid() {
 		prefix = c.Prefix.String()
 	}
 	return &rpc.CollectorMeasurement{
 		Prefix: prefix, MeterCount: uint32(c.MeterCount), IsLimited: c.HasQueuedInInterval(),
-		ReportCount: uint32(c.Throughput.ReportCount), ReportsPerSecond: float32(c.Throughput.PeakRate),
+		ReportCount: uint32(reportCount), ReportsPerSecond: float32(c.Throughput.PeakRate),
 		RoundTripMs: uint32(c.GetRoundTrip().Milliseconds()), CompletionMs: uint32(c.Completion.Milliseconds()),
 	}
 }

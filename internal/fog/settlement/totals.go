@@ -47,7 +47,7 @@ func (s *Settler) updateEpochTotals(e *served.Epoch) (active []*total.Total) {
 	for _, old := range e.Totals {
 		if n.State.IsSettled(old.Interval) {
 			old.LogTimeline()
-			e.RecordCompletion(old.Interval)
+			e.RecordCompletion(old)
 			s.acks.Announce(e, old.Interval, old.GetReported())
 		}
 	}

@@ -44,8 +44,7 @@ func (t *Total) aggregateReport(report diagnosis.Report) (isIncluded bool, err e
 		err = t.Epoch.Scheme.NewAggregator().Add(report.Payload, make([]byte, len(report.Offsets)))
 	}
 	if err != nil {
-		t.Neighborhood.Logger.Warn("malformed report", "interval", t.Interval,
-			"meter", t.Epoch.Roster.Members[report.Slot].ID, "error", err)
+		t.Neighborhood.Logger.Warn("malformed report", "interval", t.Interval, "error", err)
 		if isIncluded = false; t.Quarantine.IsCurrent(t) {
 			t.Quarantine.EnsureSession(t).AddMalformedReport(report.Slot, t.Interval)
 		}

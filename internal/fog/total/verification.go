@@ -110,7 +110,7 @@ func (r *Recovery) correctAggregate() bool {
 		if corrected := r.failure.verification.corrections[slot]; corrected != nil {
 			if report.Payload != nil {
 				t.Neighborhood.Logger.Warn("a report from another replica differs from that of its meter",
-					"interval", t.Interval, "meter", t.Epoch.Roster.Members[slot].ID)
+					"interval", t.Interval)
 			}
 			report.Payload = corrected
 		}
