@@ -416,3 +416,18 @@ func TestFastWallClockConfirmsNoFutureRoster(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowClockThatMissesItsTotalIsReportedToTheFog(t *testing.T) {
+	for skew, expectedCount := range map[time.Duration]int{0: 0, -2 * time.Minute: 1} {
+		n, g, d := startSingleMeter(t)
+		g.status = wire.StatusExcluded
+		n.runUntil(firstInterval, -skew)
+		reading := d.makeReading(firstInterval)
+		reading.ClosedAt = d.getTime().Monotonic
+		d.checkError(d.recordReading(reading))
+		if n.runFor(n.timing.Interval); len(g.clockErrors) != expectedCount ||
+			expectedCount > 0 && (g.clockErrors[0]-skew).Abs() > time.Second {
+			t.Errorf("a skew of %s gives the notices %v, expected %d", skew, g.clockErrors, expectedCount)
+		}
+	}
+}

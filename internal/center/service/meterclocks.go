@@ -118,7 +118,7 @@ func (b *statusBuilder) checkMeterClocks(reader keyvalue.Reader) error {
 			return cmp.Compare(a.ErrorS, b.ErrorS)
 		})
 		b.addFinding("meter_clock", b.state.GetGroup(neighborhood), slices.Sorted(maps.Keys(byID)),
-			"Meters that held a reading in the last %d intervals because of their clock: %d. "+
+			"Meters that missed a total in the last %d intervals because of their clock: %d. "+
 				"They are %+d to %+d s off the center's time.",
 			recentIntervalCount, len(byID), notices[0].ErrorS, notices[len(notices)-1].ErrorS)
 	}

@@ -26,7 +26,7 @@ func TestStatusNamesMetersWithAWrongClock(t *testing.T) {
 	record(0, 0, 1, 99, 1)
 	notices, revision := receiver.ListClockNotices(0)
 	peer.MergeClockNotices(notices)
-	const expected = "meter_clock: Meters that held a reading in the last 4 intervals because of their clock: 2. " +
+	const expected = "meter_clock: Meters that missed a total in the last 4 intervals because of their clock: 2. " +
 		"They are -3600 to +900 s off the center's time. [n0-m3 n0-m7]"
 	checkFindings(t, receiver, expected)
 	checkFindings(t, peer, expected)

@@ -25,6 +25,7 @@
 | [slow-clock-sample-blocks-announcements](slow-clock-sample-blocks-announcements.md) | An outdated sample of the meters' time stopped a mesh for good |
 | [slow-holders-block-totals](slow-holders-block-totals.md) | Share holders with slow system clocks blocked every total |
 | [slow-meter-clocks](slow-meter-clocks.md) | Sixteen meters with a slow clock stopped the totals of their mesh |
+| [slow-source-misses-every-total](slow-source-misses-every-total.md) | A source clock that was a minute slow kept its meter out of every total, and no finding named it |
 | [small-clock-steps](small-clock-steps.md) | A clock that was corrected in small steps left its readings mislabelled |
 | [true-report-called-premature](true-report-called-premature.md) | Meters dropped true reports while most clocks were behind |
 | [two-wrong-clocks-drop-reading](two-wrong-clocks-drop-reading.md) | Two clocks that contradicted each other made a meter drop a true reading |

@@ -11,6 +11,7 @@ import (
 	"fogsum.example/fogsum/meter/internal/link"
 	"fogsum.example/fogsum/meter/internal/membership"
 	"fogsum.example/fogsum/meter/internal/rosterclient"
+	"fogsum.example/fogsum/meter/internal/state"
 	"fogsum.example/fogsum/meter/internal/step"
 )
 
@@ -171,7 +172,20 @@ func (f *Fetcher) HandleReply(
 	}
 	if wasAwaited && newest != nil && newest.State.IsContradicted() {
 		clockError, _ := g.MeasureError(newest)
-		f.link.Send(n, replica, rostersync.AppendClockNotice(f.rosters.StartRequest(n), f.PublicKey, clockError), out)
+		f.sendClockNotice(n, replica, clockError, out)
 	}
 	return nil
+}
+
+// HandleLateReport tells the fog the error of the source's clock, if that has closed interval after its cutoff. Such a
+// clock passes the gate, and keeps the meter out of every total.
+func (f *Fetcher) HandleLateReport(n *membership.Neighborhood, replica int, interval uint32, out *step.Output) {
+	clockError, _ := f.gate.MeasureReportError(interval, f.Store.Get(state.KindStamp, uint64(interval)))
+	if -clockError > f.link.GetTiming().Cutoff {
+		f.sendClockNotice(n, replica, clockError, out)
+	}
+}
+
+func (f *Fetcher) sendClockNotice(n *membership.Neighborhood, replica int, clockError time.Duration, out *step.Output) {
+	f.link.Send(n, replica, rostersync.AppendClockNotice(f.rosters.StartRequest(n), f.PublicKey, clockError), out)
 }

@@ -52,6 +52,9 @@ func (d *Dispatcher) handleAck(now step.Time, e *membership.Epoch, from source, 
 		return err
 	}
 	if report = d.Outbox.FindEncrypted(e, ack.Interval); report != nil { // A removal has moved it.
+		if ack.Status == wire.StatusExcluded {
+			d.Anchors.HandleLateReport(n, from.replica, ack.Interval, out)
+		}
 		return d.applyStatus(now, report, ack, out)
 	} else if ack.Status.IsFinal() {
 		return d.settleReports(e, ack, out)

@@ -240,6 +240,11 @@ func (g *Gate) MeasureError(h *HeldReading) (clockError time.Duration, isCovered
 	return g.timing.CloseTime(h.Interval).Sub(g.anchor.estimateTime(h.closedAt.value)), true
 }
 
+// MeasureReportError is MeasureError for a report, whose KindStamp record has the value stampRecord.
+func (g *Gate) MeasureReportError(interval uint32, stampRecord []byte) (clockError time.Duration, isCovered bool) {
+	return g.MeasureError(&HeldReading{Interval: interval, closedAt: parseStamp(stampRecord)})
+}
+
 // checkLabel returns the state of h under the anchor. It is the only rule that verifies a label.
 func (g *Gate) checkLabel(h *HeldReading) LabelState {
 	switch clockError, isCovered := g.MeasureError(h); {
