@@ -135,6 +135,7 @@ func TestClockSetAheadExposesAnEpochFor142Days(t *testing.T) {
 	s.epoch = f.startEpoch(spec)
 	f.setClock(targetInterval)
 	for _, d := range f.devices {
+		f.recordReading(d, targetInterval-1) // The meter fetches an anchor, and the operator states the same wrong time.
 		s.confirmRoster(d)
 	}
 	s.reports = s.collectReports(targetInterval)

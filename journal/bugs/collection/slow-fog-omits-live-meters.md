@@ -16,3 +16,4 @@ The new wait ignores a meter that has been silent for two intervals and a deadli
 A live meter whose every datagram is lost for two intervals is still left out. The delay of a follower that relays is not counted.
 
 **Tests.** `TestStarvedLeaderOmitsNoLiveMeter` fails in 2 of its 4 NAT seeds without `AwaitsLeader`, once with 20 of 200 meters missing. `TestStallingLeaderPublishesWithoutADeadMeter` guards the exemption.
+The script passed 4 of 4 runs, at 1.0 to 1.4 times the calm CPU use, with all 288 totals published and complete in each.
