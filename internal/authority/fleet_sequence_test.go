@@ -164,6 +164,7 @@ func TestSupersededReturnStrandsNoMeter(t *testing.T) {
 func TestRetiredMeterKeepsSyncingAfterItsErasure(t *testing.T) {
 	l := startLiveFleet(t, 1, 20)
 	l.applyRenewals()
+	l.runFor(5 * day)
 	l.applyPlan(l.planChanges("retire,n0-0"))
 	l.runFor(9 * day)
 	l.applyPlan(l.planChanges("add,n0-0,n0"))
