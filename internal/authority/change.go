@@ -59,7 +59,8 @@ type change struct {
 	// keyOrigin is the interval from which the lifetime of the keys in epoch counts, or 0 for its own start.
 	keyOrigin uint32
 	// retainedKeys has an entry for each of removed that has a key for its next epoch.
-	retainedKeys map[keys.Public]*enrollmentpb.RetainedKey
+	// restoredKeys has one for each joining member whose retained key epoch lists.
+	retainedKeys, restoredKeys map[keys.Public]*enrollmentpb.RetainedKey
 	// hasPlaceholderKeys means that epoch is a reset that yields no total.
 	hasPlaceholderKeys bool
 	violations         []Violation

@@ -217,7 +217,11 @@ func (c *change) copyEpochKeys(source *change) {
 	}
 	listed := roster.IndexByID(last.Members)
 	for slot, member := range c.epoch.Members {
-		if earlier := listed[member.ID]; !member.HasEpochKey() && earlier.Key == member.Key && earlier.HasEpochKey() {
+		earlier := listed[member.ID]
+		if source.isSuperseding && earlier.HasEpochKey() && c.mayHaveErased(earlier) {
+			continue
+		}
+		if !member.HasEpochKey() && earlier.Key == member.Key && earlier.HasEpochKey() {
 			c.epoch.Members[slot].EpochKey = earlier.EpochKey
 			c.limitKeyLifetime(origin)
 		}

@@ -18,6 +18,7 @@ import (
 	"fogsum.example/fogsum/internal/operator/enrollment"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
+	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 var (
@@ -160,6 +161,11 @@ func TestSupersededReturnStrandsNoMeter(t *testing.T) {
 	l.requireMembers("n0", 12, "n0-0")
 }
 
+// The meter has spent its retained key on a cancelled renewal, and erases it a week after its removal.
+func TestSupersededReturnListsNoRetainedKeyThatIsErased(t *testing.T) {
+	startRandomFleet(t, 2121).runRandomSteps()
+}
+
 // The manifest still lists the epoch that the meter has erased, before the renewal whose header it keeps.
 func TestRetiredMeterKeepsSyncingAfterItsErasure(t *testing.T) {
 	l := startLiveFleet(t, 1, 20)
@@ -234,16 +240,44 @@ func TestRandomSequencesKeepEveryRunningMeterInItsTotals(t *testing.T) {
 	t.Parallel()
 	for offset := range uint64(*fleetSeedCount) {
 		seed := *firstFleetSeed + offset
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			l := startLiveFleet(t, seed, []int{6, 11, 20}[seed%3], 10)
-			former := l.mapNeighborhoods()
-			for step := range 8 {
-				former = l.runRandomStep(step, former)
-			}
-			for _, m := range l.meters {
-				m.isDark = false
-			}
-			l.runFor(3 * day)
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { startRandomFleet(t, seed).runRandomSteps() })
+	}
+}
+
+func startRandomFleet(t *testing.T, seed uint64) *liveFleet {
+	return startLiveFleet(t, seed, []int{6, 11, 20}[seed%3], 10)
+}
+
+func (l *liveFleet) runRandomSteps() {
+	former := l.mapNeighborhoods()
+	for step := range 8 {
+		former = l.runRandomStep(step, former)
+	}
+	for _, m := range l.meters {
+		m.isDark = false
+	}
+	l.runFor(3 * day)
+}
+
+// panickingTB makes Fatalf panic with an error, so that a test can expect that failure.
+type panickingTB struct{ testing.TB }
+
+func (panickingTB) Fatalf(format string, arguments ...any) { panic(fmt.Errorf(format, arguments...)) }
+
+func TestMeterReturnsAfterWeeksOfMoves(t *testing.T) {
+	t.Parallel()
+	for seed, bug := range map[uint64]struct{ name, pattern string }{
+		2473: {"late-key-erased-during-return", "no key of the meter opens the grant"},
+		2386: {"forward-routes-evict-each-other", "datagrams without a pause"},
+	} {
+		t.Run(bug.name, func(t *testing.T) {
+			l := startRandomFleet(t, seed)
+			l.TB = panickingTB{t}
+			knownbug.Expect(t, bug.name, bug.pattern, func() (err error) {
+				defer func() { err, _ = recover().(error) }()
+				l.runRandomSteps()
+				return nil
+			})
 		})
 	}
 }

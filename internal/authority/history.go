@@ -81,9 +81,9 @@ func (c *change) updateRegistry() {
 			c.endEnrollment(enrollment)
 		}
 	}
-	for key, retained := range c.retainedKeys {
-		if current := c.getIdentity(roster.Member{Key: key}).GetCurrent(); c.isLocal(current) {
-			current.RetainedKey = retained
+	for _, member := range c.removed {
+		if current := c.getIdentity(member).GetCurrent(); c.isLocal(current) {
+			current.RetainedKey = c.retainedKeys[member.Key]
 		}
 	}
 	if c.backfill != nil { // It lists meters that leave, or have left with a missed file.
@@ -101,6 +101,7 @@ func (c *change) updateRegistry() {
 		}
 		if c.isContinuing(meter) {
 			meter.Current.UntilInterval, meter.Current.LiveUntilInterval = 0, 0
+			meter.Current.RetainedKey = c.restoredKeys[member.Key]
 			continue
 		}
 		overlapUntil := meter.Current.GetOverlapUntilInterval()
@@ -114,6 +115,7 @@ func (c *change) updateRegistry() {
 		meter.Current = &enrollmentpb.MeterEnrollment{
 			Neighborhood: c.proposed.Neighborhood, JoinVersion: uint32(c.next.Version), FromInterval: c.firstInterval,
 			KeyOriginInterval: c.rosters.FindRoster(c.firstInterval).FirstInterval, OverlapUntilInterval: overlapUntil,
+			RetainedKey: c.restoredKeys[member.Key],
 		}
 	}
 	for _, member := range c.members { // A change that supersedes can bring a join forward.

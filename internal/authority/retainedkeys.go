@@ -6,6 +6,8 @@ package authority
 // Invariant: a retained key is listed only while its meter certainly has it, and under the rules for any other key.
 
 import (
+	"bytes"
+
 	"fogsum.example/fogsum/internal/crypto/keys"
 	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc/enrollmentpb"
@@ -42,10 +44,12 @@ func (c *change) selectRetainedKeys() {
 
 // restoreRetainedKeys gives each member of c.epoch that returns from a retirement, and has no key, its retained one.
 func (c *change) restoreRetainedKeys() {
+	c.restoredKeys = map[keys.Public]*enrollmentpb.RetainedKey{}
 	for slot, member := range c.epoch.Members {
 		ended := c.getIdentity(member).GetCurrent()
 		retained := ended.GetRetainedKey()
-		if member.HasEpochKey() || len(retained.GetKey()) != keys.Size || c.amendment != nil {
+		if member.HasEpochKey() || len(retained.GetKey()) != keys.Size || ended.UntilInterval == 0 ||
+			c.amendment != nil {
 			continue
 		}
 		offered, retention := offeredKey{keys.Public(retained.Key), retained.OriginInterval,
@@ -53,8 +57,17 @@ func (c *change) restoreRetainedKeys() {
 		if offered.origin == unspent {
 			retention = maxUnspentRetention
 		}
-		if c.epoch.FirstInterval <= c.review.addDuration(ended.UntilInterval, retention) && c.acceptKey(offered) {
+		last := c.review.addDuration(ended.UntilInterval, retention)
+		if c.epoch.FirstInterval <= last && c.acceptKey(offered) {
 			c.epoch.Members[slot].EpochKey = offered.key
+			c.restoredKeys[member.Key] = &enrollmentpb.RetainedKey{Key: retained.Key, LastInterval: last}
 		}
 	}
+}
+
+// mayHaveErased reports whether the key of member is a retained one that its meter may lack when c.epoch begins.
+func (c *change) mayHaveErased(member roster.Member) bool {
+	retained := c.getIdentity(member).GetCurrent().GetRetainedKey()
+	return retained.GetLastInterval() != 0 && retained.LastInterval < c.epoch.FirstInterval &&
+		bytes.Equal(retained.Key, member.EpochKey[:])
 }

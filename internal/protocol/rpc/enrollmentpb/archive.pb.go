@@ -285,7 +285,7 @@ type MeterEnrollment struct {
 	UntilInterval uint32 `protobuf:"varint,4,opt,name=until_interval,json=untilInterval,proto3" json:"until_interval,omitempty"`
 	// The latest expiry of the superseded rosters, which still list the meter.
 	LiveUntilInterval uint32 `protobuf:"varint,5,opt,name=live_until_interval,json=liveUntilInterval,proto3" json:"live_until_interval,omitempty"`
-	// Absent once the meter is in another roster, and if it had no key at its removal.
+	// Absent if the meter had no key at its removal. Without until_interval, it is the key with which the meter returned.
 	RetainedKey   *RetainedKey `protobuf:"bytes,8,opt,name=retained_key,json=retainedKey,proto3" json:"retained_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -384,8 +384,10 @@ type RetainedKey struct {
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	// The first interval of the first signed epoch that lists it, or 2^32 - 1 if none does.
 	OriginInterval uint32 `protobuf:"varint,2,opt,name=origin_interval,json=originInterval,proto3" json:"origin_interval,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// After a return: the last interval at which the meter certainly has the key, if it never gets that roster.
+	LastInterval  uint32 `protobuf:"varint,3,opt,name=last_interval,json=lastInterval,proto3" json:"last_interval,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RetainedKey) Reset() {
@@ -428,6 +430,13 @@ func (x *RetainedKey) GetKey() []byte {
 func (x *RetainedKey) GetOriginInterval() uint32 {
 	if x != nil {
 		return x.OriginInterval
+	}
+	return 0
+}
+
+func (x *RetainedKey) GetLastInterval() uint32 {
+	if x != nil {
+		return x.LastInterval
 	}
 	return 0
 }
@@ -1119,10 +1128,11 @@ const file_enrollmentpb_archive_proto_rawDesc = "" +
 	"\x16overlap_until_interval\x18\x06 \x01(\rR\x14overlapUntilInterval\x12%\n" +
 	"\x0euntil_interval\x18\x04 \x01(\rR\runtilInterval\x12.\n" +
 	"\x13live_until_interval\x18\x05 \x01(\rR\x11liveUntilInterval\x129\n" +
-	"\fretained_key\x18\b \x01(\v2\x16.fogsum.v1.RetainedKeyR\vretainedKey\"H\n" +
+	"\fretained_key\x18\b \x01(\v2\x16.fogsum.v1.RetainedKeyR\vretainedKey\"m\n" +
 	"\vRetainedKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12'\n" +
-	"\x0forigin_interval\x18\x02 \x01(\rR\x0eoriginInterval\"\xba\x06\n" +
+	"\x0forigin_interval\x18\x02 \x01(\rR\x0eoriginInterval\x12#\n" +
+	"\rlast_interval\x18\x03 \x01(\rR\flastInterval\"\xba\x06\n" +
 	"\x13NeighborhoodHistory\x12.\n" +
 	"\x05draws\x18\x01 \x03(\v2\x18.fogsum.v1.CommitteeDrawR\x05draws\x127\n" +
 	"\vmemberships\x18\x02 \x03(\v2\x15.fogsum.v1.MembershipR\vmemberships\x12.\n" +
