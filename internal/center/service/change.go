@@ -55,6 +55,8 @@ func (s *Service) ApplyChange(
 	}
 	if err := s.verifyRosters(change.Rosters); err != nil {
 		return 0, err
+	} else if err := s.checkKeysNotRevoked(change.Rosters); err != nil {
+		return 0, err
 	}
 	encoded, err := proto.Marshal(change)
 	if err != nil {

@@ -3,6 +3,7 @@
 | Entry | Bug |
 | --- | --- |
 | [applied-rotation-returns-to-queue](applied-rotation-returns-to-queue.md) | An applied rotation returned to the queue |
+| [apply-accepts-revoked-key](apply-accepts-revoked-key.md) | The center accepted a roster with its revoked keys |
 | [authority-clock-erases-epoch](authority-clock-erases-epoch.md) | One signing with the authority's clock ahead made all meters erase the epoch in force |
 | [authority-holder-limit-bypass](authority-holder-limit-bypass.md) | The authority signed the removal of 12 of 64 holders without an exception |
 | [backfill-enrolls-twice](backfill-enrolls-twice.md) | A backfill enrolled a meter in two neighborhoods |
@@ -36,6 +37,7 @@
 | [merge-after-renewal-strands-meters](merge-after-renewal-strands-meters.md) | A merge soon after a renewal withheld every total of its destination |
 | [merge-backfill-old-firmware](merge-backfill-old-firmware.md) | A merge of an expired neighborhood stopped the totals of its destination |
 | [merge-cancellation-lacks-keys](merge-cancellation-lacks-keys.md) | A merge could not be cancelled soon after it was applied |
+| [meter-returns-after-weeks-of-moves](meter-returns-after-weeks-of-moves.md) | A meter that returns after weeks of moves can miss its neighborhood |
 | [missed-file-postpones-weeks](missed-file-postpones-weeks.md) | After a missed file, a scheduled retirement postponed the next change by weeks |
 | [missed-file-prevents-backfill](missed-file-prevents-backfill.md) | One missed file prevented the backfill of an expired roster |
 | [missed-merge-blocks-renewal](missed-merge-blocks-renewal.md) | After a missed merge, the authority refused the whole fleet's renewal |
