@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"net/http"
+	"slices"
 	"time"
 
 	"fogsum.example/fogsum/internal/platform/failover"
@@ -34,15 +36,21 @@ type Batch struct {
 
 	// These locate the batch in the feed, whatever the caller does to Totals.
 	previousCursor string
-	rowCount       int
+	keys           []totalKey
 
 	onRetry func(error)
+}
+
+type totalKey struct {
+	neighborhood string
+	interval     uint32
 }
 
 // FollowFeed iterates over every final total in commit order,
 // without a gap or a duplicate, and waits for new ones. It retries through any
 // outage. It ends with an error when ctx is done, no node has a trusted certificate,
-// or the center refuses the request, as it does (cursor_expired) after a restore.
+// or the center refuses the request, as it does (cursor_expired) after a restore, or once
+// its retention has deleted a total that follows the cursor.
 func (c *Client) FollowFeed(ctx context.Context, options FeedOptions) iter.Seq2[Batch, error] {
 	return func(yield func(Batch, error) bool) {
 		for cursor := options.Cursor; ; {
@@ -57,16 +65,12 @@ func (c *Client) FollowFeed(ctx context.Context, options FeedOptions) iter.Seq2[
 
 // GetIncluded returns batch.Totals with their included meter lists. The caller may
 // have filtered or sorted them. Called from another goroutine, it keeps the lists
-// from delaying the feed. It retries as FollowFeed does.
+// from delaying the feed. It retries and fails as FollowFeed does.
 func (c *Client) GetIncluded(ctx context.Context, batch Batch) ([]Total, error) {
-	type totalKey struct {
-		neighborhood string
-		interval     uint32
-	}
-	rows := make(map[totalKey]Total, batch.rowCount)
-	for cursor := batch.previousCursor; len(rows) < batch.rowCount && len(batch.Totals) > 0; {
+	rows := make(map[totalKey]Total, len(batch.keys))
+	for cursor := batch.previousCursor; len(rows) < len(batch.keys) && len(batch.Totals) > 0; {
 		part, err := c.readBatch(ctx, cursor, Query{
-			Included: true, PageSize: batch.rowCount - len(rows),
+			Included: true, PageSize: len(batch.keys) - len(rows),
 		}, batch.onRetry)
 		if err != nil {
 			return nil, err
@@ -79,7 +83,13 @@ func (c *Client) GetIncluded(ctx context.Context, batch Batch) ([]Total, error) 
 	totals := make([]Total, len(batch.Totals))
 	for index, total := range batch.Totals {
 		var found bool
-		if totals[index], found = rows[totalKey{total.Neighborhood, total.Interval}]; !found {
+		key := totalKey{total.Neighborhood, total.Interval}
+		if totals[index], found = rows[key]; !found && slices.Contains(batch.keys, key) {
+			return nil, &Error{
+				StatusCode: http.StatusGone, Code: "cursor_expired",
+				Message: "the retention has deleted a total of the batch: read the feed without a cursor",
+			}
+		} else if !found {
 			return nil, fmt.Errorf("batch.Totals[%d] (neighborhood %q, interval %d) is not from this batch of the feed",
 				index, total.Neighborhood, total.Interval)
 		}
@@ -105,10 +115,11 @@ func (c *Client) readBatch(ctx context.Context, cursor string, query Query, onRe
 			return Batch{}, err
 		}
 		if len(result.Rows) > 0 {
-			return Batch{
-				Totals: result.Rows, Cursor: result.NextCursor, previousCursor: cursor, rowCount: len(result.Rows),
-				onRetry: onRetry,
-			}, nil
+			batch := Batch{Totals: result.Rows, Cursor: result.NextCursor, previousCursor: cursor, onRetry: onRetry}
+			for _, total := range batch.Totals {
+				batch.keys = append(batch.keys, totalKey{total.Neighborhood, total.Interval})
+			}
+			return batch, nil
 		}
 	}
 }

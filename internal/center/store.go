@@ -13,6 +13,7 @@ import (
 	"fogsum.example/fogsum/internal/center/segment/summary"
 	"fogsum.example/fogsum/internal/center/service"
 	"fogsum.example/fogsum/internal/center/site"
+	"fogsum.example/fogsum/internal/protocol/clusterversion"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/partition"
 	"fogsum.example/fogsum/internal/protocol/rpc"
@@ -138,7 +139,7 @@ func (s *apiStore) GetFeedHead() api.FeedHead {
 		History: state.Metadata.History, Sequence: state.CountOutcomes(), LatestInterval: state.Metadata.LatestInterval,
 		Retention: api.Retention{
 			OutcomesFrom: segments.GetOutcomesDeletedBefore(), MeterListsFrom: segments.GetMeterListsDeletedBefore(),
-			FeedAfter: segments.GetFeedDeletedUntil(),
+			FeedAfter: segments.GetFeedDeletedUntil(), ExpiresCursors: state.HasVersion(clusterversion.V6),
 		},
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"fogsum.example/fogsum/client"
@@ -18,6 +19,24 @@ import (
 
 // feedCursor is the position after the outcome with number Sequence.
 type feedCursor struct{ History, Sequence uint64 }
+
+// copyCursor is the position of a reader that began without a cursor, until it reaches the head. That reader misses
+// nothing when it passes a late total that the retention had deleted before it began.
+type copyCursor struct {
+	Position feedCursor
+	// OutcomesFrom is that of the Retention at which the reader began. It is 0 for any other reader.
+	OutcomesFrom uint32
+}
+
+func (c copyCursor) format(head FeedHead) string {
+	if c.OutcomesFrom == 0 || c.Position.Sequence == head.Sequence {
+		return formatCursor(feedCursorPrefix, c.Position)
+	}
+	return formatCursor(copyCursorPrefix, c)
+}
+
+var errOutcomesDeleted = newError(http.StatusGone, "cursor_expired",
+	"the retention has deleted outcomes that follow cursor: read the feed without a cursor")
 
 func (s *server) serveFeed(c *call) error {
 	limit, err := c.parseLimit()
@@ -29,10 +48,11 @@ func (s *server) serveFeed(c *call) error {
 		return newParameterError("wait is %.100q, expected a duration from 0s to %s",
 			c.parameters.Get("wait"), maxFeedWait)
 	}
-	cursor, err := s.parseFeedCursor(c)
+	reader, err := s.parseFeedCursor(c)
 	if err != nil {
 		return err
 	}
+	cursor := &reader.Position
 	if s.Store.GetFeedHead().Sequence == cursor.Sequence {
 		s.caughtUpTimes.WithLabelValues(c.token.Name).Set(float64(s.Now().Unix()))
 		waitContext, cancel := context.WithTimeout(c.ctx, wait)
@@ -50,11 +70,12 @@ func (s *server) serveFeed(c *call) error {
 	// Stored outcomes can be ahead of the head, and so of the directory, while a snapshot is loaded.
 	head, directory := s.Store.GetFeedHead(), s.Store.ListNeighborhoods()
 	pageLength := uint64(min(limit, maxFeedPageRows))
-	next := feedCursor{cursor.History, min(cursor.Sequence+pageLength, head.Sequence)}
-	if rows, err := s.readCachedFeed(c, head, directory, cursor.Sequence, next.Sequence); err != nil {
+	through := min(cursor.Sequence+pageLength, head.Sequence)
+	if rows, err := s.readCachedFeed(c, head, directory, cursor.Sequence, through); err != nil {
 		return err
 	} else if len(rows) > 0 {
-		return sendEncodedPage(c, rows, formatCursor(feedCursorPrefix, next))
+		cursor.Sequence = through
+		return sendEncodedPage(c, rows, reader.format(head))
 	}
 	var outcomes []outcome.Outcome
 	// A late total is deleted with its interval, before the entries around it. A client expects an empty page
@@ -63,8 +84,15 @@ func (s *server) serveFeed(c *call) error {
 		if outcomes, err = s.readFeed(cursor.Sequence, min(pageLength, head.Sequence-cursor.Sequence)); err != nil {
 			return err
 		}
-		cursor.Sequence += uint64(len(outcomes))
+		entryCount := len(outcomes)
+		cursor.Sequence += uint64(entryCount)
 		outcomes = slices.DeleteFunc(outcomes, func(o outcome.Outcome) bool { return o.Status == outcome.Pending })
+		if len(outcomes) < entryCount {
+			if retention := s.Store.GetFeedHead().Retention; retention.ExpiresCursors &&
+				(reader.OutcomesFrom == 0 || retention.OutcomesFrom > reader.OutcomesFrom) {
+				return errOutcomesDeleted
+			}
+		}
 	}
 	c.listsFrom = head.Retention.MeterListsFrom // A reader cannot skip these rows, so it must get them.
 	if c.withIncluded && len(outcomes) > 0 {
@@ -75,7 +103,7 @@ func (s *server) serveFeed(c *call) error {
 		c.readsDamagedSegment = isDamaged || err != nil
 	}
 	return sendPage(c, func(emit func(*client.Total) error) (string, error) {
-		return formatCursor(feedCursorPrefix, cursor), visitFeed(directory, outcomes, s.newTotalVisitor(c, emit))
+		return reader.format(head), visitFeed(directory, outcomes, s.newTotalVisitor(c, emit))
 	})
 }
 
@@ -89,23 +117,28 @@ func (s *server) readFeed(after, limit uint64) ([]outcome.Outcome, error) {
 }
 
 // parseFeedCursor returns a position that this node's copy of the feed contains.
-func (s *server) parseFeedCursor(c *call) (cursor feedCursor, err error) {
-	hasCursor, err := c.parseCursor(feedCursorPrefix, &cursor)
-	head := s.Store.GetFeedHead()
+func (s *server) parseFeedCursor(c *call) (reader copyCursor, err error) {
+	prefix, target := feedCursorPrefix, any(&reader.Position)
+	if strings.HasPrefix(c.parameters.Get("cursor"), copyCursorPrefix) {
+		prefix, target = copyCursorPrefix, &reader
+	}
+	hasCursor, err := c.parseCursor(prefix, target)
+	cursor, head := reader.Position, s.Store.GetFeedHead()
 	switch {
 	case err != nil:
-		return cursor, err
+		return reader, err
 	case !hasCursor:
-		return feedCursor{head.History, head.Retention.FeedAfter}, nil
+		if reader.Position = (feedCursor{head.History, head.Retention.FeedAfter}); head.Retention.ExpiresCursors {
+			reader.OutcomesFrom = head.Retention.OutcomesFrom
+		}
 	case cursor.History != head.History || cursor.Sequence > head.Sequence:
-		return cursor, newError(http.StatusGone, "cursor_expired",
+		return reader, newError(http.StatusGone, "cursor_expired",
 			"cursor is from another deployment, or from before the center was restored: take feed_cursor from "+
 				"/v1/info, then reread the recent range from /v1/totals")
 	case cursor.Sequence < head.Retention.FeedAfter:
-		return cursor, newError(http.StatusGone, "cursor_expired",
-			"the retention has deleted the outcomes that follow cursor: read the feed without a cursor")
+		return reader, errOutcomesDeleted
 	}
-	return cursor, nil
+	return reader, nil
 }
 
 func visitFeed(directory []Neighborhood, outcomes []outcome.Outcome, visit visitor) error {

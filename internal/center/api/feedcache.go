@@ -48,8 +48,8 @@ func (f *feedCache) selectSource(head FeedHead, directory []Neighborhood) {
 
 func (f *feedCache) findRow(sequence uint64) *cachedRow { return &f.rows[sequence%uint64(len(f.rows))] }
 
-// readCachedFeed returns the rows with after < sequence <= through that the retention has kept.
-// It returns none if the cache is not meant for them.
+// readCachedFeed returns the rows with after < sequence <= through.
+// It returns none if the cache is not meant for them, or the retention has deleted one.
 func (s *server) readCachedFeed(
 	c *call, head FeedHead, directory []Neighborhood, after, through uint64,
 ) (rows [][]byte, err error) {
@@ -69,9 +69,11 @@ func (s *server) readCachedFeed(
 				return nil, err
 			}
 		}
-		if encoded := cache.findRow(sequence).encoded; len(encoded) > 0 {
-			rows = append(rows, encoded)
+		encoded := cache.findRow(sequence).encoded
+		if len(encoded) == 0 {
+			return nil, nil
 		}
+		rows = append(rows, encoded)
 	}
 	return rows, nil
 }

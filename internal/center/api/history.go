@@ -12,12 +12,15 @@ import (
 // ErrHistoryUnavailable is wrapped by the error of a Store that has yet to fetch a part of the history.
 var ErrHistoryUnavailable = errors.New("try another center node")
 
-// Retention says what has been deleted. Each field is zero until something is.
+// Retention says what has been deleted. Its numbers are zero until something is.
 type Retention struct {
 	// The intervals below these have no outcomes, and no meter lists.
 	OutcomesFrom, MeterListsFrom uint32
 	// FeedAfter is the sequence of the last deleted feed entry.
 	FeedAfter uint64
+	// ExpiresCursors means that a deleted late total expires the cursors before it. It needs cluster version 6,
+	// because a node of the previous release refuses a copyCursor.
+	ExpiresCursors bool
 }
 
 // checkHistory fails unless the node can answer c for the intervals from <= t < to.

@@ -100,6 +100,7 @@ func (c *call) parseTime(name string) (*time.Time, error) {
 const (
 	pageCursorPrefix = "p1."
 	feedCursorPrefix = "f1."
+	copyCursorPrefix = "f2."
 )
 
 // formatCursor encodes a struct of fixed-size fields.

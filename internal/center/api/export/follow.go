@@ -47,7 +47,7 @@ func (f *Follower) FollowFeed(ctx context.Context, c *client.Client) (err error)
 	for err = errors.Join(a.readCheckpoint(), a.removeInterruptedCopies()); err == nil; {
 		err = f.copyFeed(ctx, c, a)
 		if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code == "cursor_expired" {
-			f.logger.Warn("the cursor has expired, as after a restore; reading the feed from its start")
+			f.logger.Warn("the cursor has expired; reading the feed from its start", "cause", err)
 			err = a.rewindCursor()
 		} else if errors.Is(err, errLostPages) || errors.Is(err, errLostRows) {
 			f.logger.Warn("reading the feed from its start, to fetch lost rows again", "error", err)

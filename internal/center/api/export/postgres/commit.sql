@@ -17,6 +17,7 @@ WITH state AS (
 ), expected AS (
     INSERT INTO {{.Schema}}.pending ({{.PendingNames}})
     SELECT * FROM {{.PendingRows}} WHERE EXISTS (SELECT FROM state)
+    ON CONFLICT (interval_start, neighborhood) DO NOTHING
 )
 SELECT EXISTS (SELECT FROM state), ARRAY(
     SELECT format('%s, interval %s', batch.neighborhood, batch."interval")

@@ -3,6 +3,7 @@ package postgres
 import (
 	"context"
 	_ "embed"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -58,11 +59,13 @@ func renderTemplate(source string, values map[string]any) string {
 	return text.String()
 }
 
-// openStore connects, and creates the tables unless they exist. The caller must call close.
-func openStore(ctx context.Context, config *pgx.ConnConfig, options Options, deploymentID string) (*store, error) {
+// openStore connects, and creates missing tables if createsTables. The caller must call close.
+func openStore(
+	ctx context.Context, source *connector, options Options, deploymentID string, createsTables bool,
+) (*store, error) {
 	ctx, cancel := context.WithTimeout(ctx, statementTimeout)
 	defer cancel()
-	connection, err := pgx.ConnectConfig(ctx, config)
+	connection, err := source.connect(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -83,7 +86,7 @@ func openStore(ctx context.Context, config *pgx.ConnConfig, options Options, dep
 	if encoding := connection.PgConn().ParameterStatus("server_encoding"); encoding != "UTF8" &&
 		encoding != "SQL_ASCII" {
 		err = permanentError{fmt.Errorf("the database's encoding is %s, expected UTF8 for names", encoding)}
-	} else if err = s.createTables(ctx); err != nil {
+	} else if createsTables && s.createTables(ctx) != nil {
 		// Another exporter may have created them, or their schema, first.
 		err = s.createTables(ctx)
 	}
@@ -129,7 +132,7 @@ func (s *store) readProgress(ctx context.Context) error {
 	).Scan(&version, &deploymentID, &s.progress.cursor, &s.progress.coveredUntil)
 	switch {
 	case errors.Is(err, pgx.ErrNoRows):
-		return permanentError{fmt.Errorf("%s.export_state is empty, expected one row: use a new schema", s.schema)}
+		return fmt.Errorf("%s.export_state is empty, expected one row: finish its restore, or use a new schema", s.schema)
 	case err != nil:
 		return err
 	case version != formatVersion:
@@ -163,6 +166,17 @@ func (s *store) commit(
 	return conflicts, nil
 }
 
+// deleteSettledPending deletes the rows of pending that totals has. Only a restore into existing tables leaves any.
+func (s *store) deleteSettledPending(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, statementTimeout)
+	defer cancel()
+	// OFFSET prevents a hash join, which would read all of totals.
+	_, err := s.connection.Exec(ctx, fmt.Sprintf(`
+		DELETE FROM %[1]s.pending WHERE EXISTS (SELECT FROM %[1]s.totals
+			WHERE (interval_start, neighborhood) = (pending.interval_start, pending.neighborhood) OFFSET 0)`, s.schema))
+	return err
+}
+
 // selectWithoutLists returns those of totals that have no row in meter_lists, and would not contradict a stored total.
 func (s *store) selectWithoutLists(ctx context.Context, totals []client.Total) ([]client.Total, error) {
 	ctx, cancel := context.WithTimeout(ctx, statementTimeout)
@@ -191,11 +205,15 @@ func (s *store) selectWithoutLists(ctx context.Context, totals []client.Total) (
 // insertLists adds the meter lists of totals, except those that the center's retention has deleted.
 func (s *store) insertLists(ctx context.Context, totals []client.Total) error {
 	for chunk := range slices.Chunk(totals, listsPerStatement) {
+		encoded, err := json.Marshal(chunk) // An encoding error of pgx would quote the lists.
+		if err != nil {
+			return err
+		}
 		ctx, cancel := context.WithTimeout(ctx, statementTimeout)
-		_, err := s.connection.Exec(ctx, fmt.Sprintf(`
+		_, err = s.connection.Exec(ctx, fmt.Sprintf(`
 			INSERT INTO %[1]s.meter_lists SELECT * FROM json_populate_recordset(NULL::%[1]s.meter_lists, $1::json)
 			WHERE included IS NOT NULL OR missing_meters IS NOT NULL
-			ON CONFLICT DO NOTHING`, s.schema), chunk)
+			ON CONFLICT (interval_start, neighborhood) DO NOTHING`, s.schema), string(encoded))
 		cancel()
 		if err != nil {
 			return err
