@@ -10,4 +10,7 @@ A restore from the [log archive](../../log-archive.md) has every change of a fee
   The restored center then has the same input as if the old one had never settled the total, in which case it must publish it. A later correction would change a row, and a roll-up, that clients have read as final.
 - **Rejected without building it:** waiting until every replica has returned its copies. A substation that the same disaster destroyed would then block the mesh's unsettled totals,
   which are lost after 7 days. That is worse than an old feeder, which the operator avoids by repeating the grid changes, as the restore's procedure says.
+- **Considered again, without building it:** sending each replica the sites, so that the one with the reports could supply the feeder. Its earlier copies already do that, because an imported site lasts until the next outcome.
+  What is left is a change that this replica has not seen. If it was cut off from the center by then, no running machine has the change, whatever the protocol.
+  After a dismissal the copy has the right feeder, but that feeder's roll-up is final without it, so one of two final answers must change.
 - **Test.** `TestRestoreKeepsATotalThatNobodyExported` in `internal/center/ledger` and `TestOfflineBackupRestoresTheCenter` compare both fields. `TestTotalThatIsPublishedBeforeItsImportKeepsItsFeeder` shows the rest, as an expected failure.
