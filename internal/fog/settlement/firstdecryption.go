@@ -42,8 +42,7 @@ func (s *Settler) needsOtherDecryption(t *total.Total) bool {
 func (s *Settler) isWorthWaiting(t, other *total.Total) bool {
 	if c := s.mesh.Collection; !c.IsOverdue(t.Interval) {
 		// An earlier recovery is slow, as when holders lack a roster. Only a current one makes their syncs urgent.
-		return c.IsOverdue(other.Interval) && !other.IsStalled() &&
-			!other.WasFrozenBefore(t.GetCloseTime()-s.mesh.Timing.Burst())
+		return c.IsOverdue(other.Interval) && !other.WasFrozenBefore(t.GetCloseTime()-s.mesh.Timing.Burst())
 	}
 	// Silent holders may have returned with the meters of t, or may never answer for other.
 	return !other.IsStalled() || t.HasJustSealed()

@@ -48,7 +48,7 @@ func (s *Settler) updateEpochTotals(e *served.Epoch) (active []*total.Total) {
 		if n.State.IsSettled(old.Interval) {
 			old.LogTimeline()
 			e.RecordCompletion(old)
-			s.acks.Announce(e, old.Interval, old.GetReported())
+			s.acks.Announce(e, old.Interval, old.ListReceived())
 		}
 	}
 	var totals []*collection.TotalLink

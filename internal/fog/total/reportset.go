@@ -21,6 +21,9 @@ func newReportSet(enrolled slotset.Set, requiredCount int) reportSet {
 // GetReported returns the slots that have a report. The caller must not modify it.
 func (s *reportSet) GetReported() slotset.Set { return s.reported }
 
+// ListReceived also returns the slots whose report has been left out. Their meters are owed the outcome too.
+func (s *reportSet) ListReceived() slotset.Set { return slotset.Unite(s.reported, s.unusable) }
+
 // IsEnrolled reports whether the meter in slot is enrolled for the interval.
 func (s *reportSet) IsEnrolled(slot int) bool { return s.enrolled.Contains(slot) }
 

@@ -12,22 +12,36 @@ import (
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/wire"
 	"fogsum.example/fogsum/internal/sim/reports"
+	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
-// expectOneUndecodable requires that of the totals before end, and that all others are published.
-func (f *faultScript) expectOneUndecodable(end uint32) {
-	f.t.Helper()
+// checkOneUndecodable returns an error unless one of the totals before end is lost, and all others are published.
+func (f *faultScript) checkOneUndecodable(end uint32) error {
 	var lost []uint32
 	for offset := range end {
 		if id := (totalID{0, firstInterval + offset}); !f.history.isSettled(id) {
-			f.t.Errorf("total %d has no final outcome", offset)
+			return fmt.Errorf("total %d has no final outcome", offset)
 		} else if f.history.totals[id].record.Status != outcome.Published {
 			lost = append(lost, offset)
 		}
 	}
 	if len(lost) != 1 {
-		f.t.Errorf("the totals %v are lost, expected one", lost)
+		return fmt.Errorf("the totals %v are lost, expected one", lost)
 	}
+	return nil
+}
+
+func TestFaultyMeterCostsOneTotalWhileTheHoldersAreSilent(t *testing.T) {
+	runFaultScript(t, 80, func(f *faultScript) {
+		f.corruptReports(f.nonHolders[0], true, 1, 2)
+		f.discardResponses(f.holders, func(offset uint32) bool {
+			return offset > 0 && f.now < f.getCloseTime(firstInterval+2)+f.Timing.Deadline
+		})
+		f.runUntilClose(5)
+		knownbug.Expect(f.t, "current-total-joins-undecrypted-one", `totals \[1 2\] are lost`, func() error {
+			return f.checkOneUndecodable(4)
+		})
+	})
 }
 
 func TestMeterThatBecomesFaultyDuringAnOutageCostsOneTotal(t *testing.T) {
@@ -57,7 +71,9 @@ func TestMeterThatBecomesFaultyDuringAnOutageCostsOneTotal(t *testing.T) {
 					f.damageReports(f.meters[f.nonHolders[0]])
 					startOutage(f, f.getCloseTime(firstInterval+endOffset-3)+afterClose-f.now)
 					f.runUntilClose(endOffset + 1)
-					f.expectOneUndecodable(endOffset)
+					if err := f.checkOneUndecodable(endOffset); err != nil {
+						f.t.Error(err)
+					}
 				})
 			})
 		}

@@ -3,6 +3,7 @@
 | Entry | Bug |
 | --- | --- |
 | [confirmation-waits-behind-pass](confirmation-waits-behind-pass.md) | A total with wrong holders waited for the tests of all meters |
+| [dark-probation-meter-spoils-total](dark-probation-meter-spoils-total.md) | A meter on probation that went dark after its report spoiled a second total |
 | [failover-keeps-suspects](failover-keeps-suspects.md) | After a failover, a published total left every meter a suspect |
 | [follower-report-injection](follower-report-injection.md) | A follower could make later totals undecodable with invented reports |
 | [late-failure-probation](late-failure-probation.md) | A corrupt report in a late total put the healthy meters on probation |
