@@ -30,6 +30,11 @@ const FONT_FAMILY = "Inter, system-ui, sans-serif";
 
 /** @type {Map<HTMLElement, Plot>} */
 const plots = new Map();
+/**
+ * The value on the x axis at which the keyboard has left the cursor of a focused chart.
+ * @type {Map<HTMLElement, number>}
+ */
+const keyboardValues = new Map();
 
 /**
  * @param {string} name a variable of style.css
@@ -75,6 +80,8 @@ export function renderChart(container, chart) {
     hooks: {
       drawClear: [(plot) => chart.drawBackground?.(plot)],
       draw: [(plot) => drawThresholds(plot, chart.thresholds ?? [])],
+      // The axis moves with the live view, so the same pixel would be another value.
+      ready: [(plot) => moveCursor(plot, keyboardValues.get(container))],
       setCursor: [
         ({ over, cursor }) => {
           over.dataset.tooltip =
@@ -92,8 +99,12 @@ export function renderChart(container, chart) {
   // The new plot keeps the cursor, so that an open tooltip shows the new value.
   const plot = new uPlot({ ...options, cursor: { ...options.cursor, left, top } }, chart.data, container);
   plot.over.addEventListener("click", (event) => handleClick(event, plot, chart));
-  container.onkeydown = (event) => handleKey(event, plot, chart);
-  container.onblur = () => moveTooltip(null);
+  container.onkeydown = (event) => handleKey(event, container, plot, chart);
+  container.onpointermove = () => keyboardValues.delete(container);
+  container.onblur = () => {
+    keyboardValues.delete(container);
+    moveTooltip(null);
+  };
   plots.set(container, plot);
 }
 
@@ -121,10 +132,11 @@ function handleClick(event, plot, { data: [positions], selectPoint, tapPoint }) 
 /**
  * Moves the cursor with the arrow keys, Home and End, and selects its point with Enter.
  * @param {KeyboardEvent} event
+ * @param {HTMLElement} container
  * @param {Plot} plot
  * @param {Chart} chart
  */
-function handleKey(event, plot, { data: [positions], pointsPerValue = 1, selectPoint }) {
+function handleKey(event, container, plot, { data: [positions], pointsPerValue = 1, selectPoint }) {
   if (positions.length === 0 || event.altKey || event.metaKey) return;
   const lastIndex = positions.length / pointsPerValue - 1;
   const index = Math.floor((plot.cursor.idx ?? positions.length) / pointsPerValue);
@@ -133,9 +145,18 @@ function handleKey(event, plot, { data: [positions], pointsPerValue = 1, selectP
   if (nextIndex === undefined) return;
   event.preventDefault();
   const firstPoint = Math.max(0, Math.min(nextIndex, lastIndex)) * pointsPerValue;
+  keyboardValues.set(container, (positions[firstPoint] + positions[firstPoint + pointsPerValue - 1]) / 2);
+  moveCursor(plot, keyboardValues.get(container));
+}
+
+/**
+ * @param {Plot} plot
+ * @param {number | undefined} value on the x axis; undefined leaves the cursor
+ */
+function moveCursor(plot, value) {
+  if (value === undefined) return;
   const box = plot.over.getBoundingClientRect();
-  const center = plot.valToPos((positions[firstPoint] + positions[firstPoint + pointsPerValue - 1]) / 2, "x");
-  const [left, top] = [Math.max(0, center), box.height / 2];
+  const [left, top] = [Math.max(0, plot.valToPos(value, "x")), box.height / 2];
   plot.setCursor({ left, top });
   moveTooltip({ x: box.left + Math.max(1, Math.min(left, box.width - 1)), y: box.top + top });
 }

@@ -40,16 +40,23 @@ export function createElement(tag, className, ...children) {
 
 /**
  * Replaces only the children that differ, so that a refresh keeps the focus and the scroll position.
+ * If a focused control is replaced, the one with the same target gets the focus.
  * @param {HTMLElement} parent
  * @param {HTMLElement[]} children
  */
 export function updateChildren(parent, children) {
   const current = [...parent.children];
+  const focused = document.activeElement;
+  const hadFocus = focused instanceof HTMLButtonElement && parent.contains(focused);
   children.forEach((child, index) => {
     if (index >= current.length) parent.append(child);
     else if (!current[index].isEqualNode(child)) current[index].replaceWith(child);
   });
   for (const surplus of current.slice(children.length)) surplus.remove();
+  if (!hadFocus || focused.isConnected) return;
+  const target = JSON.stringify(focused.dataset);
+  const buttons = [...parent.querySelectorAll("button")];
+  buttons.find((button) => JSON.stringify(button.dataset) === target)?.focus({ preventScroll: true });
 }
 
 /**

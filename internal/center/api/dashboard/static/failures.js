@@ -77,3 +77,8 @@ export function renderFailures(failures) {
   const causes = [...new Set(failures.values())].sort().join(" ");
   showText("partial", failures.size > 0 ? `Not loaded: ${parts.join(", ")}. ${causes} The page keeps trying.` : "");
 }
+
+/** Must follow the rendering of the cards, which hide themselves if they have no rows. */
+export function showFailedCards() {
+  for (const card of document.querySelectorAll(".unavailable")) card.removeAttribute("hidden");
+}

@@ -38,15 +38,16 @@ export function renderHistory(snapshot, selectTime) {
   const markers = tappedStep
     ? [{ value: (tappedStep.interval + 0.5) * intervalSeconds, label: "", color: "text" }]
     : [];
+  const createTapHandler = (/** @type {string} */ readoutID) => (/** @type {number} */ index) => {
+    tapped = { interval: getStep(index).interval, viewKey };
+    renderHistory(snapshot, selectTime);
+    getElement(readoutID).scrollIntoView({ block: "nearest" });
+  };
   /** @type {Pick<import("./chart.js").Chart, "describePoint" | "selectPoint" | "tapPoint" | "pointsPerValue">} */
   const interactions = {
     describePoint: (index) => `${formatInterval(info, getStep(index).interval)}\n${getStep(index).description}`,
     selectPoint: (index) => selectTime(Math.ceil(getStep(index).interval * info.interval_ms)),
-    tapPoint: (index) => {
-      tapped = { interval: getStep(index).interval, viewKey };
-      renderHistory(snapshot, selectTime);
-      getElement("history-readout").scrollIntoView({ block: "nearest" });
-    },
+    tapPoint: createTapHandler("history-readout"),
     pointsPerValue: 2,
   };
   renderChart(getElement("load-chart"), {
@@ -83,7 +84,7 @@ export function renderHistory(snapshot, selectTime) {
   renderPhases(
     snapshot,
     intervals,
-    { ...interactions, data: [times], xAxis, thresholds: markers },
+    { ...interactions, tapPoint: createTapHandler("phase-readout"), data: [times], xAxis, thresholds: markers },
     selectedStep?.interval,
   );
   renderTitle(snapshot, steps);

@@ -5,7 +5,7 @@ import { renderAttention, renderFindings } from "./attention.js";
 import { filterInput, renderCollectors } from "./collectors.js";
 import { renderDropout, renderLatency } from "./distributions.js";
 import { getElement, showText, updateChildren } from "./dom.js";
-import { renderFailures } from "./failures.js";
+import { renderFailures, showFailedCards } from "./failures.js";
 import { renderFeeders } from "./feeders.js";
 import { renderFleetGrid, renderSummary } from "./fleet.js";
 import { renderFogNodes } from "./fog.js";
@@ -23,6 +23,8 @@ import { pushView, RANGE_CHOICES, readView } from "./view.js";
 /** @typedef {import("./snapshot.js").Snapshot} Snapshot */
 
 const REFRESH_DELAY_MS = 2000;
+/** The duration of a refresh from which the page is marked as stale. It exceeds the wait for a single part. */
+const STALE_TIMEOUT_MS = 7000;
 
 /** @type {Snapshot | undefined} */
 let snapshot;
@@ -80,6 +82,7 @@ function renderSnapshot(current, previous) {
   renderFogNodes(info, directory, current.fogNodes);
   renderCollectors(current.collectors);
   renderFindings(directory, current.findings ?? []);
+  showFailedCards();
   getElement("findings-note").hidden = info.scopes.includes("meters");
   refreshTooltip();
 }
@@ -107,8 +110,13 @@ function reportFailure(error) {
     signOut(describeFailure(error));
     return;
   }
+  markStale(describeFailure(error));
+}
+
+/** @param {string} cause */
+function markStale(cause) {
   const age = snapshot ? ` The data below is from ${new Date(snapshot.info.now).toLocaleString()}.` : "";
-  renderFrame(`${describeFailure(error)} The page keeps trying.${age}`);
+  renderFrame(`${cause} The page keeps trying.${age}`);
 }
 
 /** @param {string} errorMessage */
@@ -133,6 +141,10 @@ async function startRefreshing() {
       () => requestAnimationFrame(() => refreshNumber === refreshCount && startRefreshing()),
       REFRESH_DELAY_MS,
     );
+  const staleTimer = setTimeout(
+    () => refreshNumber === refreshCount && markStale("The center has not answered yet."),
+    STALE_TIMEOUT_MS,
+  );
   await fetchSnapshot(readView(), previous)
     .then(
       (current) => {
@@ -144,7 +156,10 @@ async function startRefreshing() {
       },
       (error) => refreshNumber === refreshCount && reportFailure(error),
     )
-    .finally(scheduleRefresh);
+    .finally(() => {
+      clearTimeout(staleTimer);
+      scheduleRefresh();
+    });
 }
 
 /**

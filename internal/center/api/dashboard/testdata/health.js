@@ -103,6 +103,7 @@ describe("health", () => {
       await page.route(`**/v1/${path}*`, (route) => route.fulfill({ status: 500 }));
       await page.reload();
       await waitForText(page, `#${cardID} .failure`, "its state is unknown");
+      assert.equal(await page.getAttribute(`#${cardID}`, "hidden"), null);
       await waitForText(page, "#partial", /^Not loaded: [a-z ]+\. The center could not answer/);
       assert.equal(await page.isVisible(path === "totals" ? "#load-chart canvas" : "#fleet-grid"), true);
       if (path === "overdue") await waitForText(page, "#summary", "Overdue now–");
@@ -127,6 +128,61 @@ describe("health", () => {
     await heldRoutes[0].continue();
     await page.locator("#partial").waitFor({ state: "hidden" });
   });
+
+  testPage("marks its data as stale while the center hangs", FLEET_URL, async (page) => {
+    await waitForText(page, "#summary", "Net load");
+    /** @type {import("playwright-core").Route[]} */
+    const heldRoutes = [];
+    await page.route("**/v1/info*", (route) => void heldRoutes.push(route));
+    await waitForText(page, "#error", /^The center has not answered yet.*The data below is from/);
+    await heldRoutes[0].continue();
+    await page.locator("#error").waitFor({ state: "hidden" });
+  });
+
+  testPage("keeps the focus on a feeder whose tile changes and moves", FLEET_URL, async (page) => {
+    await page.focus('.feeder[data-name="f3"]');
+    const load = { state: "high", load_kw: 90, rating_kw: 100, loading_percent: 90, incomplete_count: 0 };
+    await replaceRows(page, "feeders", [
+      { ...load, feeder: "f2" },
+      { ...load, feeder: "f3" },
+    ]);
+    await waitForText(page, "#feeder-legend", /^2 high$/);
+    await page.keyboard.press("Enter");
+    await waitForText(page, "#history-title", "feeder f3");
+  });
+
+  testPage("keeps the keyboard's cursor on its interval when the curve moves", FLEET_URL, async (page) => {
+    await waitForText(page, "#history-note", "Of 96 intervals");
+    await page.focus("#load-chart");
+    for (const key of ["End", "ArrowLeft", "ArrowLeft"]) await page.keyboard.press(key);
+    await page.route("**/v1/info*", async (route) => {
+      const info = await (await route.fetch()).json();
+      await route.fulfill({ json: { ...info, now: new Date(Date.parse(info.now) - info.interval_ms).toISOString() } });
+    });
+    await waitForText(page, "#history-note", "Of 95 intervals");
+    await page.keyboard.press("Enter");
+    await waitForText(page, "#interval-label", /18:45\s–\s19:00/);
+  });
+
+  testPage(
+    "shows a tapped value whole, and both arrows in one row, on a small phone",
+    FLEET_URL,
+    async (page) => {
+      await page.click('.cell[data-name="n9"]');
+      await waitForText(page, "#phase-readout", "Imbalance");
+      await page.locator("#load-chart").evaluate((chart) => chart.scrollIntoView({ block: "end" }));
+      await page.tap("#load-chart .u-over");
+      await page.getByRole("button", { name: "Go to this time" }).waitFor();
+      await saveScreenshot(page, "tapped");
+      await checkOnScreen(page, "#history-readout");
+      await page.locator("#phase-chart").evaluate((chart) => chart.scrollIntoView({ block: "end" }));
+      await page.tap("#phase-chart .u-over");
+      await checkOnScreen(page, "#phase-readout");
+      const [previous, next] = await Promise.all(["#previous", "#next"].map((id) => page.locator(id).boundingBox()));
+      assert.equal(previous?.y, next?.y);
+    },
+    { ...PHONE, viewport: { width: PHONE.viewport.width, height: 664 }, timezoneId: "Australia/Adelaide" },
+  );
 
   testPage("asks for no sign-in after a reload during an outage", FLEET_URL, async (page) => {
     await waitForText(page, "#summary", "Net load");
