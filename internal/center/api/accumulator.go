@@ -45,6 +45,10 @@ type accumulator struct {
 type group struct {
 	// key is the neighborhood's ID, or the name of the feeder or substation.
 	key string
+	// siteKeys are the keys that its spans have, which are several for a renamed feeder.
+	siteKeys []string
+	// namedUntil is the end of the span from which a feeder has its name in the current period.
+	namedUntil uint32
 	// names has the fields of a roll-up that say whose it is.
 	names client.Rollup
 	// isNamed means that the filter names one of its spans in the period.
@@ -86,15 +90,23 @@ type gapPosition struct {
 	end   uint32
 }
 
-func newAccumulator(spans []span, groupBy string, periods calendar) *accumulator {
+// newAccumulator gives each of feeders one group for all its names.
+func newAccumulator(spans []span, groupBy string, periods calendar, feeders site.Feeders) *accumulator {
 	a := &accumulator{periods: periods, groupBy: groupBy, memberships: make([]membership, len(spans))}
 	groupByKey, isBoundary := map[string]*group{}, map[uint32]bool{}
 	for index := range spans {
 		s := &spans[index]
-		key := getGroupKey(groupBy, s.neighborhood, s.site)
+		siteKey := getGroupKey(groupBy, s.neighborhood, s.site)
+		key := siteKey
+		if groupBy == "feeder" {
+			key = feeders.GetCurrentName(siteKey)
+		}
 		if groupByKey[key] == nil {
 			groupByKey[key] = &group{key: key}
 			a.groups = append(a.groups, groupByKey[key])
+		}
+		if g := groupByKey[key]; !slices.Contains(g.siteKeys, siteKey) {
+			g.siteKeys = append(g.siteKeys, siteKey)
 		}
 		m := membership{span: s, group: groupByKey[key], neighborhoodID: s.neighborhood.ID, latestGap: &gapPosition{}}
 		if index > 0 && spans[index-1].neighborhood == s.neighborhood && a.memberships[index-1].group == m.group {
@@ -135,7 +147,7 @@ func (a *accumulator) beginPeriod(interval uint32) {
 		return // The spans are those of the previous period. A year has 8,760 hours, and a fleet 48,000 spans.
 	}
 	for _, g := range a.groups {
-		g.names, g.isNamed = client.Rollup{}, false
+		g.names, g.isNamed, g.namedUntil = client.Rollup{}, false, 0
 	}
 	for index := range a.memberships {
 		if m := &a.memberships[index]; m.from < a.to && a.from < m.to {
@@ -147,14 +159,16 @@ func (a *accumulator) beginPeriod(interval uint32) {
 }
 
 // nameGroup is called in order of time, so a neighborhood's roll-up has the last
-// site of its period.
+// site of its period. A feeder's has the last name of its period.
 func (a *accumulator) nameGroup(m *membership) {
 	switch rollup := &m.group.names; a.groupBy {
 	case "neighborhood":
 		rollup.Neighborhood, rollup.Name = m.neighborhood.ID, m.site.Name
 		rollup.Feeder, rollup.Substation = m.site.Feeder, m.site.Substation
 	case "feeder":
-		rollup.Feeder = m.site.Feeder
+		if end := min(m.to, a.to); end > m.group.namedUntil {
+			rollup.Feeder, m.group.namedUntil = m.site.Feeder, end
+		}
 	case "substation":
 		rollup.Substation = m.site.Substation
 	}

@@ -33,7 +33,7 @@ func (s *server) serveFeeders(c *call) error {
 			}
 		}
 	}
-	sums := newAccumulator(selected.spans, "feeder", calendar{s.timing, "interval", time.UTC})
+	sums := newAccumulator(selected.spans, "feeder", calendar{s.timing, "interval", time.UTC}, nil)
 	sums.omitMissing = true
 	scan, err := s.newRollupScan(c, selected, sums, math.MaxInt)
 	if err != nil {

@@ -85,6 +85,9 @@ func (s *server) serveFindings(c *call) error {
 		if slices.Contains(c.token.Scopes, ScopeMeters) {
 			row.Meters = finding.MeterIds
 		}
+		if finding.Kind == "feeder_overload" && !slices.Contains(c.token.Scopes, ScopeTotals) {
+			row.Detail = "Its load exceeds its rating." // The load of a feeder with one neighborhood is a total.
+		}
 		return row
 	})
 }

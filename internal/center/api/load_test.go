@@ -6,11 +6,13 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"fogsum.example/fogsum/client"
+	"fogsum.example/fogsum/internal/center/api"
 	"fogsum.example/fogsum/internal/center/api/apitest"
 	"fogsum.example/fogsum/internal/center/site"
 	"fogsum.example/fogsum/internal/protocol/deployment"
@@ -191,4 +193,42 @@ func TestFeederLoadWaitsForTheDeadlineOfItsOwnMeshes(t *testing.T) {
 			t.Errorf("the loads are\n%s\nexpected %q", rows, expected)
 		}
 	}
+}
+
+func TestRenameSplitsNoRollup(t *testing.T) {
+	for seed := range uint64(10) {
+		state, _ := newRandomState(seed)
+		exportRollups := func() string {
+			var output bytes.Buffer
+			apitest.RequireNoError(t, apitest.StartCluster(t, 1, state).Client.ExportRollups(t.Context(),
+				client.Query{From: firstStart, GroupBy: "feeder", Feeders: []string{"f0"}, Period: "day"}, "csv", &output))
+			return output.String()
+		}
+		expected := strings.ReplaceAll(exportRollups(), ",f0,", ",east,")
+		state.Feeders = site.IndexFeeders([]*rpc.Feeder{{Names: []string{"f0", "east"}}}).
+			WithDatedName("east", firstInterval+2)
+		state.Neighborhoods = slices.Clone(state.Neighborhoods)
+		for index, neighborhood := range state.Neighborhoods {
+			var changes []*rpc.SiteChange
+			for _, s := range neighborhood.Sites {
+				changes = append(changes, &rpc.SiteChange{
+					FirstInterval: s.FirstInterval, Name: s.Name, Feeder: s.Feeder, Substation: s.Substation,
+				})
+			}
+			state.Neighborhoods[index].Sites = site.BuildHistory(state.Feeders.ResolveNames(changes, 0))
+		}
+		if actual := exportRollups(); actual != expected || !strings.Contains(actual, ",east,") {
+			t.Errorf("seed %d: after the rename the roll-ups are\n%s\nexpected\n%s", seed, actual, expected)
+		}
+	}
+}
+
+func TestOverloadFindingShowsItsLoadOnlyWithTheScopeTotals(t *testing.T) {
+	state := newFeederState()
+	state.Findings = []*rpc.Finding{{Kind: "feeder_overload", Subject: "feeder f0", Detail: "110.0 kW"}}
+	state.Tokens = append(state.Tokens,
+		&rpc.Token{Name: "health", Hash: api.HashToken("health"), Scopes: []string{api.ScopeHealth}})
+	cluster := apitest.StartCluster(t, 1, state)
+	checkResponse(t, cluster, apitest.Token, "/v1/findings", http.StatusOK, `"detail":"110.0 kW"`)
+	checkResponse(t, cluster, "health", "/v1/findings", http.StatusOK, `"detail":"Its load exceeds its rating."`)
 }

@@ -48,7 +48,7 @@ func (s *server) serveRollups(c *call) error {
 				groupBy)
 		}
 	}
-	sums := newAccumulator(selected.spans, groupBy, periods)
+	sums := newAccumulator(selected.spans, groupBy, periods, s.Store.GetFeeders())
 	sums.omitMissing, sums.earliestChange = withMissing == "false", selected.earliestChange
 	sums.heldFrom, sums.heldBefore, sums.openInterval = heldFrom, heldBefore, openInterval
 	if sums.splitBy, err = partition.ParseKind(splitName); err != nil {

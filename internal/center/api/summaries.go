@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"slices"
 
+	"fogsum.example/fogsum/internal/center/keyvalue"
 	"fogsum.example/fogsum/internal/center/segment/summary"
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/protocol/partition"
@@ -125,23 +126,35 @@ func (r *rollupScan) readPart(part summary.Part, summarized *summarizedRange) (e
 	}
 	defer func() { err = errors.Join(err, records.Close()) }()
 	for _, g := range r.groupsByKey { // In the order of the records, which share blocks.
-		stored := summary.Group{Kind: groupKinds[r.sums.groupBy], Name: g.key}
-		for _, kind := range slices.Compact([]partition.Kind{partition.None, r.sums.splitBy}) {
-			list, err := summary.ReadSeries(records, stored, kind)
-			if err != nil {
+		for _, key := range g.siteKeys {
+			if err := r.readGroup(records, g, key, part.Cells.From, summarized); err != nil {
 				return err
 			}
-			for _, series := range list {
-				summarized.series = append(summarized.series, groupSeries{series, g})
-			}
 		}
-		if !r.sums.omitMissing {
-			gaps, err := summary.ReadWithheld(records, stored, part.Cells.From)
-			if err != nil {
-				return err
-			}
-			summarized.withheld = append(summarized.withheld, gaps...)
+	}
+	return nil
+}
+
+// readGroup adds to summarized what records, which begin with the interval from, have under one key of g.
+func (r *rollupScan) readGroup(
+	records keyvalue.Reader, g *group, key string, from uint32, summarized *summarizedRange,
+) error {
+	stored := summary.Group{Kind: groupKinds[r.sums.groupBy], Name: key}
+	for _, kind := range slices.Compact([]partition.Kind{partition.None, r.sums.splitBy}) {
+		list, err := summary.ReadSeries(records, stored, kind)
+		if err != nil {
+			return err
 		}
+		for _, series := range list {
+			summarized.series = append(summarized.series, groupSeries{series, g})
+		}
+	}
+	if !r.sums.omitMissing {
+		gaps, err := summary.ReadWithheld(records, stored, from)
+		if err != nil {
+			return err
+		}
+		summarized.withheld = append(summarized.withheld, gaps...)
 	}
 	return nil
 }

@@ -7,15 +7,21 @@ type Throughput struct {
 	// PeakRate is in reports per second, over the busiest sample.
 	PeakRate float64
 
-	sampleStart time.Duration
-	sampleCount int
+	sampleStart, lastReportAt time.Duration
+	sampleCount               int
 }
 
-// addReport begins a sample with the first report after the previous one has lasted for samplePeriod.
+// addReport begins a sample with the first report after the previous one has lasted for samplePeriod. The reports
+// that a delayed leader reads at once have arrived since its previous read, so the sample then begins with that.
 func (t *Throughput) addReport(now, samplePeriod time.Duration) {
 	if t.sampleCount == 0 || now-t.sampleStart >= samplePeriod {
-		t.sampleStart, t.sampleCount = now, 0
+		t.sampleStart = now
+		if t.sampleCount > 0 && now-t.lastReportAt < samplePeriod {
+			t.sampleStart = t.lastReportAt
+		}
+		t.sampleCount = 0
 	}
+	t.lastReportAt = now
 	t.sampleCount++
 	t.PeakRate = max(t.PeakRate, float64(t.sampleCount)/samplePeriod.Seconds())
 }

@@ -15,7 +15,13 @@ import (
 
 const ratingHeaderPattern = `(feeder)?(rating|rated(power)?|capacity|limit|max(imum)?(load|power)?)`
 
+// maxShortYearLead is the number of years up to which a year of two digits can only mean the future. A feeder's rating
+// can date from the last century.
+const maxShortYearLead = 5
+
 var (
+	// fullYear ignores the digits of a time and its offset.
+	fullYear = regexp.MustCompile(`^[^:+]*\d{4}`)
 	// wattsByRatingColumn has the unit of each column that can hold the rating.
 	wattsByRatingColumn = map[string]float64{"rating_kw": 1e3, "rating_mw": 1e6}
 	otherUnitHeaders    = regexp.MustCompile(`^(` + ratingHeaderPattern + `)?(kva|mva|a|amps?|amperes?|ampacity)$`)
@@ -91,6 +97,11 @@ func parseRating(row table.Row, location *time.Location) (rating Rating, err err
 	if row.Text("from") != "" {
 		if rating.From, err = row.ParseTime("from", location); err != nil {
 			return rating, err
+		}
+		year := rating.From.In(location).Year()
+		if year > time.Now().Year()+maxShortYearLead && !fullYear.MatchString(row.Text("from")) {
+			return rating, row.Errorf("from is %q, which can be in %d or %d; write the year with four digits",
+				row.Text("from"), year-100, year)
 		}
 	}
 	rating.Watts, err = parseRatingWatts(row)

@@ -41,20 +41,22 @@ func TestRatingsAreReadAsSpreadsheetsSaveThem(t *testing.T) {
 
 func TestAmbiguousRatingIsRefusedWithItsCause(t *testing.T) {
 	for content, expectedError := range map[string]string{
-		"feeder,rating\nf1,500\n":                    "it has no unit",
-		"feeder,Rating (kVA)\nf1,500\n":              "compared with active power",
-		"feeder,amps\nf1,500\n":                      "compared with active power",
-		"feeder,rating_kw,until\nf1,5,2028-01-01\n":  `unknown column "until"`,
-		"feeder,rating_kw,rating_mw\nf1,500,1\n":     "exactly one of the columns",
-		"feeder,rating_kw\nf1,\n":                    "row 2: expected a value",
-		"feeder,rating_kw\nf1,0\n":                   "expected from 1 W to 1 GW",
-		"feeder,rating_mw\nf1,5000\n":                "expected from 1 W to 1 GW",
-		"feeder;rating_kw\nf1;1,250\n":               "can mean 1250 or 1.25",
-		"feeder,rating_kw,notes\nf1,1,250\n":         "one number with a comma",
-		"feeder,rating_kw,from\nf1,500,01/02/2027\n": "the date can mean",
-		"feeder,rating_kw\n,500\n":                   "feeder is missing",
-		"feeder,rating_kw\n":                         "has no rows",
-		"feeder,rating_kw\nf1,high\nf2,5\nf3,-5\n":   "row 4",
+		"feeder,rating\nf1,500\n":                              "it has no unit",
+		"feeder,Rating (kVA)\nf1,500\n":                        "compared with active power",
+		"feeder,amps\nf1,500\n":                                "compared with active power",
+		"feeder,rating_kw,until\nf1,5,2028-01-01\n":            `unknown column "until"`,
+		"feeder,rating_kw,rating_mw\nf1,500,1\n":               "exactly one of the columns",
+		"feeder,rating_kw\nf1,\n":                              "row 2: expected a value",
+		"feeder,rating_kw\nf1,0\n":                             "expected from 1 W to 1 GW",
+		"feeder,rating_mw\nf1,5000\n":                          "expected from 1 W to 1 GW",
+		"feeder;rating_kw\nf1;1,250\n":                         "can mean 1250 or 1.25",
+		"feeder,rating_kw,notes\nf1,1,250\n":                   "one number with a comma",
+		"feeder,rating_kw,from\nf1,500,01/02/2027\n":           "the date can mean",
+		"feeder,rating_kw,from\nf1,500,24.12.68\n":             "can be in 1968 or 2068",
+		"feeder,rating_kw,from\nf1,500,1-Mar-67 10:00 +0100\n": "can be in 1967 or 2067",
+		"feeder,rating_kw\n,500\n":                             "feeder is missing",
+		"feeder,rating_kw\n":                                   "has no rows",
+		"feeder,rating_kw\nf1,high\nf2,5\nf3,-5\n":             "row 4",
 	} {
 		if _, err := readRatingsText(t, content); !strings.Contains(fmt.Sprint(err), expectedError) {
 			t.Errorf("%q gave the error %v, expected %q", content, err, expectedError)
