@@ -3,9 +3,14 @@ package client
 import (
 	"errors"
 	"fmt"
+	"math"
 
 	"fogsum.example/fogsum/internal/protocol/outcome"
 )
+
+// powerFactorTolerance covers a float parser that is off in the last digit, as that of pandas is. The signed energies
+// determine the power factor to four decimals.
+const powerFactorTolerance = 1e-12
 
 func (t *Total) hasReactiveFields() bool {
 	return t.TotalVarh != nil || t.PowerFactor != nil || t.ReactiveSignature != ""
@@ -21,7 +26,7 @@ func convertReactive(total *Total) (result outcome.Reactive, err error) {
 	expected, isDefined := outcome.ComputePowerFactor(*total.TotalWh, *total.TotalVarh)
 	if total.PowerFactor != nil && !isDefined {
 		return result, fmt.Errorf("power_factor is %g, expected none for 0 Wh and 0 varh", *total.PowerFactor)
-	} else if total.PowerFactor != nil && *total.PowerFactor != expected {
+	} else if total.PowerFactor != nil && !(math.Abs(*total.PowerFactor-expected) <= powerFactorTolerance) {
 		return result, fmt.Errorf("power_factor is %g, expected %g", *total.PowerFactor, expected)
 	}
 	result = outcome.Reactive{IsPresent: true, TotalVarh: *total.TotalVarh}

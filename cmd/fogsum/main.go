@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"fogsum.example/fogsum/cmd/internal/cli"
 	"fogsum.example/fogsum/internal/platform/telemetry"
 )
 
@@ -45,7 +46,7 @@ func ignoreBrokenPipes() { signal.Ignore(syscall.SIGPIPE) }
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := rootCommand.ExecuteContext(ctx)
+	err := cli.Execute(ctx, rootCommand)
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "fogsum:", err)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -35,6 +36,16 @@ func newTokenCreateCommand() *cobra.Command {
 			return err
 		}
 		token, err := call.client.CreateToken(call.Context(), call.arguments[0], *scopes, validity)
-		return call.confirmf(err, "%s", token)
+		if err != nil {
+			return err
+		}
+		ignoreBrokenPipes()
+		if _, err := fmt.Fprintln(call.OutOrStdout(), token); err != nil { // Nobody has the token.
+			if revocationErr := call.client.RevokeToken(call.Context(), call.arguments[0]); revocationErr != nil {
+				return fmt.Errorf("the token cannot be printed (%w), so run fogsum token revoke: %w", err, revocationErr)
+			}
+			return fmt.Errorf("the token cannot be printed, and is revoked again: %w", err)
+		}
+		return nil
 	})
 }

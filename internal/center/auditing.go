@@ -313,6 +313,9 @@ func (s *adminServer) ListAudit(
 		if err = s.getState().RequireVersion(clusterversion.V5, "the audit log"); err == nil {
 			response, err = ledger.ReadAudit(s.getReader(), request)
 		}
+		for _, record := range response.GetRecords() {
+			audit.ShortenRecord(record)
+		}
 		return err
 	})
 	return response, err

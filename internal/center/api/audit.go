@@ -64,6 +64,14 @@ func (s *server) recordDisclosure(c *call, path string) error {
 			}
 		}
 	}
+	if from, to, isOutside := s.findCursorRange(c); isOutside {
+		for _, value := range []string{
+			audit.FormatValue("cursor_from", from.Format(time.RFC3339)),
+			audit.FormatValue("cursor_to", to.Format(time.RFC3339)),
+		} {
+			event.Values, subject = append(event.Values, value), append(subject, value)
+		}
+	}
 	ctx, cancel := context.WithTimeout(c.ctx, barrierTimeout)
 	defer cancel()
 	if err := s.Store.RecordRead(ctx, event.BuildReadRecord(subject)); err != nil {
@@ -71,4 +79,15 @@ func (s *server) recordDisclosure(c *call, path string) error {
 			"this center node cannot record the read in the audit log: %v", err)
 	}
 	return nil
+}
+
+// findCursorRange returns the range of a page cursor, which replaces the parameters from and to, if it exceeds theirs.
+func (s *server) findCursorRange(c *call) (from, to time.Time, isOutside bool) {
+	var cursor pageCursor
+	if hasCursor, err := c.parseCursor(pageCursorPrefix, &cursor); !hasCursor || err != nil {
+		return from, to, false
+	}
+	first, end, err := s.parseRange(c, s.getOpenInterval())
+	return s.timing.StartTime(cursor.Interval).UTC(), s.timing.StartTime(cursor.To).UTC(),
+		err == nil && (cursor.Interval < first || cursor.To > end)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -72,5 +73,21 @@ func TestPollsShareAKeyAndOtherQueriesDoNot(t *testing.T) {
 			t.Errorf("%s and %s have the records %v, expected a shared key: %t", c.first, c.second,
 				reads[len(reads)-2:], c.isShared)
 		}
+	}
+}
+
+func TestCursorOfAnotherQueryHasItsOwnRecord(t *testing.T) {
+	cluster := apitest.StartCluster(t, 1, newSampleState())
+	const own = "/v1/totals?included=true&limit=1&from=2027-01-04T00:00:00Z&to=2027-01-04T01:00:00Z"
+	const other = "/v1/totals?included=true&from=2001-01-01T00:00:00Z&to=2001-01-01T01:00:00Z"
+	_, body := sendRequest(t, cluster, apitest.Token, own)
+	cursor := regexp.MustCompile(`p1\.[\w-]+`).FindString(body)
+	for _, target := range []string{own + "&cursor=" + cursor, other, other + "&cursor=" + cursor} {
+		sendRequest(t, cluster, apitest.Token, target)
+	}
+	reads := cluster.Stores[0].GetState().Reads
+	if !bytes.Equal(reads[0].ReadKey, reads[1].ReadKey) || bytes.Equal(reads[2].ReadKey, reads[3].ReadKey) ||
+		!slices.Contains(reads[3].Values, "cursor_from=2027-01-04T00:00:00Z") {
+		t.Errorf("the records are %v, expected a new key and the cursor's range only in the last", reads)
 	}
 }

@@ -102,13 +102,18 @@ func (c *call) Write(data []byte) (int, error) {
 	}
 	c.lease.releaseWorker()
 	controller := http.NewResponseController(c.response)
-	deadlineErr := controller.SetWriteDeadline(time.Now().Add(writeTimeout))
-	byteCount, err := c.response.Write(data)
-	// With HTTP/2, a deadline would end the response even while no write is in progress.
-	if err = errors.Join(deadlineErr, err, controller.Flush(), controller.SetWriteDeadline(time.Time{})); err != nil {
-		return byteCount, errors.Join(errClientClosed, err)
+	// The buffer passes a large row through whole, and writeTimeout is for writeSize bytes.
+	for byteCount := 0; ; {
+		deadlineErr := controller.SetWriteDeadline(time.Now().Add(writeTimeout))
+		partSize, err := c.response.Write(data[byteCount:min(byteCount+writeSize, len(data))])
+		// With HTTP/2, a deadline would end the response even while no write is in progress.
+		err = errors.Join(deadlineErr, err, controller.Flush(), controller.SetWriteDeadline(time.Time{}))
+		if byteCount += partSize; err != nil {
+			return byteCount, errors.Join(errClientClosed, err)
+		} else if byteCount == len(data) {
+			return byteCount, c.lease.acquireWorker(c.ctx)
+		}
 	}
-	return byteCount, c.lease.acquireWorker(c.ctx)
 }
 
 // sendBody sends status 200 at once, so that the client does not hedge a long

@@ -45,3 +45,22 @@ func TestCallHoldsAWorkerOrADeadlineButNeverBoth(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestEachPartOfALargeRowHasItsOwnDeadline(t *testing.T) {
+	lease, err := newPool(maxQueries, nil).acquireLease("test")
+	if err != nil {
+		t.Fatal(err)
+	}
+	response, sentSize := &observedResponse{ResponseRecorder: httptest.NewRecorder()}, 0
+	response.checkState = func() {
+		if partSize := response.Body.Len() - sentSize; partSize > writeSize {
+			t.Errorf("one deadline is for %d bytes, expected at most %d", partSize, writeSize)
+		}
+		sentSize = response.Body.Len()
+	}
+	c := &call{ctx: t.Context(), response: response, lease: lease}
+	if byteCount, err := c.Write(make([]byte, 3*writeSize+1)); err != nil || byteCount != 3*writeSize+1 ||
+		sentSize != byteCount {
+		t.Errorf("the write returned %d and %v, and sent %d bytes", byteCount, err, sentSize)
+	}
+}

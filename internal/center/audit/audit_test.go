@@ -13,7 +13,9 @@ import (
 
 	"fogsum.example/fogsum/internal/center/audit"
 	"fogsum.example/fogsum/internal/center/centertest"
+	"fogsum.example/fogsum/internal/crypto/scheme/schemetest"
 	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/roster"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
@@ -76,5 +78,49 @@ func TestLargeChangeKeepsEveryValueAndALargeReadItsKey(t *testing.T) {
 	if !slices.Equal(values, event.Values) || read.Values[len(read.Values)-1] != "omitted_value_count=49900" ||
 		bytes.Equal(read.ReadKey, other.ReadKey) {
 		t.Errorf("the change has %d values and the read %d, expected all and 101", len(values), len(read.Values))
+	}
+}
+
+func TestOneLargeValueIsSplitAndAStoredOneIsCut(t *testing.T) {
+	change := &rpc.FeederChange{Name: "feeder-1"}
+	for index := range uint32(200_000) {
+		change.Ratings = append(change.Ratings, &rpc.FeederRating{FirstInterval: index + 1, Watts: 2_000_000})
+	}
+	event := audit.Event{Values: describer.ListValues(&rpc.ApplyRequest{FeederChanges: []*rpc.FeederChange{change}})}
+	var parts []string
+	for _, record := range event.BuildRecords() {
+		if parts = append(parts, record.Values...); proto.Size(record) > 140_000 {
+			t.Fatalf("a record has %d bytes, expected at most 140,000", proto.Size(record))
+		}
+	}
+	if strings.ReplaceAll(strings.Join(parts, " "), "continued=", "") != event.Values[0] {
+		t.Errorf("the %d parts differ from the value", len(parts))
+	}
+	stored := &rpc.AuditRecord{Values: event.Values}
+	audit.ShortenRecord(stored)
+	if proto.Size(stored) > 5<<20 || !strings.Contains(stored.Values[0], " omitted_byte_count=") {
+		t.Errorf("the listed record has %d bytes, expected at most 5 MiB and the omitted count", proto.Size(stored))
+	}
+}
+
+func TestReadKeepsItsRangeBehindAnyFilter(t *testing.T) {
+	for filterCount, expectedCount := range map[int]int{4800: 4801, 50_000: 101} {
+		event := audit.Event{Values: append(slices.Repeat([]string{"feeder=feeder-1"}, filterCount), "from=2027")}
+		if values := event.BuildReadRecord(nil).Values; len(values) != expectedCount ||
+			!slices.Contains(values, "from=2027") {
+			t.Errorf("%d feeders give %d values, expected %d with the range", filterCount, len(values), expectedCount)
+		}
+	}
+}
+
+func TestAmendmentHasItsOwnStartAndSize(t *testing.T) {
+	fleet, spec := centertest.NewFleet(), centertest.NewSpec(0, 60)
+	amended := fleet.SignAmendment(schemetest.Must(roster.Parse(fleet.SignRoster(spec))), roster.Amendment{
+		Interval: 120, IssuedInterval: 110, Add: []roster.Member{centertest.NewMember("new")},
+		Remove: []string{spec.Members[0].ID, spec.Members[1].ID},
+	})
+	expected := "rosters={neighborhood=elm epoch=1 version=2 first_interval=1970-01-02T06:00:00Z member_count=59}"
+	if values := describer.ListValues(&rpc.ApplyRequest{Rosters: [][]byte{amended}}); values[0] != expected {
+		t.Errorf("the value is %s, expected %s", values[0], expected)
 	}
 }

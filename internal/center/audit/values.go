@@ -148,13 +148,13 @@ func (d Describer) formatBytes(field protoreflect.FullName, data []byte) string 
 		return hex.EncodeToString(data)
 	case "fogsum.v1.ApplyRequest.rosters":
 		// The ledger keeps each roster, and rejects a change with an invalid one.
-		header, _, err := roster.CutSignedHeader(data)
+		r, err := roster.Parse(data)
 		if err != nil {
 			return "invalid"
 		}
 		return fmt.Sprintf("{neighborhood=%s epoch=%d version=%d first_interval=%s member_count=%d}",
-			d.formatNeighborhood(header.Neighborhood), header.Epoch, header.Version,
-			d.formatInterval(header.FirstInterval), header.MemberCount)
+			d.formatNeighborhood(r.Neighborhood), r.Epoch, r.Version,
+			d.formatInterval(r.FindLastChange()), len(r.ListRemainingMembers()))
 	}
 	return ""
 }

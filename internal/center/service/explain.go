@@ -222,7 +222,14 @@ func describeCause(state *ledger.State, group *ledger.Group, record *ledger.Reco
 	case r == nil:
 		return ""
 	case record.Reason == outcome.ReasonRecovering:
-		return fmt.Sprintf("%d of the %d holders must answer.", r.Threshold, r.CommitteeSize)
+		holderCount := 0
+		for _, slot := range r.Committee {
+			if r.IsEnrolled(slot, record.Interval) {
+				holderCount++
+			}
+		}
+		return fmt.Sprintf("%d of the %d holders must answer.", roster.CountRequiredAnswers(r.Threshold, holderCount),
+			holderCount)
 	default:
 		return describeCounts(record, &r.Header)
 	}

@@ -2,6 +2,7 @@ package service_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"fogsum.example/fogsum/internal/center/centertest"
@@ -28,5 +29,15 @@ func TestExplainCallsNoIntervalOutsideALifetimePending(t *testing.T) {
 		if actual := fmt.Sprint(response.Status, " ", response.Reason, " ", response.Final); actual != step.expected {
 			t.Errorf("%+v: the explanation is %q", step, actual)
 		}
+	}
+}
+
+func TestExplainNamesEveryHolderThatARecoveryNeeds(t *testing.T) {
+	c := newServingCenter(12)
+	freeze, _ := c.BuildInterval(0, 0, 100, schemetest.NewSlotRange(0, 12))
+	centertest.RequireOK(c.RunOperation(0, 0, freeze))
+	expected := fmt.Sprintf("%d of the 12 holders must answer.", c.ReadLatestRoster(0).Threshold+1)
+	if detail := schemetest.Must(c.Explain(c.Store, "n0", 100, c.Now)).Detail; !strings.Contains(detail, expected) {
+		t.Errorf("the detail is %q, expected %q", detail, expected)
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"fogsum.example/fogsum/internal/crypto/scheme"
 	"fogsum.example/fogsum/internal/protocol/deployment"
+	"fogsum.example/fogsum/internal/protocol/roster"
 )
 
 // Holder is a member of the committee that may be asked.
@@ -101,9 +102,8 @@ func (s *Session) search() *Attempt {
 	return nil
 }
 
-// countRequired exceeds the threshold if there is a spare holder, so that no single holder can shift a total.
 func (s *Session) countRequired(holderCount int) int {
-	return min(max(holderCount, s.config.Threshold), s.config.Threshold+1)
+	return roster.CountRequiredAnswers(s.config.Threshold, holderCount)
 }
 
 // unmask returns nil if a response is malformed.

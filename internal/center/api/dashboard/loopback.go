@@ -2,6 +2,8 @@ package dashboard
 
 import (
 	"context"
+	"crypto/rand"
+	"crypto/subtle"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -19,7 +21,8 @@ const headerTimeout = 10 * time.Second
 
 // ServeLoopback serves the dashboard over plain HTTP until ctx is done, for a
 // browser that does not trust the deployment's certificate authority. It calls
-// announce with the page's URL, whose fragment contains config.Token.
+// announce with the page's URL, whose fragment has a random secret. It stands for
+// config.Token only at this listener, so a terminal's log or a browser's history keeps no token.
 //
 // listen must be a loopback address. API requests go to the center
 // over TLS and with the browser's credentials only, so another local user or a
@@ -39,14 +42,17 @@ func ServeLoopback(ctx context.Context, listen string, config client.Config, ann
 	if err != nil {
 		return err
 	}
-	mux := http.NewServeMux()
+	mux, secret := http.NewServeMux(), rand.Text()
 	mux.Handle("GET /", NewHandler())
 	mux.HandleFunc("GET /v1/", func(response http.ResponseWriter, request *http.Request) {
+		if subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte("Bearer "+secret)) == 1 {
+			request.Header.Set("Authorization", "Bearer "+config.Token)
+		}
 		forwardRequest(nodes, response, request)
 	})
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: headerTimeout}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	announce("http://" + listener.Addr().String() + "/#token=" + url.QueryEscape(config.Token))
+	announce("http://" + listener.Addr().String() + "/#token=" + secret)
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}

@@ -27,6 +27,9 @@ func startLoopback(t *testing.T, cluster *apitest.Cluster) string {
 func TestLoopbackAddsNoCredentialAndFailsOver(t *testing.T) {
 	cluster := apitest.StartCluster(t, 2, apitest.NewState(1, 1, 2_000_000))
 	baseURL, token, _ := strings.Cut(startLoopback(t, cluster), "#token=")
+	if token == cluster.Config.Token {
+		t.Error("the link has the API token, expected a secret of this listener")
+	}
 	target := "v1/totals"
 	checkStatus := func(authorization string, expected int) {
 		t.Helper()

@@ -44,7 +44,7 @@ var totalColumns = slices.Concat([]column[client.Total]{
 	{"enrolled_count", cellNumber, func(b []byte, t *client.Total) []byte {
 		return appendInteger(b, &t.EnrolledCount)
 	}},
-	{"settled_at", cellToken, func(b []byte, t *client.Total) []byte { return appendTime(b, t.SettledAt) }},
+	{"settled_at", cellToken, func(b []byte, t *client.Total) []byte { return appendSettledAt(b, t.SettledAt) }},
 	{"included_hash", cellToken, func(b []byte, t *client.Total) []byte { return append(b, t.IncludedHash...) }},
 	{"signature", cellToken, func(b []byte, t *client.Total) []byte { return append(b, t.Signature...) }},
 	{"name", cellText, func(b []byte, t *client.Total) []byte { return append(b, t.Name...) }},
@@ -157,6 +157,14 @@ func appendTime(dst []byte, instant time.Time) []byte {
 		return dst
 	}
 	return instant.AppendFormat(dst, time.RFC3339Nano)
+}
+
+// appendSettledAt keeps trailing zeros, because pandas refuses a column whose times have several formats.
+func appendSettledAt(dst []byte, instant time.Time) []byte {
+	if instant.IsZero() {
+		return dst
+	}
+	return instant.AppendFormat(dst, "2006-01-02T15:04:05.000Z07:00")
 }
 
 // formattedTime caches the text of a time, because consecutive gaps mostly have the same interval.

@@ -67,3 +67,13 @@ func appendCSVText(dst, text []byte) []byte {
 	}
 	return append(append(append(dst, '"'), text...), '"')
 }
+
+// removeTextMarker undoes appendCSVText. It keeps an apostrophe that the writer cannot have added, as in a copy from
+// a database.
+func removeTextMarker(text string) string {
+	rest, isMarked := strings.CutPrefix(text, textMarker)
+	if isMarked && strings.IndexAny(rest, markedPrefixes) == 0 {
+		return rest
+	}
+	return text
+}

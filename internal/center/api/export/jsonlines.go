@@ -4,8 +4,10 @@ package export
 // first row has every key in use, with null for those that the API omits.
 
 import (
+	"bytes"
 	"io"
 	"reflect"
+	"slices"
 	"strings"
 	"time"
 
@@ -16,7 +18,10 @@ import (
 )
 
 type jsonLinesWriter[Row any] struct {
+	output  io.Writer
 	encoder *jsontext.Encoder
+	// line is the output of encoder for a client.Total. Any other row, which may be large, goes straight to output.
+	line bytes.Buffer
 	// isKeyInUse selects the keys of a file's first row. It is nil for every later row.
 	isKeyInUse func(key string) bool
 }
@@ -32,10 +37,39 @@ func newTotalLinesWriter(output io.Writer, features []string) Writer[client.Tota
 }
 
 func newJSONLinesWriter[Row any](output io.Writer, isKeyInUse func(string) bool) Writer[Row] {
-	return &jsonLinesWriter[Row]{jsontext.NewEncoder(output, json.FormatNilSliceAsNull(true)), isKeyInUse}
+	w := &jsonLinesWriter[Row]{output: output, isKeyInUse: isKeyInUse}
+	if _, isTotal := any((*Row)(nil)).(*client.Total); isTotal {
+		output = &w.line
+	}
+	w.encoder = jsontext.NewEncoder(output, json.FormatNilSliceAsNull(true))
+	return w
 }
 
 func (w *jsonLinesWriter[Row]) Write(row *Row) error {
+	w.line.Reset()
+	if err := w.encodeRow(row); err != nil || w.line.Len() == 0 {
+		return err
+	}
+	_, err := w.output.Write(padSettledAt(w.line.Bytes()))
+	return err
+}
+
+// padSettledAt gives settled_at in line the three decimals of appendSettledAt. A format in the tag of that field would
+// also apply to readers, which must accept any.
+func padSettledAt(line []byte) []byte {
+	const key, decimals = `"settled_at":"`, ".000"
+	start := bytes.Index(line, []byte(key))
+	if start < 0 {
+		return line
+	}
+	start += len(key) + len(time.DateTime)
+	if length := bytes.IndexAny(line[start:], "Z+-"); length < len(decimals) {
+		return slices.Insert(line, start+length, []byte(decimals[length:])...)
+	}
+	return line
+}
+
+func (w *jsonLinesWriter[Row]) encodeRow(row *Row) error {
 	isKeyInUse := w.isKeyInUse
 	if isKeyInUse == nil {
 		return json.MarshalEncode(w.encoder, row)

@@ -125,7 +125,7 @@ func parseCSVRow(row table.Row) (*client.Total, error) {
 		return value
 	}
 	total := &client.Total{
-		Neighborhood:  strings.TrimPrefix(row.Text("neighborhood"), textMarker),
+		Neighborhood:  removeTextMarker(row.Text("neighborhood")),
 		Interval:      uint32(parseInteger("interval", 0, math.MaxUint32)),
 		Start:         parseTime("interval_start"),
 		End:           parseTime("interval_end"),

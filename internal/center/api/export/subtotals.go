@@ -107,7 +107,7 @@ func parseCSVSubtotals(total *client.Total, row table.Row, parseInteger func(str
 			includedCount: parseCount(prefix + "included_count"), enrolledCount: parseCount(prefix + "enrolled_count"),
 		}
 		if label := row.Text(prefix + "label"); label != "" {
-			cells.label = new(strings.TrimPrefix(label, textMarker))
+			cells.label = new(removeTextMarker(label))
 		}
 		if row.Text(prefix+"wh") != "" {
 			cells.totalWh = new(parseInteger(prefix+"wh", -1<<53, 1<<53))

@@ -31,8 +31,10 @@ type tableWriter[Row any] struct {
 	widths  []int
 	// hasValue says for each column whether a row has filled it.
 	hasValue []bool
-	// cells holds the current block, row after row.
+	// cells holds the headings, and then the current block, row after row.
 	cells []string
+	// isShown says for each column whether the last headings have it. It is nil before the first block.
+	isShown []bool
 }
 
 func newTableWriter[Row any](output io.Writer, columns []column[Row]) Writer[Row] {
@@ -68,13 +70,22 @@ func (w *tableWriter[Row]) Write(row *Row) error {
 
 func (w *tableWriter[Row]) Close() error { return w.flushBlock() }
 
+// flushBlock repeats the headings if the block has a further column.
 func (w *tableWriter[Row]) flushBlock() error {
+	block, isShown := w.cells, make([]bool, len(w.columns))
+	for index, column := range w.columns {
+		isShown[index] = w.hasValue[index] || !slices.Contains(optionalTableColumns, column.name)
+	}
+	if slices.Equal(isShown, w.isShown) {
+		block = block[len(w.columns):]
+	}
+	w.isShown = isShown
 	var line []byte
-	for cells := range slices.Chunk(w.cells, len(w.columns)) {
+	for cells := range slices.Chunk(block, len(w.columns)) {
 		line = line[:0]
 		for index, text := range cells {
 			switch {
-			case !w.hasValue[index] && slices.Contains(optionalTableColumns, w.columns[index].name):
+			case !isShown[index]:
 			case w.columns[index].kind == cellNumber:
 				line = fmt.Appendf(line, "%*s  ", w.widths[index], text)
 			case index < len(cells)-1:
@@ -87,6 +98,6 @@ func (w *tableWriter[Row]) flushBlock() error {
 			return err
 		}
 	}
-	w.cells = w.cells[:0]
+	w.cells = w.cells[:len(w.columns)]
 	return nil
 }
