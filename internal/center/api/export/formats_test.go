@@ -41,7 +41,8 @@ func TestSettledAtHasOneFormat(t *testing.T) {
 	for _, format := range []string{"csv", "jsonl"} {
 		for _, zone := range []string{"", "America/New_York"} {
 			var decimals []string
-			for _, match := range pattern.FindAllStringSubmatch(exportTotals(t, c, format, client.Query{TimeZone: zone}), -1) {
+			content := exportTotals(t, c, format, client.Query{TimeZone: zone})
+			for _, match := range pattern.FindAllStringSubmatch(content, -1) {
 				decimals = append(decimals, match[1])
 			}
 			checkText(t, format+" "+zone, "[.000 .100 .120 .123]", fmt.Sprint(decimals))
@@ -57,11 +58,13 @@ func TestVerifyAcceptsWhatADatabaseAndPandasChange(t *testing.T) {
 	for _, c := range []struct {
 		old, replacement string
 		isValid          bool
-	}{{"''s-", "'s-", true}, {",0.8,", ",0.8000000000000002,", true}, {",0.8,", ",0.8001,", false}} {
+	}{
+		{"''s-", "'s-", true}, {",0.8000,", ",0.8000000000000002,", true}, {",0.8000,", ",0.8001,", false},
+	} {
 		path := filepath.Join(t.TempDir(), "totals.csv")
 		apitest.RequireNoError(t, os.WriteFile(path, []byte(strings.ReplaceAll(original, c.old, c.replacement)), 0o600))
-		if _, err := export.VerifyFile(t.Context(), apitest.Signer.Deployment, path, "csv"); (err == nil) != c.isValid ||
-			!strings.Contains(original, c.old) {
+		_, err := export.VerifyFile(t.Context(), apitest.Signer.Deployment, path, "csv")
+		if (err == nil) != c.isValid || !strings.Contains(original, c.old) {
 			t.Errorf("%+v: the result is %v for\n%s", c, err, original)
 		}
 	}
