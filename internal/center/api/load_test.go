@@ -200,8 +200,9 @@ func TestRenameSplitsNoRollup(t *testing.T) {
 		state, _ := newRandomState(seed)
 		exportRollups := func() string {
 			var output bytes.Buffer
-			apitest.RequireNoError(t, apitest.StartCluster(t, 1, state).Client.ExportRollups(t.Context(),
-				client.Query{From: firstStart, GroupBy: "feeder", Feeders: []string{"f0"}, Period: "day"}, "csv", &output))
+			query := client.Query{From: firstStart, GroupBy: "feeder", Feeders: []string{"f0"}, Period: "day"}
+			apitest.RequireNoError(t,
+				apitest.StartCluster(t, 1, state).Client.ExportRollups(t.Context(), query, "csv", &output))
 			return output.String()
 		}
 		expected := strings.ReplaceAll(exportRollups(), ",f0,", ",east,")

@@ -56,8 +56,9 @@ func (f Feeders) ResolveNames(changes []*rpc.SiteChange, firstInterval uint32) (
 			precedesNext := index+1 == len(changes) || dated.FirstInterval < changes[index+1].FirstInterval
 			if dated.FirstInterval > max(change.FirstInterval, firstInterval) && precedesNext && dated.Name != name {
 				name = dated.Name
-				resolved = append(resolved,
-					&rpc.SiteChange{Neighborhood: change.Neighborhood, FirstInterval: dated.FirstInterval, Feeder: name})
+				resolved = append(resolved, &rpc.SiteChange{
+					Neighborhood: change.Neighborhood, FirstInterval: dated.FirstInterval, Feeder: name,
+				})
 			}
 		}
 	}

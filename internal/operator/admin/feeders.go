@@ -240,8 +240,8 @@ func (d *FeederDirectory) PlanRename(name, newName string) (_ *rpc.ApplyRequest,
 		return nil, "", fmt.Errorf("feeder %q does not exist", name)
 	case owner == newName && d.feeders[owner] == nil && successionInterval > 0:
 		if change.RenameInterval = 1; d.isUsedFrom(current, successionInterval) {
-			question = fmt.Sprintf("Only some neighborhoods have come from feeder %q to %q. This makes both one feeder "+
-				"for good, which is right only if a restore has lost its rename.", current, owner)
+			question = fmt.Sprintf("Only some neighborhoods have come from feeder %q to %q. This makes both one "+
+				"feeder for good, which is right only if a restore has lost its rename.", current, owner)
 		}
 	case owner != "" && owner != current:
 		return nil, "", fmt.Errorf("feeder %q has or had the name %q; to move neighborhoods to it, use "+

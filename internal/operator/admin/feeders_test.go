@@ -82,7 +82,8 @@ func TestFeederRenameChangesNoSite(t *testing.T) {
 		request, question, err := d.PlanRename(names[0], names[1])
 		actual := fmt.Sprint(question, err)
 		for _, c := range request.GetFeederChanges() {
-			actual = fmt.Sprintf("%s %s %d %d %s", c.Name, c.NewName, c.RenameInterval, len(request.SiteChanges), actual)
+			actual = fmt.Sprintf("%s %s %d %d %s",
+				c.Name, c.NewName, c.RenameInterval, len(request.SiteChanges), actual)
 		}
 		if !strings.Contains(actual, expected) {
 			t.Errorf("renaming %q gave %q, expected %q", names, actual, expected)

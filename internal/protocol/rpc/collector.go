@@ -24,9 +24,9 @@ func (c *CollectorStatus) ComputeDeadlineRatio() float64 {
 	return float64(c.CompletionMs) / float64(c.DeadlineMs)
 }
 
-// MergeSmallCollectors returns collectors without those whose meters are too few to be shown under their prefix. It adds
-// them to one with SharedCollectorPrefix, or if they are too few together, to the smallest other. It may modify the
-// elements, and calls merge to add one to another.
+// MergeSmallCollectors returns collectors without those whose meters are too few to be shown under their prefix. It
+// adds them to one with SharedCollectorPrefix, or if they are too few together, to the smallest other. It may modify
+// the elements, and calls merge to add one to another.
 func MergeSmallCollectors[T interface{ GetMeasurement() *CollectorMeasurement }](
 	collectors []T, merge func(sum, added T),
 ) (merged []T) {
