@@ -105,3 +105,33 @@ func TestFinalizationDatesTheRenamesOfVersion5(t *testing.T) {
 		t.Errorf("after the move the feeder is %q, expected other", actual)
 	}
 }
+
+func TestImportedTotalsKeepTheFeederNamesOfLostRenames(t *testing.T) {
+	for _, isRepeated := range []bool{false, true} {
+		original, _ := newBackedUpCenter()
+		first := findFeederName(original, 0, 0)
+		renameFeeder := func(c *centertest.Center, name string, interval uint32) {
+			schemetest.Must(c.CommitChange(&rpc.ApplyRequest{
+				FeederChanges: []*rpc.FeederChange{{Name: first, NewName: name, RenameInterval: interval}},
+			}))
+		}
+		renameFeeder(original, "harbor", 101)
+		publishAtClose(original, 100)
+		backup := centertest.NewCenter(original.Store.Clone())
+		renameFeeder(original, first, 102)
+		for interval := uint32(101); interval <= 103; interval++ {
+			publishAtClose(original, interval)
+		}
+		c, expected := restoreCenter(backup, original.Now), []string{first, "harbor", first, first, "harbor", "harbor"}
+		if isRepeated {
+			renameFeeder(c, first, 105)
+			expected[5] = first
+		}
+		importCopies(t, c, fetchCopies(original, 0)...)
+		for offset, name := range expected {
+			if actual := findFeederName(c, 0, 100+uint32(offset)); actual != name {
+				t.Errorf("interval %d has the feeder %q, expected %q", 100+offset, actual, name)
+			}
+		}
+	}
+}

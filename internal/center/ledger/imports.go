@@ -87,6 +87,9 @@ func (i outcomeImport) importOutcome(item *ledgerpb.ImportedOutcome) error {
 // or the end of the hold if totals have settled since. After a restore that has undone changes, that site may be one
 // of them, so only its interval gets it. An empty field of item, as in an earlier release's entry, changes nothing.
 func (i outcomeImport) importSite(group *Group, item *ledgerpb.ImportedOutcome) error {
+	if err := i.importFeederName(item); err != nil {
+		return err
+	}
 	history := site.BuildHistory(i.ListSiteChanges(group))
 	current := *history.FindSite(item.Interval)
 	exported := site.Site{
@@ -128,6 +131,26 @@ func (i outcomeImport) importSite(group *Group, item *ledgerpb.ImportedOutcome) 
 			break
 		}
 	}
+	return nil
+}
+
+// importFeederName gives the feeder of item the name that item has, in that interval alone, because the restored state
+// may lack a rename. It does nothing if another outcome already has the restored name.
+func (i outcomeImport) importFeederName(item *ledgerpb.ImportedOutcome) error {
+	restoredName := i.Feeders.FindName(item.Feeder, item.Interval)
+	if restoredName == item.Feeder {
+		return nil
+	}
+	for number, other := range i.Groups() {
+		if site.BuildHistory(i.ListSiteChanges(other)).FindSite(item.Interval).Feeder != restoredName {
+			continue
+		} else if _, exists, err := i.findRecord(number, item.Interval); exists || err != nil {
+			return err
+		}
+	}
+	i.Feeders = i.Feeders.WithNameInInterval(item.Feeder, item.Interval)
+	i.Metadata.DirectoryRevision++
+	storeFeeders(i.update)
 	return nil
 }
 

@@ -35,6 +35,17 @@ func (f Feeders) WithDatedName(name string, firstInterval uint32) Feeders {
 	return changed
 }
 
+// WithNameInInterval is WithDatedName for interval alone.
+func (f Feeders) WithNameInInterval(name string, interval uint32) Feeders {
+	changed := f.WithDatedName(name, interval).WithDatedName(f.FindName(name, interval+1), interval+1)
+	for _, dated := range f[name].DatedNames {
+		if dated.FirstInterval > interval+1 {
+			changed = changed.WithDatedName(dated.Name, dated.FirstInterval)
+		}
+	}
+	return changed
+}
+
 // ResolveNames returns the entries of one neighborhood with the name that its feeder has in each interval, and with an
 // entry for each rename. It omits the names that end before firstInterval, the neighborhood's first.
 func (f Feeders) ResolveNames(changes []*rpc.SiteChange, firstInterval uint32) (resolved []*rpc.SiteChange) {

@@ -35,4 +35,5 @@
 | [remedy-blames-congested-meters](remedy-blames-congested-meters.md) | On a congested link, the remedy was to retire healthy meters |
 | [rename-splits-rollup](rename-splits-rollup.md) | A feeder's rename split the roll-up of its day in two complete ones |
 | [renamed-feeder-splits-curve](renamed-feeder-splits-curve.md) | The curve of a renamed feeder lacked the peak that its tile named |
+| [restore-repeated-rename-alters-rows](restore-repeated-rename-alters-rows.md) | A restore gave final rows another name of their feeder |
 | [stalled-client-blocks-all-queries](stalled-client-blocks-all-queries.md) | Two stalled clients blocked every query of a node for 60 s |
