@@ -98,25 +98,46 @@ func (f *feeder) checkNotCumulative(samples []sample) error {
 			columns[index] = append(columns[index], trendPoint{s.Interval, channel.Wh})
 		}
 	}
+	hasLoad := slices.ContainsFunc(columns, isFluctuating)
 	if slices.ContainsFunc(columns, func(points []trendPoint) bool {
-		return isCumulative(points, fileStepRatio, expectsLargeLoad)
+		// The export of solar panels rises from zero all morning.
+		isRamp := hasLoad && points[0].wh == 0 && math.Abs(points[len(points)-1].wh) <= maxHomeWh
+		return !isRamp && isCumulative(points, fileStepRatio, expectsLargeLoad)
 	}) {
 		return errCumulative
 	}
 	return nil
 }
 
+// isFluctuating reports whether points fall too often for a register with resets or failed reads.
+func isFluctuating(points []trendPoint) bool {
+	fallCount := 0
+	for index := 1; index < len(points); index++ {
+		if wh := math.Abs(points[index].wh); wh != 0 && wh < math.Abs(points[index-1].wh) {
+			fallCount++
+		}
+	}
+	return fallCount*risesPerFall > len(points)
+}
+
 // lineTrend has the latest values of one field of the lines.
 type lineTrend struct {
 	points []trendPoint
+	// isSuspect is the verdict on the last value.
+	isSuspect bool
 }
 
 // addValue reports whether wh may be a register. It replaces the values from interval on, which a source has resent.
 func (t *lineTrend) addValue(f *feeder, interval uint32, wh int64) (isSuspect bool) {
 	t.points = slices.DeleteFunc(t.points, func(point trendPoint) bool { return point.interval >= interval })
 	t.points = append(t.points[max(0, len(t.points)+1-lineWindowSize):], trendPoint{interval, float64(wh)})
-	return !f.isNotCumulative && isCumulative(t.points, lineStepRatio, false) &&
-		isCumulative(t.points, lineStepRatio, f.expectsLargeLoad(interval))
+	if t.isSuspect { // Neither one busy interval nor the lines that were refused show that this is a load.
+		t.isSuspect = isCumulative(t.points, fileStepRatio, false)
+	} else {
+		t.isSuspect = !f.isNotCumulative && isCumulative(t.points, lineStepRatio, false) &&
+			isCumulative(t.points, lineStepRatio, f.expectsLargeLoad(interval))
+	}
+	return t.isSuspect
 }
 
 // cumulativeFilter records the readings of lines, except for those that may be a register.

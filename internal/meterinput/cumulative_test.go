@@ -38,6 +38,7 @@ func TestRegisterIsNotTakenForReadings(t *testing.T) {
 		"idle":            {valuesWh: makeRegister(120_000, 0, 6)},
 		"net export":      {valuesWh: makeRegister(-120_000, -412, 6)},
 		"failed read":     {valuesWh: []int64{120_000, 120_412, 0, 121_236}},
+		"busy interval":   {valuesWh: []int64{120_000, 120_412, 123_162, 123_574}},
 		"from zero":       {makeRegister(0, 412, 8), true},
 		"reset every day": {append(makeRegister(0, 412, 96), makeRegister(0, 412, 96)...), true},
 	} {
@@ -79,6 +80,36 @@ func TestLoadOfAnySizeIsRecorded(t *testing.T) {
 			if readings, _ := feedValues(t, p, isFile, test.valuesWh); len(readings) != len(test.valuesWh) {
 				t.Errorf("%v, file %t: readings are %v, expected all", test.valuesWh, isFile, readings)
 			}
+		}
+	}
+}
+
+func TestSolarMorningIsNoRegister(t *testing.T) {
+	var rows []string
+	for index, exportWh := range append(make([]int64, 12), makeRegister(19, 165, 20)...) {
+		importWh := 0
+		if exportWh == 0 {
+			importWh = 80 + 30*(index%2)
+		}
+		rows = append(rows, fmt.Sprint(importWh, ",", exportWh))
+	}
+	client := &fakeRecorder{}
+	_, err := feedText(t, Process{}, client, true, formatRows("interval_start,import_wh,export_wh", rows...))
+	if err != nil || len(client.readings) != len(rows) {
+		t.Errorf("%d readings with error %v, expected %d", len(client.readings), err, len(rows))
+	}
+}
+
+func TestReactiveRegisterOfLinesStaysRefused(t *testing.T) {
+	p, client := Process{Config: meter.Config{MeasuresReactive: true}}, &fakeRecorder{}
+	text := formatRows("interval_start,wh,varh,duration_s,outage_s",
+		"412,120000,900,0", "380,120000,900,0", "420,120040,900,0")
+	if _, err := feedText(t, p, client, false, text); err != nil || len(client.readings) != 3 {
+		t.Fatalf("%d readings with error %v, expected 3", len(client.readings), err)
+	}
+	for _, reading := range client.readings {
+		if reading.Varh != nil {
+			t.Errorf("interval %d has %d varh, expected no reactive energy", reading.Interval, *reading.Varh)
 		}
 	}
 }

@@ -10,6 +10,7 @@ package meterinput
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"fogsum.example/fogsum/meter"
@@ -34,6 +35,11 @@ type lineStamps struct {
 
 // stampLine records reading, which has no stamp, now or once its stamp is certain.
 func (l *lineFeeder) stampLine(reading meter.Reading) error {
+	if slices.ContainsFunc(l.waiting, func(other meter.Reading) bool {
+		return other.Interval == reading.Interval && other.Wh == reading.Wh
+	}) {
+		return nil // The source has resent a waiting line, which must not count as another duration.
+	}
 	now, stall := l.readClocks(), time.Since(l.idleAt)
 	isRepeat, earliest := l.client.HasReading(reading.Interval), l.previousClose+reading.Duration
 	if stall <= l.getTolerance()/2 {

@@ -17,7 +17,7 @@ const (
 	maxRoundingDigits = 3
 	// maxStepFactor is the factor by which a rise of the registers may exceed the stated power.
 	maxStepFactor = 2
-	// lagDivisor gives the part of a short interval by which the registers may trail the power.
+	// lagDivisor gives the part of a short interval by which the registers and the power may trail each other.
 	lagDivisor = 30
 )
 
@@ -31,9 +31,8 @@ var (
 type standstill struct {
 	// minWh and maxWh are the energy of the lower and of the higher power of each two successive telegrams.
 	minWh, maxWh float64
-	// isOverdue means that minWh has exceeded the registers' rounding, and overdueTime is the time since.
-	isOverdue   bool
-	overdueTime time.Duration
+	// peakW is the highest of those powers.
+	peakW float64
 	// hasKnownStart means that the telegrams show the whole standstill.
 	hasKnownStart bool
 }
@@ -78,12 +77,13 @@ func (c *powerChecker) checkTelegram(next *arrival, interval time.Duration) (isS
 	// The telegrams' own times are used, because those that were queued during a pause arrive at once.
 	elapsed, roundingWh := next.Time.Sub(previous.Time), maxRoundingDigits*next.Power.ResolutionWh
 	isContiguous := elapsed >= 0 && elapsed <= maxTelegramGap
+	lag := min(registerLag, interval/lagDivisor).Truncate(time.Second)
 	earlierSamples := sampleDirections(previous)
 	for direction, later := range sampleDirections(next) {
 		s, earlier := &c.standstills[direction], earlierSamples[direction]
 		peakW := max(earlier.grossW, later.grossW)
 		if s.hasKnownStart = s.hasKnownStart && isContiguous; isContiguous {
-			s.addPeriod(elapsed, min(earlier.netW, later.netW), peakW, roundingWh)
+			s.addPeriod(elapsed, min(earlier.netW, later.netW), peakW)
 		}
 		if riseWh := float64(later.registerWh - earlier.registerWh); riseWh != 0 {
 			statedWh := s.maxWh + peakW*registerLag.Hours()
@@ -91,7 +91,7 @@ func (c *powerChecker) checkTelegram(next *arrival, interval time.Duration) (isS
 				discontinuity = errUnexplainedRise
 			}
 			*s = standstill{hasKnownStart: isContiguous}
-		} else if s.isOverdue && s.overdueTime >= min(registerLag, interval/lagDivisor).Truncate(time.Second) {
+		} else if s.minWh > roundingWh+s.peakW*lag.Hours() {
 			if isStale = true; !s.hasKnownStart {
 				discontinuity = errStaleRegisters // The earlier telegrams of the standstill may have been stale too.
 			}
@@ -100,10 +100,7 @@ func (c *powerChecker) checkTelegram(next *arrival, interval time.Duration) (isS
 	return isStale, discontinuity
 }
 
-func (s *standstill) addPeriod(elapsed time.Duration, minW, maxW, roundingWh float64) {
-	if s.isOverdue {
-		s.overdueTime += elapsed
-	}
+func (s *standstill) addPeriod(elapsed time.Duration, minW, maxW float64) {
 	s.minWh, s.maxWh = max(0, s.minWh+(minW-maxUncountedW)*elapsed.Hours()), s.maxWh+maxW*elapsed.Hours()
-	s.isOverdue = s.isOverdue || s.minWh > roundingWh
+	s.peakW = max(s.peakW, maxW)
 }

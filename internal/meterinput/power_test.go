@@ -104,3 +104,19 @@ func TestPowerRefusesNoTrueRegister(t *testing.T) {
 		}
 	}
 }
+
+func TestPowerThatTrailsTheRegistersCostsNoReading(t *testing.T) {
+	loadW := func(second int) float64 {
+		if second < 100 {
+			return 7200
+		}
+		return 0
+	}
+	events := makePowerEvents(time.Second, loadW, refreshEvery(1, 0))
+	for index := range events {
+		events[index].Power.ImportW = loadW(int(events[index].elapsed.Seconds()) - 5)
+	}
+	if readings, refusals := feedEvents(t, events); readings != "0:200 1:0 2:0 3:0" || len(refusals) > 0 {
+		t.Errorf("readings are %q with refusals %q, expected 200 Wh and then zeros", readings, refusals)
+	}
+}

@@ -92,6 +92,7 @@ func TestLinesThatWaitDuringAStallAreStampedAtTheirCloses(t *testing.T) {
 	for name, test := range map[string]struct {
 		labels []int
 		// resentCount is the number of earlier lines that the source writes again at the start of the stall.
+		// With -1 it writes the previous line again before each new one.
 		resentCount int
 		clockError  time.Duration
 		expected    string
@@ -104,6 +105,7 @@ func TestLinesThatWaitDuringAStallAreStampedAtTheirCloses(t *testing.T) {
 		"ahead for two closes":         {labels: []int{0, 3, 4, 3, 4, 5}, expected: "0:0 3:3 4:4 5:5"},
 		"ahead, and then a gap":        {labels: []int{0, 3, 4, -1, -1, 5}, expected: "0:0"},
 		"step back":                    {labels: []int{0, 0, 1, 2}, expected: "0:0"},
+		"each line twice":              {labels: []int{0, 1, 2, 3}, resentCount: -1, expected: "0:0 1:1 2:2 3:3"},
 		"resent lines":                 {labels: []int{0, 1, 2, 3}, resentCount: 3, expected: "0:0 1:1 2:2 3:3"},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -120,6 +122,9 @@ func TestLinesThatWaitDuringAStallAreStampedAtTheirCloses(t *testing.T) {
 				lines += fmt.Sprintf("%s,%d,900,0\n", start.Format(time.RFC3339), wh)
 			}
 			for index, label := range test.labels {
+				if index > 0 && test.resentCount < 0 {
+					addLine(label-1, index-1)
+				}
 				if label >= 0 {
 					addLine(label, index)
 				}

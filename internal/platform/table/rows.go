@@ -88,19 +88,27 @@ func (s *source) readRows(text io.Reader, f Format, visit func(Row) error) error
 // checkJoinedRows fails if two stray quotes have made one cell of several rows. At least two lines of r then have
 // a field for each known column. A comma in free text does not count, because a space follows it.
 func (r Row) checkJoinedRows() error {
-	if !slices.ContainsFunc(r.fields, func(field string) bool { return strings.Contains(field, "\n") }) {
+	cellIndex := slices.IndexFunc(r.fields, func(field string) bool { return strings.Contains(field, "\n") })
+	if cellIndex < 0 {
 		return nil
 	}
 	header, rowCount := r.source.header, 0
 	separator := string(header.separator)
 	hasSpaces := bytes.Contains(r.source.sample, []byte(header.fields[0]+separator+" "))
+	countSeparators := func(text string) int {
+		if hasSpaces {
+			return strings.Count(text, separator)
+		}
+		return strings.Count(text, separator) - strings.Count(text, separator+" ")
+	}
+	// Quotes that leave no surplus field enclose a whole row's separators, which an address of two lines lacks.
+	enclosedCount := countSeparators(strings.Join(r.fields[cellIndex:], "\n"))
+	if len(r.fields) <= len(header.fields) && (enclosedCount < cellIndex || header.hasColumnFrom(enclosedCount+1)) {
+		return nil
+	}
 	lines := strings.Split(strings.Join(r.fields, separator), "\n")
 	for _, line := range lines {
-		separatorCount := strings.Count(line, separator)
-		if !hasSpaces {
-			separatorCount -= strings.Count(line, separator+" ")
-		}
-		if separatorCount > 0 && !header.hasColumnFrom(separatorCount+1) {
+		if separatorCount := countSeparators(line); separatorCount > 0 && !header.hasColumnFrom(separatorCount+1) {
 			rowCount++
 		}
 	}
