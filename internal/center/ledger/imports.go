@@ -70,8 +70,9 @@ func (i outcomeImport) importOutcome(item *ledgerpb.ImportedOutcome) error {
 		return err
 	}
 	i.importDiagnosis(group, item)
-	if record.Status == outcome.Published && i.HasVersion(clusterversion.V6) {
-		group.raisePassed(item.Interval) // Self-repair moves only the replicas of a mesh that has reported.
+	if record.Status == outcome.Published && group.IsHeld(item.Interval) && i.HasVersion(clusterversion.V6) {
+		// The restore has lost this progress. Self-repair moves only the replicas of a mesh that has reported.
+		group.raisePassed(item.Interval)
 	}
 	if group.State.IsSettled(item.Interval) {
 		group.HeldCount--

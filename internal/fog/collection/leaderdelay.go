@@ -37,7 +37,8 @@ func (t *TotalLink) AwaitsLeader() bool {
 func (t *TotalLink) getCatchUpEnd() time.Duration {
 	m := t.epoch.mesh
 	end := m.delayedAt + maxIdleTicks*m.Timing.Tick()
-	if m.policy.NeedsBinding() && t.IsLate() { // Each meter sends at the latest with its next reading.
+	if m.policy.NeedsBinding() && m.delayedAt > t.GetCloseTime()+m.Timing.Deadline {
+		// The quick retries are over, but each meter sends at the latest with its next reading.
 		nextCloseAt := m.GetCloseTime(meshView{m}.GetIntervalAt(m.delayedAt))
 		end = max(end, nextCloseAt+m.policy.GetRetryStart()+m.policy.GetRetryTime())
 	} else if m.policy.NeedsBinding() {

@@ -162,7 +162,10 @@ func (c *centerNode) serveExchange(
 			finish(nil, err)
 		}
 	}
-	if c.service.RecordRequest(fog, request) {
+	c.service.RecordRequest(fog, request)
+	// The checker decides for itself which requests show a node that can work.
+	isRefused := c.sim.fogs[fog].getLatestVersion() < c.service.Ledger().GetState().GetVersion()
+	if request.MayConfirmRosters() && !request.HasStalledDisk && !isRefused {
 		c.sim.repairs.observeRequest(c, fog)
 	}
 	switch {

@@ -53,3 +53,18 @@ func TestStallingLeaderPublishesWithoutADeadMeter(t *testing.T) {
 		})
 	}
 }
+
+// The leader waits for the retries of the meter that has just died, and not for its next reading.
+func TestShortStallsBehindANATDelayNoTotal(t *testing.T) {
+	t.Parallel()
+	const interval = firstInterval + 1
+	s := newLinkSimulation(natLink.newPlan(*firstSeed, 4, 200))
+	s.HasScriptedOutage = true
+	closeAt := s.getCloseTime(interval)
+	s.scheduleFault(MeterDark, closeAt-time.Minute, never/4, 7)
+	for at := closeAt + 30*time.Second; at < closeAt+105*time.Second; at += 15 * time.Second {
+		s.scheduleFault(FogPause, at, at+4*time.Second, 0, 1, 2)
+	}
+	requireNoViolation(t, s)
+	requirePublishedBy(t, s, []totalID{{0, interval}}, closeAt+s.Timing.Deadline)
+}

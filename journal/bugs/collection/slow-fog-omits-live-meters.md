@@ -12,8 +12,9 @@ Behind a NAT, a request that had no turn within the binding's 25 s was also drop
 **Not chosen.** The note suggested treating the delay as an outage of the link. That restarts every wait for every missing meter, so a leader that stays behind would never seal a neighborhood with one dead meter, and nearly all have one.
 The new wait ignores a meter that has been silent for two intervals and a deadline. Timeouts also still count as misses, because without their backoff the requests to dead meters would add to the overload.
 
-**Cost.** A total with a meter that has just died waits up to 20 s after the leader's last delay, and is late if that passes its last seal time. Behind a NAT a late one waits for the next interval's reports.
+**Cost.** A total with a meter that has just died waits up to 20 s after the leader's last delay, and is late if that passes its last seal time. Behind a NAT, a delay after the deadline makes it wait for the next interval's reports.
+At first every late total did, and the model that tested this fix showed that one short stall then cost a whole interval: 15 minutes in `TestShortStallsBehindANATDelayNoTotal`.
 A live meter whose every datagram is lost for two intervals is still left out. The delay of a follower that relays is not counted.
 
 **Tests.** `TestStarvedLeaderOmitsNoLiveMeter` fails in 2 of its 4 NAT seeds without `AwaitsLeader`, once with 20 of 200 meters missing. `TestStallingLeaderPublishesWithoutADeadMeter` guards the exemption.
-The script passed 4 of 4 runs, at 1.0 to 1.4 times the calm CPU use, with all 288 totals published and complete in each.
+Before that last change the script passed 4 of 4 runs, at 1.0 to 1.4 times the calm CPU use, with all 288 totals published and complete in each.

@@ -66,3 +66,7 @@
 | [unseen-register-drops](unseen-register-drops.md) | A large export register that fell to 0 was trusted if the meter had not seen it rise |
 | [upgrade-after-gap-refuses-forever](upgrade-after-gap-refuses-forever.md) | A checkpoint of version 1 could end a healthy meter's readings |
 | [whole-cost-refuses-file](whole-cost-refuses-file.md) | Two true rows of `2,150` cost a whole file |
+| [register-passes-after-one-large-rise](register-passes-after-one-large-rise.md) | One busy interval let a refused register pass as readings |
+| [solar-morning-refuses-file](solar-morning-refuses-file.md) | The morning of a home with solar panels was refused as a register |
+| [p1-late-power-stops-readings](p1-late-power-stops-readings.md) | A stated power that trailed the registers stopped all readings |
+| [overlapping-lines-lose-pause](overlapping-lines-lose-pause.md) | A source that repeated its previous line lost the readings of a pause |
