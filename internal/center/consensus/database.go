@@ -57,6 +57,9 @@ func openPebble(config Config, isReadOnly bool) (*database, error) {
 	d := &database{
 		fs: config.Host.FS, directory: config.Directory, logger: config.getLogger(), stuck: make(chan struct{}),
 	}
+	if isReadOnly {
+		d.fs = readOnlyFS{d.fs}
+	}
 	d.health, d.fail = context.WithCancelCause(context.Background())
 	d.options = &pebble.Options{
 		FS:                          d.fs,
