@@ -61,6 +61,6 @@ and its signature.`,
 		if err != nil {
 			return err
 		}
-		return call.confirmf(call.client.Apply(call.Context(), change), "Changed the history's policy.")
+		return call.confirmf(call.client.ApplyHistoryPolicy(call.Context(), change), "Changed the history's policy.")
 	})
 }

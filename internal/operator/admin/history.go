@@ -10,8 +10,11 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"fogsum.example/fogsum/internal/protocol/clusterversion"
 	"fogsum.example/fogsum/internal/protocol/rpc"
+	"fogsum.example/fogsum/internal/protocol/rpc/rpcgrpc"
 )
 
 const (
@@ -86,11 +89,44 @@ func (c *Client) DescribeHistory(ctx context.Context) (*Description, error) {
 	}}, nil
 }
 
+// PolicyChange replaces the policy Previous.
+type PolicyChange struct{ Previous, Next *rpc.HistoryPolicy }
+
+// copyPolicy also converts the absent policy of a new center.
+func copyPolicy(status *rpc.GetStatusResponse) *rpc.HistoryPolicy {
+	policy := &rpc.HistoryPolicy{}
+	proto.Merge(policy, status.GetHistory().GetPolicy())
+	return policy
+}
+
+// ApplyHistoryPolicy fails if the policy is neither that which change replaces, nor already its result.
+func (c *Client) ApplyHistoryPolicy(ctx context.Context, change *PolicyChange) error {
+	return c.callCenter(ctx, func(node rpcgrpc.AdminClient) error {
+		ctx, cancel := context.WithTimeout(ctx, c.timeout/2)
+		defer cancel()
+		revision, err := node.GetRevision(ctx, &rpc.GetRevisionRequest{}) // It is also the status's read barrier.
+		if err != nil {
+			return err
+		}
+		status, err := node.GetStatus(ctx, &rpc.GetStatusRequest{})
+		if err != nil {
+			return err
+		} else if current := copyPolicy(status); !proto.Equal(current, change.Previous) &&
+			!proto.Equal(current, change.Next) {
+			return errors.New("another command has changed the history's policy meanwhile, so this one has changed " +
+				"nothing; read fogsum history status, and repeat it")
+		}
+		_, err = rpcgrpc.ApplyParts(ctx, node,
+			&rpc.ApplyRequest{HistoryPolicy: change.Next, ExpectedChangeCount: &revision.ChangeCount})
+		return err
+	})
+}
+
 // PlanHistoryPolicy returns the change that gives the policy the result of modify, and a sentence
 // for each retention that this shortens.
 func (c *Client) PlanHistoryPolicy(
 	ctx context.Context, modify func(*rpc.HistoryPolicy) error,
-) (change *rpc.ApplyRequest, warnings []string, err error) {
+) (change *PolicyChange, warnings []string, err error) {
 	version, err := c.GetClusterVersion(ctx)
 	if err == nil {
 		err = version.Require(clusterversion.V5, "a retention")
@@ -104,11 +140,7 @@ func (c *Client) PlanHistoryPolicy(
 	} else if !status.Ready {
 		return nil, nil, errors.New(DescribeMissingQuorum(status))
 	}
-	current := status.History.GetPolicy()
-	policy := &rpc.HistoryPolicy{
-		MeterListRetention: current.GetMeterListRetention(), OutcomeRetention: current.GetOutcomeRetention(),
-		SegmentLength: current.GetSegmentLength(),
-	}
+	current, policy := copyPolicy(status), copyPolicy(status)
 	if err := modify(policy); err != nil {
 		return nil, nil, err
 	}
@@ -121,7 +153,7 @@ func (c *Client) PlanHistoryPolicy(
 	}
 	warnIfShorter("Totals", policy.OutcomeRetention, current.GetOutcomeRetention())
 	warnIfShorter("Meter lists", policy.MeterListRetention, current.GetMeterListRetention())
-	return &rpc.ApplyRequest{HistoryPolicy: policy}, warnings, nil
+	return &PolicyChange{current, policy}, warnings, nil
 }
 
 func findStorage(status *rpc.GetStatusResponse, node uint32) *rpc.StorageStatus {
