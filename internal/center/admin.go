@@ -233,6 +233,8 @@ func (s *adminServer) AddCenterNode(
 	return &rpc.AddCenterNodeResponse{}, s.serveOperator(ctx, func() error {
 		if _, _, err := config.SplitAddress(request.RpcAddress); err != nil {
 			return ledger.Rejectf("rpc_address: %v", err)
+		} else if err := s.awaitArchive(ctx); err != nil { // The call's audit record precedes this.
+			return err
 		}
 		return s.raft.AddMember(ctx, request.Node, request.RpcAddress, request.ExpectedMembershipIndex)
 	})
@@ -242,6 +244,9 @@ func (s *adminServer) RemoveCenterNode(
 	ctx context.Context, request *rpc.RemoveCenterNodeRequest,
 ) (*rpc.RemoveCenterNodeResponse, error) {
 	return &rpc.RemoveCenterNodeResponse{}, s.serveOperator(ctx, func() error {
+		if err := s.awaitArchive(ctx); err != nil {
+			return err
+		}
 		return s.raft.RemoveMember(ctx, request.Node, request.ExpectedMembershipIndex)
 	})
 }

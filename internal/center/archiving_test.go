@@ -126,6 +126,26 @@ func TestChangesWaitForTheArchiveAndTotalsDoNot(t *testing.T) {
 	}
 }
 
+func TestChangesOfMembersAndBackupsWaitForTheArchive(t *testing.T) {
+	c, _, stopArchive := newArchivedCluster(t)
+	stopArchive()
+	ctx, node := t.Context(), c.admins[0]
+	_, addErr := node.AddCenterNode(ctx, &rpc.AddCenterNodeRequest{Node: 3, RpcAddress: "127.0.0.1:1"})
+	_, removeErr := node.RemoveCenterNode(ctx, &rpc.RemoveCenterNodeRequest{Node: 2})
+	_, confirmErr := node.ConfirmBackup(ctx, &rpc.ConfirmBackupRequest{})
+	for index, err := range []error{addErr, removeErr, confirmErr} {
+		if status.Code(err) != codes.Unavailable || !strings.Contains(err.Error(), "--without-archive") {
+			t.Errorf("call %d returned %v, expected Unavailable with the way around", index, err)
+		}
+	}
+	if members := schemetest.Must(node.GetStatus(ctx, &rpc.GetStatusRequest{})).CenterNodes; len(members) != 3 ||
+		members[2].Node != 2 {
+		t.Errorf("the members are %v, expected no change", members)
+	}
+	schemetest.Must(c.writeBackup(t.TempDir()))
+	schemetest.Must(node.ConfirmBackup(rpcgrpc.SkipArchive(ctx), &rpc.ConfirmBackupRequest{}))
+}
+
 func TestSecondRestoreAcceptsAFogNodeOfTheFirstUnderAFastClock(t *testing.T) {
 	c, directory, stopArchive := newArchivedCluster(t)
 	stopArchive()

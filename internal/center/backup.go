@@ -41,6 +41,6 @@ func (s *adminServer) ConfirmBackup(
 ) (*rpc.ConfirmBackupResponse, error) {
 	return &rpc.ConfirmBackupResponse{}, s.serveOperator(ctx, func() error {
 		s.metrics.lastBackupTime.Set(float64(s.now().Unix()))
-		return nil
+		return s.awaitArchive(ctx) // Only the audit records wait, because a center without its archive needs backups.
 	})
 }
