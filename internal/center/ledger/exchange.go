@@ -33,6 +33,7 @@ func (u *update) identifyCaller(exchange *ledgerpb.Exchange) (*rpc.Member, error
 		return nil, NewUnknownNodeError(exchange.Node)
 	case exchange.Incarnation == 0:
 		u.registerFogNode(exchange)
+		u.addFormerReplica(exchange.Node, exchange.FormerNeighborhoods)
 	case exchange.Incarnation != record.Incarnation:
 		return nil, nil
 	}

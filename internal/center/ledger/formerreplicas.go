@@ -3,7 +3,12 @@ package ledger
 // The majority that has stored a receipted report need not intersect a neighborhood's next replicas. The removed
 // ones therefore keep their records, and the leader merges them, until the intervals open at the change are settled.
 
-import "slices"
+import (
+	"slices"
+
+	"fogsum.example/fogsum/internal/protocol/clusterversion"
+	"fogsum.example/fogsum/internal/protocol/deployment"
+)
 
 // changeReplicas sets the replicas of group, and records those that it loses.
 func (u *update) changeReplicas(group *Group, replicas []uint32) {
@@ -53,4 +58,23 @@ func (s *State) ListFormerGroups(node uint32) []*Group {
 // SelectFogNodes returns the elements of nodes that have not been removed from the deployment.
 func (s *State) SelectFogNodes(nodes []uint32) []uint32 {
 	return slices.DeleteFunc(slices.Clone(nodes), func(node uint32) bool { return s.GetFogNode(node) == nil })
+}
+
+// IsRestoreRecent reports whether a total that was open at the latest restore may still be published at interval.
+func (s *State) IsRestoreRecent(timing deployment.Timing, interval uint32) bool {
+	return s.Metadata.History != 0 && interval <= s.Metadata.StoppedBefore+s.CountRetainedIntervals(timing)
+}
+
+// addFormerReplica records that node was a replica of neighborhoods in a change which a restore has lost.
+func (u *update) addFormerReplica(node uint32, neighborhoods []uint32) {
+	for _, number := range neighborhoods {
+		group := u.GetGroup(number)
+		if !u.HasVersion(clusterversion.V6) || group == nil || slices.Contains(group.Replicas, node) {
+			continue
+		}
+		group = group.clone()
+		group.FormerReplicas = mergeSorted(group.FormerReplicas, []uint32{node})
+		group.FormerThrough = max(group.FormerThrough, u.timing.IntervalAt(u.now)+1)
+		u.storeGroup(group)
+	}
 }

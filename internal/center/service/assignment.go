@@ -5,11 +5,14 @@ import (
 	"slices"
 
 	"fogsum.example/fogsum/internal/center/ledger"
+	"fogsum.example/fogsum/internal/protocol/clusterversion"
 	"fogsum.example/fogsum/internal/protocol/rpc"
 )
 
 func (s *Service) buildAssignment(state *ledger.State, node uint32) *rpc.Assignment {
-	assignment := &rpc.Assignment{Version: state.GetFogNode(node).AssignmentVersion}
+	assignment := &rpc.Assignment{
+		Version: state.GetFogNode(node).AssignmentVersion, KeepsUnassignedRecords: s.isRestoreRecent(state),
+	}
 	var peers []uint32
 	groups := state.ListAssignedGroups(node)
 	for _, group := range groups {
@@ -44,6 +47,33 @@ func (s *Service) buildAssignment(state *ledger.State, node uint32) *rpc.Assignm
 		}
 	}
 	return assignment
+}
+
+func (s *Service) isRestoreRecent(state *ledger.State) bool {
+	return state.IsRestoreRecent(s.config.Deployment.Timing, state.Metadata.LatestInterval)
+}
+
+// listCertifiedNeighborhoods returns those of which node is no replica, and was one before a recent restore. A former
+// replica can delay a total, so a claim without a certificate does not count.
+func (s *Service) listCertifiedNeighborhoods(
+	state *ledger.State, node uint32, certificates []*rpc.ReplicaCertificate,
+) (numbers []uint32) {
+	if !state.HasVersion(clusterversion.V6) || !s.isRestoreRecent(state) {
+		return nil
+	}
+	isChecked := map[uint32]bool{}
+	for _, certificate := range certificates {
+		group := state.GetGroup(certificate.Neighborhood)
+		if group == nil || isChecked[group.Number] || slices.Contains(group.Replicas, node) ||
+			certificate.ConfigVersion >= state.Metadata.History {
+			continue
+		}
+		isChecked[group.Number] = true
+		if certificate.IsValidFor(node, s.config.Deployment.ID, s.listSigningKeys([]*ledger.Group{group})) {
+			numbers = append(numbers, group.Number)
+		}
+	}
+	return numbers
 }
 
 // signCertificate uses the oldest key that an unsettled interval needs, because a replica that is cut off

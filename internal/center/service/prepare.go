@@ -67,6 +67,9 @@ func (s *Service) Prepare(
 	if err := checkFogSupport(state, node, request); err != nil {
 		return nil, err
 	}
+	if request.Incarnation == 0 {
+		exchange.FormerNeighborhoods = s.listCertifiedNeighborhoods(state, node, request.ReplicaCertificates)
+	}
 	var computations []func() error
 	for index, operation := range request.Operations {
 		if size := proto.Size(operation); size > MaxOperationSize {

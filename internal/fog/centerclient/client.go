@@ -34,6 +34,9 @@ type Config struct {
 type Client struct {
 	Config
 	session
+	// ReplicaCertificates is sent in each registration.
+	ReplicaCertificates []*rpc.ReplicaCertificate
+
 	clock  clock
 	lastID uint64
 	// revision counts the finished exchanges and the expired retry delays.

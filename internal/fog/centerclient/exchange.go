@@ -91,7 +91,7 @@ func (c *Client) startExchange(kind exchangeKind, operations []queuedOperation) 
 		MetersUnixMs: c.clock.takeMetersUnixMs(c.Timer.Now),
 	}
 	if c.incarnation == 0 {
-		request.Version = clusterversion.DescribeProgram(c.Version)
+		request.Version, request.ReplicaCertificates = clusterversion.DescribeProgram(c.Version), c.ReplicaCertificates
 	}
 	request.Measurements, c.measurements = c.measurements, nil
 	request.ClockNotices, c.clockNotices = c.clockNotices, nil

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -19,7 +20,11 @@ type Assignment struct {
 	// formerNeighborhoods holds those of which this node is a former replica. It keeps their records for as long as
 	// the center says, and gives them to the current replicas, because they may include receipted reports.
 	formerNeighborhoods map[uint32]*rpc.FormerNeighborhood
-	certificateKeys     [][]byte
+	// keepsUnassignedRecords is as in rpc.Assignment.
+	keepsUnassignedRecords bool
+	// certificates has this node's latest one for each neighborhood whose records it keeps.
+	certificates    map[uint32]*rpc.ReplicaCertificate
+	certificateKeys [][]byte
 	// unassignedAt is the time of the last envelope or Sync from a node that is no replica here, or 0.
 	unassignedAt time.Duration
 	// provisionalIncarnation is 0 until GetPeerIncarnation has needed it.
@@ -28,7 +33,7 @@ type Assignment struct {
 
 // NewAssignment returns the empty assignment of an unregistered node.
 func NewAssignment(h *Host) *Assignment {
-	a := &Assignment{host: h}
+	a := &Assignment{host: h, certificates: map[uint32]*rpc.ReplicaCertificate{}}
 	a.loadCertificateKeys()
 	return a
 }
@@ -50,7 +55,7 @@ type MeshUpdate struct {
 // term in each mesh without one, and then calls DeleteUnassignedRecords.
 func (a *Assignment) Apply(encoded *rpc.Assignment) (updates []MeshUpdate) {
 	h := a.host
-	a.certificateKeys = encoded.CertificateKeys
+	a.certificateKeys, a.keepsUnassignedRecords = encoded.CertificateKeys, encoded.KeepsUnassignedRecords
 	a.storeCertificateKeys()
 	h.Peers.Assign(encoded.Peers, h.Timer.Now, h.Delays.HeartbeatTolerance)
 
@@ -90,7 +95,9 @@ func (a *Assignment) updateNeighborhood(assigned *rpc.AssignedNeighborhood) *Nei
 		n = newNeighborhood(a.host, assigned.Neighborhood)
 	}
 	n.latestConfigVersion, n.ReplicaSince = assigned.ConfigVersion, assigned.ReplicaSince
-	n.Certificate = assigned.Certificate
+	if n.Certificate = assigned.Certificate; n.Certificate != nil {
+		a.certificates[n.Number] = n.Certificate
+	}
 	n.assignFormerReplicas(assigned.FormerReplicas)
 	return n
 }
@@ -115,13 +122,21 @@ func (a *Assignment) replaceReplicas(meshes []*Mesh, neighborhoods map[uint32]*N
 
 // DeleteUnassignedRecords deletes the records of the neighborhoods that are neither assigned nor former.
 func (a *Assignment) DeleteUnassignedRecords() {
-	a.host.Log.State.DeleteGroups(func(number uint32) bool {
+	if a.keepsUnassignedRecords {
+		return
+	}
+	isUnassigned := func(number uint32) bool {
 		return a.neighborhoods[number] == nil && a.formerNeighborhoods[number] == nil && number != localGroupNumber
-	})
+	}
+	a.host.Log.State.DeleteGroups(isUnassigned)
+	maps.DeleteFunc(a.certificates, func(number uint32, _ *rpc.ReplicaCertificate) bool { return isUnassigned(number) })
 }
 
-// Discard follows the center's refusal of this node's incarnation. The stored records stay.
+// Discard follows the center's refusal of this node's incarnation. The stored records stay, and the next registration
+// names them, because the cause may be a restore that lacks this node's assignment.
 func (a *Assignment) Discard() {
+	a.host.Center.ReplicaCertificates = slices.SortedFunc(maps.Values(a.certificates),
+		func(x, y *rpc.ReplicaCertificate) int { return cmp.Compare(x.Neighborhood, y.Neighborhood) })
 	a.replaceReplicas(nil, nil)
 	a.host.Peers.All = nil
 }
