@@ -34,9 +34,10 @@ const (
 // archiveTracker holds what archives have reported to this node since its start. It is safe for concurrent use.
 type archiveTracker struct {
 	mutex sync.Mutex
-	// index is that of the latest report, and reported is closed at the next one.
-	index    uint64
-	reported chan struct{}
+	// index and reportTime are those of the latest report, and reported is closed at the next one.
+	index      uint64
+	reportTime time.Time
+	reported   chan struct{}
 	// An archive has every entry that this node had applied at completeTime. sampleIndex, the
 	// applied index at sampleTime, is the next one that moves completeTime.
 	completeTime, sampleTime time.Time
@@ -61,7 +62,13 @@ func (t *archiveTracker) recordReport(index, appliedIndex uint64) {
 		t.completeTime, t.sampleTime, t.sampleIndex = t.sampleTime, now, appliedIndex
 	}
 	close(t.reported)
-	t.index, t.reported = index, make(chan struct{})
+	t.index, t.reportTime, t.reported = index, time.Now(), make(chan struct{})
+}
+
+func (t *archiveTracker) hasRecentReport() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return time.Since(t.reportTime) <= archiveTimeout
 }
 
 func (t *archiveTracker) recordSegments(progress *rpc.ArchiveProgress) {

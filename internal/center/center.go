@@ -137,7 +137,7 @@ func runService(
 	})
 	group.Go(func() error {
 		return api.Serve(groupCtx, apiListener, api.Config{
-			Store: &apiStore{node: n, history: segments, auditor: auditor}, Signer: n.service.Signer(),
+			Store: gatedStore{&apiStore{node: n, history: segments, auditor: auditor}}, Signer: n.service.Signer(),
 			TLS: credentials.NewHTTPSConfig(), Now: n.now, Logger: logger, Registry: registry,
 		})
 	})
@@ -149,6 +149,9 @@ func runService(
 	group.Go(func() error { return runPeriodically(groupCtx, rosterIndexPeriod, n.indexRosters) })
 	group.Go(func() error { return n.repairReplicas(groupCtx, serviceConfig.Repairs) })
 	group.Go(func() error { return n.pollClocks(groupCtx, h) })
+	group.Go(func() error {
+		return runPeriodically(groupCtx, startGatePeriod, func(context.Context) { n.updateStartGate() })
+	})
 	group.Go(func() error { return segments.sealHistory(groupCtx) })
 	group.Go(func() error { return segments.repairSegments(groupCtx) })
 	group.Go(func() error { return segments.scrubSegments(groupCtx) })

@@ -35,7 +35,7 @@ func (s *clockServer) ReadClocks(
 	response.LatestClusterVersion, response.HasKeys = uint32(clusterversion.Latest), s.keys.hasKeys.Load()
 	response.ServiceState = &rpc.ServiceState{
 		MayServe:  s.getState().CountFogNodes() > 0 && s.checkNotDrill() == nil && s.checkNotSuperseded() == nil,
-		HasLeader: s.raft.Status().HasLeader,
+		HasLeader: s.raft.Status().HasLeader, History: s.getState().Metadata.History,
 	}
 	response.Storage = s.service.GetStorage(s.config.Node)
 	response.Measurements, response.MeasurementRevision = s.service.ListMeasurements(request.MeasurementRevision)
@@ -122,6 +122,7 @@ func (n *node) pollClock(ctx context.Context, h host.Host, peer clockPeer) {
 		if err != nil {
 			return
 		}
+		n.startGate.peerHistories.Store(peer.node, peerHistory{response.ServiceState.GetHistory(), start})
 		n.keys.recordPeer(peer.node, client, response.HasKeys)
 		n.clock.RecordPeerResponse(peer.node, response, time.Since(start))
 		n.service.MergeMeasurements(response.Measurements)

@@ -250,7 +250,7 @@ func (s *exchangeServer) checkFogNode(ctx context.Context, fogNode uint32, boots
 }
 
 // checkHistory refuses a fog node that knows a later restore: the nodes that it left out may have formed this
-// center again, whose outcomes would be lost. A fog node is not trusted, so its claim affects only its own requests.
+// center again, whose outcomes would be lost. A fog node is not trusted, so its claim alone does not stop this center.
 func (s *exchangeServer) checkHistory(ctx context.Context, fogNode uint32, history uint64) error {
 	if history <= s.getState().Metadata.History {
 		return nil
@@ -261,6 +261,7 @@ func (s *exchangeServer) checkHistory(ctx context.Context, fogNode uint32, histo
 	if history <= s.getState().Metadata.History {
 		return nil
 	}
+	s.startGate.recordClaim(fogNode, history)
 	return status.Errorf(codes.FailedPrecondition, "fog node %d has used a center that was restored later than this "+
 		"one; stop this center or, if it is the current one, repeat its restore with --after-history %d",
 		fogNode, history)

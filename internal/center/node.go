@@ -40,6 +40,7 @@ type node struct {
 	metrics   *metrics
 	queryGate *queryGate
 	archive   *archiveTracker
+	startGate startGate
 	// laterHistory is that of the latest restore of which an archive has told this node, or 0.
 	laterHistory atomic.Uint64
 	keys         *keyPreparer

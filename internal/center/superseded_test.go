@@ -63,7 +63,11 @@ func TestSupersededCenterRefusesAFogNodeOfTheRestoredOne(t *testing.T) {
 
 // registerAtFirstNode registers fogNode, which knows history, at the center node that restoreElsewhere restores.
 func (c *cluster) registerAtFirstNode(fogNode uint32, history uint64) (*rpc.ExchangeResponse, error) {
-	client := rpcgrpc.NewCenterClient(c.dialNode(0, pki.Identity{Role: pki.RoleFog, Node: fogNode}))
+	return c.registerAtNode(0, fogNode, history)
+}
+
+func (c *cluster) registerAtNode(node, fogNode uint32, history uint64) (*rpc.ExchangeResponse, error) {
+	client := rpcgrpc.NewCenterClient(c.dialNode(node, pki.Identity{Role: pki.RoleFog, Node: fogNode}))
 	return retryUnavailable(c.tb, func() (*rpc.ExchangeResponse, error) {
 		return client.Exchange(c.tb.Context(), &rpc.ExchangeRequest{
 			History: history, RegistrationNonce: 1, Version: centertest.FogVersion,

@@ -19,6 +19,7 @@ import (
 // copier also goes on polling, whatever the state of the rest of the node.
 func (s *Service) RecordRequest(node uint32, request *rpc.ExchangeRequest) (isContact bool) {
 	if !request.MayConfirmRosters() || request.HasStalledDisk ||
+		request.History > s.ledger.GetState().Metadata.History ||
 		checkFogSupport(s.ledger.GetState(), node, request) != nil {
 		s.config.Clock.RecordAssignmentVersion(node, request)
 		return false
