@@ -33,13 +33,21 @@ func (c *cluster) registerAtSecondNode(fogNode uint32, history uint64) error {
 	return err
 }
 
+func (c *cluster) restartWithDirectories(directories []string) {
+	c.stopNodes()
+	for node, directory := range directories {
+		c.configs[node].DataDirectory = directory
+	}
+	c.startNodes(0, 1, 2)
+}
+
 func TestMajorityThatARestoreLeftOutAnswersNoQuery(t *testing.T) {
 	c := newPublishingCluster(t)
+	c.applyChange(&rpc.ApplyRequest{Standby: &rpc.AddressList{Addresses: []string{"127.0.0.1:1"}}})
 	directories, _ := c.restoreElsewhere(t)
-	c.configs[1].DataDirectory, c.configs[2].DataDirectory = directories[1], directories[2]
-	c.startNodes(0)
+	c.startNodes(0, 1, 2)
 	history := schemetest.Must(c.registerAtNode(0, 0, 0)).History
-	c.startNodes(1, 2)
+	c.restartWithDirectories(directories)
 	for fogNode := range uint32(3) {
 		if c.registerAtSecondNode(fogNode, history) == nil {
 			t.Fatal("the old center has accepted a fog node of the restored one")
@@ -54,10 +62,7 @@ func TestMajorityThatARestoreLeftOutAnswersNoQuery(t *testing.T) {
 func TestWholeCenterThatARestoreLeftOutAnswersNoQuery(t *testing.T) {
 	c := newPublishingCluster(t)
 	directories, _ := c.restoreElsewhere(t)
-	for node, directory := range directories {
-		c.configs[node].DataDirectory = directory
-	}
-	c.startNodes(0, 1, 2)
+	c.restartWithDirectories(directories)
 	knownbug.Expect(t, "old-center-returns", "has answered", func() error {
 		return c.checkUnconfirmed(0)
 	})
@@ -65,8 +70,10 @@ func TestWholeCenterThatARestoreLeftOutAnswersNoQuery(t *testing.T) {
 
 func TestColdStartWithoutAMemberWaitsForMostFogNodesOrTheArchive(t *testing.T) {
 	c := newPublishingCluster(t)
-	c.stopNodes()
-	c.startNodes(1, 2)
+	schemetest.Must(retryUnavailable(t, func() (*rpc.AddCenterNodeResponse, error) {
+		return c.admins[0].AddCenterNode(t.Context(), &rpc.AddCenterNodeRequest{Node: 3, RpcAddress: "127.0.0.1:1"})
+	}))
+	c.restartWithDirectories(nil)
 	schemetest.Must(0, c.checkUnconfirmed(2))
 	for fogNode := range uint32(3) {
 		schemetest.Must(0, c.registerAtSecondNode(fogNode, 0))
@@ -75,8 +82,7 @@ func TestColdStartWithoutAMemberWaitsForMostFogNodesOrTheArchive(t *testing.T) {
 		t.Errorf("a query has %d totals, expected 1", len(totals))
 	}
 
-	c.stopNodes()
-	c.startNodes(1, 2)
+	c.restartWithDirectories(nil)
 	defer c.startArchive(t.TempDir())()
 	c.waitForStatus(2, func(s *rpc.GetStatusResponse) bool { return s.ArchivedIndex > 0 })
 	if totals := c.listTotals(2, 101); len(totals) != 1 {
