@@ -122,5 +122,4 @@ A replay that builds no segment survived the simulation's 24 seeds, whose archiv
 ## Open
 
 - A restore to another file system copies all segments before the center starts. The nodes could start without them, since the archive sends what they lack.
-- Damage in different blocks of every copy of one segment is not merged.
 - A backup directory reads only two of its old segments again in each run.

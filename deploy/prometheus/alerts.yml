@@ -124,6 +124,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "No archive follows the center, so a restore would lose the changes since the last backup. Start fogsum-archive.service."
+      - alert: FogsumArchiveIncomplete
+        expr: max(fogsum_center_finding{kind="archive_incomplete"}) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The archive lacks segments of the history, so a restore would too. Read the log of fogsum-archive.service."
       - alert: FogsumArchiveBehind
         expr: min(fogsum_center_archive_lag_seconds) > 300 and max(fogsum_center_archive_expected) == 1
         for: 1m

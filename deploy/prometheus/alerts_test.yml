@@ -37,6 +37,7 @@ tests:
       - {series: 'fogsum_center_neighborhoods{instance="leader"}', values: 4800x220}
       - {series: 'fogsum_center_unsealed_outcomes{instance="leader"}', values: 1x120 1000000000x100}
       - {series: 'fogsum_center_finding{instance="leader",kind="no_archive"}', values: _x121 1x100}
+      - {series: 'fogsum_center_finding{instance="leader",kind="archive_incomplete"}', values: _x121 1x100}
       - {series: 'fogsum_center_archive_expected{instance="leader"}', values: 1x220}
       - {series: 'fogsum_center_archive_lag_seconds{instance="leader"}', values: 0x120 60+60x99}
       - {series: 'up{job="fogsum"}', values: 1x120 0x100}
@@ -49,7 +50,7 @@ tests:
     promql_expr_test:
       - {eval_time: 119m, expr: ALERTS, exp_samples: []}
       # Every rule but FogsumCenterHasNoLeader.
-      - {eval_time: 195m, expr: 'count(ALERTS{alertstate="firing"})', exp_samples: [{value: 32}]}
+      - {eval_time: 195m, expr: 'count(ALERTS{alertstate="firing"})', exp_samples: [{value: 33}]}
       - {eval_time: 210m, expr: 'count(ALERTS{alertstate="firing",alertname="FogsumCenterHasNoLeader"})', exp_samples: [{value: 1}]}
     alert_rule_test:
       - eval_time: 195m

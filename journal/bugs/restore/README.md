@@ -5,6 +5,7 @@
 | [archive-follows-second-bootstrap](archive-follows-second-bootstrap.md) | The archive followed a second bootstrap |
 | [archive-full-disk-reports-current](archive-full-disk-reports-current.md) | An archive without room for the history read "current" |
 | [archive-trusts-failed-fsync](archive-trusts-failed-fsync.md) | A restarted archive relied on a write whose fsync had failed |
+| [backup-offline-needs-writable-disk](backup-offline-needs-writable-disk.md) | `backup-offline` failed on a read-only disk |
 | [center-without-archive-looks-healthy](center-without-archive-looks-healthy.md) | The three losses of a center without an archive |
 | [copy-backlog-repeats-pages](copy-backlog-repeats-pages.md) | A backlog of outcome copies crossed the backhaul once for each exchange |
 | [dismissed-hold-skips-copies](dismissed-hold-skips-copies.md) | A restore lost the late totals of a dismissed hold |
@@ -13,9 +14,12 @@
 | [empty-majority-resumes](empty-majority-resumes.md) | A center whose disks were mostly empty resumed from a survivor that lagged |
 | [followers-delete-before-copy](followers-delete-before-copy.md) | A published total existed only at the center and on one fog disk |
 | [held-totals-coverage-100](held-totals-coverage-100.md) | A held total had `enrolled_count` 0 |
+| [history-set-shortens-retention](history-set-shortens-retention.md) | `history set` undid a concurrent change of the retention |
 | [import-changes-rollup-outside-hold](import-changes-rollup-outside-hold.md) | An import changed a final roll-up outside the hold |
 | [import-drops-missing-meters](import-drops-missing-meters.md) | An imported withheld row lost its missing meters |
+| [incomplete-archive-reports-current](incomplete-archive-reports-current.md) | An archive without a lost segment read "current" |
 | [late-import-keeps-backup-feeder](late-import-keeps-backup-feeder.md) | A total that is published again before its import gets the backup's feeder (partly open) |
+| [member-changes-skip-archive](member-changes-skip-archive.md) | Changes of members and backups did not wait for the archive |
 | [offline-backup-lacks-applied-roster](offline-backup-lacks-applied-roster.md) | An offline backup lacked a confirmed roster |
 | [offline-backup-prefers-stale-node](offline-backup-prefers-stale-node.md) | The rule for choosing an offline backup selected a disk from before a restore |
 | [offline-backup-prints-old-history](offline-backup-prints-old-history.md) | `center backup-offline` printed the history from before its log replay |
@@ -29,6 +33,7 @@
 | [restore-applies-superseded-merge](restore-applies-superseded-merge.md) | A restore applied a merge that a reset had superseded |
 | [restore-archive-refuses-rosters](restore-archive-refuses-rosters.md) | An archive took no `--rosters` |
 | [restore-as-root](restore-as-root.md) | A restore as root left a node that could not start |
+| [restore-deletes-receipted-reports](restore-deletes-receipted-reports.md) | A restore that lacked a move made its replicas delete receipted reports |
 | [restore-disables-self-repair](restore-disables-self-repair.md) | A restored center never replaced the replicas of a mesh whose totals it had imported |
 | [restore-drops-revoked-roster](restore-drops-revoked-roster.md) | A restore across a reset lost the totals of the revoked epoch |
 | [restore-forgets-quarantine](restore-forgets-quarantine.md) | A restore forgot a quarantine |
@@ -54,6 +59,8 @@
 | [second-bootstrap-overwrites-backup](second-bootstrap-overwrites-backup.md) | After a second bootstrap, the next backup replaced the only one |
 | [second-late-key-after-restore](second-late-key-after-restore.md) | A restore could give a slot a second late key, which holders ignored |
 | [second-restore-refuses-fog](second-restore-refuses-fog.md) | After two restores, one under a wrong clock, the center refused its fog nodes |
+| [segment-damaged-everywhere](segment-damaged-everywhere.md) | Copies with damage in different blocks were not merged |
+| [segment-footer-bit-crashes-node](segment-footer-bit-crashes-node.md) | One bit of a segment's footer stopped a node at every start |
 | [segment-import-changes-feeder](segment-import-changes-feeder.md) | Totals from later segments got the backup's feeder |
 | [short-archive](short-archive.md) | An archive that had lost its end passed for an older one |
 | [until-erases-audit-log](until-erases-audit-log.md) | `--until` before a finalization erased the audit log |
