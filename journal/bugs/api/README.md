@@ -36,4 +36,5 @@
 | [rename-splits-rollup](rename-splits-rollup.md) | A feeder's rename split the roll-up of its day in two complete ones |
 | [renamed-feeder-splits-curve](renamed-feeder-splits-curve.md) | The curve of a renamed feeder lacked the peak that its tile named |
 | [restore-repeated-rename-alters-rows](restore-repeated-rename-alters-rows.md) | A restore gave final rows another name of their feeder |
+| [restore-until-predates-rename](restore-until-predates-rename.md) | `--until` just after a rename of version 5 gave earlier final rows the new name |
 | [stalled-client-blocks-all-queries](stalled-client-blocks-all-queries.md) | Two stalled clients blocked every query of a node for 60 s |

@@ -103,15 +103,15 @@ describe("health", () => {
       await page.route(`**/v1/${path}*`, (route) => route.fulfill({ status: 500 }));
       await page.reload();
       await waitForText(page, `#${cardID} .failure`, "its state is unknown");
-      assert.equal(await page.getAttribute(`#${cardID}`, "hidden"), null);
+      await page.locator(`#${cardID}.unavailable:not([hidden])`).waitFor();
       await waitForText(page, "#partial", /^Not loaded: [a-z ]+\. The center could not answer/);
-      assert.equal(await page.isVisible(path === "totals" ? "#load-chart canvas" : "#fleet-grid"), true);
+      await page.locator(path === "totals" ? "#load-chart canvas" : "#fleet-grid").waitFor();
       if (path === "overdue") await waitForText(page, "#summary", "Overdue now–");
       if (path === "totals") await waitForText(page, "#summary", "Withheld–unavailable");
       await saveScreenshot(page, `failed-${path}`);
       await page.unrouteAll();
       await page.locator("#partial").waitFor({ state: "hidden" });
-      assert.equal(await page.locator(".failure").count(), 0);
+      await page.locator(".failure").first().waitFor({ state: "detached" });
       assert.ok(((await page.locator("#load-chart canvas").boundingBox())?.width ?? 0) > 500);
     });
   }
