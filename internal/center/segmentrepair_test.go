@@ -68,7 +68,8 @@ func TestCopiesWithDamageInDifferentBlocksAreMerged(t *testing.T) {
 	}
 	c.startNodes(0, 1, 2)
 	for _, nodeConfig := range c.configs {
-		store, digest := segment.NewStore(vfs.Default, nodeConfig.DataDirectory), schemetest.Must(hex.DecodeString(name))
+		store := segment.NewStore(vfs.Default, nodeConfig.DataDirectory)
+		digest := schemetest.Must(hex.DecodeString(name))
 		c.waitForStatus(0, func(*rpc.GetStatusResponse) bool {
 			return store.Verify(segment.Digest(digest), segment.Unpaced) == nil
 		})

@@ -54,12 +54,14 @@ func TestDamagedCopiesAreMergedUnlessTheyShareABlock(t *testing.T) {
 			}, segment.Unpaced)
 		}
 		if test.isMerged {
-			if err := fetch(); err != nil || !store.HasIntact(digest) || !bytes.Equal(readFile(store, digest), content) {
+			if err := fetch(); err != nil || !store.HasIntact(digest) ||
+				!bytes.Equal(readFile(store, digest), content) {
 				t.Errorf("%s: the merge returned %v, expected the original file", name, err)
 			}
 		} else {
 			for range 7 {
-				if err := fetch(); !errors.Is(err, segment.ErrLost) || !bytes.Equal(readFile(store, digest), test.local) {
+				if err := fetch(); !errors.Is(err, segment.ErrLost) ||
+					!bytes.Equal(readFile(store, digest), test.local) {
 					t.Errorf("%s: the merge returned %v, expected ErrLost and an unchanged file", name, err)
 				}
 			}

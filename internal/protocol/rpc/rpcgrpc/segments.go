@@ -13,7 +13,9 @@ import (
 const segmentChunkBytes = 256 << 10
 
 // DownloadSegment writes the file of a segment to output.
-func DownloadSegment(ctx context.Context, node SegmentsClient, request *rpc.ReadSegmentRequest, output io.Writer) error {
+func DownloadSegment(
+	ctx context.Context, node SegmentsClient, request *rpc.ReadSegmentRequest, output io.Writer,
+) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream, err := node.ReadSegment(ctx, request)
