@@ -45,7 +45,8 @@ func newOperatorRemoveCommand() *cobra.Command {
 			return fmt.Errorf("%s is retired in the deployment directory, but the end of its access is not confirmed, "+
 				"so repeat this command: %w", operator, err)
 		}
-		return call.confirmf(nil, "Removed %s. The center refuses every certificate of %s.", call.arguments[0], operator)
+		return call.confirmf(nil, "Removed %s. The center refuses every certificate of %s.", call.arguments[0],
+			operator)
 	})
 }
 

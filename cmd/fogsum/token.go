@@ -42,7 +42,8 @@ func newTokenCreateCommand() *cobra.Command {
 		ignoreBrokenPipes()
 		if _, err := fmt.Fprintln(call.OutOrStdout(), token); err != nil { // Nobody has the token.
 			if revocationErr := call.client.RevokeToken(call.Context(), call.arguments[0]); revocationErr != nil {
-				return fmt.Errorf("the token cannot be printed (%w), so run fogsum token revoke: %w", err, revocationErr)
+				return fmt.Errorf("the token cannot be printed (%w), so run fogsum token revoke: %w", err,
+					revocationErr)
 			}
 			return fmt.Errorf("the token cannot be printed, and is revoked again: %w", err)
 		}

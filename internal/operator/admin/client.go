@@ -185,7 +185,8 @@ func (c *Client) Apply(ctx context.Context, request *rpc.ApplyRequest) error {
 	parts, size := []*rpc.ApplyRequest{proto.CloneOf(request)}, 0
 	request.Rosters = rosters
 	if size := proto.Size(parts[0]); size > transport.MaxMessageSize {
-		return fmt.Errorf("the change has %d bytes, expected at most %d: split its file", size, transport.MaxMessageSize)
+		return fmt.Errorf("the change has %d bytes, expected at most %d: split its file", size,
+			transport.MaxMessageSize)
 	}
 	for _, encoded := range rosters {
 		if size += len(encoded); size > partSize {

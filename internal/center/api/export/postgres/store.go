@@ -132,7 +132,8 @@ func (s *store) readProgress(ctx context.Context) error {
 	).Scan(&version, &deploymentID, &s.progress.cursor, &s.progress.coveredUntil)
 	switch {
 	case errors.Is(err, pgx.ErrNoRows):
-		return fmt.Errorf("%s.export_state is empty, expected one row: finish its restore, or use a new schema", s.schema)
+		return fmt.Errorf("%s.export_state is empty, expected one row: finish its restore, or use a new schema",
+			s.schema)
 	case err != nil:
 		return err
 	case version != formatVersion:
