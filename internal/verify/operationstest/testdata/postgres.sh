@@ -41,7 +41,7 @@ grep 'the cursor has expired' export.log
 
 until [[ $(query 'SELECT count(*) FROM fogsum.pending') == 0 ]]; do sleep 0.5; done
 
-# manual: psql grid -c '\copy
+# manual: PGDATESTYLE=ISO psql grid -c '\copy
 wait "$export_pid"
 kill "$files_pid"
 wait "$files_pid"
