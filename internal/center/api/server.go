@@ -213,7 +213,7 @@ func (s *server) waitForReadBarrier(ctx context.Context) error {
 	defer cancel()
 	if err := s.Store.Barrier(ctx); err != nil {
 		return newError(http.StatusServiceUnavailable, "unavailable",
-			"this center node cannot confirm that it is current: %v", err)
+			"this center node has no quorum, is catching up or may be superseded: %v", err)
 	}
 	return nil
 }
