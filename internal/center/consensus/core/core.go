@@ -66,6 +66,8 @@ type Core struct {
 	pendingBatches []pendingBatch
 	// writeTicks have passed while waiting for pendingWrites[0].
 	writeTicks int
+	// recentWriteTicks is the maximum of writeTicks at the completed writes, reduced by a quarter at each later one.
+	recentWriteTicks int
 	// offeredSnapshot is set while a MsgSnap is processed.
 	offeredSnapshot *Snapshot
 	lastProposal    uint64

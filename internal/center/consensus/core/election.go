@@ -22,6 +22,8 @@ const (
 	staggerTicks = 2
 	// diskTimeoutTicks without the completion of a pending write mark the disk as stalled.
 	diskTimeoutTicks = 100
+	// slowWriteFactor times the duration of recent writes distinguishes a hung disk from a slow one.
+	slowWriteFactor = 3
 	// maxBackoffCount bounds the doublings of the election timeout at about a minute.
 	maxBackoffCount = 6
 )
@@ -90,11 +92,12 @@ func (c *Core) tickElection() {
 }
 
 // mustResign reports whether a leader's disk is stalled. Its heartbeats would continue, but a leader that applies
-// nothing eventually refuses every proposal. If the others do not commit without that disk, a successor would
-// probably need it too, so the leader waits as long as the longest election.
+// nothing eventually refuses every proposal. If the others do not commit without that disk, a successor may need it
+// too. A leader whose recent writes were slow therefore waits for a multiple of their duration, up to the longest
+// election. Otherwise a quorum of slow disks would lose each leader before its first commit.
 func (c *Core) mustResign() bool {
 	return c.isDiskStalled() && (c.raft.BasicStatus().GetCommit() > c.log.getLastPosition().Index ||
-		c.writeTicks >= leaderTimeoutTicks<<maxBackoffCount)
+		c.writeTicks >= min(slowWriteFactor*c.recentWriteTicks, leaderTimeoutTicks<<maxBackoffCount))
 }
 
 // recordExpiry counts the current term once, if this node has voted in it and has seen no leader of it.

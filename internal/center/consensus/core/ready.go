@@ -119,6 +119,7 @@ func (c *Core) deliverResponses(request *raftpb.Message) {
 func (c *Core) CompleteWrite() {
 	pending := c.pendingWrites[0]
 	c.pendingWrites[0] = pendingWrite{}
+	c.recentWriteTicks = max(c.writeTicks, c.recentWriteTicks*3/4)
 	c.pendingWrites, c.writeTicks = c.pendingWrites[1:], 0
 	if err := c.log.recordWrite(pending.write); err != nil {
 		c.output.Err = err

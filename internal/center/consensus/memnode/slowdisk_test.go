@@ -3,6 +3,7 @@ package memnode
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -81,5 +82,22 @@ func TestRandomSlowDisksKillsAndOneWayCuts(t *testing.T) {
 				c.requireLiveness(t)
 			}
 		})
+	}
+}
+
+func TestLeaderWithHungDiskAndBrokenLinkResigns(t *testing.T) {
+	const maxTicks = 160 // The disk timeout and an election.
+	for _, size := range []int{3, 5} {
+		c, order := startCluster(t, 1, size)
+		isCut := func(from, to uint32) bool {
+			return int(from) == order[0] && slices.Contains(order[1:1+size/2], int(to))
+		}
+		c.isBlocked = func(m core.Message) bool { return isCut(m.From, m.To) || isCut(m.To, m.From) }
+		c.runTicks(maxTicks)
+		if leader := c.findLeader(); leader != order[0] {
+			t.Fatalf("the leader of %d nodes is %d after the cut, expected %d", size, leader, order[0])
+		}
+		c.stalled = c.nodes[order[0]]
+		c.requireProgress(t, maxTicks)
 	}
 }
