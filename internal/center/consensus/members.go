@@ -16,7 +16,10 @@ import (
 // ErrInvalidChange means that a membership change was refused.
 var ErrInvalidChange = core.ErrInvalidChange
 
-var errStaleChange = errors.New("the members have changed since this change was submitted")
+var (
+	errStaleChange       = errors.New("the members have changed since this change was submitted")
+	errNotRemainingVoter = errors.New("only a remaining voter can check the links between the remaining voters")
+)
 
 // Status is a node's local view of the cluster.
 type Status struct {
@@ -76,8 +79,9 @@ func (n *Node) AddMember(ctx context.Context, node uint32, address string, expec
 	})
 }
 
-// RemoveMember removes node, if it is a member. It refuses if the remaining
-// voters that answer a probe would not be a majority. expectedIndex is as for AddMember.
+// RemoveMember removes node, if it is a member. It refuses if the remaining voters that answer a probe would not be a
+// majority. A voter's removal is unavailable unless this node is one of them, because only then does the probe use
+// their links. expectedIndex is as for AddMember.
 func (n *Node) RemoveMember(ctx context.Context, node uint32, expectedIndex uint64) error {
 	return n.changeMembership(ctx, expectedIndex, func(current *rpc.RaftMembership) (*rpc.RaftMemberChange, error) {
 		if core.FindMember(current, node) == nil {
@@ -96,6 +100,9 @@ func (n *Node) RemoveMember(ctx context.Context, node uint32, expectedIndex uint
 		if connectedCount <= len(voters)/2 {
 			return nil, fmt.Errorf("%w: without node %d, %d of %d voters are connected, which is not a majority",
 				ErrInvalidChange, node, connectedCount, len(voters))
+		}
+		if core.FindMember(current, node).Voter && !slices.Contains(voters, n.config.Node) {
+			return nil, errNotRemainingVoter
 		}
 		return &rpc.RaftMemberChange{Member: &rpc.RaftMember{Node: node}, Remove: true}, nil
 	})

@@ -84,3 +84,22 @@ func TestNodeWithoutOutgoingLinksIsNotReadyAndCountsTowardNoQuorum(t *testing.T)
 		t.Errorf("the removal of the healthy follower returned %v, expected ErrInvalidChange", err)
 	}
 }
+
+// A node's own probe does not show whether the other voters reach each other.
+func TestVoterLeavesItsRemovalToARemainingVoter(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	leader, followers := c.waitForLeader()
+	node := leader.config.Node
+	c.retryWhileUnavailable(func(ctx context.Context) error {
+		err := leader.RemoveMember(ctx, node, 0)
+		if err == nil {
+			t.Fatal("the leader has removed itself, expected errNotRemainingVoter")
+		} else if errors.Is(err, errNotRemainingVoter) && IsUnavailable(err) {
+			return nil
+		}
+		return err
+	})
+	c.retryWhileUnavailable(func(ctx context.Context) error { return followers[0].RemoveMember(ctx, node, 0) })
+	waitUntil(t, "two voters remain", func() bool { return len(listVoters(followers[0])) == 2 })
+}

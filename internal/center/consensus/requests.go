@@ -35,7 +35,7 @@ var (
 // later, or on another node.
 func IsUnavailable(err error) bool {
 	return errors.Is(err, ErrNoLeader) || errors.Is(err, ErrOverloaded) || errors.Is(err, ErrOutcomeUnknown) ||
-		errors.Is(err, ErrStopped) || errors.Is(err, errStaleChange)
+		errors.Is(err, ErrStopped) || errors.Is(err, errStaleChange) || errors.Is(err, errNotRemainingVoter)
 }
 
 // request is a proposal or a read barrier. It is resolved at most once.
