@@ -151,7 +151,7 @@ func TestEveryNodeHasTheMedianOfTheMetersTimes(t *testing.T) {
 		t.Helper()
 		c.exchangeReadings(3)
 		for node, clock := range c.clocks {
-			if actual, found := clock.GetMetersTime(); !found || actual.Sub(c.getTrueTime()) != expectedOffset {
+			if actual, found := clock.GetMetersTime(nil); !found || actual.Sub(c.getTrueTime()) != expectedOffset {
 				t.Errorf("node %d has the meters' time %s, expected an offset of %s", node, actual, expectedOffset)
 			}
 		}
@@ -165,4 +165,18 @@ func TestEveryNodeHasTheMedianOfTheMetersTimes(t *testing.T) {
 	checkTime(day)
 	stateTime(1, 0)
 	checkTime(0)
+}
+
+func TestMetersTimeIsThatOfMostMeters(t *testing.T) {
+	c := newCluster(1)
+	for fogNode, offset := range []time.Duration{0, -time.Hour, -time.Hour} {
+		c.clocks[0].RecordFogRequest(uint32(fogNode),
+			&rpc.ExchangeRequest{MetersUnixMs: c.getTrueTime().Add(offset).UnixMilli()})
+	}
+	for meterCount, expectedOffset := range map[int]time.Duration{13: 0, 11: -time.Hour} {
+		actual, _ := c.clocks[0].GetMetersTime(map[uint32]int{0: meterCount, 1: 6, 2: 6})
+		if offset := actual.Sub(c.getTrueTime()); offset != expectedOffset {
+			t.Errorf("with %d right and 12 slow meters, the offset is %s, expected %s", meterCount, offset, expectedOffset)
+		}
+	}
 }

@@ -37,7 +37,7 @@ func (s *Service) MeasureClockSkews() map[string]int64 {
 // getMetersUnixMs returns ledgerpb.Command.MetersUnixMs.
 func (s *Service) getMetersUnixMs() int64 {
 	if s.config.Clock != nil && s.ledger.GetState().HasVersion(clusterversion.V6) {
-		if metersTime, found := s.config.Clock.GetMetersTime(); found {
+		if metersTime, found := s.config.Clock.GetMetersTime(countMetersByLeader(s.ledger.GetState())); found {
 			return metersTime.UnixMilli()
 		}
 	}
@@ -52,13 +52,24 @@ func (s *Service) checkNotAhead(change *rpc.ApplyRequest) error {
 		change.RepairSuspension.GetDurationMs() == 0 && !slices.ContainsFunc(change.SiteChanges, isUndated) {
 		return nil
 	}
-	metersTime, found := s.config.Clock.GetMetersTime()
+	metersTime, found := s.config.Clock.GetMetersTime(countMetersByLeader(s.ledger.GetState()))
 	lead := s.config.Clock.Now().Sub(metersTime)
 	if found && lead > max(s.config.Deployment.Timing.Interval/2, clock.MaxSkew) {
 		return ledger.Rejectf("the change counts from the center's time, which is %s ahead of the meters' clocks; "+
 			"correct the wrong clocks first", lead.Round(time.Second))
 	}
 	return nil
+}
+
+// countMetersByLeader returns the number of meters in the meshes that each fog node leads.
+func countMetersByLeader(state *ledger.State) map[uint32]int {
+	meterCounts := make(map[uint32]int)
+	for number, mesh := range state.Meshes() {
+		if members := state.ListCurrentMembers(mesh); len(members) > 0 {
+			meterCounts[members[0]] += state.CountMeshMeters(number)
+		}
+	}
+	return meterCounts
 }
 
 func isSkewed(offsetMs int64) bool { return max(offsetMs, -offsetMs) > clock.MaxSkew.Milliseconds() }
