@@ -13,6 +13,7 @@ import (
 
 	"fogsum.example/fogsum/internal/center/consensus"
 	"fogsum.example/fogsum/internal/center/ledger"
+	"fogsum.example/fogsum/internal/center/service"
 	"fogsum.example/fogsum/internal/platform/pki"
 	"fogsum.example/fogsum/internal/platform/transport"
 	"fogsum.example/fogsum/internal/protocol/rpc"
@@ -239,7 +240,7 @@ func (s *exchangeServer) checkFogNode(ctx context.Context, fogNode uint32, boots
 		}
 	}
 	switch state := s.getState(); {
-	case bootstrapID != nil && *bootstrapID != state.Metadata.BootstrapId:
+	case service.IsOtherBootstrap(state, bootstrapID):
 		return status.Errorf(codes.FailedPrecondition, "fog node %d has used another center of this deployment, so "+
 			"this one was bootstrapped again; restore the center, or empty the fog node's data directory to start "+
 			"without any total", fogNode)

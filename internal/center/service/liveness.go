@@ -18,14 +18,19 @@ import (
 // its sender can serve a mesh. A node that the center refuses, or whose disk hangs, retries forever. Its outcome
 // copier also goes on polling, whatever the state of the rest of the node.
 func (s *Service) RecordRequest(node uint32, request *rpc.ExchangeRequest) (isContact bool) {
-	if !request.MayConfirmRosters() || request.HasStalledDisk ||
-		request.History > s.ledger.GetState().Metadata.History ||
-		checkFogSupport(s.ledger.GetState(), node, request) != nil {
+	state := s.ledger.GetState()
+	if !request.MayConfirmRosters() || request.HasStalledDisk || request.History > state.Metadata.History ||
+		IsOtherBootstrap(state, request.BootstrapId) || checkFogSupport(state, node, request) != nil {
 		s.config.Clock.RecordAssignmentVersion(node, request)
 		return false
 	}
 	s.config.Clock.RecordFogRequest(node, request)
 	return true
+}
+
+// IsOtherBootstrap reports whether a fog node that states bootstrapID has used another center than that of state.
+func IsOtherBootstrap(state *ledger.State, bootstrapID *uint64) bool {
+	return bootstrapID != nil && *bootstrapID != state.Metadata.BootstrapId
 }
 
 // isSilent reports whether no center node has had a contact with a fog node within the timeout.

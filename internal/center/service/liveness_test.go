@@ -1,6 +1,7 @@
 package service_test
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -77,6 +78,7 @@ func TestReplicaIsInformedOnlyOnceItStatesItsCurrentAssignment(t *testing.T) {
 
 func TestOnlyARequestOfANodeThatCanServeIsAContact(t *testing.T) {
 	c := newServingCenter(20)
+	otherBootstrapID := uint64(math.MaxUint64)
 	for name, test := range map[string]struct {
 		request   *rpc.ExchangeRequest
 		isContact bool
@@ -85,6 +87,7 @@ func TestOnlyARequestOfANodeThatCanServeIsAContact(t *testing.T) {
 		"poll":             {&rpc.ExchangeRequest{Incarnation: c.Incarnations[1]}, true},
 		"outdated release": {&rpc.ExchangeRequest{Version: "previous"}, false},
 		"stalled disk":     {&rpc.ExchangeRequest{Incarnation: c.Incarnations[1], HasStalledDisk: true}, false},
+		"other bootstrap":  {&rpc.ExchangeRequest{Version: centertest.FogVersion, BootstrapId: &otherBootstrapID}, false},
 		"outcome copier":   {rpc.NewPollRequest(), false},
 	} {
 		local := clock.New(c.ReadClock, func() time.Duration { return time.Hour })
