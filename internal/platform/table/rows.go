@@ -61,10 +61,8 @@ func (s *source) readRows(text io.Reader, f Format, visit func(Row) error) error
 			f.HandleMalformedRow(err, nil)
 			continue
 		}
-		if f.IsDatabaseExport {
-			if row.fields = removeDatabaseMarkup(row.fields); len(row.fields) == 0 {
-				continue
-			}
+		if f.IsDatabaseExport && row.isClientLine() {
+			continue
 		}
 		// A surplus field that is empty is a trailing separator, unless a number's comma can have added it.
 		if len(row.fields) > len(s.header.fields) || len(fields) > headerFieldCount && s.header.separator == ',' &&
@@ -79,7 +77,15 @@ func (s *source) readRows(text io.Reader, f Format, visit func(Row) error) error
 			default:
 				return err
 			}
-		} else if err := visit(row); err != nil {
+			continue
+		}
+		// This follows the check of len(row.fields), because a surplus NULL is no trailing separator.
+		if f.IsDatabaseExport {
+			if row.fields = clearMissingValues(row.fields); len(row.fields) == 0 {
+				continue
+			}
+		}
+		if err := visit(row); err != nil {
 			return err
 		}
 	}
