@@ -113,9 +113,10 @@ func (b *batch) checkDestinations() error {
 		for _, member := range c.joining {
 			other, isTaken := b.destinations[member.Key]
 			if current := c.getIdentity(member).GetCurrent(); current != nil && current.UntilInterval == 0 {
-				// An earlier batch may have enrolled it.
+				// An earlier batch may have enrolled it. An undone move keeps its earlier JoinVersion.
 				signing := b.getNeighborhood(current.Neighborhood).history.GetLastSigning()
-				if b.isResult(signing) && current.JoinVersion >= signing.FirstVersion {
+				if b.isResult(signing) &&
+					(current.JoinVersion >= signing.FirstVersion || current.FromInterval >= signing.FirstInterval) {
 					other, isTaken = current.Neighborhood, true
 				}
 			}

@@ -104,6 +104,10 @@ func (c *change) updateRegistry() {
 			meter.Current.RetainedKey = c.restoredKeys[member.Key]
 			continue
 		}
+		joinVersion := uint32(c.next.Version)
+		if uninterrupted := c.findUninterruptedEnrollment(member); uninterrupted != nil {
+			joinVersion = uninterrupted.JoinVersion
+		}
 		overlapUntil := meter.Current.GetOverlapUntilInterval()
 		if meter.Current != nil && !c.isLocal(meter.Current) {
 			if !c.isLocal(meter.Former) {
@@ -113,7 +117,7 @@ func (c *change) updateRegistry() {
 			c.endEnrollment(meter.Former)
 		}
 		meter.Current = &enrollmentpb.MeterEnrollment{
-			Neighborhood: c.proposed.Neighborhood, JoinVersion: uint32(c.next.Version), FromInterval: c.firstInterval,
+			Neighborhood: c.proposed.Neighborhood, JoinVersion: joinVersion, FromInterval: c.firstInterval,
 			KeyOriginInterval: c.rosters.FindRoster(c.firstInterval).FirstInterval, OverlapUntilInterval: overlapUntil,
 			RetainedKey: c.restoredKeys[member.Key],
 		}

@@ -157,6 +157,21 @@ func TestUndoneMergeKeepsSubtotalsAndReactiveEnergy(t *testing.T) {
 	}
 }
 
+func TestUndoneMoveKeepsSubtotalsAtTheNextChange(t *testing.T) {
+	f := newLabelFixture(t)
+	f.enablePhases()
+	f.applyChanges(repeatRow(50, "add,o-%d,other,,f,s0")...)
+	f.extraLead = day
+	f.standingExceptions = []string{"draws:n", "holders:n", "holders:other", "move:n", "move:other", "peers:other"}
+	f.applyProposal(f.proposeLabelRows(repeatRow(30, "move,m-%d,other")...))
+	f.extraLead = 0
+	f.applyProposal(f.proposeLabelRows(repeatRow(30, "move,m-%d,n")...))
+	f.applyProposal(f.proposeLabelRows("retire,m-99,"))
+	if labels := f.findRoster("n").Partition.String(); labels != "phase A, B, C" {
+		t.Errorf("the labels are %q, expected the three phases", labels)
+	}
+}
+
 // endSubtotalsBySwaps leaves phase A with 99 established meters.
 func (f labelFixture) endSubtotalsBySwaps() {
 	f.enablePhases()
