@@ -55,7 +55,7 @@ func (f *ChangeFile) NormalizeLabels(naming PhaseNaming, refusesAmbiguous bool) 
 		labels := &f.shared[index].labels
 		phase := phases[labels.Phase]
 		if labels.Phase, errs[index] = phase.label, phase.err; labels.TariffClass != "" {
-			if problem := partition.ValidateLabel(labels.TariffClass); problem != nil {
+			if problem := checkTariffClass(labels.TariffClass); problem != nil {
 				labels.TariffClass, errs[index] = "", cmp.Or(phase.err, fmt.Errorf("tariff_class: %w", problem))
 			}
 		}
@@ -79,4 +79,12 @@ func (f *ChangeFile) NormalizeLabels(naming PhaseNaming, refusesAmbiguous bool) 
 		f.LabelWarning = fmt.Sprintf("rows whose label is ignored: %d; the first is %s", invalidCount, f.LabelWarning)
 	}
 	return naming, rowErrors.Join()
+}
+
+// checkTariffClass fails if class is no valid label, or is what a program writes in place of a value.
+func checkTariffClass(class string) error {
+	if placeholderPattern.MatchString(class) {
+		return fmt.Errorf("label %q stands for an empty cell; if it is a class, give it another name", class)
+	}
+	return cmp.Or(checkUnaltered("label", class), partition.ValidateLabel(class))
 }

@@ -94,3 +94,15 @@ func TestRepeatedRowsGiveOneLabelInAnyOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestPlaceholderIsNoTariffClass(t *testing.T) {
+	for cell, expected := range map[string]string{
+		"NA": "", "#N/A": "", "None": "", "N/A": "", "Null": "", "-": "", "#REF!": "", "NA-1": "NA-1", "E7": "E7",
+	} {
+		file := schemetest.Must(ReadExport(writeCSV(t, "meter,neighborhood,tariff\nm,n,"+cell+"\n"), ""))
+		schemetest.Must(file.NormalizeLabels("", false))
+		if class := file.Get(0).Labels.TariffClass; class != expected || (file.LabelWarning != "") != (expected == "") {
+			t.Errorf("%q gives the class %q and the warning %q, expected %q", cell, class, file.LabelWarning, expected)
+		}
+	}
+}

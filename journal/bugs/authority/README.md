@@ -78,6 +78,11 @@
 | [revocation-strands-dark-merged-meter](revocation-strands-dark-merged-meter.md) | A closed neighborhood signed forward routes with a revoked key |
 | [revoke-keys-blocked-by-closure](revoke-keys-blocked-by-closure.md) | `center revoke-keys` demanded the rotation of a closed neighborhood |
 | [revoked-route-file-stops-moved-meter](revoked-route-file-stops-moved-meter.md) | A moved meter exited because of its first route file |
+| [rosters-footer-stops-retirements](rosters-footer-stops-retirements.md) | A footer below an export stopped every retirement |
+| [rosters-multiline-cell-refused](rosters-multiline-cell-refused.md) | An address of two lines was taken for joined rows |
+| [rosters-null-hides-long-row](rosters-null-hides-long-row.md) | A final `NULL` hid an unquoted comma |
+| [rosters-placeholder-becomes-tariff](rosters-placeholder-becomes-tariff.md) | One `NA` as a tariff class ended the subtotals |
+| [rosters-undone-move-ends-subtotals-later](rosters-undone-move-ends-subtotals-later.md) | An undone move ended the subtotals at the next change |
 | [rotation-after-expiry](rotation-after-expiry.md) | A rotation long after the roster's expiry left a gap that nothing reported |
 | [rotation-of-all-delays-silently](rotation-of-all-delays-silently.md) | `roster rotate --all` delayed a neighborhood without saying so |
 | [route-file-name-too-long](route-file-name-too-long.md) | A long ID kept `neighborhood routes` from writing its files |
