@@ -14,9 +14,11 @@ wait_until() {
   exit 1
 }
 
-# The first row of this release's files also has the keys that it would omit, with null.
+# The first row of this release's files also has the keys that it would omit, with null. The previous release
+# trims the trailing zeros of settled_at.
 export_published() {
-  fogsum totals --from "$start_time" --included --format jsonl | sed -E '1s/(,"\w+":null)+}$/}/' |
+  fogsum totals --from "$start_time" --included --format jsonl |
+    sed -E '1s/(,"\w+":null)+}$/}/; s/\.000Z/Z/; s/(\.[0-9]*[1-9])0+Z/\1Z/' |
     grep '"published"' >"$1"
 }
 has_published() { export_published before.jsonl && (($(wc -l <before.jsonl) >= $1)); }
