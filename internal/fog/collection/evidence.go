@@ -30,7 +30,8 @@ func (t *TotalLink) AwaitsLink(lastAt time.Duration) bool {
 	}
 	for meter := range t.iterateMissing {
 		// Behind a NAT, a request whose binding has expired before its turn waits for the meter's next datagram.
-		isRequestPending := meter.entry.GetState() != scheduler.Idle || !meter.IsReachable() && t.hasRecentContact(meter)
+		isRequestPending := meter.entry.GetState() != scheduler.Idle ||
+			!meter.IsReachable() && t.hasRecentContact(meter)
 		if isRequestPending && !meter.isUnresponsive() && !meter.head.isActive() && !t.hasNoReading(meter) {
 			return true
 		}

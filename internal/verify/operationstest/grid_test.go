@@ -80,7 +80,7 @@ fogsum neighborhood list
 	for _, expected := range []string{
 		`"complete":true,.*"expected_count":2,`,
 		`Neighborhoods: +2 with all replicas.*\nTotals: .* 0 withheld, 0 overdue, 0 withheld provisionally\n` +
-			`Silent meters: +0\nCollectors: .*\n(\n|MESH .*\n|.* on_time\n)*Meter:`,
+			`Silent meters: +0\nCollectors: .*\n(\n|MESH .*\n|.* on_time\n)*no_archive \(1\)\n.*\n.*\n+Meter:`,
 		`(?s)State: +reporting\nNeighborhood: +oak\n.*\nash +2\S+ +2\S+ +\w+\noak +2\S+ +- `,
 		`"state": "retired"`,
 		`feeder "feeder-9", so this creates it.*not confirmed`,

@@ -38,7 +38,8 @@ func buildPreviousRelease(t *testing.T, commit string) string {
 	directory := filepath.Join(buildDirectory, commit)
 	if _, err := os.Stat(filepath.Join(directory, "deploy", "fogsum")); err != nil {
 		command := exec.Command("bash", "-euo", "pipefail", "-c",
-			`mkdir -p "$3"; git -C "$1" archive "$2" | tar -x -C "$3"; go build -C "$3" -trimpath -o deploy/ ./cmd/fogsum`,
+			`mkdir -p "$3"; git -C "$1" archive "$2" | tar -x -C "$3"; `+
+				`go build -C "$3" -trimpath -o deploy/ ./cmd/fogsum`,
 			"bash", repositoryRoot, commit, directory)
 		if output, err := command.CombinedOutput(); err != nil {
 			t.Fatalf("build %s: %v\n%s", commit, err, output)

@@ -135,7 +135,8 @@ func TestClockSetAheadExposesAnEpochFor142Days(t *testing.T) {
 	s.epoch = f.startEpoch(spec)
 	f.setClock(targetInterval)
 	for _, d := range f.devices {
-		f.recordReading(d, targetInterval-1) // The meter fetches an anchor, and the operator states the same wrong time.
+		// The meter fetches an anchor, and the operator states the same wrong time.
+		f.recordReading(d, targetInterval-1)
 		s.confirmRoster(d)
 	}
 	s.reports = s.collectReports(targetInterval)

@@ -170,8 +170,10 @@ func TestDeadMetersDoNotSlowTheDrainOfABacklog(t *testing.T) {
 			var pairErr error
 			for offset := range seedCount {
 				seed := seeded.Seed*seedCount + offset
-				withNone, withDead := measureSeed(seed, nil), measureSeed(seed, []int{7, 150, meterCount + 33, meterCount + 190})
-				t.Logf("drained in %.0f s with 1%% dead meters, and in %.0f s with none", withDead.Seconds(), withNone.Seconds())
+				withNone := measureSeed(seed, nil)
+				withDead := measureSeed(seed, []int{7, 150, meterCount + 33, meterCount + 190})
+				t.Logf("drained in %.0f s with 1%% dead meters, and in %.0f s with none",
+					withDead.Seconds(), withNone.Seconds())
 				meanWithNone += withNone / time.Duration(seedCount)
 				meanWithDead += withDead / time.Duration(seedCount)
 				pairErr = cmp.Or(pairErr, checkBound(withNone, withDead))

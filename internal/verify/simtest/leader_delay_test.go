@@ -41,7 +41,8 @@ func TestStallingLeaderPublishesWithoutADeadMeter(t *testing.T) {
 			s := newLinkSimulation(link.newPlan(seeded.Seed, 6, 200))
 			s.HasScriptedOutage = true
 			s.scheduleFault(MeterDark, s.getCloseTime(firstInterval)+s.Timing.Deadline, never/4, 7)
-			for at := s.getCloseTime(interval); at < s.getCloseTime(interval)+2*s.Timing.Deadline; at += 10 * time.Second {
+			closeAt := s.getCloseTime(interval)
+			for at := closeAt; at < closeAt+2*s.Timing.Deadline; at += 10 * time.Second {
 				s.scheduleFault(FogPause, at, at+5*time.Second, 0, 1, 2)
 			}
 			requireNoViolation(t, s)
