@@ -140,13 +140,31 @@ func TestScheduledEpochDoesNotDelayTheFirstList(t *testing.T) {
 	})
 }
 
+func (s *simulation) stopRendezvousNodes() {
+	isLive := func(uint32) bool { return true }
+	for _, node := range s.history.state.ListRendezvousNodes(s.findMesh(0).Definition, isLive) {
+		s.fogs[node].crashFor(never / 2)
+	}
+}
+
+func TestMeterThatRestartsDailyReplacesRendezvousNodes(t *testing.T) {
+	runFromFirstInterval(t, 12, func(s *simulation) {
+		s.advanceIntervals(2)
+		s.stopRendezvousNodes()
+		for range 3 {
+			for _, m := range s.meters {
+				m.crashFor(time.Second)
+			}
+			s.advanceIntervals(uint32(s.Timing.ScalePeriod(23*time.Hour) / s.Timing.Interval))
+		}
+		s.loseEveryReplica(9)
+	})
+}
+
 func TestMeterReplacesRendezvousNodesThatHaveFailed(t *testing.T) {
 	runFromFirstInterval(t, 12, func(s *simulation) {
 		s.advanceIntervals(2)
-		isLive := func(uint32) bool { return true }
-		for _, node := range s.history.state.ListRendezvousNodes(s.findMesh(0).Definition, isLive) {
-			s.fogs[node].crashFor(never / 2)
-		}
+		s.stopRendezvousNodes()
 		s.advanceIntervals(2 * uint32(s.Timing.ScalePeriod(25*time.Hour)/s.Timing.Interval))
 		s.loseEveryReplica(9)
 	})

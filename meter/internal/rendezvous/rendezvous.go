@@ -36,6 +36,8 @@ type Client struct {
 
 	// isAnnounced means that the sender of the last sync reply has a list. A meter gets such a reply at least daily.
 	isAnnounced bool
+	// hasSyncReply is false from a start until the first sync reply. Meanwhile a stored list replaces isAnnounced.
+	hasSyncReply bool
 	// route is the one that followRoute has last seen, or nil.
 	route *roster.Route
 	// download is the next one, or nil before the first is scheduled. version is that which its result gets.
@@ -69,7 +71,8 @@ func (c *Client) SendRequests(now step.Time, out *step.Output) error {
 	isAllowed := r.Link.IsMeasured() || r.Link.IsSetUp() && c.dependsOnFirstList(n)
 	// A sync that has met a scheduled epoch waits for its turn for up to a day.
 	isSyncing := r.GetSyncer(n).HasRequestBefore(now.Monotonic + r.Deployment.Timing.Interval)
-	if c.isAnnounced && isAllowed && n.HasOpenEnrollment() && !isSyncing {
+	isAnnounced := c.isAnnounced || !c.hasSyncReply && c.getRecord(n) != nil
+	if isAnnounced && isAllowed && n.HasOpenEnrollment() && !isSyncing {
 		c.requestList(now, n, out)
 	}
 	return nil
@@ -92,12 +95,9 @@ func (c *Client) requestList(now step.Time, n *membership.Neighborhood, out *ste
 	r := c.rosters
 	if version := getListVersion(n); version != c.version {
 		c.version = version
-		switch record := c.getRecord(n); {
-		case record == nil:
+		if record := c.getRecord(n); record == nil {
 			c.scheduleDownload(now, 0, true)
-		case bytes.HasPrefix(record, version.encode()):
-			c.scheduleRefresh(now)
-		default:
+		} else { // Also after a start, because the record has no age, and the meter may restart daily.
 			c.scheduleDownload(now, c.getRouteDelay(), bytes.HasPrefix(record, listVersion{}.encode()))
 		}
 	}
@@ -139,7 +139,9 @@ func (c *Client) scheduleDownload(now step.Time, minDelay time.Duration, isUrgen
 }
 
 // ObserveReply follows every authentic sync reply.
-func (c *Client) ObserveReply(header wire.Header) { c.isAnnounced = header.HasRendezvousNodes() }
+func (c *Client) ObserveReply(header wire.Header) {
+	c.isAnnounced, c.hasSyncReply = header.HasRendezvousNodes(), true
+}
 
 // HandleReply handles an authentic reply of a replica of n that has SectionRendezvous.
 func (c *Client) HandleReply(now step.Time, n *membership.Neighborhood, body []byte) error {
