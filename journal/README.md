@@ -207,17 +207,18 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 
 | Component | Entries |
 | --- | --- |
-| [The authority and the planner](bugs/authority/README.md) | 65 |
-| [Rosters, routes and keys on their way to the meters](bugs/roster-delivery/README.md) | 40 |
-| [Meter input](bugs/meter-input/README.md) | 54 |
-| [The meter process and its storage](bugs/meter/README.md) | 8 |
-| [Clocks](bugs/clocks/README.md) | 21 |
-| [Collection, sealing and the radio](bugs/collection/README.md) | 66 |
+| [The authority and the planner](bugs/authority/README.md) | 97 |
+| [Rosters, routes and keys on their way to the meters](bugs/roster-delivery/README.md) | 47 |
+| [Meter input](bugs/meter-input/README.md) | 68 |
+| [The meter process and its storage](bugs/meter/README.md) | 14 |
+| [Clocks](bugs/clocks/README.md) | 31 |
+| [Collection, sealing and the radio](bugs/collection/README.md) | 68 |
 | [Fog leadership, replication and storage](bugs/fog-replication/README.md) | 49 |
-| [Diagnosis](bugs/diagnosis/README.md) | 18 |
-| [Center administration and upgrades](bugs/center/README.md) | 29 |
-| [Backup and restore](bugs/restore/README.md) | 40 |
-| [Feeder and name changes](bugs/sites/README.md) | 4 |
-| [The API and its clients](bugs/api/README.md) | 17 |
-| [Exports and `verify`](bugs/export/README.md) | 28 |
+| [Diagnosis](bugs/diagnosis/README.md) | 19 |
+| [Center administration and upgrades](bugs/center/README.md) | 43 |
+| [Backup and restore](bugs/restore/README.md) | 67 |
+| [Feeder and name changes](bugs/sites/README.md) | 5 |
+| [The API and its clients](bugs/api/README.md) | 38 |
+| [Exports and `verify`](bugs/export/README.md) | 41 |
+| [Access and the audit log](bugs/access/README.md) | 5 |
 | [Tests and the simulator](bugs/tests/README.md) | 11 |

@@ -201,3 +201,18 @@ A review of `20d2da5b` to `2c35205d` found limits, workloads and seeds that had 
 
 Not put back: the seal at 72 s in the script "and no more" of `tree.txt`, which would require a total without a live meter; one move for two failed fog nodes, which depends on real time;
 and the accelerated timing on real processes, which a pause of the host fails.
+
+## Tests that the fixes for cluster version 6 changed
+
+Five models that wrote none of them read the changes of meter input, the center, restores, rosters and the diagnosis.
+
+| Change | Verdict |
+| --- | --- |
+| `TestLoadOfAnySizeIsRecorded`, the merge after a renewal, the short replica list, and the shared fault that omitted five healthy meters | Each required a bug. |
+| The case "with a gap" of the lines that wait during a stall | **Eased:** it expects the loss of two true readings. `gap-in-pause-loses-lines` keeps the old requirement as an expected failure. |
+| `dsmrtest.Encode` states no power by default | Older P1 tests skip the new check of the power, which has its own. |
+| The simulation's repair checker asked the center which requests count | **Weaker.** It decides that for itself again. |
+| The checkers' excuse for a total that reads `untested` | **Weaker:** it had no bound, and any fault justified it. |
+| The attack with a clock set ahead fetches an anchor first | As strict. |
+
+No second model has read these: the tests of feeder renames and collectors, `startgate_test.go` in place of the expected failure `old-majority-returns`, the zeros of `settled_at` in `history.sh`, and the finding `no_archive` in `TestGridManual`.

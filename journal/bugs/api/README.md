@@ -38,3 +38,5 @@
 | [restore-repeated-rename-alters-rows](restore-repeated-rename-alters-rows.md) | A restore gave final rows another name of their feeder |
 | [restore-until-predates-rename](restore-until-predates-rename.md) | `--until` just after a rename of version 5 gave earlier final rows the new name |
 | [stalled-client-blocks-all-queries](stalled-client-blocks-all-queries.md) | Two stalled clients blocked every query of a node for 60 s |
+| [explain-understates-holders](explain-understates-holders.md) | `explain` named one holder too few |
+| [slow-link-aborts-large-row](slow-link-aborts-large-row.md) | A slow client was cut off in one large row |

@@ -42,3 +42,6 @@
 | [status-misstates-repair-pause](status-misstates-repair-pause.md) | `status` reported a pause of repairs that did not exist |
 | [replace-adds-no-node](replace-adds-no-node.md) | `node replace` of a center node succeeded without adding one |
 | [stale-directory-overwrites-fog-node](stale-directory-overwrites-fog-node.md) | `node add` from an outdated deployment directory overwrote a running fog node |
+| [drain-leaves-disconnected-voters](drain-leaves-disconnected-voters.md) | The drain of the leader left two voters that could not reach each other |
+| [foreign-fog-node-counts-as-live](foreign-fog-node-counts-as-live.md) | A fog node of another bootstrap counted as live |
+| [hung-leader-resigns-late](hung-leader-resigns-late.md) | A leader with a hung disk and one broken link stopped the center for 52 s |

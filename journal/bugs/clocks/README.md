@@ -32,3 +32,4 @@
 | [unpowered-meter-refuses-readings](unpowered-meter-refuses-readings.md) | A meter that was off for a week refuses its readings long after an expiry (open) |
 | [unsynchronized-node-expires-token](unsynchronized-node-expires-token.md) | A cut-off node with a fast clock called a valid token expired |
 | [upgrade-drops-doubts](upgrade-drops-doubts.md) | The upgrade from format 1 could publish a total without an acked reading |
+| [slow-minority-refuses-changes](slow-minority-refuses-changes.md) | Six slow meters of 26 blocked every undated change |

@@ -30,3 +30,16 @@
 | [verify-row-inside-note](verify-row-inside-note.md) | `fogsum verify` accepted a forged row inside a CSV note |
 | [verify-skips-rows-above-header](verify-skips-rows-above-header.md) | `fogsum verify` accepted a CSV file whose altered rows lay above the header |
 | [verify-trusts-parquet-statistics](verify-trusts-parquet-statistics.md) | `fogsum verify` accepted a Parquet file whose statistics were altered |
+| [feed-skips-deleted-late-totals](feed-skips-deleted-late-totals.md) | The feed silently skipped deleted late totals |
+| [postgres-dump-restore-leaves-pending](postgres-dump-restore-leaves-pending.md) | A restore from a dump left published totals pending |
+| [postgres-failover-ends-export](postgres-failover-ends-export.md) | The export exited during a failover |
+| [postgres-full-disk-hides-stall](postgres-full-disk-hides-stall.md) | The export counted as current while it could store nothing |
+| [postgres-ignores-libpq-settings](postgres-ignores-libpq-settings.md) | The export ignored restrictions of libpq |
+| [postgres-libpq-parameters-refused](postgres-libpq-parameters-refused.md) | The export refused connection strings that psql accepts |
+| [postgres-pooler-blocks-restart](postgres-pooler-blocks-restart.md) | Behind a transaction pooler, the export started only once |
+| [postgres-retention-shows-partial-sum](postgres-retention-shows-partial-sum.md) | A deletion during the first copy made partial sums complete |
+| [retention-ends-file-export](retention-ends-file-export.md) | A deletion ended a running file export |
+| [settled-at-has-several-formats](settled-at-has-several-formats.md) | `settled_at` had several formats in one column |
+| [table-columns-shift](table-columns-shift.md) | A long table put values under the wrong headings |
+| [verify-refuses-pandas-power-factor](verify-refuses-pandas-power-factor.md) | `verify` refused power factors that pandas had loaded |
+| [verify-refuses-postgres-apostrophe](verify-refuses-postgres-apostrophe.md) | `verify` refused a copy from PostgreSQL if an ID began with an apostrophe |
