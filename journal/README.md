@@ -220,5 +220,5 @@ Each entry says who found the bug, its cause, the fix with its cost, and the tes
 | [Feeder and name changes](bugs/sites/README.md) | 5 |
 | [The API and its clients](bugs/api/README.md) | 38 |
 | [Exports and `verify`](bugs/export/README.md) | 41 |
-| [Access and the audit log](bugs/access/README.md) | 5 |
+| [Access and the audit log](bugs/access/README.md) | 6 |
 | [Tests and the simulator](bugs/tests/README.md) | 11 |

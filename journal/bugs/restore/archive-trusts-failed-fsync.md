@@ -7,3 +7,4 @@
 - **Rejected.** Truncating after the failure, which can fail too. Dropping the frame: its marker is not synced, so after a power cut it may be a confirmed change.
 - **Cost.** Up to 16 MiB of writes at a start after a crash.
 - **Tests.** `TestRestartWritesAFrameWithoutItsMarkerAgain`.
+- `archive-gap-after-full-thin-volume` is the same bug, shown by a full thin volume.
