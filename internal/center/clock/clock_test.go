@@ -176,7 +176,8 @@ func TestMetersTimeIsThatOfMostMeters(t *testing.T) {
 	for meterCount, expectedOffset := range map[int]time.Duration{13: 0, 11: -time.Hour} {
 		actual, _ := c.clocks[0].GetMetersTime(map[uint32]int{0: meterCount, 1: 6, 2: 6})
 		if offset := actual.Sub(c.getTrueTime()); offset != expectedOffset {
-			t.Errorf("with %d right and 12 slow meters, the offset is %s, expected %s", meterCount, offset, expectedOffset)
+			t.Errorf("with %d right and 12 slow meters, the offset is %s, expected %s",
+				meterCount, offset, expectedOffset)
 		}
 	}
 }

@@ -87,8 +87,10 @@ func TestOnlyARequestOfANodeThatCanServeIsAContact(t *testing.T) {
 		"poll":             {&rpc.ExchangeRequest{Incarnation: c.Incarnations[1]}, true},
 		"outdated release": {&rpc.ExchangeRequest{Version: "previous"}, false},
 		"stalled disk":     {&rpc.ExchangeRequest{Incarnation: c.Incarnations[1], HasStalledDisk: true}, false},
-		"other bootstrap":  {&rpc.ExchangeRequest{Version: centertest.FogVersion, BootstrapId: &otherBootstrapID}, false},
-		"outcome copier":   {rpc.NewPollRequest(), false},
+		"other bootstrap": {
+			&rpc.ExchangeRequest{Version: centertest.FogVersion, BootstrapId: &otherBootstrapID}, false,
+		},
+		"outcome copier": {rpc.NewPollRequest(), false},
 	} {
 		local := clock.New(c.ReadClock, func() time.Duration { return time.Hour })
 		s := service.New(service.Config{Deployment: c.Deployment, Secrets: c.Secrets, Clock: local})
