@@ -29,9 +29,9 @@ func (t *TotalLink) AwaitsLink(lastAt time.Duration) bool {
 		return true
 	}
 	for meter := range t.iterateMissing {
-		// Behind a NAT, a request whose binding has expired before its turn waits for the meter's next datagram.
+		// Behind a NAT, the leader's delay may have cost a request its binding. It then waits for the next datagram.
 		isRequestPending := meter.entry.GetState() != scheduler.Idle ||
-			!meter.IsReachable() && t.hasRecentContact(meter)
+			m.delayedAt > t.GetCloseTime() && !meter.IsReachable() && t.hasRecentContact(meter)
 		if isRequestPending && !meter.isUnresponsive() && !meter.head.isActive() && !t.hasNoReading(meter) {
 			return true
 		}

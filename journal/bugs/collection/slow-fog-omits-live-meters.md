@@ -7,7 +7,8 @@ A repeat at 1.2 times gave 13 of 288 totals without 103 readings. All 13 had the
 Behind a NAT, a request that had no turn within the binding's 25 s was also dropped from its queue, so `AwaitsLink` no longer saw that meter, although it kept sending.
 
 **Fix.** The seal has the missing input. A step that is over a radio timeout late, and a read that leaves the socket full, tell the mesh that its leader was behind.
-`AwaitsLeader` then holds a total until each missing meter has had new timeouts, or behind a NAT time to retry, and a timely total is postponed rather than sealed. `AwaitsLink` also counts a responsive meter without a binding that has sent since the close.
+`AwaitsLeader` then holds a total until each missing meter has had new timeouts, or behind a NAT time to retry, and a timely total is postponed rather than sealed. After such a delay, `AwaitsLink` also counts a responsive meter without a binding that has sent since the close.
+Counting it without any delay of the leader was wrong: on an overloaded mesh behind a NAT some meter is always in that state, and `TestOverloadedMeshBehindANATKeepsUp` had totals unpublished after 55 minutes.
 
 **Not chosen.** The note suggested treating the delay as an outage of the link. That restarts every wait for every missing meter, so a leader that stays behind would never seal a neighborhood with one dead meter, and nearly all have one.
 The new wait ignores a meter that has been silent for two intervals and a deadline. Timeouts also still count as misses, because without their backoff the requests to dead meters would add to the overload.
