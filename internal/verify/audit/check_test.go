@@ -286,6 +286,17 @@ func TestEachViolationOfTheRecordIsRejected(t *testing.T) {
 		{"withheld provisionally as undecodable", "wrongly_withheld", func(r *Record) {
 			r.provisionalOutcomes[0].Reason = "undecodable"
 		}},
+		{"untested after a fault", "", func(r *Record) { r.withholdAsUntested("n1", closeMs) }},
+		{"untested before the fault", "wrongly_withheld", func(r *Record) {
+			r.withholdAsUntested("n1", closeMs+113_001)
+		}},
+		{"untested after a fault elsewhere", "wrongly_withheld", func(r *Record) {
+			r.withholdAsUntested("n0", closeMs)
+		}},
+		{"untested until the end", "lost_total", func(r *Record) {
+			r.withholdAsUntested("n1", closeMs)
+			r.addReading("n1", 17)
+		}},
 		{"data_lost with one empty disk", "wrongly_withheld", func(r *Record) {
 			r.addFault("kill", "fog", "empty", 0, 1000, 1)
 			r.addFault("kill", "fog", "keep", 0, 1000, 2, 3)
@@ -317,6 +328,11 @@ func TestEachViolationOfTheRecordIsRejected(t *testing.T) {
 			expectViolation(t, checkWithoutSummary(r), m.expectedKind)
 		})
 	}
+}
+
+func (r *Record) withholdAsUntested(faultyNeighborhood string, faultStartMs int64) {
+	r.provisionalOutcomes[0].Reason = "untested"
+	r.meterFaults = []meterFault{{"wrong_holders", faultyNeighborhood, 1, faultStartMs, nil}}
 }
 
 func TestEachViolationOfTheHistoryIsRejected(t *testing.T) {

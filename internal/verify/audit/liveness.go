@@ -105,7 +105,8 @@ func (c *checker) canMeetFloor(t *total, window period) bool {
 // checkWithholding requires a cause for each reason.
 func (c *checker) checkWithholding(t *total) {
 	causesTests := func(f meterFault) bool {
-		return f.Neighborhood == t.Neighborhood && (f.Action == "corrupt_reports" || f.Action == "wrong_holders")
+		return f.Neighborhood == t.Neighborhood && f.StartMs <= t.provisional.ObservedMs &&
+			(f.Action == "corrupt_reports" || f.Action == "wrong_holders")
 	}
 	if t.provisional != nil && !isBelowFloorReason(t.provisional.Reason) &&
 		(t.provisional.Reason != "untested" || !slices.ContainsFunc(c.meterFaults, causesTests)) {

@@ -179,6 +179,7 @@ func (r *diagnosisRun) toggleStoredFaults() {
 			value := slices.Clone(storage.Get(key))
 			flipScalars(selectBytes(value), slot)
 			requireNoError(storage.Commit(meter.Entry{Key: key, Value: value}))
+			r.meters[slot].markFaulty()
 		}
 	}
 	toggle(r.keys, meterSecretKind, func(state []byte) []byte { return state[:32] })

@@ -32,23 +32,38 @@ func (pc *promiseChecker) scheduleDeadlineChecks(interval uint32) {
 }
 
 // checkDeadline requires a final outcome if enough healthy meters had their readings by the
-// midpoint between cutoff and deadline. Otherwise a provisional one suffices.
+// midpoint between cutoff and deadline. Otherwise a provisional one suffices. After a fault in its own
+// neighborhood, an untested total has until checkUntestedTotal.
 func (pc *promiseChecker) checkDeadline(id totalID) {
 	s := pc.sim
-	midpoint := s.getCloseTime(id.interval) + (s.Timing.Cutoff+s.Timing.Deadline)/2
+	withheld := s.history.withholdings[id]
 	switch {
 	case s.history.isSettled(id):
 		s.counts["deadlines_checked"]++
-	case s.history.withholdings[id] != nil && s.history.withholdings[id].record.Reason == outcome.ReasonUntested:
+	case withheld != nil && withheld.record.Reason == outcome.ReasonUntested && s.hasFaultyMeter(id):
 		s.counts["withholding_deadlines_checked"]++
-	case s.canMeetFloor(id, func(m *meterNode, id totalID) bool { return pc.isHealthyWithReading(m, id, midpoint) }):
+		s.scheduleAt(s.now+max(s.Timing.Interval, s.Timing.Deadline), func() { pc.checkUntestedTotal(id) })
+	case pc.wasReadyByMidpoint(id):
 		s.failf(Freshness, "at its deadline, %s", pc.describeLostTotal(id))
-	case s.history.withholdings[id] == nil && !s.recovery.isHeld(id):
+	case withheld == nil && !s.recovery.isHeld(id):
 		s.failf(Freshness, "%s has been neither published nor withheld by its deadline; frozen is %t",
 			id, s.history.totals[id] != nil)
 	default:
 		s.counts["withholding_deadlines_checked"]++
 	}
+}
+
+// checkUntestedTotal requires the final outcome that checkDeadline has deferred.
+func (pc *promiseChecker) checkUntestedTotal(id totalID) {
+	if s := pc.sim; !s.history.isSettled(id) && pc.isPromised(id.interval) && pc.wasReadyByMidpoint(id) {
+		s.failf(Freshness, "%s is still untested %s after its close", id, s.now-s.getCloseTime(id.interval))
+	}
+}
+
+func (pc *promiseChecker) wasReadyByMidpoint(id totalID) bool {
+	s := pc.sim
+	midpoint := s.getCloseTime(id.interval) + (s.Timing.Cutoff+s.Timing.Deadline)/2
+	return s.canMeetFloor(id, func(m *meterNode, id totalID) bool { return pc.isHealthyWithReading(m, id, midpoint) })
 }
 
 // isHealthyWithReading reports whether m had its reading for id by availableBy, and no fault

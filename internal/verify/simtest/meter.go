@@ -35,6 +35,8 @@ type meterNode struct {
 	impairedUntil time.Duration
 	lastLossAt    time.Duration
 	hasMoved      bool
+	// firstFaultAt is the time at which a test first altered one of its datagrams or its stored secrets, or 0.
+	firstFaultAt time.Duration
 	// isSourceStalled means that the running meter gets no readings.
 	isSourceStalled bool
 	// lacksReactive means that its readings have no reactive energy, although the other meters' have.

@@ -3,11 +3,13 @@ package simtest
 // These tests check that a meter with an intermittent fault costs one total, whatever happens in between.
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"fogsum.example/fogsum/internal/protocol/wire"
+	"fogsum.example/fogsum/internal/verify/knownbug"
 )
 
 func TestProbationFromALateTotalHoldsInTheNextEpoch(t *testing.T) {
@@ -135,6 +137,12 @@ func TestFaultThatSeveralMetersShareCostsOneTotalDespiteSlowTests(t *testing.T) 
 		f.corruptReports(f.nonHolders[1], true, 1)
 		f.delayTests(f.nonHolders[1:7])
 		f.expectOutcomeByDeadline(1)
+		knownbug.Expect(f.t, "slow-tests-delay-total", "not published", func() error {
+			if !f.history.isSettled(totalID{0, firstInterval + 1}) {
+				return errors.New("total 1 is not published by its deadline")
+			}
+			return nil
+		})
 		f.runUntilClose(2)
 		f.expectPublished(3, 1)
 	})

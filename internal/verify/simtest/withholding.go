@@ -50,7 +50,7 @@ func (pc *promiseChecker) checkProvisional(id totalID, record *ledger.Record) {
 	if s.history.totals[id] != nil {
 		s.failf(Finality, "%s is withheld provisionally after it was frozen or settled", id)
 	}
-	awaitsTests := record.Reason == outcome.ReasonUntested && s.hasFaultyParticipant()
+	awaitsTests := record.Reason == outcome.ReasonUntested && s.hasFaultyMeter(id)
 	if meetsPrivacyFloor(len(reported), enrolledCount) != awaitsTests {
 		s.failf(JustifiedWithholding, "%s: withheld with %d of %d reports", id, len(reported), enrolledCount)
 	}
@@ -65,6 +65,12 @@ func (pc *promiseChecker) checkProvisional(id totalID, record *ledger.Record) {
 		s.failf(NoEarlyDecision, "%s: withheld provisionally %s before the cutoff, expected at most %s",
 			id, early, tolerance)
 	}
+}
+
+// hasFaultyMeter reports whether a meter that is enrolled for id has already had a datagram or a secret altered.
+func (s *simulation) hasFaultyMeter(id totalID) bool {
+	enrolled := s.history.listEnrolledMeters(id)
+	return slices.ContainsFunc(enrolled, func(m *meterNode) bool { return m.firstFaultAt > 0 })
 }
 
 func (s *simulation) isWithheldProvisionally(id totalID) bool {

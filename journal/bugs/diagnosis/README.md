@@ -2,6 +2,7 @@
 
 | Entry | Bug |
 | --- | --- |
+| [checker-excuses-untested](checker-excuses-untested.md) | The checkers excused any `untested` total |
 | [confirmation-waits-behind-pass](confirmation-waits-behind-pass.md) | A total with wrong holders waited for the tests of all meters |
 | [dark-probation-meter-spoils-total](dark-probation-meter-spoils-total.md) | A meter on probation that went dark after its report spoiled a second total |
 | [failover-keeps-suspects](failover-keeps-suspects.md) | After a failover, a published total left every meter a suspect |
