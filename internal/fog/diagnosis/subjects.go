@@ -99,11 +99,7 @@ func (s *Session) AddReport(report Report) {
 			s.quarantineMeter(report.Slot, &s.record.Unresponsive)
 		}
 		s.removeSubjects(report.Slot, func(older *subject) bool { return !older.isRequired })
-		for _, older := range m.subjects { // The meter has returned, and a total may still wait for it.
-			if !s.IsExcluded(report.Slot) && !s.config.IsSettled(older.Interval) {
-				s.reschedule(older)
-			}
-		}
+		s.RepeatUnsettledTests(report.Slot) // The meter has returned, and a total may still wait for it.
 		s.addSubject(report)
 	}
 	if f := s.failures[report.Interval]; f != nil && f.included.Contains(report.Slot) {
@@ -142,6 +138,15 @@ func (s *Session) RepeatTest(report Report) {
 func (s *Session) RepeatEndedTests(slot int) {
 	for _, subject := range s.listSubjects(slot) {
 		s.reschedule(subject)
+	}
+}
+
+// RepeatUnsettledTests is RepeatEndedTests for the totals that are not settled, unless the meter is excluded.
+func (s *Session) RepeatUnsettledTests(slot int) {
+	for _, subject := range s.listSubjects(slot) {
+		if !s.IsExcluded(slot) && !s.config.IsSettled(subject.Interval) {
+			s.reschedule(subject)
+		}
 	}
 }
 

@@ -81,7 +81,9 @@ func (q *Set) applyQuarantine(d *epochDiagnosis) {
 	} else if d.revision == d.GetRevision() {
 		return
 	}
-	q.repeatEarlierTests(d, d.excluded.Subtract(excluded))
+	q.repeatEarlierTests(d, d.excluded.Subtract(excluded), (*diagnosis.Session).RepeatEndedTests)
+	passedOnProbation := slotset.Set(d.GetRecord().Probation).Subtract(d.GetRecord().Suspects).Subtract(excluded)
+	q.repeatEarlierTests(d, passedOnProbation, (*diagnosis.Session).RepeatUnsettledTests)
 	d.excluded, d.revision = excluded, d.GetRevision()
 	for _, t := range d.epoch.Totals {
 		t.ApplyQuarantine(d.ListExcludedReports(t.Interval))
@@ -103,15 +105,16 @@ func (q *Set) shareProbation(d *epochDiagnosis) {
 	}
 }
 
-// repeatEarlierTests follows the release of slots in d. In an earlier epoch, no new report would cause their test.
-func (q *Set) repeatEarlierTests(d *epochDiagnosis, slots slotset.Set) {
+// repeatEarlierTests calls repeatTests in the earlier epochs for slots, which have been released or have passed in d.
+// There, no new report would cause their test.
+func (q *Set) repeatEarlierTests(d *epochDiagnosis, slots slotset.Set, repeatTests func(*diagnosis.Session, int)) {
 	for _, earlier := range q.diagnoses {
 		if earlier.epoch.Neighborhood != d.epoch.Neighborhood || earlier.epoch.Number >= d.epoch.Number {
 			continue
 		}
 		for slot, member := range d.epoch.Latest.Roster.Members {
 			if slots.Contains(slot) {
-				earlier.RepeatEndedTests(earlier.epoch.Latest.FindSlot(member.Key))
+				repeatTests(earlier.Session, earlier.epoch.Latest.FindSlot(member.Key))
 			}
 		}
 	}

@@ -67,17 +67,39 @@ func TestTotalThatNeedsADarkMeterOnProbationWaitsForItOrForOthers(t *testing.T) 
 			runFaultScript(t, 100, func(f *faultScript) {
 				f.corruptReports(f.nonHolders[0], true, test.corruptOffsets...)
 				f.disconnectSlots(f.nonHolders[1:10], 2, test.othersEnd)
-				m := f.meters[f.nonHolders[0]]
-				for m.readings[firstInterval+2] == nil || m.readings[firstInterval+2].arrivedAt == 0 {
-					f.runUntil(f.now + 10*time.Millisecond)
-				}
-				f.applyFault(MeterDark, &m.process, f.getCloseTime(firstInterval+test.ownEnd)-time.Minute-f.now)
+				f.disconnectAfterReport(f.nonHolders[0], 2, test.ownEnd)
 				f.expectOutcomeByDeadline(2)
 				f.runUntilClose(6)
 				f.expectPublished(test.missingCount, 2)
 			})
 		})
 	}
+}
+
+// disconnectAfterReport runs until the report of slot for offset arrives. The meter is then dark until a minute before
+// the close of endOffset.
+func (f *faultScript) disconnectAfterReport(slot int, offset, endOffset uint32) {
+	m := f.meters[slot]
+	for m.readings[firstInterval+offset] == nil || m.readings[firstInterval+offset].arrivedAt == 0 {
+		f.runUntil(f.now + 10*time.Millisecond)
+	}
+	f.applyFault(MeterDark, &m.process, f.getCloseTime(firstInterval+endOffset)-time.Minute-f.now)
+}
+
+func TestReportOnProbationIsTestedWhenItsMeterReturnsInTheNextEpoch(t *testing.T) {
+	const lastOffset = rotationLeadIntervals - 1
+	runFaultScript(t, 100, func(f *faultScript) {
+		f.corruptReports(f.nonHolders[0], true, 0)
+		rotateAllEpochs(f.simulation, 0)
+		f.disconnectSlots(f.nonHolders[1:10], lastOffset, 100)
+		f.disconnectAfterReport(f.nonHolders[0], lastOffset, lastOffset+4)
+		f.runUntilClose(lastOffset + 3)
+		if f.history.isSettled(totalID{0, firstInterval + lastOffset}) {
+			f.t.Error("the last total of the epoch is settled before the meter returns, expected withheld")
+		}
+		f.runUntilClose(lastOffset + 6)
+		f.expectPublished(9, lastOffset)
+	})
 }
 
 // delayTests has a failure in total 0 while suspects are dark. Their tests for total 1 then last until after its

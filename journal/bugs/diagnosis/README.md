@@ -15,6 +15,7 @@
 | [probation-backlog](probation-backlog.md) | A quarantined meter's untested reports spoiled provisional totals |
 | [probation-lost-at-rotation](probation-lost-at-rotation.md) | Probation did not cross an epoch boundary when a total was late |
 | [repaired-meter-requarantined](repaired-meter-requarantined.md) | A wrong report in a provisional total kept a repaired meter out |
+| [rotation-strands-probation-report](rotation-strands-probation-report.md) | A total that needed a report on probation stayed withheld after a rotation |
 | [selective-holders-cause-probation](selective-holders-cause-probation.md) | Selectively wrong holders put healthy meters on probation |
 | [suspects-delay-second-total](suspects-delay-second-total.md) | A total that waited for its suspects was pending at its deadline |
 | [total-outlasts-probation](total-outlasts-probation.md) | A wrong report spoiled a total that outlasted its meter's probation |
