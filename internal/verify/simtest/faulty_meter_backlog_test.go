@@ -80,6 +80,20 @@ func TestMeterThatBecomesFaultyDuringAnOutageCostsOneTotal(t *testing.T) {
 	}
 }
 
+func TestFaultyMeterBehindANATCostsOneTotalOfACenterOutage(t *testing.T) {
+	runFaultScript(t, 80, func(f *faultScript) {
+		f.runUntilClose(1)
+		f.damageReports(f.meters[f.nonHolders[0]])
+		for _, c := range f.centers {
+			c.crashFor(f.getCloseTime(firstInterval+4) + f.Timing.Interval/2 - f.now)
+		}
+		f.runUntilClose(8)
+		knownbug.Expect(f.t, "nat-backlog-spoils-totals", `totals \[\d \d.*\] are lost`, func() error {
+			return f.checkOneUndecodable(7)
+		})
+	}, useNAT)
+}
+
 // With 6 holders the errors at these pairs of indexes cancel in the only check. With 13, they cancel if all have them.
 func TestHoldersWithEqualErrorsCostNoTotal(t *testing.T) {
 	for _, test := range []struct {

@@ -9,6 +9,7 @@
 | [follower-report-injection](follower-report-injection.md) | A follower could make later totals undecodable with invented reports |
 | [late-failure-probation](late-failure-probation.md) | A corrupt report in a late total put the healthy meters on probation |
 | [malformed-report-finalizes](malformed-report-finalizes.md) | A malformed report made an earlier, correct total undecodable |
+| [nat-backlog-spoils-totals](nat-backlog-spoils-totals.md) | Behind a NAT, one faulty meter spoils every total of a center outage (open) |
 | [nat-diagnosis-omits-healthy](nat-diagnosis-omits-healthy.md) | Behind a NAT, one failed decryption kept healthy meters out of later totals |
 | [nat-failover-forgets-failed-total](nat-failover-forgets-failed-total.md) | A new leader cleared the meter that had spoiled a total, without probation |
 | [old-epoch-quarantine](old-epoch-quarantine.md) | A repaired meter stayed out of the late totals of the previous epoch |
