@@ -13,6 +13,7 @@ import (
 
 	"fogsum.example/fogsum/internal/protocol/outcome"
 	"fogsum.example/fogsum/internal/sim/scenario"
+	"fogsum.example/fogsum/internal/verify/knownbug"
 	"fogsum.example/fogsum/meter"
 )
 
@@ -142,4 +143,34 @@ func (c faultyMeterCase) checkRun(t *testing.T, s *simulation) {
 	}
 	t.Logf("its totals take %s s, and the slowest of another neighborhood %.0f s",
 		strings.Join(delays, ", "), slowestOther.Seconds())
+}
+
+func TestProbationOnASharedMeshBehindANATDelaysNoTotal(t *testing.T) {
+	plan := newMultihopPlan(150, 100, useNAT)
+	plan.MeterCounts, plan.Timing.Interval = []int{100, 100}, 15*time.Minute
+	plan.LinkLimitTime = plan.Timing.Interval - linkLimitLead
+	runDiagnosisSeeds(t, "seed", plan, 100, func(t *testing.T, s *simulation) {
+		s.restoreCluster(loadTemplate(plan))
+		s.scheduleTimeline(s.getCloseTime(firstInterval))
+		for _, m := range s.meters {
+			m.markImpaired(permanent) // A late total is a result, and does not end the run.
+		}
+		s.runUntil(s.getCloseTime(firstInterval+1) - linkLimitLead)
+		s.damageReports(s.operator.neighborhoods[0].meters[0])
+		for _, m := range s.operator.neighborhoods[1].meters[:2] {
+			s.applyFault(MeterDark, &m.process, 10*s.Timing.Interval)
+		}
+		s.runUntil(s.getCloseTime(firstInterval+2) - linkLimitLead)
+		s.network.interceptDatagram = func(*meterNode, *meter.Datagram) {}
+		id := totalID{0, firstInterval + 5}
+		s.runUntil(s.getCloseTime(id.interval+1) - linkLimitLead)
+		knownbug.Expect(t, "probation-delays-nat-totals", "is settled .* after its close", func() error {
+			if !s.history.isSettled(id) {
+				return fmt.Errorf("%s has no final outcome", id)
+			} else if delay := s.history.totals[id].settledAt - s.getCloseTime(id.interval); delay > s.Timing.Deadline {
+				return fmt.Errorf("%s is settled %s after its close, expected at most %s", id, delay, s.Timing.Deadline)
+			}
+			return nil
+		})
+	})
 }

@@ -14,6 +14,7 @@
 | [nat-failover-forgets-failed-total](nat-failover-forgets-failed-total.md) | A new leader cleared the meter that had spoiled a total, without probation |
 | [old-epoch-quarantine](old-epoch-quarantine.md) | A repaired meter stayed out of the late totals of the previous epoch |
 | [probation-backlog](probation-backlog.md) | A quarantined meter's untested reports spoiled provisional totals |
+| [probation-delays-nat-totals](probation-delays-nat-totals.md) | On a shared mesh behind a NAT, a probation makes each total late (open) |
 | [probation-lost-at-rotation](probation-lost-at-rotation.md) | Probation did not cross an epoch boundary when a total was late |
 | [repaired-meter-requarantined](repaired-meter-requarantined.md) | A wrong report in a provisional total kept a repaired meter out |
 | [rotation-strands-probation-report](rotation-strands-probation-report.md) | A total that needed a report on probation stayed withheld after a rotation |
