@@ -212,7 +212,7 @@ Five models that wrote none of them read the changes of meter input, the center,
 | The case "with a gap" of the lines that wait during a stall | **Eased:** it expects the loss of two true readings. `gap-in-pause-loses-lines` keeps the old requirement as an expected failure. |
 | `dsmrtest.Encode` states no power by default | Older P1 tests skip the new check of the power, which has its own. |
 | The simulation's repair checker asked the center which requests count | **Weaker.** It decides that for itself again. |
-| The checkers' excuse for a total that reads `untested` | **Weaker:** it had no bound, and any fault justified it. |
+| The checkers' excuse for a total that reads `untested` | **Weaker:** it had no bound, and any fault justified it. It now has a bound, and needs an earlier fault in the same roster. The shared fault's publication by the deadline is the expected failure `slow-tests-delay-total`. |
 | The attack with a clock set ahead fetches an anchor first | As strict. |
 
 No second model has read these: the tests of feeder renames and collectors, `startgate_test.go` in place of the expected failure `old-majority-returns`, the zeros of `settled_at` in `history.sh`, and the finding `no_archive` in `TestGridManual`.
