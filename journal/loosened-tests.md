@@ -215,4 +215,4 @@ Five models that wrote none of them read the changes of meter input, the center,
 | The checkers' excuse for a total that reads `untested` | **Weaker:** it had no bound, and any fault justified it. It now has a bound, and needs an earlier fault in the same roster. The shared fault's publication by the deadline is the expected failure `slow-tests-delay-total`. |
 | The attack with a clock set ahead fetches an anchor first | As strict. |
 
-No second model has read these: the tests of feeder renames and collectors, `startgate_test.go` in place of the expected failure `old-majority-returns`, the zeros of `settled_at` in `history.sh`, and the finding `no_archive` in `TestGridManual`.
+No second model has read these: the tests of feeder renames and collectors, `startgate_test.go` in place of the expected failure `old-majority-returns`, the mutation `spare-response`, which follows its rule to package `roster`, the zeros of `settled_at` in `history.sh`, and the finding `no_archive` in `TestGridManual`.

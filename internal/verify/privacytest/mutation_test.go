@@ -96,7 +96,7 @@ var mutations = []struct{ rule, directory, pattern, replacement string }{
 	},
 	{"monotonic-counter", "meter", "«slices.Equal(stored, encodeCounter(value))»", "true"},
 	{"conclusive-fence", "internal/center/ledger", "«record.Status != outcome.Published» &&", "false"},
-	{"spare-response", "internal/fog/recovery", "«s.config.Threshold+1»", "s.config.Threshold"},
+	{"spare-response", "internal/protocol/roster", "threshold), «threshold+1»)", "threshold"},
 	{"attested-root", "internal/protocol/identity", "«r.Root != root»", "false"},
 	{"prime-order-subgroup", "internal/protocol/roster", "«member.Key.CheckSubgroup()»", "nil"},
 	{"highest-version", "meter/internal/install", "«header.Version <= n.GetKnownVersion(header.Epoch)»", "false"},
