@@ -45,5 +45,6 @@ func (s *Settler) isWorthWaiting(t, other *total.Total) bool {
 		return c.IsOverdue(other.Interval) && !other.WasFrozenBefore(t.GetCloseTime()-s.mesh.Timing.Burst())
 	}
 	// Silent holders may have returned with the meters of t, or may never answer for other.
-	return !other.IsStalled() || t.HasJustSealed()
+	return !other.IsStalled() || t.HasJustSealed() ||
+		other.IsFrozen() && !other.WasFrozenBefore(s.mesh.Timer.Now-total.GetLateTimeout(s.mesh.Timing))
 }

@@ -88,9 +88,9 @@ func TestFaultyMeterBehindANATCostsOneTotalOfACenterOutage(t *testing.T) {
 			c.crashFor(f.getCloseTime(firstInterval+4) + f.Timing.Interval/2 - f.now)
 		}
 		f.runUntilClose(8)
-		knownbug.Expect(f.t, "nat-backlog-spoils-totals", `totals \[\d \d.*\] are lost`, func() error {
-			return f.checkOneUndecodable(7)
-		})
+		if err := f.checkOneUndecodable(7); err != nil {
+			f.t.Error(err)
+		}
 	}, useNAT)
 }
 
