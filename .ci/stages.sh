@@ -8,7 +8,7 @@ cluster_pattern='/(scenarios|operationstest)$'
 # On 2 cores, a package can need much more than the default 10 minutes.
 run_go_test() { go test -timeout 3h "$@"; }
 
-# run_at_low_priority COMMAND... leaves the CPU to the clusters of test_scenarios whenever they need it.
+# run_at_low_priority COMMAND... leaves the CPU to the clusters of test_scenarios_for_races whenever they need it.
 run_at_low_priority() {
   (
     renice --priority 19 --pid "$BASHPID" >/dev/null
@@ -44,7 +44,7 @@ test_races() {
   run_go_test -race -short "${packages[@]}" "$@"
 }
 
-# Its clusters run at production timing, so it takes 17 minutes and mostly waits.
+# Its clusters run at production timing, so it takes 17 minutes. They allow a failover 3 s, so nothing runs beside it.
 test_scenarios() { run_go_test ./scenarios -all-schemes "$@"; }
 
 # Builds the nodes and the simulator with the race detector, which ends a process at its first race.
@@ -96,7 +96,7 @@ finish_steps() {
 
 # run_test_stages FLAG... may return before the background stages have ended. Call finish_steps after it.
 run_test_stages() {
-  start_step test_scenarios "$@"
+  run_step test_scenarios "$@"
   start_step test_scenarios_for_races "$@"
   run_step test_units "$@"
   run_step test_operations "$@"

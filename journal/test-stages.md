@@ -31,3 +31,8 @@ The scenarios now run [at production timing](production-timing-tests.md), which 
 
 The race stage selects every package whose code starts a goroutine or has a mutex, so a new one needs no entry in a list. Its first run took 36 core-minutes and found no race.
 Neither did the four scenarios, which take 12 minutes. The detector sees only the interleavings of one run.
+
+## The scenarios run alone again
+
+With the tests of the fixes for cluster version 6, the unit tests kept every core busy for 6.5 minutes beside the scenarios. In one run `TestDemo` and seven fault scenarios then missed their times, while the simulator was up to 5.8 s behind.
+The scenarios now run first and alone, with unchanged limits. That adds their 17 minutes to the whole run, which should shrink again by making the unit tests of `api`, `export` and the dashboard cheaper.
