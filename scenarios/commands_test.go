@@ -15,8 +15,11 @@ import (
 	"fogsum.example/fogsum/internal/sim/record"
 )
 
+// The demo's deadline is 7.5 s, so it runs before the parallel tests, whose key setups take every core.
 func TestDemo(t *testing.T) {
-	markClusterTest(t)
+	if testing.Short() {
+		t.Skip("runs a real cluster")
+	}
 	demo := startFogsum(t, "demo")
 	demo.expectExitCode(t, 0)
 	output := demo.getOutput()
