@@ -34,12 +34,15 @@ test_simulations() {
   run_at_low_priority run_go_test "${packages[@]}" "$@"
 }
 
-# Selects the packages whose code starts a goroutine or has a mutex.
+# A Raft leader resigns after a write of 5 s, which the race detector reaches beside a CPU-bound stage.
+test_consensus_for_races() { run_go_test -race -short ./internal/center/consensus "$@"; }
+
+# Selects the other packages whose code starts a goroutine or has a mutex.
 test_races() {
   local packages
   mapfile -t packages < <(
     grep -rlE --include='*.go' --exclude='*_test.go' '^\s*go [a-zA-Z_.]+ ?\(|\.Go\(|sync\.(RW)?Mutex' \
-      ./client ./cmd ./internal ./meter | xargs dirname | sort -u
+      ./client ./cmd ./internal ./meter | xargs dirname | sort -u | grep -vx ./internal/center/consensus
   )
   run_go_test -race -short "${packages[@]}" "$@"
 }
@@ -100,6 +103,7 @@ run_test_stages() {
   start_step test_scenarios_for_races "$@"
   run_step test_units "$@"
   run_step test_operations "$@"
+  run_step test_consensus_for_races "$@"
   start_step test_races "$@"
   run_step test_simulations "$@"
 }

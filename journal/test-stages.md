@@ -37,3 +37,4 @@ Neither did the four scenarios, which take 12 minutes. The detector sees only th
 With the tests of the fixes for cluster version 6, the unit tests kept every core busy for 6.5 minutes beside the scenarios. In one run `TestDemo` and seven fault scenarios then missed their times, while the simulator was up to 5.8 s behind.
 The scenarios now run first and alone, with unchanged limits. That adds their 17 minutes to the whole run, which should shrink again by making the unit tests of `api`, `export` and the dashboard cheaper.
 `TestDemo` also missed its deadline of 7.5 s beside the key setups of the other scenarios alone, so it runs before them.
+Under the race detector, two or three tests of `consensus` lost their leader or timed out in two runs beside the simulations, so that package runs before them.
